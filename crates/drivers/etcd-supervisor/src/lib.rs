@@ -17,6 +17,7 @@ mod peers;
 mod process;
 mod recover;
 mod release;
+mod serving;
 mod stamp;
 mod state;
 mod supervisor;
@@ -27,8 +28,8 @@ pub use error::Error;
 pub use process::die_with_parent;
 pub use recover::Recover;
 pub use release::Release;
+pub use serving::Upgrade;
 pub use state::{REPORT_PATH, Report};
-pub use supervisor::Upgrade;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs a member until SIGTERM or SIGINT.

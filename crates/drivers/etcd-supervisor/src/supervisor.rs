@@ -1,20 +1,15 @@
 //! A member's life: wait to be admitted, start etcd, catch up, serve.
-//!
-//! A start is *cold* unless a majority of the members have kept running. Only then can etcd have gone backwards, so
-//! the member begins a roll call. After that it vouches for each new Raft term; see [`metadata::roll_call`].
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io;
-use std::net::Ipv4Addr;
 use std::path::Path;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledger::ClusterSettings;
-use metadata::{Client, Endpoints, roll_call};
+use metadata::Endpoints;
 use rustix::fs::{FlockOperation, flock};
 use tokio::time::sleep;
 
@@ -24,15 +19,11 @@ use crate::peers::{self, Peers};
 use crate::process::{self, Etcd, Program, Start};
 use crate::recover::Way;
 use crate::release::Release;
+use crate::serving::{POLL, Upgrade, local_url, monitor};
 use crate::state::{Facts, Report, State};
 use crate::{Config, Error, Recover, damage, defragment, diagnosis, origin, wal};
 
-const POLL: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(500);
-/// After an election, takeovers and rolls wait for about this long more.
-const VOUCH_EVERY: Duration = Duration::from_millis(50);
-/// While the term that is vouched for lasts, only readiness needs a read that goes to a quorum.
-const PROVE_QUORUM_EVERY: Duration = Duration::from_millis(500);
 /// A disk on which etcd has failed is tried again, unless it is to blame and the others have let it rejoin by then.
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(10);
 
@@ -44,13 +35,6 @@ enum Term {
     /// See [`wal::leap_term`].
     Leap,
 }
-
-/// Converts the records that an earlier build has written, and tells how many it has read so far. It runs once etcd has
-/// a quorum, before the member itself reads any.
-pub type Upgrade = for<'a> fn(
-    &'a Endpoints,
-    &'a (dyn Fn(u64) + Sync),
-) -> Pin<Box<dyn Future<Output = Result<(), metadata::Fatal>> + Send + 'a>>;
 
 /// Why a member that has served starts etcd again.
 enum Ending {
@@ -405,92 +389,6 @@ async fn await_next_release(state: &State, running: Release) -> Result<Ending, E
     tracing::info!("the upgrade is complete, on etcd {running}");
     state.facts().is_upgraded = true;
     std::future::pending().await
-}
-
-async fn monitor(
-    state: &State,
-    local: &Endpoints,
-    wanted: ClusterSettings,
-    may_share: bool,
-    upgrade: Option<Upgrade>,
-) -> Result<Infallible, Error> {
-    while local.lift_space_alarms().await.is_err() {
-        sleep(POLL).await;
-    }
-    if let Some(upgrade) = upgrade {
-        let progress =
-            |read| state.facts().waiting_for = Some(format!("the upgrade, which has read {read} records"));
-        upgrade(&Endpoints::new(&[local_url(&state.config)]).await?.patient(), &progress).await?;
-    }
-    let settings = Client::create(&[local_url(&state.config)], wanted).await?.settings();
-    if (ClusterSettings { id: wanted.id, ..settings }) != wanted {
-        tracing::warn!("the cluster was created with {settings:?}; different settings here have no effect");
-    }
-    let config = &state.config;
-    if let Err(error) = origin::note_cluster(config, settings.id) {
-        tracing::warn!(
-            "cannot note the cluster's ID, so after its next start this member may rejoin: {error}"
-        );
-    }
-    while !state.facts().is_unbroken {
-        // Only the answer to a write is sure to name the present term.
-        let is_begun = local.can_write().await
-            && roll_call::begin(
-                local,
-                rand::random(),
-                config.absent_nodes_max,
-                may_share,
-                transport::Clock::start().now().wall,
-            )
-            .await
-            .is_ok();
-        state.facts().is_unbroken = is_begun;
-    }
-    tracing::info!(cluster = %settings.id, "serving on {}", config.listen);
-    // The term that was last found to be vouched for, and when to look again all the same.
-    let mut proven = None;
-    loop {
-        let mut term = None;
-        match local.call(|mut etcd| async move { etcd.status().await }).await {
-            Ok(status) => {
-                term = (status.leader() != 0).then_some(status.raft_term());
-                let mut facts = state.facts();
-                facts.leader = status.header().is_some_and(|header| status.leader() == header.member_id());
-                facts.database_bytes = status.db_size() as u64;
-                facts.used_bytes = status.raft_used_db_size() as u64;
-                facts.revision = status.header().map_or(0, |header| header.revision() as u64);
-            }
-            Err(refusal) if refusal.to_string().contains("no leader") => state.facts().leader = false,
-            // A member that is silent may be frozen, and still lead when it wakes.
-            Err(_) => {}
-        }
-        if proven.is_some_and(|(vouched, until)| term == Some(vouched) && Instant::now() < until) {
-            sleep(VOUCH_EVERY).await;
-            continue;
-        }
-        let vouched = roll_call::vouch(local, &config.name, config.members.len()).await;
-        proven = term
-            .filter(|_| matches!(vouched, Ok(true)))
-            .map(|term| (term, Instant::now() + PROVE_QUORUM_EVERY));
-        state.facts().waiting_for = match vouched {
-            Ok(true) => None,
-            // etcd has a quorum, but no shard can change hands, and nothing else would raise an alert.
-            Ok(false) => {
-                Some("a majority of the `ledgerline meta` processes to vouch for etcd's new leader".into())
-            }
-            Err(_) => Some("a quorum".into()),
-        };
-        sleep(VOUCH_EVERY).await;
-    }
-}
-
-fn local_url(config: &Config) -> String {
-    // A certificate names the host and 127.0.0.1, but no other address that the member may listen on.
-    match config.listen.ip() {
-        ip if ip.is_unspecified() => format!("http://127.0.0.1:{}", config.listen.port()),
-        ip if ip == Ipv4Addr::LOCALHOST => format!("http://{}", config.listen),
-        _ => config.advertised(config.listen),
-    }
 }
 
 /// Proves that no earlier etcd of this member is running. One that was just killed gets a moment to go.
