@@ -81,7 +81,7 @@ class Site:
             raise RuntimeError(f"at the start, {self.deaths[0]}")
         for child in children_of(self.pids[name]):
             command = Path(f"/proc/{child}/comm").read_text().strip()
-            self.pids[f"{name}'s {command}"] = child
+            self.pids[f"{name}'s {command.partition('-')[0]}"] = child  # etcd's name may end in its release.
 
     def enforce_cap(self):
         """Kills a server whose resident memory passes the cap, as a container would."""
