@@ -79,3 +79,5 @@ All were on a machine at a load of 100 to 400, so no tier has been timed on a qu
 - The planted bug `damage-is-absence` had become so rare in the usual mix that its search outlasted 200 s. With only damaged disks and killed brokers, one seed in 30 catches it.
 - The checker saw only half of the operator's answers, since a lane keeps those whose ID has the top bit set. With all of them, 7,000 seeds passed.
 - Five cases of `hangs` at once filled a shared disk. The largest cases now have a smaller pool of their own.
+- The promise check at `1baa4ccb`, with the seed 6311 and a minute of faults each, passed ten scenarios: 142 faults and 572,365 acknowledged messages. `proxy` gave no verdict, since it still set HAProxy up for the brokers' lanes. Behind their doors it passed a run of four faults.
+- Of 200 cases of five families there, two failed on etcd's new name. `topics/java-seeks-a-backlog` got one replay of 20 wrong, which has not been traced.

@@ -15,7 +15,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-PROXY, PROXY_SETTINGS = "127.0.0.2", Path(__file__).resolve().parents[2] / "deploy/haproxy.cfg"
+PROXY, DOOR, PROXY_SETTINGS = "127.0.0.2", 6650, Path(__file__).resolve().parents[2] / "deploy/haproxy.cfg"
 DISK_BYTES, RESERVE_BYTES = 2 << 30, 32 << 20
 USUAL_SYNC_MILLIS = 2  # The disks are in memory. Without this, a fault would seldom find a write under way.
 
@@ -70,7 +70,7 @@ class Cluster:
         flags += [word for setting in settings for word in ("--set", setting)]
         self.authority = self.tls = self.token = self.operator = None
         flags += self.secure() if front == "tls" else []
-        flags += ["--base-port", 7100 - 10 * (shape["meta"] + shape["storage"])] if front == "proxy" else []
+        flags += ["--doors"] if front == "proxy" else []
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls))
         self.opener.addheaders += [("Authorization", f"Bearer {self.token}")] if self.token else []
         shell(binary, "cluster", "init", "--dir", self.folder, *flags, stdout=subprocess.DEVNULL)
@@ -109,10 +109,13 @@ class Cluster:
         """It has the shipped settings. Faults treat it as a client, and never come between it and the real ones."""
         (self.folder / "hosts").write_text(f"127.0.0.1 localhost broker1 broker2 broker3 {os.uname().nodename}\n{PROXY} proxy\n")
         shell("mount", "--bind", self.folder / "hosts", "/etc/hosts")
-        (self.folder / "haproxy.cfg").write_text(re.sub(r"(?m)^ *default-server check-ssl.*", "", PROXY_SETTINGS.read_text()))
-        for config in (self.folder / name / "config.toml" for name in self.brokers):
-            config.write_text(re.sub(r"(?m)^advertise = .*", 'advertise = "proxy"', config.read_text()))
-        self.url = self.url.replace("127.0.0.1", "proxy")
+        settings = re.sub(r"(?m)^ *default-server check-ssl.*", "", PROXY_SETTINGS.read_text()).replace("bind :", "bind proxy:")
+        # Here the brokers share one address, so each has other ports.
+        for number, (name, door) in enumerate(zip(self.brokers, re.findall(r":(\d+)", self.url)), 1):
+            http_port = re.search(r":(\d+)/", self.nodes[name]["ready_url"])[1]
+            settings = settings.replace(f"broker{number}:{DOOR}", f"broker{number}:{door} port {http_port}")
+        (self.folder / "haproxy.cfg").write_text(settings)
+        self.url = f"pulsar://proxy:{DOOR}"
         with open(self.record / "logs" / "proxy.log", "w") as log:
             subprocess.Popen(["haproxy", "-db", "-n", "2000", "-f", self.folder / "haproxy.cfg"], stdout=log, stderr=log, group=self.group["clients"])
 
