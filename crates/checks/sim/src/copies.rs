@@ -12,7 +12,7 @@ use crate::storage::Inspection;
 use crate::world::World;
 
 impl World {
-    fn closed_generations(&self) -> impl Iterator<Item = (Key, &ClosedGeneration)> {
+    pub fn closed_generations(&self) -> impl Iterator<Item = (Key, &ClosedGeneration)> {
         self.env.checker.closed().iter().map(|(&key, closed)| (key, closed))
     }
 

@@ -31,12 +31,14 @@ impl World {
         if self.metadata.storage(&name).is_none_or(|record| record.state != StorageState::Draining) {
             self.apply(Act::SetState(node, StorageState::Draining));
         }
-        if !self.can_do_without(node) {
+        let (open, closed) = at_once(seats::count(&self.metadata.store, &name));
+        let fixed =
+            self.closed_generations().filter(|(_, it)| self.holds_last_copy_outside_a_rack(node, it)).count();
+        if !self.can_do_without(node) || (open == 0 && closed > 0 && closed == fixed) {
             self.nemesis.drained = None;
             self.apply(Act::SetState(node, StorageState::Active));
             return None;
         }
-        let (open, closed) = at_once(seats::count(&self.metadata.store, &name));
         if open + closed > 0 {
             return Some(format!("{name} still has {open} open and {closed} closed seats"));
         }

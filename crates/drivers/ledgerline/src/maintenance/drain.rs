@@ -130,7 +130,7 @@ async fn progress(etcd: &Client, name: &str) -> Result<(Option<StorageState>, us
 fn stalled(open: usize, closed: usize) -> String {
     format!(
         "No seat has moved for {STALLED_AFTER:?}. {open} open generations wait for their brokers to roll them, \
-         and {closed} closed ones for another node with room, and for a running node that has their entries. \
+         and {closed} closed ones for another node with room in a fitting rack, and for a running node that has their entries. \
          Keep the draining node running, since it may have the only copy of some."
     )
 }
