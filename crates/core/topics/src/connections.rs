@@ -30,6 +30,8 @@ struct Connection {
     paused: BTreeMap<PingNumber, Address>,
     /// Since when it has owed the answer to a ping that a rival's attach waits for.
     probed_at: Option<Time>,
+    /// That ping. The answers to earlier ones may have lain unread since before the client died.
+    probe: PingNumber,
     lost_producers: LostProducers,
     absent_producers: AbsentProducers,
     lookups: WarningLookups,
@@ -75,7 +77,7 @@ impl Connections {
         let connection = self.by_client.get_mut(&client)?;
         connection.pings_answered.0 += u64::from(connection.pings_answered < connection.pings_sent);
         connection.commands_before_pong = commands;
-        connection.probed_at = None;
+        connection.probed_at.take_if(|_| connection.pings_answered >= connection.probe);
         connection.paused.remove(&connection.pings_answered)
     }
 
@@ -123,8 +125,9 @@ impl Connections {
 
     /// Pings a client to see whether it is alive. Until it answers, [`Self::probed_at`] gives this time.
     pub(crate) fn probe(&mut self, client: ClientId, now: Time, events: &mut impl Events) {
-        self.ping(client, events);
-        self.by_client.entry(client).or_default().probed_at = Some(now);
+        let ping = self.ping(client, events);
+        let connection = self.by_client.entry(client).or_default();
+        (connection.probe, connection.probed_at) = (ping, Some(now));
     }
 
     pub(crate) fn commands_before_pong(&self, client: ClientId) -> u64 {

@@ -1,4 +1,5 @@
 use pulsar_wire::{AccessMode, CloseProducer, Command, MessageId, Producer, ServerError, SubType, Subscribe};
+use records::{Caps, Retention};
 
 use super::rig::*;
 
@@ -51,6 +52,39 @@ fn a_rival_that_closes_or_stays_silent_gives_way() {
         }
         rig.wait(50);
         assert!(matches!(rig.heard(B)[..], [Command::Success(_)]));
+    }
+}
+
+#[test]
+fn the_answer_to_an_earlier_ping_does_not_show_that_a_rival_lives() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    rig.shared.connections.ping(A, &mut Wire(&mut rig.outbox, &mut Default::default()));
+    assert_eq!(rig.ask(B, subscribe(SubType::Exclusive)), []);
+    rig.pong(A);
+    rig.wait(3_000);
+    rig.wait(50);
+    assert!(matches!(rig.heard(B)[..], [Command::Success(_)]));
+}
+
+#[test]
+fn under_a_cap_one_dead_consumer_makes_room_although_another_lives() {
+    for answering in [&[A, B][..], &[A]] {
+        let mut rig = Rig::new();
+        let caps = Caps { consumers: Some(2), ..Caps::UNSET };
+        rig.shared
+            .policies
+            .set_retention("public/default".into(), Some(Retention { caps, ..Retention::default() }));
+        rig.consume(A, subscribe(SubType::Shared), 0);
+        rig.consume(B, subscribe(SubType::Shared), 0);
+        assert_eq!(rig.ask(C, subscribe(SubType::Shared)), []);
+        answering.iter().for_each(|&client| rig.pong(client));
+        [50, 3_000, 50].into_iter().for_each(|millis| rig.wait(millis));
+        let heard = rig.heard(C);
+        match answering {
+            [_] => assert!(matches!(heard[..], [Command::Success(_)]), "{heard:?}"),
+            _ => assert_eq!(error_in(&heard), Some(ServerError::ConsumerBusy)),
+        }
     }
 }
 

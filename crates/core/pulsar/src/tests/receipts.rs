@@ -367,6 +367,8 @@ fn known_issue_a_producer_that_keeps_asking_is_not_forgotten_although_its_topic_
         rig.disconnect(B);
         rig.heard(B);
         rig.produce(B, again("p"));
+        // `produce` has taken the ping that came with the answer.
+        rig.pong(B);
     };
     assert!(!is_forgotten_behind_a_namesake(13, reconnect), "its resend is stored once");
 }

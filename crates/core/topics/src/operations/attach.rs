@@ -133,8 +133,8 @@ fn try_attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
         shard.keep_until_answered(waiting.charge);
         return;
     };
-    match obstacle {
-        Obstacle::Refused(refusal) => blocked_attach::refuse_attach(shard, waiting, refusal, cx),
+    let (is_blocked, refusal) = match obstacle {
+        Obstacle::Refused(refusal) => return blocked_attach::refuse_attach(shard, waiting, refusal, cx),
         Obstacle::Queued => {
             if waiting.wait != Wait::Rival {
                 cx.events.emit(waiting.attach.address, Event::ProducerQueued(waiting.attach.request_id));
@@ -142,18 +142,20 @@ fn try_attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
             if blocked_attach::is_any_in_doubt(shard, &waiting.attach, cx) {
                 shard.agenda.retry_standbys_by(cx.now.time + CLIENT_POLL);
             }
-            cx.waitlist.push(waiting, Wait::Rival);
+            return cx.waitlist.push(waiting, Wait::Rival);
         }
         Obstacle::Rivals(rivals, refusal) => {
-            if blocked_attach::is_any_alive(shard, &rivals, &waiting, cx)
-                && !blocked_attach::is_any_in_doubt(shard, &waiting.attach, cx)
-            {
-                blocked_attach::refuse_attach(shard, waiting, refusal, cx);
-            } else {
-                shard.agenda.retry_standbys_by(cx.now.time + CLIENT_POLL);
-                cx.waitlist.push(waiting, Wait::Rival);
-            }
+            (blocked_attach::is_any_alive(shard, &rivals, &waiting, cx), refusal)
         }
+        Obstacle::Crowd(rivals, refusal) => {
+            (blocked_attach::are_all_alive(shard, &rivals, &waiting, cx), refusal)
+        }
+    };
+    if is_blocked && !blocked_attach::is_any_in_doubt(shard, &waiting.attach, cx) {
+        blocked_attach::refuse_attach(shard, waiting, refusal, cx);
+    } else {
+        shard.agenda.retry_standbys_by(cx.now.time + CLIENT_POLL);
+        cx.waitlist.push(waiting, Wait::Rival);
     }
 }
 

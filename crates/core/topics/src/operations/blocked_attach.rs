@@ -70,6 +70,16 @@ pub fn is_any_alive(
     false
 }
 
+/// Whether every one of them has shown that it is alive. Pings them the first time, and drops the silent.
+pub fn are_all_alive(
+    shard: &mut Shard,
+    rivals: &[ClientId],
+    waiting: &WaitingAttach,
+    cx: &mut Context<impl Log, impl Events>,
+) -> bool {
+    rivals.iter().filter(|&&rival| is_any_alive(shard, &[rival], waiting, cx)).count() == rivals.len()
+}
+
 /// Whether a producer in the way of this attach may yet turn out to have been closed. Each that is in doubt is told to
 /// attach again, which only a live one does, and is dropped if it has not in time.
 pub fn is_any_in_doubt(shard: &mut Shard, attach: &Attach, cx: &mut Context<impl Log, impl Events>) -> bool {

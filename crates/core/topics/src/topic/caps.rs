@@ -53,5 +53,5 @@ fn in_the_way(rivals: impl Iterator<Item = ClientId>, refusal: Refusal) -> Obsta
     let mut rivals: Vec<_> = rivals.collect();
     rivals.sort_unstable();
     rivals.dedup();
-    Obstacle::Rivals(rivals, refusal)
+    Obstacle::Crowd(rivals, refusal)
 }

@@ -8,6 +8,8 @@ pub enum Obstacle {
     Refused(Refusal),
     /// It is refused if any of these connections is alive.
     Rivals(Vec<ClientId>, Refusal),
+    /// It is refused if all of these connections are alive.
+    Crowd(Vec<ClientId>, Refusal),
     /// The producer has asked to wait until the topic has no other.
     Queued,
 }
