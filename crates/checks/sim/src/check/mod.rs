@@ -341,8 +341,20 @@ impl Checker {
     pub fn first_owed(&self) -> Option<String> {
         self.subscriptions.iter().find_map(|((topic, name), subscription)| {
             let topic = &self.topics[*topic];
+            // A trim shows what a backlog limit has skipped, unless a later message's first chunk holds it back.
+            let is_held = |ordinal: usize| {
+                let begins_earlier =
+                    |it: &topic::Stored| it.chunks.first().is_some_and(|&first| first < ordinal);
+                let generation = topic.log[ordinal].position.generation;
+                topic.log[ordinal..]
+                    .iter()
+                    .any(|it| it.position.generation > generation && begins_earlier(it))
+            };
+            let may_be_skipped = |ordinal| self.is_beyond_backlog_limit(topic, ordinal) && is_held(ordinal);
             let mut entries = topic.log.iter().enumerate().filter(|(_, stored)| !stored.trimmed);
-            let (_, owed) = entries.find(|(ordinal, stored)| subscription.owed(*ordinal, stored) != 0)?;
+            let (_, owed) = entries.find(|(ordinal, stored)| {
+                subscription.owed(*ordinal, stored) != 0 && !may_be_skipped(*ordinal)
+            })?;
             Some(format!("{name} of {} is still owed {:?}", topic.name, owed.position))
         })
     }
