@@ -187,7 +187,7 @@ def flooded_port(folder):
                 poll.unregister(descriptor)
                 callers.pop(descriptor).close()
             time.sleep(0.1)
-        is_cut_off, seen = "answering/broker1 is DOWN" in (folder / "haproxy.log").read_text()[logged:], traffic.ask()
+        is_cut_off, seen = "broker1 is DOWN" in (folder / "haproxy.log").read_text()[logged:], traffic.ask()
         figure = f"the proxy {'cut off' if is_cut_off else 'kept'} the broker's clients, and Go stalled for {seen.seconds:.1f} s"
         return not is_cut_off and seen.seconds < STALL_SECONDS_MAX, figure
 
