@@ -1,10 +1,11 @@
 //! Producers whose clocks are wrong.
 
 use ledger::WallTime;
-use pulsar_wire::{MessageId, Seek, SubType, Subscribe};
+use pulsar_wire::{AckId, Command, MessageId, Seek, SubType, Subscribe};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use records::Retention;
+use topics::DropReason;
 use topics::admin::{Outcome, Verb};
 
 use super::operator::run;
@@ -145,8 +146,8 @@ fn an_entry_that_is_first_acknowledged_after_a_long_outage_counts_as_stored_at_t
     }
 }
 
-#[test]
-fn an_operators_rewind_to_recovered_entries_that_have_outlived_the_limit_is_refused() {
+/// A takeover has recovered the message with this id after its time to live, and it is acked.
+fn with_an_outlived_entry() -> (Rig, MessageId) {
     let mut rig = rig();
     limit(&mut rig, 60);
     rig.consume(A, subscribe(SubType::Exclusive), 10);
@@ -158,6 +159,26 @@ fn an_operators_rewind_to_recovered_entries_that_have_outlived_the_limit_is_refu
     rig.crash();
     rig.consume(A, subscribe(SubType::Exclusive), 0);
     rig.ask(A, ack(&[last]));
+    (rig, last)
+}
+
+#[test]
+fn a_clients_seek_to_recovered_entries_that_have_outlived_the_limit_brings_only_later_ones() {
+    let (mut rig, last) = with_an_outlived_entry();
+    let seek = Seek { message_id: Some(AckId::new(last.ledger, last.entry)), ..Seek::default() };
+    assert!(matches!(rig.ask(A, seek)[..], [Command::CloseConsumer(_), Command::Success(_)]));
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    assert_eq!(rig.received(A), [0; 0]);
+    rig.produce(C, producer("other"));
+    rig.ask(C, send("other", 7));
+    rig.wait(8_000);
+    assert_eq!(rig.received(A), [7]);
+    assert_eq!(rig.inspect().subscriptions[0].dropped[DropReason::Expired], 1);
+}
+
+#[test]
+fn an_operators_rewind_to_recovered_entries_that_have_outlived_the_limit_is_refused() {
+    let (mut rig, last) = with_an_outlived_entry();
     let id = topics::MessageId { ledger: last.ledger, entry: last.entry };
     let rewind = run(&mut rig, Verb::SeekId { name: "billing".into(), id, unacked: Vec::new() });
     assert!(matches!(&rewind, Outcome::Refused(reason) if reason.contains("time to live")), "{rewind:?}");

@@ -376,6 +376,21 @@ fn a_new_producer_is_told_where_the_last_batch_ended_and_no_takeover_forgets_tha
 
 /// While the policy is off, a name's saved numbers do not say how far its last batch went.
 #[test]
+#[should_panic(expected = "the repeat is stored")]
+fn known_issue_a_repeat_is_dropped_although_its_batch_was_stored_before_the_policy() {
+    let mut rig = Rig::new();
+    rig.connect(A, GO);
+    rig.produce(A, producer("p"));
+    rig.send_frames(A, [batch(0..5, 0, 1), batch(5..10, 0, 1)]);
+    rig.wait(100);
+    rig.shared.policies.set_deduplication("public/default".into(), true);
+    rig.crash();
+    rig.produce(A, producer("p"));
+    assert_eq!(rig.send_frames(A, [batch(7..10, 0, 2)]), [false], "the repeat is stored");
+}
+
+/// The saved numbers are those of the test above, and so is the last send. No rule that has only them can pass both.
+#[test]
 fn a_batch_is_stored_although_one_from_before_the_policy_could_have_held_its_numbers() {
     for last in [5..6, 5..10] {
         let mut rig = Rig::new();
