@@ -171,8 +171,8 @@ def one_host(folder):
         return True, "a client with one host was served while two brokers of three were frozen"
 
 
-def flooded_port(folder):
-    """A caller without a token keeps 1,500 silent connections to the proxy. They come from the address that its checks come from."""
+def under_a_flood(folder, target):
+    """A caller without a token keeps 1,500 silent connections to `target`."""
     with behind_the_proxy(folder) as stage:
         [traffic] = confined(stage, URL, ["Go"])
         logged, began, callers, poll = len((folder / "haproxy.log").read_text()), time.monotonic(), {}, select.poll()
@@ -180,16 +180,27 @@ def flooded_port(folder):
             while len(callers) < (100 if CONTROL else 1500):
                 caller = socket.socket()
                 caller.setblocking(False)
-                caller.connect_ex((ADDRESSES["proxy"], DOOR))
+                caller.bind(("127.0.0.9", 0))
+                caller.connect_ex(target)
                 callers[caller.fileno()] = caller
                 poll.register(caller, select.POLLIN)
             for descriptor, _ in poll.poll(100):
                 poll.unregister(descriptor)
                 callers.pop(descriptor).close()
             time.sleep(0.1)
-        is_cut_off, seen = "broker1 is DOWN" in (folder / "haproxy.log").read_text()[logged:], traffic.ask()
-        figure = f"the proxy {'cut off' if is_cut_off else 'kept'} the broker's clients, and Go stalled for {seen.seconds:.1f} s"
+        is_cut_off, seen = " is DOWN" in (folder / "haproxy.log").read_text()[logged:], traffic.ask()
+        figure = f"the proxy {'cut off' if is_cut_off else 'kept'} the brokers' clients, and Go stalled for {seen.seconds:.1f} s"
         return not is_cut_off and seen.seconds < STALL_SECONDS_MAX, figure
+
+
+def flooded_port(folder):
+    """The flood goes through the proxy, so it comes from the address that the proxy's checks come from."""
+    return under_a_flood(folder, (ADDRESSES["proxy"], DOOR))
+
+
+def flooded_http_port(folder):
+    """The flood goes past the proxy, to the port that the proxy checks."""
+    return under_a_flood(folder, (ADDRESSES["broker1"], HTTP_PORT))
 
 
 def forwarded_standalone(folder):
@@ -205,5 +216,5 @@ def forwarded_standalone(folder):
 
 CASES = by_name(
     silent_broker, frozen_broker, stopped_broker, frozen_broker_after_a_reload, without_etcd, unresolved_name, one_host, flooded_port,
-    forwarded_standalone,
+    flooded_http_port, forwarded_standalone,
 )
