@@ -103,10 +103,10 @@ impl Entries {
     /// Gives back what traffic has left allocated and empty, and thins the timeline.
     pub fn shrink(&mut self, now: WallTime) {
         self.timeline.thin(self.chain.start(), now);
-        self.recovered.retain(|end, appended| {
-            let stored_by = self.timeline.stored_by(end.saturating_sub(1)).unwrap_or(appended);
+        self.recovered.retain(|end, earliest| {
+            let stored_by = self.timeline.stored_by(end.saturating_sub(1)).unwrap_or(earliest);
             let tolerance = tolerance_millis(now.0.saturating_sub(stored_by.0));
-            end > self.chain.start() && stored_by.0.saturating_sub(appended.0) > tolerance
+            end > self.chain.start() && stored_by.0.saturating_sub(earliest.0) > tolerance
         });
         self.tail.shrink();
     }
@@ -137,5 +137,24 @@ impl Entries {
             }
         }
         self.timeline.end() > known
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recovered_entry_keeps_its_time_although_a_later_one_is_close_to_the_takeover() {
+        let (mut entries, takeover) = (Entries::default(), WallTime(10_990));
+        for (offset, appended) in [(0, WallTime(10_510)), (1, WallTime(10_745))] {
+            entries.timeline.record_between(offset + 1, appended, takeover, appended);
+            entries.recovered.push(offset, appended);
+        }
+        entries.shrink(takeover);
+        assert_ne!(entries.recovered.appended_before(WallTime(10_510 + 250)), 0);
+
+        entries.shrink(WallTime(20_000));
+        assert!(entries.recovered.save().is_none());
     }
 }

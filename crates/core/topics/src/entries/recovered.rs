@@ -57,9 +57,10 @@ impl Recovered {
         true
     }
 
-    /// Forgets the marks that are no longer `wanted`. A successor that still has them is no worse off.
+    /// Forgets the marks that are no longer `wanted`, which is given each one's offset and the earliest time that an
+    /// entry of it may have. A successor that still has them is no worse off.
     pub fn retain(&mut self, wanted: impl Fn(Offset, WallTime) -> bool) {
-        self.marks.retain(|&(end, appended)| wanted(end, appended));
+        self.marks.retain(|&(end, appended)| wanted(end, WallTime(appended.0 - appended.0 % FINEST_MILLIS)));
         self.marks.shrink_to_fit();
     }
 
