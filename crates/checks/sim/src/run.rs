@@ -95,6 +95,10 @@ impl Run {
         }
         scenario.seekers = self.seekers;
         let mut world = World::new(scenario, &mut dice, self.traced);
+        if self.bug.is_some() {
+            // A run that a planted bug wedges proves nothing, and would take most of the search's time.
+            world.events_max /= 10;
+        }
         probe::plant(self.bug);
         let violation = catch(|| world.live());
         probe::plant(None);

@@ -41,6 +41,7 @@ pub struct World {
     /// Each paused process, with the events that wait for it.
     pub paused: BTreeMap<Host, Vec<Event>>,
     pub events: u64,
+    pub events_max: u64,
     pub clients: Vec<Client>,
     pub workload: Workload,
     pub leases: Leases,
@@ -74,6 +75,7 @@ impl World {
             clients: workload.populate(&mut env, &scenario),
             paused: BTreeMap::new(),
             events: 0,
+            events_max: EVENTS_MAX,
             leases: Leases::default(),
             changes: Changes::default(),
             limits_lease: LimitsLease::default(),
@@ -181,7 +183,7 @@ impl World {
         while let Some(event) = self.env.agenda.next_by(limit) {
             self.events += 1;
             self.env.checker.on_time(START.0 + self.env.now().0 / 1000);
-            ensure!(self.events < EVENTS_MAX, Progress, "{EVENTS_MAX} events have not been enough");
+            ensure!(self.events < self.events_max, Progress, "{} events have not been enough", self.events);
             let addressee = self.addressee(&event);
             match addressee.and_then(|host| self.paused.get_mut(&host)) {
                 Some(waiting) => waiting.push(event),

@@ -1,8 +1,12 @@
 //! The fixed seeds, and the proof that the checks can fail.
 
+use std::sync::Mutex;
+
 use probe::Bug;
 use sim::{Fault, Promise, Run, Soak, Violation};
 use strum::IntoEnumIterator;
+
+const SEARCH_THREADS: usize = 3;
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(16)
@@ -33,12 +37,21 @@ fn one_seed_gives_one_run() {
 /// For most bugs the search ends within the first hundred seeds.
 #[test]
 fn every_planted_bug_is_caught() {
-    for bug in Bug::iter().filter(|bug| bug.caught_by().is_none()) {
-        let (seed, violation) = first_wrong_answer(bug).unwrap_or_else(|| panic!("{bug} escaped"));
-        println!("{bug} is caught by seed {seed}: {violation}");
-        let without = Run { faults: faults_for(bug), ..Run::new(seed) };
-        assert_eq!(without.execute().violation, None, "seed {seed} fails without {bug} too");
-    }
+    let bugs = Mutex::new(Bug::iter().filter(|bug| bug.caught_by().is_none()));
+    let next = || bugs.lock().unwrap().next();
+    // A search ends with its slowest seed, so several go side by side.
+    std::thread::scope(|scope| {
+        for _ in 0..threads().div_ceil(SEARCH_THREADS) {
+            scope.spawn(|| std::iter::from_fn(next).for_each(assert_caught));
+        }
+    });
+}
+
+fn assert_caught(bug: Bug) {
+    let (seed, violation) = first_wrong_answer(bug).unwrap_or_else(|| panic!("{bug} escaped"));
+    println!("{bug} is caught by seed {seed}: {violation}");
+    let without = Run { faults: faults_for(bug), ..Run::new(seed) };
+    assert_eq!(without.execute().violation, None, "seed {seed} fails without {bug} too");
 }
 
 /// A bug that the usual mix reaches once in thousands of seeds gets the faults that it needs, or it would escape by chance.
@@ -55,7 +68,7 @@ fn first_wrong_answer(bug: Bug) -> Option<(u64, Violation)> {
             seeds: seeds.clone(),
             bug: Some(bug),
             faults: faults_for(bug),
-            threads: threads(),
+            threads: SEARCH_THREADS,
             failures_max: 1,
         }
         .execute();

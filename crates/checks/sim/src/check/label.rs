@@ -9,7 +9,7 @@ pub type Serial = u16;
 /// Counts the runs of a topic's producers. Several may share a name.
 pub type SenderId = u16;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Label {
     pub topic: usize,
     pub sender: SenderId,

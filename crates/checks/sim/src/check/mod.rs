@@ -257,6 +257,7 @@ impl Checker {
         (topic.is_forgotten, topic.ledger, topic.log) = (true, None, Vec::new());
         topic.ids = ids::Ids::default();
         topic.receipts_since.clear();
+        topic.closed_unsaved.clear();
         topic.times_forgotten += 1;
         self.subscriptions.retain(|(topic, _), _| *topic != index);
     }
@@ -339,8 +340,8 @@ impl Checker {
 
     /// A message that some subscription has still to deliver, or to have acked.
     pub fn first_owed(&self) -> Option<String> {
-        self.subscriptions.iter().find_map(|((topic, name), subscription)| {
-            let topic = &self.topics[*topic];
+        self.subscriptions.iter().find_map(|((index, name), subscription)| {
+            let topic = &self.topics[*index];
             // A trim shows what a backlog limit has skipped, unless a later message's first chunk holds it back.
             let is_held = |ordinal: usize| {
                 let begins_earlier =
@@ -353,7 +354,9 @@ impl Checker {
             let may_be_skipped = |ordinal| self.is_beyond_backlog_limit(topic, ordinal) && is_held(ordinal);
             let mut entries = topic.log.iter().enumerate().filter(|(_, stored)| !stored.trimmed);
             let (_, owed) = entries.find(|(ordinal, stored)| {
-                subscription.owed(*ordinal, stored) != 0 && !may_be_skipped(*ordinal)
+                subscription.owed(*ordinal, stored) != 0
+                    && !may_be_skipped(*ordinal)
+                    && !self.may_have_aged_unseen(*index, *ordinal)
             })?;
             Some(format!("{name} of {} is still owed {:?}", topic.name, owed.position))
         })

@@ -159,6 +159,18 @@ impl Checker {
             && limit.is_some_and(|limit| self.bytes_after(topic, generation) >= limit)
     }
 
+    /// Whether an age limit may have moved the topic's start past this entry, with no sign of it. By true clocks a trim
+    /// soon shows that. But a successor whose clock is behind keeps the rest of the ledger, and a Shared consumer shows no gap.
+    pub(super) fn may_have_aged_unseen(&self, index: usize, ordinal: Ordinal) -> bool {
+        let is_protected = |(earlier, stored): (Ordinal, &Stored)| {
+            let mut subscriptions = self.subscriptions.iter();
+            subscriptions.any(|((topic, _), each)| *topic == index && each.protects(earlier, stored))
+        };
+        !self.has_true_clocks
+            && self.retention.is_some_and(|retention| retention.age_seconds.is_some())
+            && !self.topics[index].log[..=ordinal].iter().enumerate().any(is_protected)
+    }
+
     /// Once all is acked, an age limit must leave no message in any record. A wrong clock could delay that.
     pub fn first_untrimmed(&self) -> Option<String> {
         self.retention?.age_seconds.filter(|_| self.has_true_clocks)?;

@@ -54,6 +54,8 @@ pub struct Topic {
     pub ids: Ids,
     /// The state ledger is known to hold the times of the entries before this.
     saved: Ordinal,
+    /// The first entry with each label, of those whose generations were closed before their times were known to be saved.
+    pub closed_unsaved: BTreeMap<Label, Ordinal>,
     /// By their ids.
     pub senders: Vec<Sender>,
     /// The last send that each producer has had stored.
@@ -105,6 +107,7 @@ impl Topic {
             log: Vec::new(),
             ids: Ids::default(),
             saved: 0,
+            closed_unsaved: BTreeMap::new(),
             senders: Vec::new(),
             latest_sends: BTreeMap::new(),
             numbers: BTreeMap::new(),
@@ -200,13 +203,12 @@ impl Topic {
             self.name
         );
         self.extend(now, ledgers, generation, entries);
-        let closed = self
-            .log
-            .iter_mut()
-            .skip(self.saved)
-            .rev()
-            .take_while(|stored| stored.position.generation == generation);
-        closed.for_each(|stored| stored.closed_millis = Some(ledgers.wall_millis));
+        let first = self.log.partition_point(|stored| stored.position.generation < generation);
+        for (ordinal, stored) in self.log.iter_mut().enumerate().skip(first.max(self.saved)) {
+            stored.closed_millis = Some(ledgers.wall_millis);
+            let label = Label::of(&stored.payload.bytes).expect("the tap has read it before");
+            self.closed_unsaved.entry(label).or_insert(ordinal);
+        }
     }
 
     /// A request that came at `step` has been told that it is durable, and so is all that the shard knew by then.
@@ -217,10 +219,7 @@ impl Topic {
     /// A producer sends this again. If a takeover has recovered it, that may be for its first receipt. So it counts as
     /// stored at the takeover, and so do the entries that were recovered behind it.
     pub fn note_send(&mut self, label: Label) {
-        let is_it = |stored: &Stored| {
-            stored.closed_millis.is_some() && Label::of(&stored.payload.bytes) == Some(label)
-        };
-        let first = self.log.iter().position(is_it).unwrap_or(self.log.len());
+        let Some(&first) = self.closed_unsaved.get(&label) else { return };
         for stored in &mut self.log[first..] {
             stored.dated_millis = stored.dated_millis.max(stored.closed_millis.unwrap_or(0));
         }
