@@ -34,5 +34,10 @@ The check cannot tell a sound change from an unwanted one. For that a namespace 
 
 ## What it cannot see
 
-A field that is renamed with an alias and a default passes `FULL`, as the specification says, and an old reader then gets the default. The older `PROTOBUF` type has its field numbers, and a pair
-of key and value its encoding, only in properties, which the digest leaves out.
+A field that is renamed with an alias and a default passes `FULL`, as the specification says, and an old reader then gets the default.
+Under the older `PROTOBUF` type only Java's client sends field numbers, and only the outermost message's.
+
+## What only properties say
+
+Those numbers, and a pair's encoding, are in properties, which the digest leaves out. A wider digest would no longer have matched the stored ones, and a namespace that allows no new version would have refused its own producers.
+So for these two types a version with the same digest is read, and its properties are compared. That costs their attaches one more read.

@@ -4,13 +4,13 @@ use ring::digest::{Context, SHA256};
 use serde_json::{Value, json};
 
 use crate::avro::{self, Decoder};
-use crate::{Compatibility, Schema, SchemaVersion, protobuf};
+use crate::{Compatibility, Layout, Schema, SchemaVersion, protobuf};
 
 /// The protocol's numbers for the types that have a definition. All but the last two give it in Avro.
 const JSON: i32 = 2;
-const PROTOBUF: i32 = 3;
+pub(crate) const PROTOBUF: i32 = 3;
 const AVRO: i32 = 4;
-const KEY_VALUE: i32 = 15;
+pub(crate) const KEY_VALUE: i32 = 15;
 const PROTOBUF_NATIVE: i32 = 20;
 /// Only Java's client gives a schema this property. In a pair of key and value, it is within another.
 const MARK_OF_JAVA: &str = "__alwaysAllowNull";
@@ -82,6 +82,7 @@ fn can_read(reader: &Schema, writer: &Schema) -> Result<(), String> {
     if reader.kind == KEY_VALUE && half_kinds(reader) != half_kinds(writer) {
         return Err("their key or value types differ".into());
     }
+    Layout::of(reader).can_read(&Layout::of(writer))?;
     let is_java =
         reader.properties.iter().any(|(key, value)| key == MARK_OF_JAVA || value.contains(MARK_OF_JAVA));
     for ((kind, reader), (_, writer)) in parts(reader)?.into_iter().zip(parts(writer)?) {
@@ -126,7 +127,5 @@ pub fn halves(schema: &Schema) -> Option<[&[u8]; 2]> {
 }
 
 pub(crate) fn half_kinds(schema: &Schema) -> [Option<&str>; 2] {
-    let property =
-        |name| schema.properties.iter().find(|(key, _)| key == name).map(|(_, value)| value.as_str());
-    ["key.schema.type", "value.schema.type"].map(property)
+    ["key.schema.type", "value.schema.type"].map(|name| schema.property(name))
 }

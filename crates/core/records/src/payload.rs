@@ -18,7 +18,7 @@ pub fn decode(schema: &Schema, payload: &[u8]) -> Result<Value, String> {
         }
         ("KEY_VALUE", Some([key, value])) => {
             let [key_kind, value_kind] = half_kinds(schema).map(|kind| kind.unwrap_or("NONE"));
-            if property("kv.encoding.type") == Some("SEPARATED") {
+            if schema.is_key_separate() {
                 return decode_as(value_kind, value, payload);
             }
             let mut input = Input::new(payload);

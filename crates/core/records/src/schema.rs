@@ -33,6 +33,15 @@ impl Schema {
         usize::try_from(self.kind).ok().and_then(|kind| Self::KINDS.get(kind)).unwrap_or(&"unknown")
     }
 
+    pub(crate) fn property(&self, name: &str) -> Option<&str> {
+        self.properties.iter().find(|(key, _)| key == name).map(|(_, value)| value.as_str())
+    }
+
+    /// Whether a pair's key travels as the message's key, and not in its payload.
+    pub(crate) fn is_key_separate(&self) -> bool {
+        self.property("kv.encoding.type") == Some("SEPARATED")
+    }
+
     /// About how much room it takes in the store.
     pub fn bytes(&self) -> usize {
         let properties: usize = self.properties.iter().map(|(key, value)| key.len() + value.len() + 2).sum();

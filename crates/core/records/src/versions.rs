@@ -36,9 +36,9 @@ impl Versions {
             .filter_map(|(version, summary)| Some((version as SchemaVersion, (*summary)?)))
     }
 
-    /// The latest version that has this digest.
-    pub fn find(&self, digest: Digest) -> Option<SchemaVersion> {
-        self.live().rfind(|(_, summary)| summary.digest == digest).map(|(version, _)| version)
+    /// The versions that have this digest, the latest first.
+    pub fn with_digest(&self, digest: Digest) -> impl Iterator<Item = SchemaVersion> {
+        self.live().rev().filter(move |(_, summary)| summary.digest == digest).map(|(version, _)| version)
     }
 
     /// What they take of the quota, when they are kept under this topic's name.

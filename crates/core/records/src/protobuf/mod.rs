@@ -243,7 +243,7 @@ fn compare_symbols(symbols: &[Symbol], written: &[Symbol]) -> Result<(), String>
 }
 
 /// Whether the two have one wire type, and every value of the first comes out unchanged.
-fn widens(written: &str, read: &str) -> bool {
+pub(crate) fn widens(written: &str, read: &str) -> bool {
     written == read
         || matches!(
             (written, read),

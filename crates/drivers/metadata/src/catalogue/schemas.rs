@@ -1,11 +1,11 @@
 //! A topic's schemas. Each version is a record, and one more small record lists their digests and sizes. So a schema that the
-//! topic has is recognised without reading any version, and any other is read one at a time.
+//! topic has is recognised without reading any version, unless it has a [`Layout`]. Any other is read one at a time.
 
 use ledger::Revision;
 use records::catalogue::{Refusal, SchemaUse};
 use records::partitions::{PARTITIONS_MAX, partition_of};
 use records::versions::{Summary, Versions, check_size, unfit};
-use records::{Compatibility, Schema, SchemaVersion, compatibility, namespace_of};
+use records::{Compatibility, Layout, Schema, SchemaVersion, compatibility, namespace_of};
 
 use super::listing::Pages;
 use super::usage::Change;
@@ -92,6 +92,29 @@ impl<'a> Index<'a> {
         Ok(store.get(key::schema(self.family, version)).await?.map(|record| record.value))
     }
 
+    /// The latest version that is this schema.
+    async fn find(
+        &self,
+        store: &impl CatalogueStore,
+        schema: &Schema,
+        summary: Summary,
+    ) -> Result<Option<SchemaVersion>, Failure> {
+        if !Layout::matters_for(schema) {
+            return Ok(self.versions.with_digest(summary.digest).next());
+        }
+        let alike: Vec<_> = self.versions.with_digest(summary.digest).collect();
+        for version in alike {
+            let Some(old) = self.fetch(store, version).await? else { continue };
+            let new = schema.clone();
+            if old.properties == new.properties
+                || store.compute(move || Layout::of(&new).agrees_with(&Layout::of(&old))).await
+            {
+                return Ok(Some(version));
+            }
+        }
+        Ok(None)
+    }
+
     /// The inner error says what keeps `new` from following these versions.
     async fn check(
         &self,
@@ -146,7 +169,11 @@ pub async fn version_of(
     schema: &Schema,
 ) -> Result<SchemaVersion, Failure> {
     let summary = summarize(store, topic, schema).await?;
-    Ok(Index::of_topic(store, topic).await?.versions.find(summary.digest).ok_or_else(|| missing(topic))?)
+    Ok(Index::of_topic(store, topic)
+        .await?
+        .find(store, schema, summary)
+        .await?
+        .ok_or_else(|| missing(topic))?)
 }
 
 /// Whether a producer could bring this schema now.
@@ -158,7 +185,7 @@ pub async fn is_compatible(
 ) -> Result<bool, Failure> {
     let summary = summarize(store, topic, schema).await?;
     let index = Index::of_topic(store, topic).await?;
-    Ok(index.versions.find(summary.digest).is_some() || index.check(store, schema, rule).await?.is_ok())
+    Ok(index.find(store, schema, summary).await?.is_some() || index.check(store, schema, rule).await?.is_ok())
 }
 
 /// Forgets what every version was, but not its number. Messages that name one can no longer be decoded by it.
@@ -199,7 +226,7 @@ pub(super) async fn check_nothing_is_added(
 ) -> Result<(), Failure> {
     let (summary, index) = (summarize(store, topic, schema).await?, Index::of_topic(store, topic).await?);
     let is_new = match usage {
-        SchemaUse::Write => index.versions.find(summary.digest).is_none(),
+        SchemaUse::Write => index.find(store, schema, summary).await?.is_none(),
         SchemaUse::Read => index.versions.live().next().is_none(),
     };
     let reason = "its namespace lets only administrators add a schema (isAllowAutoUpdateSchema)";
@@ -217,7 +244,7 @@ pub async fn admit(
     let summary = summarize(store, topic, schema).await?;
     loop {
         let index = Index::of_topic(store, topic).await?;
-        if let Some(version) = index.versions.find(summary.digest) {
+        if let Some(version) = index.find(store, schema, summary).await? {
             return Ok(version);
         }
         index.check(store, schema, rule).await?.map_err(|reason| unfit(topic, reason))?;

@@ -373,6 +373,40 @@ async fn a_late_deletion_spares_the_next_namespace_of_that_name() {
 }
 
 #[tokio::test]
+async fn a_change_that_only_a_schemas_properties_show_is_checked() {
+    let pair = |encoding: &str| Schema {
+        kind: 15,
+        definition: vec![0; 8].into(),
+        name: String::new(),
+        properties: vec![("kv.encoding.type".into(), encoding.into())],
+    };
+    let silent = Schema { kind: 3, ..schema(json!([{"name": "weight", "type": "int"}])) };
+    let numbered = |number: i32, kind: &str| {
+        let fields = json!([{"number": number, "name": "weight", "type": kind, "label": "LABEL_OPTIONAL"}]);
+        Schema { properties: vec![("__PARSING_INFO__".into(), fields.to_string())], ..silent.clone() }
+    };
+    for (first, changed) in [
+        (pair("INLINE"), pair("SEPARATED")),
+        (pair("SEPARATED"), pair("INLINE")),
+        (numbered(1, "INT32"), numbered(2, "INT32")),
+        (numbered(1, "INT32"), numbered(1, "SINT32")),
+    ] {
+        let store = store();
+        let admit = async |schema, usage, rule| schemas::admit(&store, TOPIC, schema, usage, rule).await.ok();
+        let mut annotated = first.clone();
+        annotated.properties.push(("team".into(), "billing".into()));
+        assert_eq!(admit(&first, SchemaUse::Write, Compatibility::Full).await, Some(0));
+        assert_eq!(admit(&changed, SchemaUse::Write, Compatibility::Full).await, None);
+        assert_eq!(admit(&changed, SchemaUse::Read, Compatibility::Full).await, None);
+        if first.kind == silent.kind {
+            assert_eq!(admit(&silent, SchemaUse::Write, Compatibility::AlwaysIncompatible).await, Some(0));
+        }
+        assert_eq!(admit(&changed, SchemaUse::Write, Compatibility::AlwaysCompatible).await, Some(1));
+        assert_eq!(admit(&annotated, SchemaUse::Write, Compatibility::AlwaysIncompatible).await, Some(0));
+    }
+}
+
+#[tokio::test]
 async fn schemas_get_versions_and_an_incompatible_one_is_refused() {
     let store = store();
     let id = json!({"name": "id", "type": "int"});
