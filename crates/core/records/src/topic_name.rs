@@ -15,7 +15,8 @@ const NON_PERSISTENT: &str = "non-persistent://";
 const NON_PERSISTENT_MARK: &str = " non-persistent:";
 /// The namespace of a topic whose name gives none. It always exists.
 pub const DEFAULT_NAMESPACE: &str = "public/default";
-pub(crate) const PARTITION_INFIX: &str = "-partition-";
+/// What stands between a topic's name and the index of its partition.
+pub const PARTITION_INFIX: &str = "-partition-";
 const MAX_LENGTH: usize = 1024;
 
 /// A topic's name as `tenant/namespace/topic`.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use jsonwebtoken::jwk::Jwk;
+use records::PARTITION_INFIX;
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -64,8 +65,7 @@ impl Provider {
         // A value must not reach beyond its own part of a name.
         let word = |name: &str| {
             let word = claim(claims, name).as_str()?;
-            let reaches_on = word.contains(['/', '*']) || word.contains("-partition-");
-            (!word.is_empty() && !reaches_on && word.trim() == word).then_some(word)
+            (!word.is_empty() && !word.contains(['/', '*']) && word.trim() == word).then_some(word)
         };
         let mut grants = Vec::new();
         for (name, rules) in &self.rights {
@@ -96,7 +96,17 @@ impl Template {
             filled.extend([before, word(name).ok_or("the claim is missing")?]);
             rest = after;
         }
-        (filled + rest).parse()
+        filled += rest;
+        let infixes = |name: &str| {
+            name.as_bytes()
+                .windows(PARTITION_INFIX.len())
+                .filter(|&part| part == PARTITION_INFIX.as_bytes())
+                .count()
+        };
+        if infixes(&filled) > infixes(&self.0) {
+            return Err("the claim makes it name a partition of another topic");
+        }
+        filled.parse()
     }
 }
 
@@ -118,5 +128,20 @@ impl PublishedKeys {
             (json["use"] != "enc").then(|| (json["kid"].as_str().unwrap_or_default().to_owned(), key))
         };
         Ok(Self(set["keys"].as_array().ok_or("it is not a set of keys")?.iter().filter_map(usable).collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_claim_cannot_make_a_template_name_a_partition() {
+        let fill =
+            |template: &str, word| Template(template.into()).fill(|_| Some(word)).ok().map(|grant| grant.0);
+        assert_eq!(fill("a/b/truck-{sub}=produce", "partition-0"), None);
+        assert_eq!(fill("a/b/truck-{sub}=produce", "7-partition-0"), None);
+        assert_eq!(fill("a/b/truck-{sub}=produce", "7").unwrap(), "a/b/truck-7");
+        assert_eq!(fill("a/b/scans-partition-{sub}=produce", "7").unwrap(), "a/b/scans-partition-7");
     }
 }

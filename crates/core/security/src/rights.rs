@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use records::TopicName;
 use records::partitions::partition_of;
+use records::{PARTITION_INFIX, TopicName};
 use serde::{Deserialize, Serialize};
 
 /// Stands for every namespace, and for the cluster itself.
@@ -37,7 +37,13 @@ impl Rights {
         let parent = namespace.and(partition_of(scope)).map(|(parent, _)| parent);
         // A namespace is all the names that go on from it after a slash.
         let start = if namespace.is_none() && !scope.ends_with('*') { &format!("{scope}/") } else { scope };
-        let covers = |key: &&String| key.strip_suffix('*').is_some_and(|prefix| start.starts_with(prefix));
+        // A right on `orders-*` is none on `orders`, whose partitions' names begin so too.
+        let example = scope.replace('*', "0");
+        let whole = namespace.and(partition_of(&example)).map_or(start, |(whole, _)| whole);
+        let begins = |prefix: &str| {
+            whole.starts_with(prefix) || (prefix.contains(PARTITION_INFIX) && start.starts_with(prefix))
+        };
+        let covers = |key: &&String| key.strip_suffix('*').is_some_and(begins);
         [Some(scope), namespace, parent].into_iter().flatten().any(holds)
             || self.0.keys().filter(covers).any(|key| holds(key))
     }

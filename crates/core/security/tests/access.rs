@@ -86,6 +86,8 @@ fn a_right_can_name_a_topic_a_prefix_or_a_tenant() {
         ("non-persistent://a/b/t=produce", "non-persistent://a/b/t-partition-0", "a/b/t"),
         ("non-persistent://a/b/t*=produce", "non-persistent://a/b/truck", "a/b/truck"),
         ("a/b=produce", "non-persistent://a/b/truck", "a/c/truck"),
+        ("a/b/orders-*=produce", "a/b/orders-eu-partition-0", "a/b/orders-partition-0"),
+        ("a/b/orders-partition-*=produce", "a/b/orders-partition-0", "a/b/orders"),
         ("a/b/truck-1-partition-0=produce", "a/b/truck-1-partition-0", "a/b/truck-1"),
         ("a/b/truck-*=produce", "a/b/truck-7", "a/b/trucks"),
         ("a/b/*=produce", "a/b/any", "a/bb/any"),
