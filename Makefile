@@ -39,13 +39,17 @@ long: build
 test-programs: tools
 	cargo test --workspace --locked --no-run
 
+TEST := scripts/total cargo test --workspace --locked --no-fail-fast
+
 ## Run the Rust tests that break real processes under stock clients.
 scenarios: tools
-	scripts/total cargo test --workspace --locked --no-fail-fast --test cluster
+	$(TEST) --test cluster
 
+# Cargo runs one test program at a time, so they go in four groups.
 ## Run all the other Rust tests.
 crate-tests: tools
-	scripts/total cargo test --workspace --locked --no-fail-fast -- --skip scenarios::
+	scripts/together '$(TEST) --lib --bins' '$(TEST) --doc' '$(TEST) --test "*" -- planted_bug' \
+		'$(TEST) --test "*" -- --skip planted_bug --skip scenarios::'
 
 ## Run the cases that tests/cases/ci.txt lists, on the debug build.
 ci-cases: test-programs
