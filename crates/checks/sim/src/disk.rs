@@ -58,6 +58,8 @@ pub struct Platter {
     unsynced_names: Vec<Relink>,
     /// Space that something else has taken.
     ballast: usize,
+    /// What has been written since this was last taken.
+    pub written_bytes: u64,
     /// After this many more writes and syncs they all fail: the node is dying in the middle of a job.
     fuse: Option<u32>,
     newly_synced: Vec<Bytes>,
@@ -247,6 +249,7 @@ impl storage_engine::Disk for Disk {
         });
         let (offset, length_before) = (offset as usize, platter.files[id].bytes.len());
         let fitting = &bytes[..bytes.len().min((length_before + platter.free()).saturating_sub(offset))];
+        platter.written_bytes += fitting.len() as u64;
         if !fitting.is_empty() {
             let file = &mut platter.files[id];
             let end = offset + fitting.len();

@@ -14,6 +14,7 @@ use crate::client::Client;
 use crate::fault::Fault;
 use crate::host::Host;
 use crate::network::Cut;
+use crate::overload::Bottleneck;
 use crate::trace::note;
 use crate::world::World;
 
@@ -29,6 +30,15 @@ pub enum Drill {
     Lease,
     /// One partitioned topic grows, is deleted and has its subscriptions changed, all at once.
     Changes,
+    /// Disks or links carry only half of a steady load. It takes too long for any seed to draw it.
+    Overload(Bottleneck),
+}
+
+impl Drill {
+    /// Whether some topics have producers that send all the time.
+    pub(crate) fn has_steady_load(self) -> bool {
+        matches!(self, Self::Growth | Self::Overload(_))
+    }
 }
 
 const fn within(millis: u64, fault: Fault) -> Drill {
@@ -66,6 +76,7 @@ impl World {
         match drill {
             Drill::Failure(fault, deadline) => self.drill_failure(fault, deadline),
             Drill::Growth => self.drill_growth(),
+            Drill::Overload(bottleneck) => self.drill_overload(bottleneck),
             Drill::Lease => self.drill_lease(),
             Drill::Changes => self.drill_changes(),
             Drill::Separation(separation) => self.drill_separation(separation),

@@ -35,7 +35,7 @@ impl World {
         self.stop(newcomer, false);
         self.expire_lease(newcomer);
         let usual_clients = self.clients.len();
-        self.clients.push(self.workload.steady_client(usual_clients, &mut self.env, &self.scenario));
+        self.clients.push(self.workload.steady_client(usual_clients, 8, 100, &mut self.env, &self.scenario));
         self.run_for(WARM_UP);
         self.start(newcomer);
         self.run_for(VIGIL);

@@ -5,7 +5,7 @@
 //! messages, because the ledger protocol claims that no promise depends on the transport. Only
 //! progress may, so healing breaks every connection that has been tampered with, as TCP would have.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use pulsar_wire::Frame;
 use records::Change;
 
 use crate::agenda::Agenda;
+use crate::capacity::Pipe;
 use crate::dice::Dice;
 use crate::env::Event;
 use crate::host::{Address, Host};
@@ -80,6 +81,9 @@ pub struct Network {
     unplugged: Vec<Host>,
     /// Ends with packets waiting behind a cut.
     parked: Vec<Socket>,
+    /// The links that a drill measures or limits. Without any, no packet's size is worked out.
+    links: BTreeMap<Host, Pipe>,
+    requested_bytes: u64,
 }
 
 impl Socket {
@@ -114,7 +118,25 @@ impl Weather {
 
 impl Network {
     pub fn new(dice: Dice, weather: Weather) -> Self {
-        Self { dice, weather, ends: Vec::new(), cuts: Vec::new(), unplugged: Vec::new(), parked: Vec::new() }
+        Self {
+            dice,
+            weather,
+            ends: Vec::new(),
+            cuts: Vec::new(),
+            unplugged: Vec::new(),
+            parked: Vec::new(),
+            links: BTreeMap::new(),
+            requested_bytes: 0,
+        }
+    }
+
+    pub fn link_of(&mut self, host: Host) -> &mut Pipe {
+        self.links.entry(host).or_default()
+    }
+
+    /// What storage nodes have received, since [`Self::link_of`] was first called.
+    pub fn requested_bytes(&self) -> u64 {
+        self.requested_bytes
     }
 
     pub fn address(&self, socket: Socket) -> Address {
@@ -191,7 +213,9 @@ impl Network {
     }
 
     fn enqueue(&mut self, agenda: &mut Agenda<Event>, to: Socket, packet: Packet) {
-        let due = agenda.now() + self.latency();
+        let link = self.links.get_mut(&self.ends[to.peer().0].address.host);
+        let sending = link.map_or(Duration::ZERO, |link| link.carry(agenda.now(), to.0, packet.bytes()));
+        let due = agenda.now() + sending + self.latency();
         let end = &mut self.ends[to.0];
         end.incoming.push_back((due, packet));
         if !std::mem::replace(&mut end.announced, true) {
@@ -236,6 +260,9 @@ impl Network {
         let (_, packet) = end.incoming.pop_front()?;
         if matches!(packet, Packet::Closed) {
             end.life = Life::Vanished;
+        }
+        if !self.links.is_empty() && matches!(packet, Packet::Request(_)) {
+            self.requested_bytes += packet.bytes();
         }
         Some(packet)
     }
@@ -321,6 +348,19 @@ impl Network {
 }
 
 impl Packet {
+    /// About what it takes on a link.
+    fn bytes(&self) -> u64 {
+        const COMMAND_BYTES: usize = 32;
+        let mut frame = Vec::new();
+        match self {
+            Self::Request(request) => ledger::protocol::encode(request, &mut frame),
+            Self::Reply(reply) => ledger::protocol::encode(reply, &mut frame),
+            Self::Frame(Frame { body: Some(body), .. }) => return (COMMAND_BYTES + body.bytes.len()) as u64,
+            _ => return COMMAND_BYTES as u64,
+        }
+        frame.len() as u64
+    }
+
     fn may_be_tampered_with(&self) -> bool {
         match self {
             Self::Request(Request::Hello(_)) | Self::Reply(Reply::Welcome(_) | Reply::Unwelcome(_)) => false,

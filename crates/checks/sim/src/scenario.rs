@@ -127,9 +127,9 @@ impl Scenario {
         Self::draw_usual(dice).into_drill(drill, dice)
     }
 
-    /// The last topics of the balancer's drill, which only its steady load uses.
+    /// The last topics of a drill, which only its steady load uses.
     pub fn steady_topics(&self) -> Range<usize> {
-        let count = if self.drill == Some(Drill::Growth) { STEADY_PRODUCERS.len() } else { 0 };
+        let count = if self.drill.is_some_and(Drill::has_steady_load) { STEADY_PRODUCERS.len() } else { 0 };
         self.topics.len() - count..self.topics.len()
     }
 
@@ -137,7 +137,7 @@ impl Scenario {
         if drill == Drill::Changes {
             self.settings.shards = 4;
         }
-        if drill == Drill::Growth {
+        if drill.has_steady_load() {
             self.settings.shards = 16;
             self.topics = topics(6 + STEADY_PRODUCERS.len());
         }
@@ -273,7 +273,18 @@ fn topics(count: usize) -> Vec<String> {
 }
 
 /// A storage node draws these anew at each start, since an operator may change any of them.
-pub fn draw_store_settings(dice: &mut Dice) -> storage_engine::Settings {
+pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engine::Settings {
+    if matches!(scenario.drill, Some(Drill::Overload(_))) {
+        // Tiny ones would be the bottleneck. These hold about as many seconds of the load as a real node's do.
+        return storage_engine::Settings {
+            journal_bytes: 2 << 20,
+            segment_bytes: 64 << 10,
+            buffer_bytes: 256 << 10,
+            chunk_bytes: 16 << 10,
+            run_bytes: 4 << 10,
+            ..storage_engine::Settings::tiny()
+        };
+    }
     storage_engine::Settings {
         journal_bytes: dice.scale(4 << 10..=64 << 10),
         segment_bytes: dice.scale(512..=4 << 10),

@@ -107,8 +107,15 @@ impl Workload {
         clients
     }
 
-    /// The load of the balancer's drill: producers that each send one entry at every tick, until they wind down.
-    pub fn steady_client(&mut self, number: usize, env: &mut Env, scenario: &Scenario) -> Client {
+    /// A drill's steady load: producers that each send one entry at every tick, until they wind down.
+    pub fn steady_client(
+        &mut self,
+        number: usize,
+        payload_bytes_max: u64,
+        pending_max: usize,
+        env: &mut Env,
+        scenario: &Scenario,
+    ) -> Client {
         let mut client = self.client(number, env, scenario);
         client.set_tick_millis(STEADY_INTERVAL_MILLIS);
         for (topic, producers) in scenario.steady_topics().zip(STEADY_PRODUCERS) {
@@ -117,8 +124,8 @@ impl Workload {
                     entries: u32::MAX,
                     eagerness: 1.0,
                     burst_max: 1,
-                    payload_bytes_max: 8,
-                    pending_max: 100,
+                    payload_bytes_max,
+                    pending_max,
                     send_timeout: None,
                     damage: 0.0,
                     restlessness: 0.0,

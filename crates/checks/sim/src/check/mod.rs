@@ -371,6 +371,10 @@ impl Checker {
         written.map(|written| &written.payload)
     }
 
+    pub fn entries_logged_in(&self, topic: usize) -> usize {
+        self.topics[topic].log.len()
+    }
+
     pub fn entries_logged(&self) -> usize {
         self.topics.iter().map(|topic| topic.log.len()).sum()
     }

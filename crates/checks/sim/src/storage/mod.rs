@@ -19,6 +19,7 @@ use storage_engine::{
 pub use self::inspection::Inspection;
 use self::reconciling::Reconciling;
 use crate::agenda::Alarm;
+use crate::capacity::Pipe;
 use crate::check::{Word, violated};
 use crate::clock::Clock;
 use crate::dice::Dice;
@@ -53,6 +54,8 @@ pub struct Storage {
     pub rack: Option<usize>,
     pub clock: Clock,
     pub disk: Disk,
+    /// How fast the disk writes. Each queue of jobs is a flow.
+    pub pipe: Pipe,
     /// An old copy of the disk, which a careless operator may restore.
     pub backup: Option<Platter>,
     pub job_micros_max: u64,
@@ -87,6 +90,7 @@ impl Storage {
             rack,
             clock,
             disk: Disk::default(),
+            pipe: Pipe::default(),
             backup: None,
             job_micros_max,
             dice,
@@ -126,7 +130,7 @@ impl Storage {
             name: self.host().name(),
             incarnation: Incarnation(self.dice.any()),
             fresh_disk: DiskId(self.dice.any()),
-            settings: draw_store_settings(&mut self.dice),
+            settings: draw_store_settings(&mut self.dice, scenario),
         };
         let opened = Node::open(&self.disk, setup, self.clock.read(env.now()).time);
         if matches!(opened, Err(OpenError::Full)) && self.disk.platter().is_filled() {
@@ -288,10 +292,14 @@ impl Storage {
                 let Some(job) = process.jobs.remove(&number) else { return Ok(()) };
                 note!(env, "{} runs {:.160}", self.host(), format!("{job:?}"));
                 let jobs = &mut self.process.as_mut().expect("found above").jobs;
-                for outcome in overlap::run(job, jobs, &self.disk, &mut self.dice) {
+                let flow = job.queue() as usize;
+                let outcomes = overlap::run(job, jobs, &self.disk, &mut self.dice);
+                let written = std::mem::take(&mut self.disk.platter().written_bytes);
+                let writing = self.pipe.carry(env.now(), flow, written);
+                for outcome in outcomes {
                     let stage = Stage::Finished(self.after_disk_work(env, outcome)?);
                     let work = Box::new(Work { incarnation, stage });
-                    env.soon(&mut self.dice, 1_000, Event::Work(self.number, work));
+                    env.agenda.after(writing + self.dice.micros(1..=1_000), Event::Work(self.number, work));
                 }
                 env.pass(Moment::DiskWritten, self.host());
             }
