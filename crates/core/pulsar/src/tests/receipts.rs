@@ -21,6 +21,28 @@ fn twins_that_were_lost_are_not_taken_for_the_resends_of_those_that_were_stored(
 }
 
 #[test]
+fn no_error_follows_a_receipt_that_is_withheld() {
+    let mut rig = Rig::new();
+    let send_all = |rig: &mut Rig| {
+        (0..2).for_each(|nth| rig.tell(A, send_with(&metadata("p", 7), nth)));
+        rig.tell(A, Command::DamagedSend(pulsar_wire::SendMessage { sequence_id: 7, ..Default::default() }));
+        rig.tick(1_000);
+        rig.settle();
+        rig.heard(A)
+    };
+    rig.produce(A, producer("p"));
+    assert!(matches!(send_all(&mut rig)[..], [Command::CloseProducer(_)]));
+
+    rig.produce(A, again("p"));
+    let heard = send_all(&mut rig);
+    assert!(
+        matches!(heard[..], [Command::SendReceipt(_), Command::SendReceipt(_), Command::SendError(_), ..]),
+        "{heard:?}"
+    );
+    assert_eq!(rig.stored(), [0, 1]);
+}
+
+#[test]
 fn a_late_receipt_is_withheld_only_from_a_producer_whose_numbers_repeat() {
     for (numbers, millis, receipts) in [([7, 7], 1_000, 0), ([7, 7], 900, 2), ([7, 8], 30_000, 2)] {
         let mut rig = Rig::new();

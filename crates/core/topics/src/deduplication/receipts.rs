@@ -77,6 +77,11 @@ impl Names {
         name.is_unanswered
     }
 
+    /// Whether a receipt has been withheld. An error would be taken for that send's, although it is stored.
+    pub fn is_unanswered(&self, id: NameId) -> bool {
+        self.all.get(&id).map_or_else(|| self.unanswered.contains(&id), |name| name.is_unanswered)
+    }
+
     /// What is left when the topic is deleted. No receipt may follow one that was withheld, even then.
     pub fn after_deletion(&self) -> Self {
         let unanswered = self.all.iter().filter(|(_, name)| name.is_unanswered).map(|(&id, _)| id);

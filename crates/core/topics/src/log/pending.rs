@@ -12,7 +12,7 @@ use ledger::{LedgerId, Now, WallTime};
 use records::SchemaVersion;
 
 use crate::api::admin::{Outcome, RequestId};
-use crate::api::{Address, ClientId, Event, Handle, Redeliver, SeekTarget, SendId};
+use crate::api::{Address, ClientId, Event, Handle, Redeliver, Refusal, SeekTarget, SendId};
 use crate::deduplication::{NameId, Stamp};
 use crate::entries::{LedgerStart, Offset, Summary};
 
@@ -45,6 +45,8 @@ pub enum Action {
     },
     /// Tells a producer or a consumer something.
     Emit(Address, Event<'static>),
+    /// Fails a send of the producer with this name, unless an earlier one has been left without its receipt.
+    Refuse(Address, LedgerId, NameId, Box<(SendId, Refusal)>),
     /// Tells a client to attach again.
     AnnounceEviction(Address),
     /// Answers a consumer that has deleted its subscription, and has been detached without being told.
@@ -87,6 +89,7 @@ impl Action {
     pub fn addressee(&self) -> Option<Address> {
         match *self {
             Self::Emit(address, _)
+            | Self::Refuse(address, ..)
             | Self::AnnounceEviction(address)
             | Self::ProducerAttached { address, .. }
             | Self::AwaitCommit(address)
@@ -101,6 +104,7 @@ impl Action {
         match self {
             Self::Emit(address, _)
             | Self::AnnounceEviction(address)
+            | Self::Refuse(address, ..)
             | Self::Unsubscribed(address, _)
             | Self::Postponed(address, _)
             | Self::Receipt(Publish { address, .. }, ..)

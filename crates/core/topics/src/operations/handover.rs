@@ -120,6 +120,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         Action::Postponed(_, action) => give_up(*action, next_address, events, shared),
         // A producer resends what it has no answer to.
         Action::Emit(_, Event::Stored(..) | Event::SendRefused(..))
+        | Action::Refuse(..)
         | Action::Publish(_)
         | Action::Receipt(..)
         | Action::Resent(_) => {}

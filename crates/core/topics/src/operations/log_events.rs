@@ -46,6 +46,11 @@ pub fn on_confirmed(
             }
             Action::Committed { snapshot_at } => shard.writer.committed(snapshot_at, cx.now.time, cx.log),
             Action::Emit(address, event) => cx.events.emit(address, event),
+            Action::Refuse(address, ledger, name, refused) => {
+                if !shard.table[ledger].producers.names.is_unanswered(name) {
+                    cx.events.emit(address, Event::SendRefused(refused.0, refused.1));
+                }
+            }
             Action::Unsubscribed(address, request_id) => cx.events.emit(address, Event::Done(request_id)),
             Action::AnnounceEviction(address) => cx.shared.announce_eviction(address, None, cx.events),
             Action::ProducerAttached { address, handle, request_id, schema_version } => {

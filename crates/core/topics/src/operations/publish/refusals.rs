@@ -38,7 +38,11 @@ pub fn fail_send(
         probe::reached("publish: a damaged send");
     }
     let refusal = cx.shared.connections.client(address.client).survivable(refusal);
-    shard.pending.after_barrier(cx.log, Action::Emit(address, Event::SendRefused(send, refusal)));
+    let action = match producer {
+        Some((ledger, producer)) => Action::Refuse(address, ledger, producer.name, Box::new((send, refusal))),
+        None => Action::Emit(address, Event::SendRefused(send, refusal)),
+    };
+    shard.pending.after_barrier(cx.log, action);
     if !probe::planted(Bug::StoreAfterFailedSend) && detach::detach(shard, address, cx) {
         shard.pending.after_barrier(cx.log, Action::AnnounceEviction(address));
     }
