@@ -206,7 +206,7 @@ def permissions(_: Path) -> Verdict:
         expectations["a topic's grant holds for it alone"] = wait_until(lambda: open_topics() == topics[:1], 30)
         expectations["and is listed"] = call("GET", f"persistent/{topics[0]}/permissions") == {"clerk": ["produce"]}
         call("DELETE", f"persistent/{topics[0]}?force=true")
-        expectations["it ends with its topic"] = wait_until(lambda: not open_topics(), 10)
+        expectations["it ends with its topic"] = not open_topics()
         wide = "persistent/freight/eu/wide"
         for undoing in f"{wide}/permissions/clerk", f"{wide}/partitions?force=true":
             cluster.http("PUT", f"/admin/v2/{wide}/partitions", cluster.operator, 2)
@@ -223,7 +223,7 @@ def permissions(_: Path) -> Verdict:
         call("POST", "tenants/freight", {"adminRoles": []})
         call("POST", "namespaces/freight/eu/permissions/clerk", ["produce"])
         call("DELETE", "namespaces/freight/eu?force=true")
-        return verdict({**expectations, "grants end with their namespace": wait_until(lambda: not open_topics(), 10)})
+        return verdict({**expectations, "grants end with their namespace": not open_topics()})
 
 
 def refusals_and_audit(_: Path) -> Verdict:

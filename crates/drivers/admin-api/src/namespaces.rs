@@ -18,7 +18,7 @@ use crate::input::{Body, Query};
 use crate::listing::{self, Listed};
 use crate::owner::for_each;
 use crate::path::{NAMESPACE, Names};
-use crate::policies;
+use crate::policies::{self, grants::revoking};
 use crate::route::{Routes, get, post, put};
 use crate::topics::Force;
 
@@ -53,9 +53,9 @@ async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) ->
     let (namespace, asked) = (names.namespace(), api.asked_at().await?);
     let found = namespaces::policies(&api.store, namespace).await;
     let was_recorded = if force {
-        remove_with_topics(&api, namespace, asked).await?
+        revoking(&api, remove_with_topics(&api, namespace, asked)).await??
     } else {
-        namespaces::remove(&api.store, namespace, asked).await?
+        revoking(&api, namespaces::remove(&api.store, namespace, asked)).await??
     };
     if !was_recorded {
         found?;

@@ -21,6 +21,7 @@ use crate::failure::Failure;
 use crate::input::{self, Body, Lenient, Query};
 use crate::listing::{self, Listed};
 use crate::path::{Names, TOPIC};
+use crate::policies::grants::revoking;
 use crate::retention::View;
 use crate::route::{Methods, Routes, get, lookup, post, put};
 use crate::{owner, stats};
@@ -232,11 +233,12 @@ impl Deletion {
 }
 
 async fn remove(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Done {
-    delete_plain(Author(&api.to_the_end()), &names.topic, deletion.is_forced()?).await?;
+    revoking(&api, delete_plain(Author(&api.to_the_end()), &names.topic, deletion.is_forced()?)).await??;
     DONE
 }
 
 async fn remove_partitioned(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Done {
-    delete_partitioned(Author(&api.to_the_end()), &names.topic, deletion.is_forced()?).await?;
+    revoking(&api, delete_partitioned(Author(&api.to_the_end()), &names.topic, deletion.is_forced()?))
+        .await??;
     DONE
 }

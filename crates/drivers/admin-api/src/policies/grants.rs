@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::Json;
-use metadata::catalogue::settings;
+use metadata::catalogue::{grants, settings};
 use records::{Action, Grants, Roles, Settings, TopicName, is_part_of};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -98,6 +98,19 @@ pub async fn await_brokers() -> Done {
         tokio::time::sleep(2 * GRANTS_POLL).await;
     }
     DONE
+}
+
+/// Runs a deletion, and waits for the brokers if grants may have gone with it.
+pub async fn revoking<T>(api: &Api, deletion: impl Future<Output = T>) -> Result<T, Failure> {
+    if credentials::installed().is_none() {
+        return Ok(deletion.await);
+    }
+    let before = grants::version(&api.store).await?;
+    let outcome = deletion.await;
+    if grants::version(&api.store).await != Ok(before) {
+        await_brokers().await?;
+    }
+    Ok(outcome)
 }
 
 async fn read(api: &Api, names: &Names) -> Result<AuthPolicies, Failure> {
