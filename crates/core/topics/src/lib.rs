@@ -22,7 +22,7 @@
 //! - `quirks/` has the workarounds for stock clients, one in each file.
 //! - `cursor/` is what a subscription has acked, and `places.rs` where each reader is.
 //! - `entries/` knows where a topic's entries are and when they were stored.
-//! - `api/`, `settings.rs` and `stored.rs` are plain values.
+//! - `api/`, `settings.rs` and `stored.rs` are plain values, and `prefetch.rs` asks for memory early.
 
 #![warn(missing_docs)]
 
@@ -40,6 +40,7 @@ mod ledger_list;
 mod log;
 mod operations;
 mod places;
+mod prefetch;
 mod quirks;
 mod settings;
 mod shard;

@@ -4,6 +4,7 @@ use ledger::log::{Log, LogEvent};
 use ledger::{LedgerId, ShardId, Time};
 use records::TopicName;
 
+use crate::prefetch::prefetch;
 use crate::api::admin::{self, RequestId, TopicReport};
 use crate::api::{Address, Attach, ClientId, Events, Handle, Request};
 use crate::log::Action;
@@ -152,6 +153,8 @@ impl Topics {
         request: Request,
         cx: &mut Context<impl Log, impl Events>,
     ) {
+        prefetch(self);
+        cx.shared.attachments.prefetch(handle);
         let shard = self.ready();
         if !shard.is_moving {
             requests::route(shard, address, handle, request, cx);

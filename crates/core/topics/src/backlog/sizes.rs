@@ -5,6 +5,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::span::{Detail, Size, Span, Sum, overlap, weigh_each};
+use crate::prefetch::prefetch_end;
 use crate::api::Weight;
 use crate::cursor::Cursor;
 use crate::entries::{Chain, Offset, Window};
@@ -36,6 +37,11 @@ pub enum Standing {
 impl Sizes {
     pub fn end(&self) -> Offset {
         self.fresh_from + self.fresh.len() as u64
+    }
+
+    #[inline]
+    pub fn prefetch_newest(&self) {
+        prefetch_end(&self.fresh);
     }
 
     /// Adds the entry at [`Self::end`].

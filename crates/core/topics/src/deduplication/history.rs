@@ -7,10 +7,13 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::fingerprint::Fingerprint;
+use crate::prefetch::prefetch_back;
 use crate::entries::Offset;
 
 /// Twins are looked for among this many of the newest entries.
 const TWINS_SOUGHT: usize = 64;
+/// So many of the newest entries are tried one by one, before a binary search.
+const NEWEST_TRIED: usize = 8;
 
 /// Stretches of a topic. Most lists of them have one.
 pub type Stretches = SmallVec<[Range<Offset>; 1]>;
@@ -39,6 +42,11 @@ impl History {
     /// Whether it has none.
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    #[inline]
+    pub fn prefetch_newest(&self) {
+        prefetch_back(&self.entries);
     }
 
     /// Adds the newest entry.
@@ -121,7 +129,12 @@ impl History {
     }
 
     fn index_of(&self, offset: Offset) -> usize {
-        self.entries.partition_point(|entry| entry.offset < offset)
+        // A commit asks for the newest few, and a search from the middle would fetch the others from memory.
+        let newer = self.entries.iter().rev().take(NEWEST_TRIED).position(|entry| entry.offset < offset);
+        match newer {
+            Some(newer) => self.len() - newer,
+            None => self.entries.partition_point(|entry| entry.offset < offset),
+        }
     }
 }
 

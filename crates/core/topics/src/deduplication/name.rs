@@ -13,6 +13,7 @@ use super::numbers::{Numbers, Sequence};
 use super::quirks::Count;
 use super::session::Session;
 use super::verdict::Stamp;
+use crate::prefetch::prefetch;
 use crate::api::{Address, Counting, Rate};
 use crate::settings::STORED_BYTE;
 
@@ -126,6 +127,15 @@ impl Name {
             is_saved: false,
             is_changed: false,
         }
+    }
+
+    /// Asks for what a send needs beside the name itself.
+    #[inline]
+    pub fn prefetch_parts(&self) {
+        if let Some(session) = self.session.as_deref() {
+            prefetch(session);
+        }
+        self.history.prefetch_newest();
     }
 
     /// The producer that is attached under it.

@@ -11,6 +11,7 @@ use super::fingerprint::HashKey;
 use super::name::{Name, NameId};
 use super::review::Review;
 use super::session::Stage;
+use crate::prefetch::prefetch_end;
 use crate::api::{Address, Rate};
 use crate::entries::{Bygone, Offset};
 
@@ -56,6 +57,12 @@ impl Names {
     /// The name, if it is remembered.
     pub fn get(&self, id: NameId) -> Option<&Name> {
         self.all.get(&id).map(Box::as_ref)
+    }
+
+    /// Asks for the list of the names that have changed.
+    #[inline]
+    pub fn prefetch_changes(&self) {
+        prefetch_end(&self.changed);
     }
 
     /// How many names are remembered.

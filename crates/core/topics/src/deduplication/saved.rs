@@ -10,6 +10,7 @@ use super::name::{Name, NameId};
 use super::names::Names;
 use super::numbers::Numbers;
 use super::quirks::Count;
+use crate::prefetch::prefetch;
 use crate::entries::Offset;
 use crate::stored::{PossibleZero, Record, SavedAges, SavedCount, SavedEntry, SavedName, SavedNames};
 
@@ -135,6 +136,22 @@ impl Names {
             name.count = Some(Box::new(Count::load(name.count.take(), saved)?));
             Some(())
         })?
+    }
+
+    /// Asks for the names that have changed.
+    #[inline]
+    pub fn prefetch_changed(&self) {
+        for name in self.changed.iter().filter_map(|&id| self.get(id)) {
+            prefetch(name);
+        }
+    }
+
+    /// Asks for their newest fingerprints.
+    #[inline]
+    pub fn prefetch_changed_histories(&self) {
+        for name in self.changed.iter().filter_map(|&id| self.get(id)) {
+            name.history.prefetch_newest();
+        }
     }
 
     /// Whether the state ledger has to be told anything.

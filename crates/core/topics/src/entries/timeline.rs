@@ -13,6 +13,7 @@ use ledger::WallTime;
 
 use super::chain::Offset;
 use super::growth::reserve_sparingly;
+use crate::prefetch::prefetch_end;
 use crate::stored::SavedSpan;
 
 /// Entries that are stored within this many milliseconds share a span from the start.
@@ -62,6 +63,11 @@ impl Timeline {
     /// The offset after the last entry that it knows.
     pub fn end(&self) -> Offset {
         self.last().end
+    }
+
+    #[inline]
+    pub fn prefetch_newest(&self) {
+        prefetch_end(&self.spans);
     }
 
     /// Notes that the entries up to `end` are stored by `now`, and the time that their producer gave them.
@@ -145,7 +151,7 @@ impl Timeline {
 
     /// What is new since the last call.
     pub fn take_changes(&mut self) -> Vec<SavedSpan> {
-        let first = self.spans.partition_point(|span| span.end <= self.saved.end);
+        let first = self.spans.iter().rposition(|span| span.end <= self.saved.end).map_or(0, |last| last + 1);
         let changes = save(self.saved, &self.spans[first..]);
         self.saved = self.last();
         changes

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use ledger::{Payload, WallTime};
 use message::{Body, Metadata};
 
+use crate::prefetch::{prefetch_back, rewind_if_empty};
 use super::chain::Offset;
 
 /// What dispatch needs of an entry's metadata, so that it is parsed once.
@@ -97,6 +98,11 @@ impl Window {
         self.entries.is_empty()
     }
 
+    #[inline]
+    pub fn prefetch_newest(&self) {
+        prefetch_back(&self.entries);
+    }
+
     /// Adds an entry. If it does not follow the last one, the window starts afresh.
     pub fn push(&mut self, offset: Offset, entry: CachedEntry, total: &mut usize) {
         if offset != self.end() {
@@ -114,6 +120,7 @@ impl Window {
         {
             *total -= entry.size();
             self.start += 1;
+            rewind_if_empty(&mut self.entries);
         }
     }
 

@@ -11,6 +11,7 @@ use ledger::log::{Log, Ticket};
 use ledger::{LedgerId, Now, WallTime};
 use records::SchemaVersion;
 
+use crate::prefetch::rewind_if_empty;
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, ClientId, Event, Handle, Redeliver, Refusal, SeekTarget, SendId};
 use crate::deduplication::{NameId, Stamp};
@@ -208,6 +209,7 @@ impl Pending {
             return None;
         }
         let (ticket, confirmation, action) = self.queue.pop_front()?;
+        rewind_if_empty(&mut self.queue);
         assert!(self.arrived <= confirmation, "confirmations arrive in order");
         self.arrived = confirmation;
         if let Action::Publish(publish) = &action {

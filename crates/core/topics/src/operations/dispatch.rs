@@ -44,7 +44,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         ttl: topic.ttl_seconds.map(Duration::from_secs),
         expired_end: expiry.outlived_end,
         may_expire: may_expire && expiry.expired_end == expiry.outlived_end,
-        is_persistent: topic.name.is_persistent(),
+        is_persistent: topic.is_persistent,
         is_moving: shard.is_moving,
         steps_max: cx.shared.budgets.effort.left(|| topic.name.namespace(), cx.now.time).max(steps_min),
         pending: &mut shard.pending,

@@ -10,6 +10,7 @@ use ledger::LedgerId;
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 
+use crate::prefetch::{LastSeen, prefetch};
 use crate::api::{Address, Attachment, ClientId, Handle, Labels};
 use crate::deduplication::NameId;
 use crate::expected_clients::Clients;
@@ -23,11 +24,20 @@ pub struct Attached {
     /// Its topic.
     pub ledger: LedgerId,
     pub party: Party,
+    pub trail: Trail,
     pub labels: Labels,
     /// What it is known by when it returns.
     pub identity: Clients,
     /// What it costs its namespace.
     pub charge: Charge,
+}
+
+/// Where an attachment's last request found what it needed, so that the next can ask for all of that at once.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Trail {
+    pub topic: LastSeen,
+    /// A producer's name, or a consumer's subscription.
+    pub party: LastSeen,
 }
 
 /// What an attachment is to its topic.
@@ -79,10 +89,19 @@ pub struct Attachments {
 pub struct Roster(BTreeMap<Address, Handle>);
 
 impl Attachments {
+    #[inline]
     pub fn get(&self, handle: Handle) -> Option<&Attached> {
         self.by_handle.get(handle)
     }
 
+    #[inline]
+    pub fn prefetch(&self, handle: Handle) {
+        if let Some(attached) = self.get(handle) {
+            prefetch(attached);
+        }
+    }
+
+    #[inline]
     pub fn get_mut(&mut self, handle: Handle) -> Option<&mut Attached> {
         self.by_handle.get_mut(handle)
     }

@@ -24,7 +24,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use self::attachments::Attachments;
-pub use self::attachments::{Attached, Party, Producer, Roster, SubscriptionKey};
+pub use self::attachments::{Attached, Party, Producer, Roster, SubscriptionKey, Trail};
 use self::backlog_pace::{BacklogPace, Publishes};
 pub use self::backlog_pace::{Booking, weight};
 pub use self::budgets::{BudgetStats, Budgets, Demand};

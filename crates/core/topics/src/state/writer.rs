@@ -41,6 +41,10 @@ const IN_FLIGHT_MAX: usize = 16;
 /// A shard with nothing unconfirmed may append this much whatever the window, so that stuck shards stop no other.
 const ASSURED_BYTES: usize = 4 << 10;
 
+/// A commit fetches so many topics from memory at a time, and expects each to add no more than so many bytes.
+const TOPICS_PREFETCHED: usize = 8;
+const USUAL_PROGRESS_BYTES: usize = 128;
+
 /// A commit that has entries yet to be appended.
 #[derive(Debug)]
 struct Commit {
@@ -224,9 +228,7 @@ impl Writer {
     fn begin_commit(&mut self, table: &mut Table, cx: &mut Context<impl Log, impl Events>) {
         self.commit_at = None;
         self.is_urgent = false;
-        while let Some(ledger) = self.unsaved.pop() {
-            Record::write_progress(&mut table[ledger], &mut self.records);
-        }
+        self.write_progress(table);
         if self.records.is_empty() && !self.snapshot_needed {
             return;
         }
@@ -257,6 +259,18 @@ impl Writer {
             Some(Commit { first, next: first, bytes, appended: 0, is_snapshot, unfinished, answers });
         self.in_flight += 1;
         self.is_snapshot_in_flight = is_snapshot;
+    }
+
+    /// Adds what has changed in the topics that were touched.
+    fn write_progress(&mut self, table: &mut Table) {
+        self.records.reserve(self.unsaved.as_slice().len() * USUAL_PROGRESS_BYTES);
+        for ledgers in self.unsaved.as_slice().chunks(TOPICS_PREFETCHED) {
+            table.prefetch_progress(ledgers);
+            for &ledger in ledgers {
+                Record::write_progress(&mut table[ledger], &mut self.records);
+            }
+        }
+        while self.unsaved.pop().is_some() {}
     }
 
     /// Goes on with a snapshot until it is finished, or there is more than an entry of it to append.

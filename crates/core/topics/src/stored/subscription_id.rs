@@ -10,6 +10,12 @@ impl SubscriptionId {
     /// Ids count up from zero and never get this far, so they never run out.
     pub const LIMIT: Self = Self(1 << 63);
 
+    /// How many subscriptions its topic had made before it.
+    #[inline]
+    pub(crate) fn ordinal(self) -> usize {
+        self.0 as usize
+    }
+
     pub(crate) fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }

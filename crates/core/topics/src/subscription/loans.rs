@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::prefetch::{prefetch, prefetch_back, rewind_if_empty};
 use crate::entries::Offset;
 
 #[derive(Debug)]
@@ -19,6 +20,15 @@ impl<T> Default for Loans<T> {
 }
 
 impl<T> Loans<T> {
+    /// Asks for the oldest, and for the newest.
+    #[inline]
+    pub fn prefetch_ends(&self) {
+        if self.queue.capacity() > 0 {
+            prefetch(self.queue.as_slices().0.as_ptr());
+            prefetch_back(&self.queue);
+        }
+    }
+
     pub fn insert(&mut self, offset: Offset, loan: T) {
         let last = self.queue.back().map(|(last, _)| last).or_else(|| self.stragglers.keys().next_back());
         if last.is_none_or(|&last| last < offset) {
@@ -32,6 +42,7 @@ impl<T> Loans<T> {
     pub fn remove(&mut self, offset: Offset) -> Option<T> {
         while self.queue.front().is_some_and(|&(first, _)| first <= offset) {
             let (first, loan) = self.queue.pop_front()?;
+            rewind_if_empty(&mut self.queue);
             if first == offset {
                 return Some(loan);
             }

@@ -49,6 +49,11 @@ impl Sharing {
         }
     }
 
+    #[inline]
+    pub fn prefetch_loans(&self) {
+        self.lent.prefetch_ends();
+    }
+
     /// How many entries are lent or parked.
     pub fn pending(&self) -> usize {
         self.lent.len() + self.parked.len()

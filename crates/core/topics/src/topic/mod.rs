@@ -32,6 +32,7 @@ pub use self::room::TopicBudget;
 use self::room::TopicCharge;
 use self::subscriptions::Subscriptions;
 pub use self::table::Table;
+use crate::prefetch::{prefetch, prefetch_end};
 use crate::api::{Refusal, RefusalKind};
 use crate::backlog::Sizes;
 use crate::deduplication::Piece;
@@ -41,6 +42,9 @@ use crate::places::Places;
 use crate::quirks::Known;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
 use crate::subscription::Subscription;
+
+/// More would push each other out of the cache before their turn.
+const SUBSCRIPTIONS_PREFETCHED: usize = 8;
 
 /// Whether a topic exists, and if not, how much of it is left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +64,8 @@ pub struct Topic {
     /// Counts the topics that the shard has ever had, from 1. It is the ledger id until one of those is reused.
     pub ordinal: u64,
     pub name: TopicName,
+    /// What its name says, which lies elsewhere in memory.
+    pub is_persistent: bool,
     pub life: Life,
     pub entries: Entries,
     pub sizes: Sizes,
@@ -101,6 +107,7 @@ impl Topic {
             ledger,
             ordinal: ledger.0.into(),
             name: TopicName::parse("deleted").expect("the name is well formed"),
+            is_persistent: true,
             life: Life::Deleted,
             entries: Entries::default(),
             sizes: Sizes::default(),
@@ -118,6 +125,27 @@ impl Topic {
             evictions_at: None,
             named_until: None,
             charge: None,
+        }
+    }
+
+    /// Asks for what the topic points to, as far as storing, delivering or saving an entry needs it.
+    #[inline]
+    pub fn prefetch_parts(&self) {
+        self.producers.names.prefetch_changes();
+        prefetch_end(self.entries.chain.links());
+        self.entries.timeline.prefetch_newest();
+        self.entries.tail.prefetch_newest();
+        self.sizes.prefetch_newest();
+        for subscription in self.subscriptions.iter().take(SUBSCRIPTIONS_PREFETCHED) {
+            prefetch::<Subscription>(&raw const **subscription);
+        }
+    }
+
+    /// Asks for what those subscriptions point to in turn.
+    #[inline]
+    pub fn prefetch_loans(&self) {
+        for subscription in self.subscriptions.iter().take(SUBSCRIPTIONS_PREFETCHED) {
+            subscription.dispatcher.prefetch_loans();
         }
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use budget::Limit;
 use ledger::log::Log;
+use smallvec::SmallVec;
 
 use super::throttles::Throttles;
 use crate::api::Events;
@@ -23,8 +24,8 @@ const RATE_POLL: Duration = Duration::from_millis(500);
 /// It derefs to the subscriptions in the order of their ids. No subscription's id or name ever changes.
 #[derive(Debug, Default)]
 pub struct Subscriptions {
-    #[expect(clippy::vec_box, reason = "a removal would otherwise move megabytes")]
-    by_id: Vec<Box<Subscription>>,
+    /// Boxed, since a removal would otherwise move megabytes.
+    by_id: SmallVec<[Box<Subscription>; 4]>,
     /// The same ids, in the order of their names.
     by_name: Vec<SubscriptionId>,
     /// Where in `by_id` a round of dispatch begins.
@@ -56,7 +57,6 @@ impl Subscriptions {
         let place = self.place_of(&subscription.name, subscription.id);
         reserve_sparingly(&mut self.by_name);
         self.by_name.insert(place, subscription.id);
-        reserve_sparingly(&mut self.by_id);
         self.by_id.push(Box::new(subscription));
     }
 
@@ -135,11 +135,18 @@ impl Subscriptions {
     /// Gives back what traffic, and the subscriptions that have gone, have left allocated and empty.
     pub fn shrink(&mut self) {
         self.by_id.iter_mut().for_each(|subscription| subscription.shrink());
-        self.by_id.shrink_to(self.by_id.len() * 2);
+        if self.by_id.capacity() > self.by_id.len() * 2 {
+            self.by_id.shrink_to_fit();
+        }
         self.by_name.shrink_to(self.by_name.len() * 2);
     }
 
+    #[inline]
     fn index_of(&self, id: SubscriptionId) -> Option<usize> {
+        // That is its place unless an earlier one has been removed. A search would fetch the others from memory.
+        if self.by_id.get(id.ordinal()).is_some_and(|subscription| subscription.id == id) {
+            return Some(id.ordinal());
+        }
         self.by_id.binary_search_by_key(&id, |subscription| subscription.id).ok()
     }
 

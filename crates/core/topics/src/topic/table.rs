@@ -10,6 +10,7 @@ use records::TopicName;
 use super::meter::Meter;
 use super::producers::Producers;
 use super::{Life, Topic};
+use crate::prefetch::prefetch;
 use crate::deduplication::Leftovers;
 use crate::entries::{Chain, Late, Numbering};
 use crate::places::Places;
@@ -57,6 +58,15 @@ impl Table {
         self.topics.iter_mut()
     }
 
+    /// Asks for all that a commit reads of these topics. Each pass follows the pointers that the one before has fetched.
+    pub fn prefetch_progress(&self, ledgers: &[LedgerId]) {
+        let topics = || ledgers.iter().map(|&ledger| &self[ledger]);
+        topics().for_each(|topic| prefetch(topic));
+        topics().for_each(Topic::prefetch_parts);
+        topics().for_each(|topic| topic.producers.names.prefetch_changed());
+        topics().for_each(|topic| topic.producers.names.prefetch_changed_histories());
+    }
+
     /// Panics unless the table's indexes agree with its topics.
     pub fn check_invariants(&self) {
         let mut live = 0;
@@ -98,6 +108,7 @@ impl Table {
     pub fn reuse(&mut self, ledger: LedgerId, name: TopicName) {
         self.by_name.insert(name.clone(), ledger);
         let topic = &mut self[ledger];
+        topic.is_persistent = name.is_persistent();
         topic.name = name;
         topic.life = Life::Live;
         topic.meter = Meter::default();

@@ -77,6 +77,12 @@ impl Dispatcher {
         self.next
     }
 
+    /// Asks for the memory that the next delivery or ack needs beside the subscription's own.
+    #[inline]
+    pub fn prefetch_loans(&self) {
+        self.sharing.prefetch_loans();
+    }
+
     pub fn began_at(&self) -> Offset {
         self.began_at
     }
