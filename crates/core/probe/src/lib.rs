@@ -10,12 +10,16 @@
 #![warn(missing_docs)]
 
 mod bug;
+mod flat_path;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 pub use self::bug::Bug;
+pub use self::flat_path::FlatPath;
+#[cfg(feature = "planted-bugs")]
+pub use self::flat_path::set_flat_path;
 
 /// Whether this build has planted bugs and coverage marks at all.
 pub const ENABLED: bool = cfg!(all(feature = "planted-bugs", debug_assertions));
@@ -57,6 +61,12 @@ pub fn is_mark_still() -> bool {
 #[cfg(feature = "planted-bugs")]
 pub fn keep_mark_still() {
     MARK_IS_STILL.get_or_init(|| ());
+}
+
+/// Whether a short cut of the flat path may be taken this time. Always true unless [`ENABLED`].
+#[inline]
+pub fn takes_flat_path() -> bool {
+    !ENABLED || flat_path::draw()
 }
 
 /// Counts a visit to a rare branch.

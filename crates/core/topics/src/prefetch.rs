@@ -19,6 +19,14 @@ pub fn prefetch<T>(value: *const T) {
     line_at(size_of::<T>().saturating_sub(1));
 }
 
+/// Asks for what is in a box, if there is one.
+#[inline]
+pub fn prefetch_boxed<T>(boxed: &Option<Box<T>>) {
+    if let Some(value) = boxed.as_deref() {
+        prefetch(value);
+    }
+}
+
 /// Asks for a list's last item, and for the room behind it.
 #[inline]
 pub fn prefetch_end<T>(items: &[T]) {

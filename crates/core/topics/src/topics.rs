@@ -4,7 +4,6 @@ use ledger::log::{Log, LogEvent};
 use ledger::{LedgerId, ShardId, Time};
 use records::TopicName;
 
-use crate::prefetch::prefetch;
 use crate::api::admin::{self, RequestId, TopicReport};
 use crate::api::{Address, Attach, ClientId, Events, Handle, Request};
 use crate::log::Action;
@@ -15,6 +14,7 @@ use crate::operations::{
     attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, handover, invariants, log_events,
     operator, permits, publish, relayed_requests, report, requests, retention,
 };
+use crate::prefetch::prefetch;
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
 use crate::stored::Host;

@@ -5,10 +5,10 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::span::{Detail, Size, Span, Sum, overlap, weigh_each};
-use crate::prefetch::prefetch_end;
 use crate::api::Weight;
 use crate::cursor::Cursor;
 use crate::entries::{Chain, Offset, Window};
+use crate::prefetch::prefetch_end;
 
 #[derive(Debug, Default)]
 pub struct Sizes {

@@ -25,6 +25,8 @@ pub struct Acked {
 }
 
 impl Acked {
+    pub const NONE: Self = Self { runs: BTreeMap::new(), words: BTreeMap::new(), len: 0 };
+
     /// How many offsets it holds.
     pub fn len(&self) -> u64 {
         self.len

@@ -10,6 +10,7 @@ use self::acked::Acked;
 pub use self::costs::{ACK_SET_WORDS_MAX, RANGE_BYTES, ack_set_bytes};
 use self::partial_acks::{AckSet, PartialAcks};
 use crate::entries::Offset;
+use crate::prefetch::prefetch_boxed;
 use crate::stored::Acks;
 
 /// Clears these bits, as far as the set has them.
@@ -28,16 +29,56 @@ fn clear(set: &mut [i64], Range { start, end }: Range<u32>) {
 pub struct Cursor {
     /// The first entry that is not wholly acked.
     floor: Offset,
-    /// The entries above the floor that are wholly acked.
+    saved_floor: Offset,
+    /// Consumers mostly ack in order, and then there are none.
+    holes: Option<Box<Holes>>,
+}
+
+/// The acks above a cursor's floor.
+#[derive(Debug, Default)]
+struct Holes {
+    /// The entries that are wholly acked.
     above: Acked,
     /// Batches that are acked in part.
     partial: PartialAcks,
-    /// Entries above the floor whose acks the state ledger lacks.
+    /// Entries whose acks the state ledger lacks.
     unsaved: Vec<Offset>,
-    saved_floor: Offset,
+}
+
+impl Holes {
+    const NONE: &Self = &Self { above: Acked::NONE, partial: PartialAcks::NONE, unsaved: Vec::new() };
+
+    /// Keeps the list no longer than what is acked above the floor, even if nobody takes it for a long time.
+    fn tidy_unsaved(&mut self, floor: Offset) {
+        self.unsaved.retain(|&offset| offset >= floor);
+        self.unsaved.sort_unstable();
+        self.unsaved.dedup();
+    }
 }
 
 impl Cursor {
+    #[inline]
+    fn holes(&self) -> &Holes {
+        self.holes.as_deref().unwrap_or(Holes::NONE)
+    }
+
+    fn holes_mut(&mut self) -> &mut Holes {
+        self.holes.get_or_insert_default()
+    }
+
+    #[inline]
+    pub fn prefetch_holes(&self) {
+        prefetch_boxed(&self.holes);
+    }
+
+    /// Gives back the memory for holes, if there are none.
+    pub fn shrink(&mut self) {
+        if self.footprint() == 0 && self.holes().unsaved.is_empty() {
+            self.holes = None;
+        }
+    }
+
+    #[inline]
     pub fn floor(&self) -> Offset {
         self.floor
     }
@@ -46,45 +87,56 @@ impl Cursor {
     #[inline]
     pub fn next_unacked(&self, offset: Offset) -> Offset {
         let offset = offset.max(self.floor);
-        // Consumers mostly ack in order, which leaves nothing above the floor.
-        if self.above.len() == 0 { offset } else { self.above.next_absent(offset) }
+        match &self.holes {
+            Some(holes) if holes.above.len() > 0 => holes.above.next_absent(offset),
+            Some(_) | None => offset,
+        }
     }
 
     pub fn is_acked(&self, offset: Offset) -> bool {
         self.next_unacked(offset) != offset
     }
 
+    #[inline]
     pub fn ack_set(&self, offset: Offset) -> Option<&AckSet> {
-        self.partial.get(offset)
+        self.holes.as_ref()?.partial.get(offset)
+    }
+
+    fn take_ack_set(&mut self, offset: Offset) -> Option<AckSet> {
+        self.holes.as_mut()?.partial.remove(offset)
     }
 
     /// Each batch that is acked in part, oldest first.
     pub fn ack_sets(&self) -> impl Iterator<Item = (Offset, &AckSet)> {
-        self.partial.iter()
+        self.holes().partial.iter()
     }
 
     /// A bit for each entry from `offset` to the next multiple of 64, which is set unless that is wholly acked.
     pub fn unacked_bits(&self, offset: Offset) -> u64 {
         let below_floor = self.floor.saturating_sub(offset).min(64) as u32;
-        !self.above.word(offset / 64) >> (offset % 64) & u64::MAX.unbounded_shl(below_floor)
+        !self.holes().above.word(offset / 64) >> (offset % 64) & u64::MAX.unbounded_shl(below_floor)
     }
 
     /// How many of these entries are not wholly acked.
     pub fn unacked_in(&self, offsets: &Range<Offset>) -> u64 {
         let offsets = offsets.start.max(self.floor)..offsets.end;
-        if offsets.is_empty() { 0 } else { offsets.end - offsets.start - self.above.count_in(&offsets) }
+        if offsets.is_empty() {
+            0
+        } else {
+            offsets.end - offsets.start - self.holes().above.count_in(&offsets)
+        }
     }
 
     /// What its acks cost in its namespace's budget.
     #[inline]
     pub fn footprint(&self) -> usize {
-        self.above.footprint() + self.partial.footprint()
+        self.holes.as_ref().map_or(0, |holes| holes.above.footprint() + holes.partial.footprint())
     }
 
     /// The end of the last entry that has any ack.
     pub fn acked_end(&self) -> Offset {
-        let whole = self.above.end().max(self.floor);
-        self.partial.last().map_or(whole, |last| whole.max(last + 1))
+        let whole = self.holes().above.end().max(self.floor);
+        self.holes().partial.last().map_or(whole, |last| whole.max(last + 1))
     }
 
     /// How many entries before `end` are not wholly acked.
@@ -94,13 +146,13 @@ impl Cursor {
 
     /// The same for the `end` of the whole chain, without a visit to every hole.
     pub fn backlog(&self, end: Offset) -> u64 {
-        end.saturating_sub(self.floor).saturating_sub(self.above.len())
+        end.saturating_sub(self.floor).saturating_sub(self.holes().above.len())
     }
 
     /// The offset just past the oldest `count` unacked entries.
     pub fn after_unacked(&self, count: u64) -> Offset {
         let mut least = self.floor.saturating_add(count);
-        let mut most = least.saturating_add(self.above.len());
+        let mut most = least.saturating_add(self.holes().above.len());
         while least < most {
             let middle = least.midpoint(most);
             if self.unacked_before(middle) < count {
@@ -114,27 +166,27 @@ impl Cursor {
 
     /// How many separate ranges are acked above the floor.
     pub fn ranges(&self) -> usize {
-        self.above.ranges()
+        self.holes().above.ranges()
     }
 
     /// Whether it speaks only of what a chain with this start and end holds.
     pub fn lies_in(&self, held: &RangeInclusive<Offset>) -> bool {
         held.contains(&self.floor)
-            && self.above.end() <= *held.end()
-            && self.partial.last().is_none_or(|offset| offset < *held.end())
+            && self.holes().above.end() <= *held.end()
+            && self.holes().partial.last().is_none_or(|offset| offset < *held.end())
     }
 
     /// Panics unless the acks lie above the floor, and add up to their total.
     pub fn check_invariants(&self) {
-        self.above.check_invariants();
+        self.holes().above.check_invariants();
         assert_eq!(
-            self.above.count_before(self.floor.saturating_add(1)),
+            self.holes().above.count_before(self.floor.saturating_add(1)),
             0,
             "the floor is the first unacked entry"
         );
-        self.partial.check_invariants();
+        self.holes().partial.check_invariants();
         assert!(
-            !self.partial.iter().any(|(offset, _)| self.is_acked(offset)),
+            !self.holes().partial.iter().any(|(offset, _)| self.is_acked(offset)),
             "an acked entry keeps no ack set"
         );
     }
@@ -155,7 +207,7 @@ impl Cursor {
         if self.is_acked(offset) {
             return false;
         }
-        let mut left = self.partial.remove(offset).unwrap_or_else(|| {
+        let mut left = self.take_ack_set(offset).unwrap_or_else(|| {
             let mut all = vec![-1; size.div_ceil(64) as usize];
             clear(&mut all, size..size.next_multiple_of(64));
             all
@@ -168,19 +220,24 @@ impl Cursor {
 
     #[inline]
     fn note_unsaved(&mut self, offset: Offset) {
-        if offset >= self.floor && self.unsaved.last() != Some(&offset) {
-            self.unsaved.push(offset);
-            if self.unsaved.len() == self.unsaved.capacity() {
-                self.tidy_unsaved();
-                self.unsaved.reserve(self.unsaved.len());
+        if let Some(holes) = &mut self.holes
+            && offset >= self.floor
+            && holes.unsaved.last() != Some(&offset)
+        {
+            holes.unsaved.push(offset);
+            if holes.unsaved.len() == holes.unsaved.capacity() {
+                holes.tidy_unsaved(self.floor);
+                holes.unsaved.reserve(holes.unsaved.len());
             }
         }
     }
 
     pub fn ack_before(&mut self, end: Offset) {
         self.floor = self.next_unacked(end);
-        self.above.remove_before(self.floor);
-        self.partial.remove_range(0..self.floor);
+        if let Some(holes) = &mut self.holes {
+            holes.above.remove_before(self.floor);
+            holes.partial.remove_range(0..self.floor);
+        }
     }
 
     /// Makes an entry that is wholly acked wanted again. The state ledger cannot say that, so the cursor must not be saved.
@@ -188,19 +245,20 @@ impl Cursor {
         if offset < self.floor {
             self.lower_floor(offset..offset + 1);
         } else {
-            self.above.remove(offset);
+            self.holes_mut().above.remove(offset);
         }
     }
 
     /// The same for some entries below the floor.
     pub fn lower_floor(&mut self, wanted: Range<Offset>) {
-        self.above.insert(&(wanted.end..self.floor));
+        let still_acked = wanted.end..self.floor;
+        self.holes_mut().above.insert(&still_acked);
         self.floor = wanted.start;
     }
 
     fn ack_part(&mut self, offset: Offset, unacked: &[i64]) -> bool {
         let mut left = unacked.to_vec();
-        if let Some(before) = self.partial.remove(offset) {
+        if let Some(before) = self.take_ack_set(offset) {
             left.truncate(before.len());
             left.iter_mut().zip(before).for_each(|(word, before)| *word &= before);
         }
@@ -214,7 +272,7 @@ impl Cursor {
             return true;
         };
         left.truncate(last + 1);
-        self.partial.insert(offset, left);
+        self.holes_mut().partial.insert(offset, left);
         false
     }
 
@@ -223,19 +281,19 @@ impl Cursor {
             self.ack_before(end);
             return;
         }
-        self.partial.remove_range(start..end);
-        self.above.insert(&(start..end));
+        self.holes_mut().partial.remove_range(start..end);
+        self.holes_mut().above.insert(&(start..end));
     }
 
     pub fn apply(&mut self, acks: Acks) {
         for &(word, bits) in &acks.words {
-            self.above.insert_word(word, bits);
+            self.holes_mut().above.insert_word(word, bits);
         }
         self.ack_before(acks.floor);
         if !acks.words.is_empty() {
-            let batches = self.partial.iter().map(|(offset, _)| offset);
+            let batches = self.holes().partial.iter().map(|(offset, _)| offset);
             for offset in batches.filter(|&offset| self.is_acked(offset)).collect::<Vec<_>>() {
-                self.partial.remove_range(offset..offset + 1);
+                self.holes_mut().partial.remove_range(offset..offset + 1);
             }
         }
         for range in acks.ranges.into_iter().filter(|range| !range.is_empty()) {
@@ -253,22 +311,24 @@ impl Cursor {
     pub fn acks(&self) -> Acks {
         Acks {
             floor: self.floor,
-            ranges: self.above.runs().collect(),
-            words: self.above.words().collect(),
-            partial: self.partial.iter().map(|(offset, unacked)| (offset, unacked.clone())).collect(),
+            ranges: self.holes().above.runs().collect(),
+            words: self.holes().above.words().collect(),
+            partial: self.holes().partial.iter().map(|(offset, unacked)| (offset, unacked.clone())).collect(),
         }
     }
 
     /// What is new since the last call, if anything is.
+    #[inline]
     pub fn take_changes(&mut self) -> Option<Acks> {
-        if self.unsaved.is_empty() && self.saved_floor == self.floor {
+        if self.holes().unsaved.is_empty() && self.saved_floor == self.floor {
             return None;
         }
         self.saved_floor = self.floor;
-        self.tidy_unsaved();
         let mut acks = Acks { floor: self.floor, ..Acks::default() };
-        for offset in std::mem::take(&mut self.unsaved) {
-            match (self.partial.get(offset), acks.ranges.last_mut()) {
+        let Some(holes) = &mut self.holes else { return Some(acks) };
+        holes.tidy_unsaved(self.floor);
+        for offset in std::mem::take(&mut holes.unsaved) {
+            match (holes.partial.get(offset), acks.ranges.last_mut()) {
                 (Some(unacked), _) => acks.partial.push((offset, unacked.clone())),
                 (None, Some(range)) if range.end == offset => range.end += 1,
                 (None, _) => acks.ranges.push(offset..offset + 1),
@@ -279,14 +339,9 @@ impl Cursor {
 
     /// Forgets what is new, for a cursor that is never saved.
     pub fn discard_changes(&mut self) {
-        self.unsaved.clear();
-    }
-
-    /// Keeps the list no longer than what is acked above the floor, even if nobody takes it for a long time.
-    fn tidy_unsaved(&mut self) {
-        self.unsaved.retain(|&offset| offset >= self.floor);
-        self.unsaved.sort_unstable();
-        self.unsaved.dedup();
+        if let Some(holes) = &mut self.holes {
+            holes.unsaved.clear();
+        }
     }
 }
 

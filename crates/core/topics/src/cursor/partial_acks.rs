@@ -17,6 +17,8 @@ pub struct PartialAcks {
 }
 
 impl PartialAcks {
+    pub const NONE: Self = Self { sets: BTreeMap::new(), footprint: 0 };
+
     /// What the sets cost in its namespace's budget.
     pub fn footprint(&self) -> usize {
         self.footprint

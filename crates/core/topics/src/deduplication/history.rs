@@ -7,8 +7,8 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use super::fingerprint::Fingerprint;
-use crate::prefetch::prefetch_back;
 use crate::entries::Offset;
+use crate::prefetch::prefetch_back;
 
 /// Twins are looked for among this many of the newest entries.
 const TWINS_SOUGHT: usize = 64;

@@ -13,8 +13,8 @@ use super::numbers::{Numbers, Sequence};
 use super::quirks::Count;
 use super::session::Session;
 use super::verdict::Stamp;
-use crate::prefetch::prefetch;
 use crate::api::{Address, Counting, Rate};
+use crate::prefetch::prefetch;
 use crate::settings::STORED_BYTE;
 
 /// What a name costs beside its text, its session and its history: itself, and its places in two indexes.

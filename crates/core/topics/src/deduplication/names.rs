@@ -11,9 +11,9 @@ use super::fingerprint::HashKey;
 use super::name::{Name, NameId};
 use super::review::Review;
 use super::session::Stage;
-use crate::prefetch::prefetch_end;
 use crate::api::{Address, Rate};
 use crate::entries::{Bygone, Offset};
+use crate::prefetch::prefetch_end;
 
 /// The name of the *strays*: entries that a takeover found beyond the checkpoint, and that do not say who sent
 /// them, because a replicator or a proxy forwarded them. No producer can have this name.

@@ -10,8 +10,8 @@ use super::name::{Name, NameId};
 use super::names::Names;
 use super::numbers::Numbers;
 use super::quirks::Count;
-use crate::prefetch::prefetch;
 use crate::entries::Offset;
+use crate::prefetch::prefetch;
 use crate::stored::{PossibleZero, Record, SavedAges, SavedCount, SavedEntry, SavedName, SavedNames};
 
 /// About what a name takes in a snapshot beside its text, and what each of its fingerprints takes.

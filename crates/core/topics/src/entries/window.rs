@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use ledger::{Payload, WallTime};
 use message::{Body, Metadata};
 
-use crate::prefetch::{prefetch_back, rewind_if_empty};
 use super::chain::Offset;
+use crate::prefetch::{prefetch_back, rewind_if_empty};
 
 /// What dispatch needs of an entry's metadata, so that it is parsed once.
 #[derive(Clone, Copy, Debug)]

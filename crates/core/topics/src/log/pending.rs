@@ -11,11 +11,11 @@ use ledger::log::{Log, Ticket};
 use ledger::{LedgerId, Now, WallTime};
 use records::SchemaVersion;
 
-use crate::prefetch::rewind_if_empty;
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, ClientId, Event, Handle, Redeliver, Refusal, SeekTarget, SendId};
 use crate::deduplication::{NameId, Stamp};
 use crate::entries::{LedgerStart, Offset, Summary};
+use crate::prefetch::rewind_if_empty;
 
 /// Numbers the appends and barriers that the topics have asked for. Once a confirmation has arrived, this broker is
 /// known to have owned the shard at some time after it was asked for. Tickets would not do: the next one cannot be

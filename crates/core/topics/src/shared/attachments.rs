@@ -10,10 +10,10 @@ use ledger::LedgerId;
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 
-use crate::prefetch::{LastSeen, prefetch};
 use crate::api::{Address, Attachment, ClientId, Handle, Labels};
 use crate::deduplication::NameId;
 use crate::expected_clients::Clients;
+use crate::prefetch::{LastSeen, prefetch};
 use crate::quirks::Presence;
 use crate::stored::SubscriptionId;
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::prefetch::{prefetch, prefetch_back, rewind_if_empty};
 use crate::entries::Offset;
+use crate::prefetch::{prefetch, prefetch_back, rewind_if_empty};
 
 #[derive(Debug)]
 pub struct Loans<T> {
@@ -29,9 +29,15 @@ impl<T> Loans<T> {
         }
     }
 
+    /// The highest offset.
+    #[inline]
+    pub fn last(&self) -> Option<Offset> {
+        self.queue.back().map(|(last, _)| last).or_else(|| self.stragglers.keys().next_back()).copied()
+    }
+
+    #[inline]
     pub fn insert(&mut self, offset: Offset, loan: T) {
-        let last = self.queue.back().map(|(last, _)| last).or_else(|| self.stragglers.keys().next_back());
-        if last.is_none_or(|&last| last < offset) {
+        if self.last().is_none_or(|last| last < offset) {
             self.queue.push_back((offset, loan));
         } else {
             self.remove(offset);

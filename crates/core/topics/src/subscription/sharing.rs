@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::loans::Loans;
 use crate::api::Handle;
@@ -27,23 +27,89 @@ struct Key {
 #[derive(Debug, Default)]
 pub struct Sharing {
     lent: Loans<(Handle, Slot)>,
-    parked: BTreeMap<Offset, Slot>,
-    keys: FxHashMap<u16, Key>,
-    redeliveries: BTreeMap<Offset, u32>,
+    /// Without it, no entry waits, and each key's entries are with the consumer that would get its next.
+    waiting: Option<Box<Waiting>>,
     /// Something has happened that may let a parked entry go.
     pub may_unpark: bool,
 }
 
+/// The entries that wait, and what tells which others must.
+#[derive(Debug, Default)]
+struct Waiting {
+    parked: BTreeMap<Offset, Slot>,
+    keys: FxHashMap<u16, Key>,
+    redeliveries: BTreeMap<Offset, u32>,
+    /// The entries that were lent when the consumers last changed lie before this.
+    regrouped_end: Offset,
+}
+
+impl Waiting {
+    const NONE: &Self = &Self {
+        parked: BTreeMap::new(),
+        keys: FxHashMap::with_hasher(FxBuildHasher),
+        redeliveries: BTreeMap::new(),
+        regrouped_end: 0,
+    };
+
+    fn count_loan(&mut self, slot: Slot, borrower: Handle) {
+        self.update_key(slot, |key| {
+            key.borrower = borrower;
+            key.lent += 1;
+        });
+    }
+
+    fn update_key(&mut self, slot: Slot, update: impl FnOnce(&mut Key)) {
+        let Some(slot) = slot else { return };
+        let key = self.keys.entry(slot).or_default();
+        update(key);
+        if key.lent == 0 && key.parked == 0 {
+            self.keys.remove(&slot);
+        }
+    }
+}
+
 impl Sharing {
+    #[inline]
+    fn waiting(&self) -> &Waiting {
+        self.waiting.as_deref().unwrap_or(Waiting::NONE)
+    }
+
+    /// Begins to count each key's entries, if it has not yet.
+    fn waiting_mut(&mut self) -> &mut Waiting {
+        self.waiting.get_or_insert_with(|| {
+            let mut waiting = Box::<Waiting>::default();
+            for (_, &(borrower, slot)) in self.lent.iter() {
+                waiting.count_loan(slot, borrower);
+            }
+            waiting
+        })
+    }
+
+    /// The consumers have changed.
+    pub fn note_regrouped(&mut self) {
+        if let Some(last) = self.lent.last() {
+            self.waiting_mut().regrouped_end = last + 1;
+        }
+    }
+
     /// Forgets where everything is, when no consumer is left.
     pub fn restart(&mut self) {
-        *self = Self { redeliveries: std::mem::take(&mut self.redeliveries), ..Self::default() };
+        let earlier = std::mem::take(self).waiting;
+        if let Some(earlier) = earlier.filter(|earlier| !earlier.redeliveries.is_empty()) {
+            self.waiting_mut().redeliveries = earlier.redeliveries;
+        }
     }
 
     /// A map that has been emptied keeps its last node.
     pub fn shrink(&mut self) {
         self.lent.shrink();
-        self.keys.shrink_to(self.keys.len() * 2);
+        let oldest_lent = self.lent.iter().next().map_or(Offset::MAX, |(&offset, _)| offset);
+        self.waiting.take_if(|waiting| {
+            waiting.keys.shrink_to(waiting.keys.len() * 2);
+            waiting.parked.is_empty()
+                && waiting.redeliveries.is_empty()
+                && waiting.regrouped_end <= oldest_lent
+        });
         if self.oldest().is_none() {
             *self = Self::default();
         }
@@ -55,13 +121,14 @@ impl Sharing {
     }
 
     /// How many entries are lent or parked.
+    #[inline]
     pub fn pending(&self) -> usize {
-        self.lent.len() + self.parked.len()
+        self.lent.len() + self.waiting().parked.len()
     }
 
     /// Whether an entry is lent or parked.
     pub fn is_pending(&self, offset: Offset) -> bool {
-        self.lent.get(offset).is_some() || self.parked.contains_key(&offset)
+        self.lent.get(offset).is_some() || self.waiting().parked.contains_key(&offset)
     }
 
     pub fn is_lent_to(&self, offset: Offset, consumer: Handle) -> bool {
@@ -69,70 +136,84 @@ impl Sharing {
     }
 
     /// How many entries have a count of redeliveries.
+    #[inline]
     pub fn redelivered(&self) -> usize {
-        self.redeliveries.len()
+        self.waiting().redeliveries.len()
     }
 
+    #[inline]
     pub fn parked(&self) -> usize {
-        self.parked.len()
+        self.waiting().parked.len()
     }
 
     /// The entries that are lent or parked.
     pub fn pending_offsets(&self) -> impl Iterator<Item = Offset> {
-        self.lent.iter().map(|(offset, _)| offset).chain(self.parked.keys()).copied()
+        self.lent.iter().map(|(offset, _)| offset).chain(self.waiting().parked.keys()).copied()
     }
 
     pub fn next_parked(&self, from: Offset) -> Option<(Offset, Slot)> {
-        self.parked.range(from..).next().map(|(&offset, &slot)| (offset, slot))
+        self.waiting().parked.range(from..).next().map(|(&offset, &slot)| (offset, slot))
     }
 
     pub fn last_parked_before(&self, end: Offset) -> Option<Offset> {
-        self.parked.range(..end).next_back().map(|(&offset, _)| offset)
+        self.waiting().parked.range(..end).next_back().map(|(&offset, _)| offset)
     }
 
+    #[inline]
     pub fn redeliveries(&self, offset: Offset) -> u32 {
-        self.redeliveries.get(&offset).copied().unwrap_or(0)
+        self.waiting.as_ref().and_then(|waiting| waiting.redeliveries.get(&offset)).copied().unwrap_or(0)
     }
 
     /// Whether earlier entries of the slot wait, so that a new one must queue behind them.
+    #[inline]
     pub fn has_parked(&self, slot: Slot) -> bool {
         self.key(slot).is_some_and(|key| key.parked > 0)
     }
 
     /// Who has been lent entries of the slot.
+    #[inline]
     pub fn borrower(&self, slot: Slot) -> Option<Handle> {
         self.key(slot).filter(|key| key.lent > 0).map(|key| key.borrower)
     }
 
+    #[inline]
     pub fn lend(&mut self, offset: Offset, slot: Slot, borrower: Handle) {
         self.lent.insert(offset, (borrower, slot));
-        self.update_key(slot, |key| {
-            key.borrower = borrower;
-            key.lent += 1;
-        });
+        if let Some(waiting) = &mut self.waiting {
+            waiting.count_loan(slot, borrower);
+        } else if !probe::takes_flat_path() {
+            self.waiting_mut();
+        }
     }
 
     pub fn park(&mut self, offset: Offset, slot: Slot) {
-        self.parked.insert(offset, slot);
-        self.update_key(slot, |key| key.parked += 1);
+        let waiting = self.waiting_mut();
+        waiting.parked.insert(offset, slot);
+        waiting.update_key(slot, |key| key.parked += 1);
     }
 
     pub fn unpark(&mut self, offset: Offset) {
-        if let Some(slot) = self.parked.remove(&offset) {
-            self.update_key(slot, |key| key.parked -= 1);
+        if let Some(waiting) = &mut self.waiting
+            && let Some(slot) = waiting.parked.remove(&offset)
+        {
+            waiting.update_key(slot, |key| key.parked -= 1);
         }
     }
 
     /// Forgets the parked entries of each slot, and returns those slots. One that has a refused entry is left alone, since
     /// its count must stay. Nothing is forgotten while any entry's slot is unknown.
     pub fn forget_parked(&mut self) -> BTreeSet<u16> {
-        let Some(mut slots) = self.parked.values().copied().collect::<Option<BTreeSet<u16>>>() else {
+        let Some(mut slots) = self.waiting().parked.values().copied().collect::<Option<BTreeSet<u16>>>()
+        else {
             return BTreeSet::new();
         };
-        for slot in self.redeliveries.keys().filter_map(|offset| *self.parked.get(offset)?) {
+        for slot in
+            self.waiting().redeliveries.keys().filter_map(|offset| *self.waiting().parked.get(offset)?)
+        {
             slots.remove(&slot);
         }
-        let forgotten = self.parked.iter().filter(|(_, slot)| slot.is_some_and(|slot| slots.contains(&slot)));
+        let forgotten =
+            self.waiting().parked.iter().filter(|(_, slot)| slot.is_some_and(|slot| slots.contains(&slot)));
         for offset in forgotten.map(|(&offset, _)| offset).collect::<Vec<_>>() {
             self.unpark(offset);
         }
@@ -167,15 +248,19 @@ impl Sharing {
         self.park(offset, slot);
         self.may_unpark = true;
         if counted {
-            self.redeliveries.insert(offset, self.redeliveries(offset).saturating_add(1));
+            let count = self.waiting_mut().redeliveries.entry(offset).or_default();
+            *count = count.saturating_add(1);
         }
         true
     }
 
     /// Forgets an entry that is acked. Returns who had it.
+    #[inline]
     pub fn settle(&mut self, offset: Offset) -> Option<Handle> {
-        self.redeliveries.remove(&offset);
-        self.unpark(offset);
+        if let Some(waiting) = &mut self.waiting {
+            waiting.redeliveries.remove(&offset);
+            self.unpark(offset);
+        }
         self.unlend(offset)
     }
 
@@ -183,8 +268,8 @@ impl Sharing {
     pub fn oldest(&self) -> Option<Offset> {
         [
             self.lent.iter().next().map(|(offset, _)| offset),
-            self.parked.keys().next(),
-            self.redeliveries.keys().next(),
+            self.waiting().parked.keys().next(),
+            self.waiting().redeliveries.keys().next(),
         ]
         .into_iter()
         .flatten()
@@ -196,36 +281,31 @@ impl Sharing {
     pub fn check_invariants(&self) {
         let mut recount = BTreeMap::<u16, (u32, u32)>::new();
         for (offset, &(_, slot)) in self.lent.iter() {
-            assert!(!self.parked.contains_key(offset), "an entry is in one place");
+            assert!(!self.waiting().parked.contains_key(offset), "an entry is in one place");
             if let Some(slot) = slot {
                 recount.entry(slot).or_default().0 += 1;
             }
         }
-        for &slot in self.parked.values().flatten() {
+        for &slot in self.waiting().parked.values().flatten() {
             recount.entry(slot).or_default().1 += 1;
         }
         let kept: BTreeMap<_, _> =
-            self.keys.iter().map(|(&slot, key)| (slot, (key.lent, key.parked))).collect();
+            self.waiting().keys.iter().map(|(&slot, key)| (slot, (key.lent, key.parked))).collect();
         assert_eq!(kept, recount, "each key counts its lent and parked entries");
     }
 
+    #[inline]
     fn unlend(&mut self, offset: Offset) -> Option<Handle> {
         let (borrower, slot) = self.lent.remove(offset)?;
-        self.update_key(slot, |key| key.lent -= 1);
-        self.may_unpark |= self.key(slot).is_some_and(|key| key.lent == 0);
+        if let Some(waiting) = &mut self.waiting {
+            waiting.update_key(slot, |key| key.lent -= 1);
+            self.may_unpark |= self.key(slot).is_some_and(|key| key.lent == 0);
+        }
         Some(borrower)
     }
 
+    #[inline]
     fn key(&self, slot: Slot) -> Option<&Key> {
-        self.keys.get(&slot?)
-    }
-
-    fn update_key(&mut self, slot: Slot, update: impl FnOnce(&mut Key)) {
-        let Some(slot) = slot else { return };
-        let key = self.keys.entry(slot).or_default();
-        update(key);
-        if key.lent == 0 && key.parked == 0 {
-            self.keys.remove(&slot);
-        }
+        self.waiting.as_ref()?.keys.get(&slot?)
     }
 }

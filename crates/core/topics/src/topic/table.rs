@@ -10,10 +10,10 @@ use records::TopicName;
 use super::meter::Meter;
 use super::producers::Producers;
 use super::{Life, Topic};
-use crate::prefetch::prefetch;
 use crate::deduplication::Leftovers;
 use crate::entries::{Chain, Late, Numbering};
 use crate::places::Places;
+use crate::prefetch::prefetch;
 use crate::shared::SubscriptionKey;
 use crate::subscription::Subscription;
 

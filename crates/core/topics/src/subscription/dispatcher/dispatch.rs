@@ -141,9 +141,9 @@ impl Dispatcher {
                 if slot.is_some() { continue } else { break }
             };
             let Some(taker) = self.keeper(parts, taker, offset, round) else { continue };
-            let Some(entry) = self.fetcher.get(offset, round.tail) else {
+            let Some(entry) = self.entry_at(offset, round.tail) else {
                 let last = self.sharing.last_parked_before(offset + PARKED_READ_ENTRIES).unwrap_or(offset);
-                self.fetcher.request(parts.id, offset..last + 1, round);
+                self.fetcher().request(parts.id, offset..last + 1, round);
                 return false;
             };
             if slot.is_none() && parts.consumers.kind() == SubscriptionKind::KeyShared {
@@ -179,7 +179,9 @@ impl Dispatcher {
             let offset = parts.cursor.next_unacked(self.next);
             let is_spare = self.chunks.is_some() && !round.cx.shared.are_reads_tight();
             let wanted = if is_spare { self.oldest_wanted(parts.consumers, offset) } else { offset };
-            self.fetcher.window.drop_before(wanted, &mut round.cx.shared.stats.read_bytes);
+            if let Some(fetcher) = &mut self.fetcher {
+                fetcher.window.drop_before(wanted, &mut round.cx.shared.stats.read_bytes);
+            }
             if self.awaits_first_deliveries(parts, round)
                 || offset >= round.chain.readable_end()
                 || parts.is_in_doubt(offset, round)
@@ -201,8 +203,8 @@ impl Dispatcher {
                 self.next = end;
                 continue;
             }
-            let Some(entry) = self.fetcher.get(offset, round.tail) else {
-                self.fetcher.request(parts.id, offset..offset + parts.read_ahead(), round);
+            let Some(entry) = self.entry_at(offset, round.tail) else {
+                self.fetcher().request(parts.id, offset..offset + parts.read_ahead(), round);
                 return;
             };
             if entry.summary.deliver_at > WallTime(0) {

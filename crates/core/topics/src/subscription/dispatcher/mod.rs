@@ -20,6 +20,8 @@ mod send_chunks;
 mod send_delayed;
 mod stalled_keys;
 
+use std::borrow::Cow;
+
 use ledger::WallTime;
 
 pub use self::parts::Parts;
@@ -32,7 +34,7 @@ use super::postponed::Postponed;
 use super::sharing::Sharing;
 use super::stall::Stall;
 use crate::cursor::Cursor;
-use crate::entries::{Offset, Timeline};
+use crate::entries::{CachedEntry, Offset, Timeline, Window};
 use crate::log::Confirmation;
 
 #[derive(Debug, Default)]
@@ -40,8 +42,8 @@ pub struct Dispatcher {
     /// The first entry that has not been offered to the consumers.
     next: Offset,
     sharing: Sharing,
-    /// Reads the entries in their order.
-    fetcher: Fetcher,
+    /// Reads the entries in their order. One that keeps up needs none.
+    fetcher: Option<Box<Fetcher>>,
     /// Only while there are consumers, and entries that wait for their time.
     delays: Option<Box<Delays>>,
     /// Where the delayed entries are, for whoever starts to read afresh.
@@ -96,6 +98,12 @@ impl Dispatcher {
         self.sharing.may_unpark = true;
     }
 
+    /// Its consumers have changed, so that a key may now belong to another than has its entries.
+    pub(super) fn note_regrouped(&mut self) {
+        self.sharing.note_regrouped();
+        self.note_ready();
+    }
+
     pub fn postponed(&self) -> &Postponed {
         &self.postponed
     }
@@ -106,7 +114,16 @@ impl Dispatcher {
 
     /// The read of the entries in their order, which a seek uses too.
     pub fn fetcher(&mut self) -> &mut Fetcher {
-        &mut self.fetcher
+        self.fetcher.get_or_insert_default()
+    }
+
+    /// An entry that the tail cache or that read has.
+    #[inline]
+    fn entry_at<'a>(&self, offset: Offset, tail: &'a Window) -> Option<Cow<'a, CachedEntry>> {
+        match &self.fetcher {
+            Some(fetcher) => fetcher.get(offset, tail),
+            None => tail.get(offset).map(Cow::Borrowed),
+        }
     }
 
     /// About how many entries wait for their time.
@@ -122,13 +139,19 @@ impl Dispatcher {
     /// Its reads: one for the entries in their order, one for the delayed ones, and one for passed chunks.
     pub fn fetchers(&self) -> impl Iterator<Item = &Fetcher> {
         let chunks = self.chunks.as_ref().map(|chunks| &chunks.fetcher);
-        std::iter::once(&self.fetcher).chain(self.delays.as_ref().map(|delays| &delays.fetcher)).chain(chunks)
+        self.fetcher
+            .as_deref()
+            .into_iter()
+            .chain(self.delays.as_ref().map(|delays| &delays.fetcher))
+            .chain(chunks)
     }
 
     /// The same, to be changed.
     pub fn fetchers_mut(&mut self) -> impl Iterator<Item = &mut Fetcher> {
         let chunks = self.chunks.as_mut().map(|chunks| &mut chunks.fetcher);
-        std::iter::once(&mut self.fetcher)
+        self.fetcher
+            .as_deref_mut()
+            .into_iter()
             .chain(self.delays.as_mut().map(|delays| &mut delays.fetcher))
             .chain(chunks)
     }
@@ -148,7 +171,8 @@ impl Dispatcher {
 
     /// The end of the entries that it has offered to its consumers, or has read for them.
     pub fn read_end(&self) -> Offset {
-        if self.fetcher.window.is_empty() { self.next } else { self.next.max(self.fetcher.window.end()) }
+        let fetcher = self.fetcher.as_ref().filter(|fetcher| !fetcher.window.is_empty());
+        fetcher.map_or(self.next, |fetcher| self.next.max(fetcher.window.end()))
     }
 
     /// The entries that are with a Shared or Key_Shared consumer, or wait for one.
@@ -187,7 +211,9 @@ impl Dispatcher {
 
     pub(super) fn shrink(&mut self, cursor: &Cursor) {
         self.sharing.shrink();
-        self.fetcher.window.shrink();
+        if let Some(fetcher) = &mut self.fetcher {
+            fetcher.window.shrink();
+        }
         self.update_charges(cursor);
     }
 

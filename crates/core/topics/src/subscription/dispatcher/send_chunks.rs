@@ -128,7 +128,7 @@ impl Dispatcher {
             Some((_, offsets)) => {
                 if round.cx.shared.are_reads_tight() {
                     // What has been read ahead waits for this parcel, and must not keep the budget from it.
-                    self.fetcher.window.clear(&mut round.cx.shared.stats.read_bytes);
+                    self.fetcher.get_or_insert_default().window.clear(&mut round.cx.shared.stats.read_bytes);
                 }
                 chunks.fetcher.request(parts.id, offsets, round);
             }
