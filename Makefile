@@ -78,7 +78,7 @@ fixture: build
 ## Simulate fresh seeds on every core, and print how often each fault and rare branch was reached.
 SEEDS ?= 100000
 soak: tools
-	cargo run --profile soak --locked -p sim -- --seeds $(SEEDS)
+	cargo run --profile soak --locked -p sim -- --seeds $(SEEDS) --compare-paths
 
 ## Print a digest of what the fixed seeds do. A change that only moves code leaves it as it was.
 fingerprint: tools
@@ -86,7 +86,7 @@ fingerprint: tools
 
 ## Print the whole trace of one seed: make replay SEED=7.
 replay: tools
-	cargo run --quiet --profile soak --locked -p sim -- --replay $(SEED)
+	cargo run --quiet --profile soak --locked -p sim -- --replay $(SEED) --compare-paths
 
 ## Check the protocol's model at the sizes that are too large for `make test`.
 model: tools

@@ -104,6 +104,9 @@ impl Env {
         let packet = self.network.receive(&mut self.agenda, socket)?;
         let (from, to) = (self.network.address(socket.peer()).host, self.network.address(socket).host);
         self.trace.stir((self.agenda.now().0, socket));
+        if let Packet::Frame(frame) = &packet {
+            self.trace.stir_contents(frame);
+        }
         note!(self, "{to} hears from {from} {socket:?}: {packet}");
         Some(packet)
     }

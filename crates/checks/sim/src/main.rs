@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use probe::Bug;
-use sim::{Fault, Run, Soak};
+use sim::{Fault, Report, Run, Soak};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -38,9 +38,16 @@ struct Args {
     /// Only these faults, such as drain-storage,kill-broker, in place of the ones that each seed would draw.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Run each seed three times, with the flat path off, taken at random and on, and fail if the runs differ.
+    #[arg(long)]
+    compare_paths: bool,
 }
 
 impl Args {
+    fn way_to_run(&self) -> fn(Run) -> Report {
+        if self.compare_paths { Run::compare_paths } else { Run::execute }
+    }
+
     fn faults(&self) -> Option<&'static [Fault]> {
         (!self.faults.is_empty()).then(|| &*self.faults.clone().leak())
     }
@@ -60,7 +67,8 @@ fn main() -> ExitCode {
 }
 
 fn replay(seed: u64, args: &Args, last_lines: usize) -> bool {
-    let report = Run { bug: args.bug, faults: args.faults(), traced: true, ..Run::new(seed) }.execute();
+    let report =
+        args.way_to_run()(Run { bug: args.bug, faults: args.faults(), traced: true, ..Run::new(seed) });
     let lines: Vec<_> = report.trace.lines().collect();
     println!("{}", lines[lines.len().saturating_sub(last_lines)..].join("\n"));
     match &report.violation {
@@ -82,7 +90,7 @@ fn soak(args: &Args) -> bool {
         threads,
         failures_max: args.failures,
     }
-    .execute();
+    .execute_by(args.way_to_run());
     println!(
         "{tally}\n{} seeds, {} failed, in {:.1?}: {} events, {} entries, {} simulated hours",
         tally.seeds,

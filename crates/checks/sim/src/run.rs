@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
-use probe::Bug;
+use probe::{Bug, FlatPath};
 
 use crate::check::{Promise, Violation};
 use crate::client::Kind;
@@ -34,6 +34,8 @@ pub struct Run {
     pub drill: Option<Drill>,
     /// Every client is of this family, and every topic has a reader that seeks all the time.
     pub seekers: Option<Kind>,
+    /// It must make no difference. The seeds take each way in turn.
+    pub flat_path: FlatPath,
     /// Whether to keep a trace in words, which is many times slower.
     pub traced: bool,
 }
@@ -43,6 +45,8 @@ pub struct Report {
     pub violation: Option<Violation>,
     /// A hash of when each message arrived where.
     pub fingerprint: u64,
+    /// A hash of the commands that clients and brokers sent each other.
+    pub contents: u64,
     pub trace: String,
     pub events: u64,
     pub entries: usize,
@@ -67,8 +71,25 @@ impl Run {
             is_short_of_steps: false,
             drill: None,
             seekers: None,
+            flat_path: flat_paths(seed)[(seed % 3) as usize],
             traced: false,
         }
+    }
+
+    /// Runs it with the flat path off, taken at random, and on. It fails if any of those does, or if they differ.
+    pub fn compare_paths(self) -> Report {
+        let [off, at_random, on] =
+            flat_paths(self.seed).map(|flat_path| Self { flat_path, ..self }.execute());
+        let outcome = |report: &Report| (report.fingerprint, report.contents, report.violation.clone());
+        let mut others = [("off", off), ("taken at random", at_random)].into_iter();
+        let Some((way, other)) = others.find(|(_, other)| outcome(other) != outcome(&on)) else { return on };
+        let mut evidence = format!("the run differs with the flat path {way}");
+        if let Some((with, without)) =
+            on.trace.lines().zip(other.trace.lines()).find(|(one, other)| one != other)
+        {
+            evidence += &format!(", first here:\n  on: {with}\n  {way}: {without}");
+        }
+        Report { violation: Some(Violation { promise: Promise::SamePaths, evidence }), ..on }
     }
 
     pub fn execute(self) -> Report {
@@ -100,13 +121,29 @@ impl Run {
             world.events_max /= 10;
         }
         probe::plant(self.bug);
+        probe::set_flat_path(self.flat_path);
         let violation = catch(|| world.live());
         probe::plant(None);
+        probe::set_flat_path(FlatPath::On);
+        let contents = world.env.trace.contents();
         let (entries, virtual_seconds) = (world.env.checker.entries_logged(), world.env.now().0 / 1_000_000);
         let (fingerprint, trace) = world.env.trace.finish();
         let reached = probe::take_reached();
-        Report { violation, fingerprint, trace, events: world.events, entries, virtual_seconds, reached }
+        Report {
+            violation,
+            fingerprint,
+            contents,
+            trace,
+            events: world.events,
+            entries,
+            virtual_seconds,
+            reached,
+        }
     }
+}
+
+fn flat_paths(seed: u64) -> [FlatPath; 3] {
+    [FlatPath::Off, FlatPath::AtRandom(seed), FlatPath::On]
 }
 
 /// A failed check unwinds with its violation. Any other panic is a node's broken invariant.

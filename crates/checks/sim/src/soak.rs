@@ -41,6 +41,11 @@ pub struct Tally {
 
 impl Soak {
     pub fn execute(&self) -> Tally {
+        self.execute_by(Run::execute)
+    }
+
+    /// The same, with this way to run a seed.
+    pub fn execute_by(&self, execute: fn(Run) -> Report) -> Tally {
         let next = AtomicU64::new(self.seeds.start);
         let (sender, reports) = mpsc::sync_channel(self.threads);
         std::thread::scope(|scope| {
@@ -51,7 +56,7 @@ impl Soak {
                     for seed in seeds.take_while(|seed| self.seeds.contains(seed)) {
                         let _ = sender.send((
                             seed,
-                            Run { bug: self.bug, faults: self.faults, ..Run::new(seed) }.execute(),
+                            execute(Run { bug: self.bug, faults: self.faults, ..Run::new(seed) }),
                         ));
                     }
                 });

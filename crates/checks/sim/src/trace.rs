@@ -4,16 +4,25 @@ use std::fmt::{Arguments, Write};
 use std::hash::{Hash, Hasher};
 
 use ledger::Time;
+use pulsar_wire::Frame;
 use rustc_hash::FxHasher;
 
 pub struct Trace {
     fingerprint: FxHasher,
+    /// Of what the frames said, and not only when they came.
+    contents: FxHasher,
+    encoded: Vec<u8>,
     text: Option<String>,
 }
 
 impl Trace {
     pub fn new(in_words: bool) -> Self {
-        Self { fingerprint: FxHasher::default(), text: in_words.then(String::new) }
+        Self {
+            fingerprint: FxHasher::default(),
+            contents: FxHasher::default(),
+            encoded: Vec::new(),
+            text: in_words.then(String::new),
+        }
     }
 
     pub fn is_in_words(&self) -> bool {
@@ -22,6 +31,16 @@ impl Trace {
 
     pub fn stir(&mut self, fact: impl Hash) {
         fact.hash(&mut self.fingerprint);
+    }
+
+    pub fn stir_contents(&mut self, frame: &Frame) {
+        self.encoded.clear();
+        pulsar_wire::encode(&frame.command, None, &mut self.encoded);
+        self.encoded.hash(&mut self.contents);
+    }
+
+    pub fn contents(&self) -> u64 {
+        self.contents.finish()
     }
 
     pub fn note(&mut self, now: Time, line: Arguments<'_>) {

@@ -11,6 +11,18 @@ use strum::{Display, EnumIter, EnumProperty, EnumString};
 pub enum Bug {
     /// A storage node answers an append before the journal is synced.
     AckBeforeFsync,
+    /// The flat path sends new entries while older ones are parked.
+    #[strum(props(caught_by = "a_flat_path_that_differs_is_caught"))]
+    FlatPathForgetsParked,
+    /// The flat path sends a delayed entry at once.
+    #[strum(props(caught_by = "a_flat_path_that_differs_is_caught"))]
+    FlatPathIgnoresDelay,
+    /// The flat path takes an ack of a part of a batch for one of the whole.
+    #[strum(props(caught_by = "a_flat_path_that_differs_is_caught"))]
+    FlatPathAcksWholeBatch,
+    /// The flat path stores a send whose producer may still be resending.
+    #[strum(props(caught_by = "a_flat_path_that_differs_is_caught"))]
+    FlatPathStoresResends,
     /// A storage node answers a recovery's copy before the journal is synced.
     CopyAckedEarly,
     /// A new generation file is synced, but the directory that names it is not.

@@ -42,6 +42,8 @@ struct Connection {
 pub struct Connections {
     by_client: FxHashMap<ClientId, Connection>,
     last_serial: u64,
+    /// Those that have a muted producer. There is seldom any, so that a receipt need not look its connection up.
+    muting: Vec<ClientId>,
     /// Stands for the client of a connection that has closed.
     unknown: Client,
 }
@@ -49,7 +51,12 @@ pub struct Connections {
 impl Connections {
     /// None yet. Their serial numbers count on from a `random` one.
     pub(crate) fn new(random: u64) -> Self {
-        Self { by_client: FxHashMap::default(), last_serial: random, unknown: Client::default() }
+        Self {
+            by_client: FxHashMap::default(),
+            last_serial: random,
+            muting: Vec::new(),
+            unknown: Client::default(),
+        }
     }
 
     /// The connection comes from the IP address with these bytes.
@@ -94,6 +101,7 @@ impl Connections {
     /// Forgets a connection that has closed.
     pub fn on_closed(&mut self, client: ClientId) {
         self.by_client.remove(&client);
+        self.muting.retain(|&other| other != client);
     }
 
     /// Pings a client whose connection is open.
@@ -224,8 +232,23 @@ impl Connections {
     }
 
     /// The producers that a connection has lost, if it is open.
+    pub(crate) fn lost_producers(&self, client: ClientId) -> Option<&LostProducers> {
+        Some(&self.by_client.get(&client)?.lost_producers)
+    }
+
+    /// Sends a producer no more receipts on its connection, which must be closed.
+    pub(crate) fn mute(&mut self, producer: Address) {
+        if let Some(connection) = self.by_client.get_mut(&producer.client) {
+            connection.lost_producers.mute(producer.attachment);
+            if !self.muting.contains(&producer.client) {
+                self.muting.push(producer.client);
+            }
+        }
+    }
+
     #[inline]
-    pub(crate) fn lost_producers(&mut self, client: ClientId) -> Option<&mut LostProducers> {
-        Some(&mut self.by_client.get_mut(&client)?.lost_producers)
+    pub(crate) fn is_muted(&self, producer: Address) -> bool {
+        self.muting.contains(&producer.client)
+            && self.lost_producers(producer.client).is_some_and(|lost| lost.is_muted(producer.attachment))
     }
 }

@@ -61,6 +61,8 @@ pub use self::connections::Connections;
 pub use self::entries::{is_stand_in, position_of};
 pub use self::operations::attach::validate;
 pub use self::operations::invariants::Totals;
+pub use self::operations::prefetch::Errand;
+pub use self::prefetch::{Pass, prefetch};
 pub use self::quirks::SORTING_MAX;
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{

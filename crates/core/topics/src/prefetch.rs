@@ -5,9 +5,29 @@
 //! here reads or changes a value, so a wrong address costs only time. See `journal/flat-path.md`.
 
 use std::collections::VecDeque;
-use std::fmt;
 
 const LINE_BYTES: usize = 64;
+
+/// One walk over a batch of work. Each follows the pointers that the one before has fetched, so the whole batch waits for
+/// memory only once for each pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pass {
+    /// A shard's own fields, and a request's attachment.
+    Shard,
+    /// The shard's queues and lists, which say what topics are next.
+    Lists,
+    /// A topic's own fields.
+    Topic,
+    /// Its subscriptions, and the way to its producers' names.
+    Parties,
+    /// What those point to.
+    Details,
+}
+
+impl Pass {
+    /// In their order.
+    pub const ALL: [Self; 5] = [Self::Shard, Self::Lists, Self::Topic, Self::Parties, Self::Details];
+}
 
 /// Asks for all of a value, but for nothing that it points to.
 #[inline]
@@ -45,29 +65,5 @@ pub fn prefetch_back<T>(queue: &VecDeque<T>) {
 pub fn rewind_if_empty<T>(queue: &mut VecDeque<T>) {
     if queue.is_empty() {
         queue.clear();
-    }
-}
-
-/// Where a value was last seen, so that it can be asked for without following the pointers that lead to it.
-#[derive(Clone, Copy, Default)]
-pub struct LastSeen(usize);
-
-impl LastSeen {
-    #[inline]
-    pub fn at<T>(value: &T) -> Self {
-        Self(std::ptr::from_ref(value).addr())
-    }
-
-    /// Asks for the `T` that was there.
-    #[inline]
-    pub fn prefetch<T>(self) {
-        prefetch(std::ptr::without_provenance::<T>(self.0));
-    }
-}
-
-/// An address differs from run to run, and so must get into no trace.
-impl fmt::Debug for LastSeen {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("LastSeen")
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use budget::Charge;
+use ledger::meta::LimitsVersion;
 use ledger::{LedgerId, ShardId, Time};
 
 use crate::agenda::Agenda;
@@ -40,6 +41,8 @@ pub struct Shard {
     pub load: u64,
     /// Whether another broker is about to take it, by a planned move.
     pub is_moving: bool,
+    /// A copy of [`Table::limits_seen`], once a flush has looked. It spares the next the way to the first topic.
+    pub limits_noted: Option<Option<LimitsVersion>>,
     /// What tells a late request of an operator from one that is in time.
     pub changes: Changes,
     /// Each topic and host with a consumer that may still have been sorting messages when this owner took over.
@@ -82,6 +85,7 @@ impl Shard {
             load: 0,
             changes: Changes::default(),
             is_moving: false,
+            limits_noted: None,
             sorting_at_takeover: BTreeSet::new(),
             sorting_without_door: BTreeMap::new(),
             waiting_charges: WaitingCharges::default(),

@@ -77,7 +77,7 @@ pub enum Record {
     /// A subscription's properties, as names and values.
     Properties(SubscriptionId, Vec<(String, String)>),
     /// When the entries up to the checkpoint were stored. Each span builds on the one before it.
-    Stored(Vec<SavedSpan>),
+    Stored(SavedSpans),
     /// Where a subscription's delayed entries are, given the acks before this record. It replaces the last such list.
     Postponed(SubscriptionId, Vec<SavedStretch>),
     /// In a snapshot, follows `Checkpoint`. A name that a later checkpoint mentions has had a producer since.
@@ -159,6 +159,9 @@ pub struct Acks {
     /// More acks, where they lie close together: bit `b` of word `w` stands for the offset `64 * w + b`.
     pub words: Vec<(u64, u64)>,
 }
+
+/// A commit mostly has one.
+pub type SavedSpans = SmallVec<[SavedSpan; 2]>;
 
 /// A span of a topic's timeline, given by its differences from the span that was saved before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,12 +9,13 @@ use crate::api::{Address, Attach, ClientId, Events, Handle, Request};
 use crate::log::Action;
 use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
+use crate::operations::prefetch::{self, Errand};
 use crate::operations::takeover::Phase;
 use crate::operations::{
     attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, handover, invariants, log_events,
     operator, permits, publish, relayed_requests, report, requests, retention,
 };
-use crate::prefetch::prefetch;
+use crate::prefetch::{Pass, prefetch};
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
 use crate::stored::Host;
@@ -37,8 +38,19 @@ impl Topics {
     }
 
     /// Whether its state is loaded. Until then it takes only the log's events.
+    #[inline]
     pub fn is_ready(&self) -> bool {
         matches!(self.phase, Phase::Ready)
+    }
+
+    /// Asks the processor for the memory that an errand will need. Call it for a whole batch of them, pass by pass. It
+    /// changes nothing.
+    #[inline(always)]
+    pub fn prefetch(&self, pass: Pass, errand: Errand, shared: &Shared) {
+        if pass == Pass::Shard {
+            prefetch(self);
+        }
+        prefetch::prefetch(&self.shard, pass, errand, shared);
     }
 
     /// Takes what the shard's log reports.
@@ -125,6 +137,7 @@ impl Topics {
         handover::abandon(self.shard, next_address, events, shared);
     }
 
+    #[inline]
     fn ready(&mut self) -> &mut Shard {
         assert!(self.is_ready(), "the lane passes on no request until the shard is ready");
         &mut self.shard
@@ -153,8 +166,6 @@ impl Topics {
         request: Request,
         cx: &mut Context<impl Log, impl Events>,
     ) {
-        prefetch(self);
-        cx.shared.attachments.prefetch(handle);
         let shard = self.ready();
         if !shard.is_moving {
             requests::route(shard, address, handle, request, cx);

@@ -27,6 +27,8 @@ pub enum Promise {
     Progress,
     #[strum(to_string = "no node panics or stops unasked")]
     NoCrash,
+    #[strum(to_string = "the flat path changes nothing that a client sees")]
+    SamePaths,
     #[strum(to_string = "a failure is noticed in time, and none is imagined")]
     Detection,
 }

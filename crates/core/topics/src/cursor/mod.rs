@@ -192,7 +192,16 @@ impl Cursor {
     }
 
     /// Acks all of an entry but the messages in `unacked`. Returns whether that completes it.
+    #[inline]
     pub fn ack(&mut self, offset: Offset, unacked: &[i64]) -> bool {
+        if offset == self.floor && unacked.is_empty() && self.holes.is_none() && probe::takes_flat_path() {
+            self.floor += 1;
+            return true;
+        }
+        self.ack_among_holes(offset, unacked)
+    }
+
+    fn ack_among_holes(&mut self, offset: Offset, unacked: &[i64]) -> bool {
         if self.is_acked(offset) {
             return false;
         }

@@ -35,7 +35,7 @@ impl Leftovers {
             return;
         }
         let (all, by_text) = (std::mem::take(&mut names.all), std::mem::take(&mut names.by_text));
-        self.0.push(Box::new(all.into_iter().zip(by_text).map(drop)));
+        self.0.push(Box::new(all.into_values().zip(by_text).map(drop)));
     }
 
     /// Frees up to `count` names, and returns how many those were.

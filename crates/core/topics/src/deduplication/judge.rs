@@ -7,6 +7,7 @@ use super::Rule;
 use super::history::{Entry, first_match};
 use super::name::{Name, NameId, NumberUse};
 use super::names::{Names, STRAYS};
+use super::numbers::Sequence;
 use super::session::{Session, Stage};
 use super::verdict::{Stamp, Verdict};
 use crate::entries::Offset;
@@ -18,23 +19,30 @@ const ROOM_PER_UNREAD_RECEIPT: usize = 4 * size_of::<Entry>();
 const USED_NUMBERS_SOUGHT: u8 = 16;
 
 impl Names {
-    /// Judges a send of the name's producer, which must have been welcomed.
+    /// The flat path of a send: accepts one that can only be new, by either rule. Any other must be [judged](Self::judge).
     #[inline]
-    pub fn judge(
+    pub fn accept_flat(
         &mut self,
         id: NameId,
         metadata: &Metadata,
         body: &Body,
-        rule: Rule,
         tuning: &TopicTuning,
-    ) -> Verdict {
+    ) -> Option<Stamp> {
         let name = &self.all[&id];
-        let Some(stamp) = self.stamp(name, metadata, body) else { return Verdict::Impersonation };
-        if is_ordinary(name, stamp, metadata) && self.has_room(name.unread(), tuning) {
-            self.all.get_mut(&id).expect("just looked at").accept(stamp);
-            return Verdict::New(stamp);
+        if !(is_ordinary(name, metadata, body)
+            && self.has_room(name.unread(), tuning)
+            && probe::takes_flat_path())
+        {
+            return None;
         }
-        self.judge_closely(id, stamp, metadata, body, rule, tuning)
+        let stamp = self.stamp(name, metadata, body)?;
+        let has_count = name.count.is_some();
+        self.all.get_mut(&id).expect("just looked at").accept(stamp);
+        self.settle();
+        if has_count {
+            self.count_send(id, Verdict::New(stamp), NumberUse::Fresh, stamp, metadata, body);
+        }
+        Some(stamp)
     }
 
     /// `None` if the send carries the name of another subject's producer.
@@ -51,17 +59,16 @@ impl Names {
         Some(stamp)
     }
 
-    /// Judges any send, with the workarounds' help.
-    #[inline(never)]
-    fn judge_closely(
+    /// Judges any send of the name's producer, which must have been welcomed.
+    pub fn judge(
         &mut self,
         id: NameId,
-        stamp: Stamp,
         metadata: &Metadata,
         body: &Body,
         rule: Rule,
         tuning: &TopicTuning,
     ) -> Verdict {
+        let Some(stamp) = self.stamp(&self.all[&id], metadata, body) else { return Verdict::Impersonation };
         if let Some(verdict) = self.judge_straggler(id, stamp, metadata, rule) {
             return verdict;
         }
@@ -176,12 +183,13 @@ impl Names {
 
 /// Whether a send can only be new: its producer has finished resending, its number rises, and no workaround is at work.
 #[inline]
-fn is_ordinary(name: &Name, stamp: Stamp, metadata: &Metadata) -> bool {
+fn is_ordinary(name: &Name, metadata: &Metadata, body: &Body) -> bool {
     let session = name.session.as_deref().expect("only a producer that was welcomed sends");
-    let has_quirks = name.count.is_some() || session.quirks.watches_sends();
+    let has_quirks = session.quirks.watches_sends()
+        || name.count().is_some_and(|count| count.repeats_possible_zero(metadata, body));
     session.stage != Stage::Paused
-        && compared_from(session, metadata).is_none()
-        && !stamp.sequence.is_some_and(|sequence| session.accepted.has_completed(sequence))
+        && (compared_from(session, metadata).is_none() || probe::planted(Bug::FlatPathStoresResends))
+        && (metadata.is_replicated || !session.accepted.has_completed(Sequence::of(metadata)))
         && !has_quirks
 }
 

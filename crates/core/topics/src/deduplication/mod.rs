@@ -26,6 +26,7 @@ mod history;
 mod holding;
 mod judge;
 mod name;
+mod name_table;
 mod names;
 mod naming;
 mod numbers;
@@ -44,7 +45,7 @@ mod verdict;
 
 pub use self::fingerprint::HashKey;
 pub use self::forgetting::Leftovers;
-pub use self::name::{Name, NameId};
+pub use self::name::NameId;
 pub use self::names::Names;
 pub use self::naming::Naming;
 pub use self::piece::Piece;

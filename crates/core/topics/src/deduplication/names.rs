@@ -5,19 +5,23 @@ use std::ops::Range;
 use std::time::Duration;
 
 use budget::{Account, Charge};
+use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 use super::fingerprint::HashKey;
 use super::name::{Name, NameId};
+use super::name_table::NameTable;
 use super::review::Review;
 use super::session::Stage;
 use crate::api::{Address, Rate};
 use crate::entries::{Bygone, Offset};
-use crate::prefetch::prefetch_end;
+use crate::prefetch::{Pass, prefetch};
 
 /// The name of the *strays*: entries that a takeover found beyond the checkpoint, and that do not say who sent
 /// them, because a replicator or a proxy forwarded them. No producer can have this name.
 pub(super) const STRAYS: &str = "";
+
+type Changed = SmallVec<[NameId; 2]>;
 
 /// The names under which producers have attached to one topic, as far as they are remembered.
 #[derive(Debug, Default)]
@@ -25,15 +29,14 @@ pub struct Names {
     /// The key of the topic's fingerprints. It is made when the first producer attaches.
     pub(super) key: Option<HashKey>,
     pub(super) is_key_saved: bool,
-    /// Boxed, since most topics have a few names, for which the map's nodes would be mostly empty.
-    pub(super) all: BTreeMap<NameId, Box<Name>>,
+    pub(super) all: NameTable,
     /// The same names, by the hash of their text.
     pub(super) by_text: BTreeSet<(u64, NameId)>,
     pub(super) next: NameId,
     /// The names that the snapshot which is being written has yet to reach. It will say all there is to say of them.
     pub(super) uncopied: Range<NameId>,
     /// The names that have changed, and those that were forgotten, since the state ledger was last told.
-    pub(super) changed: Vec<NameId>,
+    pub(super) changed: Changed,
     pub(super) forgotten: Vec<NameId>,
     /// What the names take, and how much of that the budget knows of.
     pub(super) bytes: usize,
@@ -55,14 +58,19 @@ pub struct Names {
 
 impl Names {
     /// The name, if it is remembered.
+    #[inline]
     pub fn get(&self, id: NameId) -> Option<&Name> {
-        self.all.get(&id).map(Box::as_ref)
+        self.all.get(&id)
     }
 
-    /// Asks for the list of the names that have changed.
-    #[inline]
-    pub fn prefetch_changes(&self) {
-        prefetch_end(&self.changed);
+    /// Asks for what a send needs of its name.
+    #[inline(always)]
+    pub fn prefetch(&self, pass: Pass, id: NameId) {
+        if matches!(pass, Pass::Parties | Pass::Details)
+            && let Some(name) = self.get(id)
+        {
+            if pass == Pass::Parties { prefetch(name) } else { name.prefetch_parts() }
+        }
     }
 
     /// How many names are remembered.
@@ -77,7 +85,7 @@ impl Names {
 
     /// The attached producers, with their names.
     pub fn attached(&self) -> impl Iterator<Item = (Address, &Name)> {
-        self.all.values().filter_map(|name| Some((name.producer()?, name.as_ref())))
+        self.all.values().filter_map(|name| Some((name.producer()?, name)))
     }
 
     /// An attached producer's name, and its rate over the time since the last call.
@@ -146,7 +154,7 @@ impl Names {
         self.next = self.next.max(NameId(id.0 + 1));
         self.bytes += name.bytes();
         self.by_text.insert((hash_of(&name.text), id));
-        self.all.insert(id, Box::new(name));
+        self.all.insert(id, name);
     }
 
     pub(super) fn remove(&mut self, id: NameId) -> Option<Box<Name>> {
@@ -194,7 +202,7 @@ pub(super) fn edit<R>(
     id: NameId,
     name: &mut Name,
     bytes: &mut usize,
-    changed: &mut Vec<NameId>,
+    changed: &mut Changed,
     change: impl FnOnce(&mut Name) -> R,
 ) -> R {
     *bytes -= name.changing_bytes();

@@ -118,8 +118,9 @@ impl Names {
     }
 
     /// Call it before a send is judged by Pulsar's rule, which may have been turned on since its producer attached.
-    pub fn keep_count(&mut self, id: NameId, counting: Counting) {
-        if counting != Counting::Rising && self.all[&id].count().is_none() {
+    pub fn keep_count(&mut self, id: NameId, counting: impl FnOnce() -> Counting) {
+        let counting = self.all[&id].count().is_none().then(counting);
+        if let Some(counting) = counting.filter(|&counting| counting != Counting::Rising) {
             self.set_count(id, Count::midway(counting, self.all[&id].numbers.complete_end));
         }
     }

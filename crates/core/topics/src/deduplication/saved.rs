@@ -11,12 +11,13 @@ use super::names::Names;
 use super::numbers::Numbers;
 use super::quirks::Count;
 use crate::entries::Offset;
-use crate::prefetch::prefetch;
+use crate::prefetch::{Pass, prefetch};
 use crate::stored::{PossibleZero, Record, SavedAges, SavedCount, SavedEntry, SavedName, SavedNames};
 
 /// About what a name takes in a snapshot beside its text, and what each of its fingerprints takes.
 const NAME_BYTES: usize = 16;
 const ENTRY_BYTES: usize = 12;
+const NAMES_PREFETCHED: usize = 16;
 
 impl SavedName {
     /// With the entries from `from` on, and neither identity nor removals.
@@ -138,19 +139,13 @@ impl Names {
         })?
     }
 
-    /// Asks for the names that have changed.
-    #[inline]
-    pub fn prefetch_changed(&self) {
-        for name in self.changed.iter().filter_map(|&id| self.get(id)) {
-            prefetch(name);
-        }
-    }
-
-    /// Asks for their newest fingerprints.
-    #[inline]
-    pub fn prefetch_changed_histories(&self) {
-        for name in self.changed.iter().filter_map(|&id| self.get(id)) {
-            name.history.prefetch_newest();
+    /// Asks for the first names that have changed.
+    #[inline(always)]
+    pub fn prefetch_changed(&self, pass: Pass) {
+        if matches!(pass, Pass::Parties | Pass::Details) {
+            for name in self.changed.iter().take(NAMES_PREFETCHED).filter_map(|&id| self.get(id)) {
+                if pass == Pass::Parties { prefetch(name) } else { name.history.prefetch_newest() }
+            }
         }
     }
 
@@ -194,7 +189,7 @@ impl Names {
         for mut saved in saved.names {
             let id = NameId(saved.id);
             if let Some((text, subject)) = saved.identity.take() {
-                if id >= NameId::LIMIT || self.all.contains_key(&id) || self.find(&text, &subject).is_some() {
+                if id >= NameId::LIMIT || self.get(id).is_some() || self.find(&text, &subject).is_some() {
                     return None;
                 }
                 self.insert(id, Name { is_saved: true, ..Name::new(text, subject) });

@@ -52,6 +52,7 @@ impl Chain {
         })
     }
 
+    #[inline]
     pub fn id(&self, offset: Offset) -> MessageId {
         self.numbering.id_at(self.position(offset))
     }
@@ -76,6 +77,16 @@ impl Chain {
             Ok(offset) | Err(offset) if offset < self.start() => Err(self.start()),
             found => found,
         }
+    }
+
+    /// The offset of the entry that has exactly this id, if that is in the newest ledger.
+    #[inline]
+    pub fn find_in_newest(&self, id: MessageId) -> Option<Offset> {
+        let newest = self.anchor()?;
+        let entry = self.numbering.spacing(newest.generation).entry_of(id.entry).ok()?;
+        let offset = newest.offset.checked_add(entry)?;
+        let is_held = (self.start()..self.stored_end()).contains(&offset);
+        (is_held && id.ledger == self.numbering.ledger_number(newest.generation)).then_some(offset)
     }
 
     /// Whether retention has let go of the place that this id names.

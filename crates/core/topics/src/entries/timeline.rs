@@ -14,7 +14,7 @@ use ledger::WallTime;
 use super::chain::Offset;
 use super::growth::reserve_sparingly;
 use crate::prefetch::prefetch_end;
-use crate::stored::SavedSpan;
+use crate::stored::{SavedSpan, SavedSpans};
 
 /// Entries that are stored within this many milliseconds share a span from the start.
 pub(super) const FINEST_MILLIS: u64 = 250;
@@ -150,7 +150,7 @@ impl Timeline {
     }
 
     /// What is new since the last call.
-    pub fn take_changes(&mut self) -> Vec<SavedSpan> {
+    pub fn take_changes(&mut self) -> SavedSpans {
         let first = self.spans.iter().rposition(|span| span.end <= self.saved.end).map_or(0, |last| last + 1);
         let changes = save(self.saved, &self.spans[first..]);
         self.saved = self.last();
@@ -158,7 +158,7 @@ impl Timeline {
     }
 
     /// Everything, for a snapshot.
-    pub fn snapshot(&self) -> Vec<SavedSpan> {
+    pub fn snapshot(&self) -> SavedSpans {
         debug_assert_eq!(
             self.saved.end,
             self.end(),
@@ -224,8 +224,8 @@ impl Span {
     }
 }
 
-fn save(mut previous: Span, spans: &[Span]) -> Vec<SavedSpan> {
-    let mut saved = Vec::with_capacity(spans.len());
+fn save(mut previous: Span, spans: &[Span]) -> SavedSpans {
+    let mut saved = SavedSpans::with_capacity(spans.len());
     for span in spans {
         saved.push(SavedSpan {
             entries: span.end - previous.end,
@@ -264,7 +264,7 @@ mod tests {
                 if rng.random_ratio(1, 30) {
                     timeline = Timeline::default();
                     timeline.apply(&saved);
-                    saved = timeline.snapshot();
+                    saved = timeline.snapshot().into_vec();
                 }
             }
             let ttl = rng.random_range(0..1 << (step % 36));

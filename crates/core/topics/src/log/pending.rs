@@ -15,7 +15,7 @@ use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, ClientId, Event, Handle, Redeliver, Refusal, SeekTarget, SendId};
 use crate::deduplication::{NameId, Stamp};
 use crate::entries::{LedgerStart, Offset, Summary};
-use crate::prefetch::rewind_if_empty;
+use crate::prefetch::{prefetch, prefetch_back, rewind_if_empty};
 
 /// Numbers the appends and barriers that the topics have asked for. Once a confirmation has arrived, this broker is
 /// known to have owned the shard at some time after it was asked for. Tickets would not do: the next one cannot be
@@ -229,6 +229,16 @@ impl Pending {
             self.publishes,
             self.actions().filter(|action| matches!(action, Action::Publish(_))).count()
         );
+    }
+
+    #[inline]
+    pub fn prefetch_oldest(&self, count: usize) {
+        self.queue.iter().take(count).for_each(|waiting| prefetch(waiting));
+    }
+
+    #[inline]
+    pub fn prefetch_newest(&self) {
+        prefetch_back(&self.queue);
     }
 
     /// Gives back the memory of a burst.

@@ -45,6 +45,7 @@ fn apply_ack(
         Err(fault) => return Err(refuse(shard, address, fault, cx)),
     };
     cx.shared.stats.acks += entries.len() as u64;
+    cx.shared.stats.flat_acks += outcome.flat_entries;
     let (durable, has_work) = (subscription.durable, subscription.oldest_unsent() < chain.readable_end());
     if durable {
         shard.writer.touch(key.ledger, cx.now);
@@ -52,7 +53,7 @@ fn apply_ack(
     if has_work || shard.table[key.ledger].producers.intake == Intake::Closed {
         shard.agenda.wake(key.ledger);
     }
-    if durable && outcome == AckOutcome::default() {
+    if durable && outcome.is_complete() {
         return Ok(());
     }
     follow_up(shard, address, handle, key, ack, outcome, cx)

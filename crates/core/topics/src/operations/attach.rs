@@ -243,7 +243,6 @@ fn enrol(
         ledger,
         party,
         identity,
-        trail: Default::default(),
         labels: std::mem::take(&mut waiting.attach.labels),
         charge: waiting.reserved.take().expect("room is reserved before an attach is tried"),
     };

@@ -113,7 +113,7 @@ pub fn admit_producer(
         && lost.may_have_stragglers(address.attachment)
     {
         if shard.table[ledger].producers.names.note_return(&text, &subject) {
-            lost.mute(address.attachment);
+            cx.shared.connections.mute(address);
         }
         detach::hang_up(shard, client, cx);
         return Err(RefusalKind::TryAgain.because("attach this producer on a new connection").into());

@@ -20,7 +20,7 @@ pub mod operator;
 pub mod peek;
 pub mod permits;
 pub mod postponed_receipts;
-mod prefetch;
+pub mod prefetch;
 pub mod publish;
 pub mod questions;
 pub mod quiet_eviction;

@@ -1,29 +1,62 @@
-//! [Prefetching](crate::prefetch) what a request will need.
+//! [Prefetching](crate::prefetch) what a shard's next operation will need.
 
-use crate::deduplication::Name;
-use crate::prefetch::LastSeen;
-use crate::shared::{Attached, Party, Trail};
-use crate::subscription::Subscription;
-use crate::topic::{Table, Topic};
+use ledger::Time;
 
-/// Asks for what this attachment's last request needed, and notes where that is now.
-#[inline]
-pub fn follow_trail(attached: &mut Attached, table: &mut Table) {
-    match attached.party {
-        Party::Producer(_) => attached.trail.party.prefetch::<Name>(),
-        Party::Consumer(_) => attached.trail.party.prefetch::<Subscription>(),
+use crate::api::Handle;
+use crate::log::Action;
+use crate::prefetch::Pass;
+use crate::shard::Shard;
+use crate::shared::{Party, Shared};
+
+/// So many of a shard's oldest waiting actions are taken to be confirmed next.
+const ACTIONS_EXPECTED: usize = 4;
+
+/// What a shard is about to be given.
+#[derive(Clone, Copy, Debug)]
+pub enum Errand {
+    /// A request with this handle.
+    Request(Handle),
+    /// The confirmation of its oldest appends, which it then delivers.
+    Confirmation,
+    /// A flush at this time.
+    Flush(Time),
+}
+
+/// Makes one pass, after the shard's own fields have been asked for.
+#[inline(always)]
+pub fn prefetch(shard: &Shard, pass: Pass, errand: Errand, shared: &Shared) {
+    match (errand, pass) {
+        (Errand::Request(handle), Pass::Shard) => shared.attachments.prefetch(handle),
+        (_, Pass::Shard) => {}
+        (Errand::Request(handle), _) => {
+            let Some(attached) = shared.attachments.get(handle) else { return };
+            let Some(topic) = shard.table.get(attached.ledger) else { return };
+            match (attached.party, pass) {
+                (Party::Producer(_), Pass::Lists) => shard.pending.prefetch_newest(),
+                (Party::Producer(producer), _) => topic.prefetch_for_send(pass, producer.name),
+                (Party::Consumer(id), _) => topic.prefetch_for_ack(pass, id),
+            }
+        }
+        (Errand::Confirmation, Pass::Lists) => {
+            shard.pending.prefetch_oldest(ACTIONS_EXPECTED);
+            shard.writer.prefetch_for_confirmation();
+        }
+        (Errand::Confirmation, _) => {
+            for action in shard.pending.actions().take(ACTIONS_EXPECTED) {
+                if let Action::Publish(publish) = action {
+                    shard.table[publish.ledger].prefetch_for_entry(pass, publish.name);
+                }
+            }
+        }
+        (Errand::Flush(now), _) if !shard.writer.is_due(now) => {}
+        (Errand::Flush(_), Pass::Lists) => {
+            shard.writer.prefetch_lists();
+            shard.pending.prefetch_newest();
+        }
+        (Errand::Flush(_), _) => {
+            for &ledger in shard.writer.first_unsaved() {
+                shard.table[ledger].prefetch_for_commit(pass);
+            }
+        }
     }
-    attached.trail.topic.prefetch::<Topic>();
-    let topic = &mut table[attached.ledger];
-    let party = match attached.party {
-        Party::Producer(producer) => {
-            let name = topic.producers.names.get(producer.name);
-            name.inspect(|name| name.prefetch_parts()).map(LastSeen::at)
-        }
-        Party::Consumer(id) => {
-            let subscription = topic.subscriptions.with_id(id).map(|subscription| &*subscription);
-            subscription.inspect(|subscription| subscription.dispatcher.prefetch_loans()).map(LastSeen::at)
-        }
-    };
-    attached.trail = Trail { topic: LastSeen::at(topic), party: party.unwrap_or_default() };
 }

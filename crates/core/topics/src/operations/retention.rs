@@ -20,12 +20,16 @@ use crate::topic::{Topic, expired_links, expired_start, is_outgrown, skipping_li
 /// Lets the shard remember the lane's limits, so that it would know a store that has gone back to older ones.
 #[inline]
 pub fn note_limits(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
-    if let Some(first) = shard.table.iter_mut().next()
-        && let Some(version) = cx.shared.policies.lease.advance(first.limits_seen)
-    {
+    let lease = &mut cx.shared.policies.lease;
+    if shard.limits_noted.is_some_and(|seen| lease.advance(seen).is_none()) {
+        return;
+    }
+    let Some(first) = shard.table.iter_mut().next() else { return };
+    if let Some(version) = lease.advance(first.limits_seen) {
         first.limits_seen = Some(version);
         shard.writer.record(first.ledger, &Record::LimitsSeen(version), cx.now);
     }
+    shard.limits_noted = Some(first.limits_seen);
 }
 
 /// Whether the topic's limits are known to hold now. Nobody can change those of a non-persistent one.

@@ -28,7 +28,7 @@ const DECOMPRESSED_BYTES_PER_STEP: usize = 64;
 #[derive(Debug)]
 pub enum Phase {
     /// It is reading the state ledger.
-    Loading(Loader),
+    Loading(Box<Loader>),
     /// It is reading the entries beyond each topic's checkpoint.
     Replaying(Tails),
     Ready,
@@ -84,7 +84,7 @@ impl Tails {
 impl Phase {
     /// Begins to load a shard whose whole past is in [`Log::closed`].
     pub fn start(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) -> Self {
-        let mut phase = Self::Loading(Loader::start(&mut shard.reads, cx));
+        let mut phase = Self::Loading(Box::new(Loader::start(&mut shard.reads, cx)));
         phase.advance(shard, cx);
         phase
     }
@@ -204,7 +204,7 @@ impl Phase {
     /// Loads what is left, now that an operator has accepted the loss of the rest.
     pub fn salvage(&mut self, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
         let namer = LostTopicNamer { shard: shard.id, shards: cx.shared.shards };
-        *self = Phase::Loading(Loader::start_salvage(namer, &mut shard.reads, cx));
+        *self = Phase::Loading(Box::new(Loader::start_salvage(namer, &mut shard.reads, cx)));
         self.advance(shard, cx);
     }
 

@@ -13,7 +13,7 @@ use slotmap::SlotMap;
 use crate::api::{Address, Attachment, ClientId, Handle, Labels};
 use crate::deduplication::NameId;
 use crate::expected_clients::Clients;
-use crate::prefetch::{LastSeen, prefetch};
+use crate::prefetch::prefetch;
 use crate::quirks::Presence;
 use crate::stored::SubscriptionId;
 
@@ -24,20 +24,11 @@ pub struct Attached {
     /// Its topic.
     pub ledger: LedgerId,
     pub party: Party,
-    pub trail: Trail,
     pub labels: Labels,
     /// What it is known by when it returns.
     pub identity: Clients,
     /// What it costs its namespace.
     pub charge: Charge,
-}
-
-/// Where an attachment's last request found what it needed, so that the next can ask for all of that at once.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Trail {
-    pub topic: LastSeen,
-    /// A producer's name, or a consumer's subscription.
-    pub party: LastSeen,
 }
 
 /// What an attachment is to its topic.

@@ -5,6 +5,7 @@ mod attachments;
 mod backlog_pace;
 mod budgets;
 mod censuses;
+mod commit_buffers;
 mod context;
 mod dropped;
 mod effort;
@@ -24,11 +25,12 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use self::attachments::Attachments;
-pub use self::attachments::{Attached, Party, Producer, Roster, SubscriptionKey, Trail};
+pub use self::attachments::{Attached, Party, Producer, Roster, SubscriptionKey};
 use self::backlog_pace::{BacklogPace, Publishes};
 pub use self::backlog_pace::{Booking, weight};
 pub use self::budgets::{BudgetStats, Budgets, Demand};
 pub use self::censuses::Censuses;
+use self::commit_buffers::CommitBuffers;
 pub use self::context::Context;
 pub use self::dropped::{DropCounts, Service};
 use self::effort::Effort;
@@ -82,6 +84,7 @@ pub struct Shared {
     pub(crate) backlog_pace: BacklogPace,
     /// What each shard has appended to its state ledger and not had confirmed.
     pub(crate) state_window: Budget<ShardId>,
+    pub(crate) commit_buffers: CommitBuffers,
     /// The steps that shards have taken to load their state, or to review their names.
     upkeep: Effort,
     pub(crate) leftovers: Leftovers,
@@ -111,6 +114,7 @@ impl Shared {
             connections: Connections::new(secrets.random()),
             secrets,
             state_window: Budget::new(tuning.state_window_bytes),
+            commit_buffers: CommitBuffers::default(),
             upkeep: Effort::new(tuning.load_steps_per_turn),
             leftovers: Leftovers::default(),
             unheeded: UnheededAnswers::default(),

@@ -25,6 +25,12 @@ pub struct TopicStats {
     pub fresh_misses: u64,
     /// Entries that acks have named.
     pub acks: u64,
+    /// The published messages that took the flat path.
+    pub flat_publishes: u64,
+    /// The delivered messages that did.
+    pub flat_deliveries: u64,
+    /// The acks that did.
+    pub flat_acks: u64,
     /// Bytes written to state ledgers.
     pub state_bytes: u64,
     /// Snapshots written to state ledgers.

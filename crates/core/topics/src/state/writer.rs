@@ -20,6 +20,7 @@ use crate::api::Events;
 use crate::entries::{Chain, LedgerStart, Offset};
 use crate::ledger_list::LedgerList;
 use crate::log::{Action, Pending};
+use crate::prefetch::{prefetch, prefetch_back, prefetch_end};
 use crate::settings::CLIENT_BACKOFF;
 use crate::shared::{Context, Shared};
 use crate::stored::{Header, Record};
@@ -41,9 +42,8 @@ const IN_FLIGHT_MAX: usize = 16;
 /// A shard with nothing unconfirmed may append this much whatever the window, so that stuck shards stop no other.
 const ASSURED_BYTES: usize = 4 << 10;
 
-/// A commit fetches so many topics from memory at a time, and expects each to add no more than so many bytes.
+/// A commit fetches so many topics from memory at a time.
 const TOPICS_PREFETCHED: usize = 8;
-const USUAL_PROGRESS_BYTES: usize = 128;
 
 /// A commit that has entries yet to be appended.
 #[derive(Debug)]
@@ -135,6 +135,29 @@ impl Writer {
         self.waiting.push(action);
     }
 
+    /// The first topics that the next commit will visit.
+    #[inline]
+    pub fn first_unsaved(&self) -> &[LedgerId] {
+        self.unsaved.as_slice().chunks(TOPICS_PREFETCHED).next().unwrap_or_default()
+    }
+
+    /// Asks for the lists that an ordinary commit uses.
+    #[inline]
+    pub fn prefetch_lists(&self) {
+        prefetch_end(&self.waiting);
+        prefetch_back(&self.unconfirmed);
+        prefetch(self.unsaved.as_slice().as_ptr());
+    }
+
+    /// Asks for what the confirmation of a commit needs.
+    #[inline]
+    pub fn prefetch_for_confirmation(&self) {
+        if self.in_flight > 0 {
+            prefetch_end(self.chain.links());
+            prefetch_back(&self.unconfirmed);
+        }
+    }
+
     pub fn waiting(&self) -> usize {
         self.waiting.len()
     }
@@ -203,6 +226,7 @@ impl Writer {
             };
             if self.append(&mut commit, bytes, pending, cx) {
                 answers = commit.answers;
+                cx.shared.commit_buffers.give_back(commit.bytes);
             } else {
                 self.commit = Some(commit);
             }
@@ -228,8 +252,11 @@ impl Writer {
     fn begin_commit(&mut self, table: &mut Table, cx: &mut Context<impl Log, impl Events>) {
         self.commit_at = None;
         self.is_urgent = false;
-        self.write_progress(table);
-        if self.records.is_empty() && !self.snapshot_needed {
+        let mut bytes = cx.shared.commit_buffers.take();
+        bytes.append(&mut self.records);
+        self.write_progress(table, &mut bytes);
+        if bytes.is_empty() && !self.snapshot_needed {
+            cx.shared.commit_buffers.give_back(bytes);
             return;
         }
         let gap = self.gap_bytes + GENERATION_COST * self.chain.links().len().saturating_sub(1);
@@ -241,9 +268,8 @@ impl Writer {
             || self.snapshot_needed
             || self.gap_bytes > gap_max
             || (is_worth_it && self.respite_until <= cx.now.time);
-        let mut bytes = std::mem::take(&mut self.records);
         if is_snapshot {
-            bytes = Vec::new();
+            bytes.clear();
             self.snapshot_time = Some(cx.now.time);
             self.snapshot_bytes = 0;
             self.gap_bytes = 0;
@@ -262,12 +288,14 @@ impl Writer {
     }
 
     /// Adds what has changed in the topics that were touched.
-    fn write_progress(&mut self, table: &mut Table) {
-        self.records.reserve(self.unsaved.as_slice().len() * USUAL_PROGRESS_BYTES);
-        for ledgers in self.unsaved.as_slice().chunks(TOPICS_PREFETCHED) {
-            table.prefetch_progress(ledgers);
+    fn write_progress(&mut self, table: &mut Table, out: &mut Vec<u8>) {
+        for (index, ledgers) in self.unsaved.as_slice().chunks(TOPICS_PREFETCHED).enumerate() {
+            // The lane has asked for the first, together with those of other shards.
+            if index > 0 {
+                table.prefetch_progress(ledgers);
+            }
             for &ledger in ledgers {
-                Record::write_progress(&mut table[ledger], &mut self.records);
+                Record::write_progress(&mut table[ledger], out);
             }
         }
         while self.unsaved.pop().is_some() {}
@@ -323,7 +351,10 @@ impl Writer {
         let snapshot_distance = snapshot_at.or(self.snapshot_at).map(|base| commit.next - base);
         let header = Header { snapshot_distance, first: commit.next == commit.first, last };
         let confirmation = pending.next();
-        pending.push(cx.log.append(LedgerId::STATE, header.wrap(part)), Action::State);
+        pending.push(
+            cx.log.append(LedgerId::STATE, header.wrap_in(part, &mut cx.shared.commit_buffers.block)),
+            Action::State,
+        );
         commit.next += 1;
         cx.shared.stats.state_bytes += bytes as u64;
         if commit.is_snapshot {

@@ -23,6 +23,16 @@ pub struct AckOutcome {
     /// Whether there was no memory for some ack, and whether one such was of a whole entry.
     pub is_any_dropped: bool,
     pub is_whole_dropped: bool,
+    /// How many took the flat path.
+    pub flat_entries: u64,
+}
+
+impl AckOutcome {
+    /// Whether all of them are acked.
+    #[inline]
+    pub fn is_complete(&self) -> bool {
+        self.bad_id.is_none() && !self.is_any_dropped
+    }
 }
 
 /// An ack, as its client means it.
@@ -53,7 +63,12 @@ impl Subscription {
     ) -> Result<AckOutcome, AckFault> {
         let meaning = self.meaning_of(ack, handle, has_chunks)?;
         let mut outcome = AckOutcome::default();
-        for EntryPart { id, unacked } in entries {
+        for part in entries {
+            if self.ack_flat(part, meaning, chain) {
+                outcome.flat_entries += 1;
+                continue;
+            }
+            let EntryPart { id, unacked } = part;
             let Some(id) = chain.meant_by_ack(*id, ack.is_cumulative) else { continue };
             match chain.find(id) {
                 _ if chain.is_foreign(id) => outcome.bad_id = Some("that id is another topic's"),
@@ -76,6 +91,37 @@ impl Subscription {
             }
         }
         Ok(outcome)
+    }
+
+    /// The flat path of an ack: that of a whole entry of the newest ledger, under the id that it was delivered with. Returns
+    /// false for any other, and then has changed nothing.
+    #[inline]
+    fn ack_flat(&mut self, part: &EntryPart, meaning: Meaning, chain: &Chain) -> bool {
+        let is_whole = (part.unacked.is_empty() && meaning.index.is_none())
+            || probe::planted(probe::Bug::FlatPathAcksWholeBatch);
+        if is_whole
+            && !(meaning.may_be_of_chunks || meaning.ack.is_unreadable)
+            && let Some(offset) = chain.find_in_newest(part.id)
+            && offset < meaning.stale_from
+            && (meaning.ack.is_cumulative || self.dispatcher.has_room_for_ack(&self.cursor, offset, 0))
+            && probe::takes_flat_path()
+        {
+            self.begin_ack(offset, meaning);
+            self.ack(offset, &[]);
+            return true;
+        }
+        false
+    }
+
+    /// Shows the ack of an entry to its consumer's workarounds, and acks the earlier entries if it is cumulative.
+    #[inline]
+    fn begin_ack(&mut self, offset: Offset, Meaning { ack, sender, .. }: Meaning) {
+        if self.consumers[sender].quirks.is_watched() && !self.consumers.are_shared() {
+            self.consumers[sender].quirks.on_ack(offset);
+        }
+        if ack.is_cumulative {
+            self.ack_before(offset);
+        }
     }
 
     #[inline]
@@ -108,15 +154,10 @@ impl Subscription {
     #[inline]
     fn ack_entry(&mut self, offset: Offset, unacked: &[i64], meaning: Meaning, pending: &Pending) -> bool {
         let Meaning { ack, sender, index, .. } = meaning;
+        self.begin_ack(offset, meaning);
         let (dispatcher, mut parts) = self.split();
-        if parts.consumers[sender].quirks.is_watched() && !parts.consumers.are_shared() {
-            parts.consumers[sender].quirks.on_ack(offset);
-        }
         if ack.is_unreadable {
             parts.consumers[sender].permits.refund(offset, pending);
-        }
-        if ack.is_cumulative {
-            dispatcher.ack_before(&mut parts, offset);
         }
         let has_room =
             dispatcher.has_room_for_ack(parts.cursor, offset, index.map_or(unacked.len(), BatchIndex::words));

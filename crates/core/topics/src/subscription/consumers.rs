@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::consumer::Consumer;
 use crate::api::{Address, ClientId, Event, Events, Handle, SubscriptionKind};
+use crate::prefetch::prefetch;
 
 /// It derefs to the consumers, ordered by priority and then by arrival.
 #[derive(Debug)]
@@ -26,6 +27,15 @@ impl Consumers {
     #[inline]
     pub fn kind(&self) -> SubscriptionKind {
         self.kind
+    }
+
+    /// Asks for the first few, unless there is only the one that lies inline.
+    #[inline]
+    pub(super) fn prefetch_several(&self) {
+        const CONSUMERS_PREFETCHED: usize = 8;
+        if self.all.spilled() {
+            self.all.iter().take(CONSUMERS_PREFETCHED).for_each(|consumer| prefetch(consumer));
+        }
     }
 
     /// Whether entries are lent one by one. Otherwise one consumer gets them all, in order.
@@ -70,6 +80,14 @@ impl Consumers {
     #[inline]
     pub(super) fn current(&self) -> usize {
         self.current
+    }
+
+    /// The index of the Key_Shared consumer that gets the new entries of a slot.
+    #[inline]
+    pub(super) fn claimant_of(&self, slot: u16) -> Option<usize> {
+        let claim =
+            |(index, consumer): (usize, &Consumer)| Some((consumer.keys.on_slot(slot, self.len())?, index));
+        self.iter().enumerate().filter_map(claim).max().map(|(_, index)| index)
     }
 
     /// The consumer at this index has had its turn, in a shared subscription.

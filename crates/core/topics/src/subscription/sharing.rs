@@ -277,8 +277,15 @@ impl Sharing {
         .copied()
     }
 
-    /// Panics if an entry is both lent and parked, or a key's counts differ from its entries.
-    pub fn check_invariants(&self) {
+    /// Panics if an entry is both lent and parked, or a key's counts differ from its entries. While keys are not
+    /// counted, each one's entries must be with its `claimant`.
+    pub fn check_invariants(&self, claimant: impl Fn(u16) -> Option<Handle>) {
+        if self.waiting.is_none() {
+            for (_, &(borrower, slot)) in self.lent.iter() {
+                assert!(slot.is_none_or(|slot| claimant(slot) == Some(borrower)), "no key has changed hands");
+            }
+            return;
+        }
         let mut recount = BTreeMap::<u16, (u32, u32)>::new();
         for (offset, &(_, slot)) in self.lent.iter() {
             assert!(!self.waiting().parked.contains_key(offset), "an entry is in one place");

@@ -4,6 +4,7 @@ mod caps;
 mod expiry;
 mod meter;
 mod obstacle;
+mod prefetch;
 mod producers;
 mod retention;
 mod room;
@@ -38,13 +39,9 @@ use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
 use crate::expected_clients::ExpectedClients;
 use crate::places::Places;
-use crate::prefetch::{prefetch, prefetch_end};
 use crate::quirks::Known;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
 use crate::subscription::Subscription;
-
-/// More would push each other out of the cache before their turn.
-const SUBSCRIPTIONS_PREFETCHED: usize = 8;
 
 /// Whether a topic exists, and if not, how much of it is left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,27 +122,6 @@ impl Topic {
             evictions_at: None,
             named_until: None,
             charge: None,
-        }
-    }
-
-    /// Asks for what the topic points to, as far as storing, delivering or saving an entry needs it.
-    #[inline]
-    pub fn prefetch_parts(&self) {
-        self.producers.names.prefetch_changes();
-        prefetch_end(self.entries.chain.links());
-        self.entries.timeline.prefetch_newest();
-        self.entries.tail.prefetch_newest();
-        self.sizes.prefetch_newest();
-        for subscription in self.subscriptions.iter().take(SUBSCRIPTIONS_PREFETCHED) {
-            prefetch::<Subscription>(&raw const **subscription);
-        }
-    }
-
-    /// Asks for what those subscriptions point to in turn.
-    #[inline]
-    pub fn prefetch_loans(&self) {
-        for subscription in self.subscriptions.iter().take(SUBSCRIPTIONS_PREFETCHED) {
-            subscription.dispatcher.prefetch_loans();
         }
     }
 

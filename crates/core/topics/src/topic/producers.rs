@@ -28,6 +28,8 @@ pub struct Producers {
     pub names: Names,
     /// What the topic's policies call a duplicate, as of the last attach or housekeeping.
     pub rule: Rule,
+    /// The edition of the policies by which a send last checked that.
+    rule_edition: u64,
     /// Boxed, since most topics never have a chunk.
     pub uploads: Option<Box<Uploads>>,
     pub intake: Intake,
@@ -58,15 +60,20 @@ impl Producers {
         topic: &TopicName,
         metadata: &Metadata,
         body: &Body,
-        shared: &Shared,
+        shared: &mut Shared,
     ) -> Verdict {
-        if self.rule == Rule::BytesOrNumber {
+        if self.rule == Rule::BytesOrNumber && self.rule_edition != shared.policies.edition() {
             // Deduplication by sequence number drops messages, so it must stop as soon as the policy is turned off.
             // When the policy is turned on, the topic can wait for housekeeping to notice.
             self.rule = shared.policies.rule_of(topic);
+            self.rule_edition = shared.policies.edition();
         }
         if self.rule == Rule::BytesOrNumber {
-            self.names.keep_count(name, shared.connections.client(client).counting());
+            self.names.keep_count(name, || shared.connections.client(client).counting());
+        }
+        if let Some(stamp) = self.names.accept_flat(name, metadata, body, &shared.tuning) {
+            shared.stats.flat_publishes += u64::from(metadata.message_count());
+            return Verdict::New(stamp);
         }
         self.names.judge(name, metadata, body, self.rule, &shared.tuning)
     }

@@ -39,9 +39,16 @@ pub struct Subscriptions {
 
 impl Subscriptions {
     /// The subscription with this id.
+    #[inline]
     pub fn with_id(&mut self, id: SubscriptionId) -> Option<&mut Subscription> {
         let index = self.index_of(id)?;
         Some(&mut self.by_id[index])
+    }
+
+    /// The subscription that has this id unless an earlier one has been removed. Finding it reads none of them.
+    #[inline]
+    pub fn likely_with_id(&self, id: SubscriptionId) -> Option<&Subscription> {
+        self.by_id.get(id.ordinal()).map(Box::as_ref)
     }
 
     /// A subscription with this name.
@@ -143,8 +150,8 @@ impl Subscriptions {
 
     #[inline]
     fn index_of(&self, id: SubscriptionId) -> Option<usize> {
-        // That is its place unless an earlier one has been removed. A search would fetch the others from memory.
-        if self.by_id.get(id.ordinal()).is_some_and(|subscription| subscription.id == id) {
+        // A search would fetch the others from memory.
+        if self.likely_with_id(id).is_some_and(|subscription| subscription.id == id) {
             return Some(id.ordinal());
         }
         self.by_id.binary_search_by_key(&id, |subscription| subscription.id).ok()
@@ -191,12 +198,14 @@ fn serve_throttled(
 impl Deref for Subscriptions {
     type Target = [Box<Subscription>];
 
+    #[inline]
     fn deref(&self) -> &Self::Target {
         &self.by_id
     }
 }
 
 impl DerefMut for Subscriptions {
+    #[inline]
     fn deref_mut(&mut self) -> &mut Self::Target {
         &mut self.by_id
     }

@@ -13,7 +13,7 @@ use super::{Life, Topic};
 use crate::deduplication::Leftovers;
 use crate::entries::{Chain, Late, Numbering};
 use crate::places::Places;
-use crate::prefetch::prefetch;
+use crate::prefetch::Pass;
 use crate::shared::SubscriptionKey;
 use crate::subscription::Subscription;
 
@@ -30,6 +30,11 @@ pub struct Table {
 impl Table {
     pub fn find(&self, name: &TopicName) -> Option<LedgerId> {
         self.by_name.get(name).copied()
+    }
+
+    #[inline]
+    pub fn get(&self, ledger: LedgerId) -> Option<&Topic> {
+        self.topics.get((ledger.0 as usize).checked_sub(1)?)
     }
 
     pub fn get_mut(&mut self, ledger: LedgerId) -> Option<&mut Topic> {
@@ -58,13 +63,11 @@ impl Table {
         self.topics.iter_mut()
     }
 
-    /// Asks for all that a commit reads of these topics. Each pass follows the pointers that the one before has fetched.
+    /// Asks for all that a commit reads of these topics.
     pub fn prefetch_progress(&self, ledgers: &[LedgerId]) {
-        let topics = || ledgers.iter().map(|&ledger| &self[ledger]);
-        topics().for_each(|topic| prefetch(topic));
-        topics().for_each(Topic::prefetch_parts);
-        topics().for_each(|topic| topic.producers.names.prefetch_changed());
-        topics().for_each(|topic| topic.producers.names.prefetch_changed_histories());
+        for pass in Pass::ALL {
+            ledgers.iter().for_each(|&ledger| self[ledger].prefetch_for_commit(pass));
+        }
     }
 
     /// Panics unless the table's indexes agree with its topics.
@@ -80,6 +83,7 @@ impl Table {
     }
 
     /// A subscription that is known to exist, with its topic's chain.
+    #[inline]
     pub fn subscription(&mut self, key: SubscriptionKey) -> (&mut Subscription, &Chain) {
         let Topic { subscriptions, entries, .. } = &mut self[key.ledger];
         (subscriptions.with_id(key.id).expect("nothing refers to a removed subscription"), &entries.chain)
@@ -164,12 +168,14 @@ impl Table {
 impl Index<LedgerId> for Table {
     type Output = Topic;
 
+    #[inline]
     fn index(&self, ledger: LedgerId) -> &Topic {
         &self.topics[ledger.0 as usize - 1]
     }
 }
 
 impl IndexMut<LedgerId> for Table {
+    #[inline]
     fn index_mut(&mut self, ledger: LedgerId) -> &mut Topic {
         &mut self.topics[ledger.0 as usize - 1]
     }

@@ -34,8 +34,6 @@ use crate::topic::Topic;
 #[inline]
 pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Context<impl Log, impl Events>) {
     let Incoming { address, ledger, producer, send } = incoming;
-    // It arrives while the send is judged, and is still at hand when the entry is confirmed.
-    shard.table[ledger].prefetch_parts();
     if !producer.is_steady() && !steady(shard, incoming, cx) {
         return;
     }
@@ -98,7 +96,6 @@ pub fn published(
     (position, payload): (Position, Payload),
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    shard.table[publish.ledger].prefetch_loans();
     let must_wait = postponed_receipts::must_wait(shard, publish, payload.time, cx);
     let entry = CachedEntry { body: body_of(payload), summary: publish.summary };
     let is_early_chunk = entry.is_early_chunk();

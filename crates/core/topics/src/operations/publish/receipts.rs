@@ -79,8 +79,7 @@ fn release_receipts(shard: &mut Shard, address: Address, cx: &mut Context<impl L
 fn send_receipt(shard: &mut Shard, resend: &Resend, cx: &mut Context<impl Log, impl Events>) {
     let topic = &shard.table[resend.ledger];
     let id = topic.producers.names.id_of(&topic.entries.chain, resend.offset);
-    let lost = cx.shared.connections.lost_producers(resend.address.client);
-    if !lost.is_some_and(|lost| lost.is_muted(resend.address.attachment)) {
+    if !cx.shared.connections.is_muted(resend.address) {
         cx.events.emit(resend.address, Event::Stored(resend.send, id));
     }
     let names = &mut shard.table[resend.ledger].producers.names;

@@ -49,6 +49,14 @@ impl ConsumerQuirks {
         progress
     }
 
+    /// Whether the hook above and the two below have nothing to say of the entries from `next` on.
+    #[inline]
+    pub fn is_past_its_start(&self, next: Offset) -> bool {
+        self.watches.as_ref().is_none_or(|watches| {
+            watches.first_deliveries.is_none() && watches.taken_start.is_none_or(|start| start.offset < next)
+        })
+    }
+
     /// Whether it would discard this entry, because it has named that as its start.
     #[inline]
     pub fn discards(&self, offset: Offset) -> bool {

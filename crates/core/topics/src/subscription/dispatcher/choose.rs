@@ -21,15 +21,7 @@ impl Dispatcher {
         let borrower = self.sharing.borrower(slot);
         let taker = match (parts.consumers.kind(), slot) {
             (SubscriptionKind::Exclusive | SubscriptionKind::Failover, _) => parts.consumers.current(),
-            (SubscriptionKind::KeyShared, Some(slot)) => {
-                let claims = parts.consumers.iter().enumerate();
-                claims
-                    .filter_map(|(index, consumer)| {
-                        Some((consumer.keys.on_slot(slot, parts.consumers.len())?, index))
-                    })
-                    .max()?
-                    .1
-            }
+            (SubscriptionKind::KeyShared, Some(slot)) => parts.consumers.claimant_of(slot)?,
             (SubscriptionKind::Shared, _) | (_, None) => return self.next_in_rotation(parts, round),
         };
         let consumer = parts.consumers.get(taker)?;

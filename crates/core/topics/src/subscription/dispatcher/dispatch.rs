@@ -40,11 +40,36 @@ impl Dispatcher {
         if waits_for_limits(parts, round) {
             return;
         }
-        round.steps += self.take_back_refused(parts) / VISITS_PER_STEP;
+        if parts.consumers.iter().any(|consumer| consumer.has_refused_all) {
+            round.steps += self.take_back_refused(parts) / VISITS_PER_STEP;
+        }
         if self.stall.is_some() {
             self.review_stall(parts, round);
         }
-        if !is_quiet(parts, round) && !is_any_leaving && !self.waits_for_renewal(parts, round) {
+        let may_send = !is_quiet(parts, round) && !is_any_leaving && !self.waits_for_renewal(parts, round);
+        if !(may_send && self.send_flat(parts, round)) {
+            self.dispatch_in_full(may_send, parts, round);
+        }
+        // An ack may make room for what is parked, and so may any other subscription.
+        self.sharing.may_unpark |= std::mem::take(&mut round.has_full_window);
+        // Otherwise only acks change what it holds, and they see to the charge themselves.
+        if parts.consumers.are_shared() {
+            self.update_charges(parts.cursor);
+        }
+        if self.oldest_unsent(parts.cursor) < round.chain.readable_end() {
+            self.await_permits(parts, round);
+        }
+    }
+
+    /// The steps that the flat path leaves out, or has left unfinished.
+    #[inline(never)]
+    fn dispatch_in_full(
+        &mut self,
+        may_send: bool,
+        parts: &mut Parts,
+        round: &mut Round<impl Log, impl Events>,
+    ) {
+        if may_send {
             self.send_parcels(parts, round);
             if self.send_parked(parts, round) {
                 self.send_due(parts, round);
@@ -54,17 +79,8 @@ impl Dispatcher {
             }
             self.read_for_parcels(parts, round);
         }
-        // An ack may make room for what is parked, and so may any other subscription.
-        self.sharing.may_unpark |= std::mem::take(&mut round.has_full_window);
         self.await_delays(round);
         self.fetchers_mut().for_each(|fetcher| fetcher.window.shrink_if_sparse());
-        // Otherwise only acks change what it holds, and they see to the charge themselves.
-        if parts.consumers.are_shared() {
-            self.update_charges(parts.cursor);
-        }
-        if self.oldest_unsent(parts.cursor) < round.chain.readable_end() {
-            self.await_permits(parts, round);
-        }
     }
 
     /// Lets the consumers' workarounds see the time. Returns whether any consumer is about to be evicted.
@@ -213,12 +229,9 @@ impl Dispatcher {
                 }
                 self.delayed_end = offset + 1;
             }
-            // A shared subscription can park the entry instead.
-            if !parts.consumers.are_shared() && !parts.make_room(anyone, &entry, round) {
+            if !self.advance(parts, anyone, offset, &entry, round) {
                 return;
             }
-            self.next = offset + 1;
-            round.steps += parts.steps_for(&entry);
             self.place(parts, anyone, offset, &entry, round);
         }
     }

@@ -3,6 +3,7 @@
 //! Each line of this list calls only the lines below it.
 //!
 //! - `dispatch.rs` is one round. Begin there.
+//! - `flat.rs` is the short way through it, for a subscription that keeps up.
 //! - `send_delayed.rs` holds entries back until their time, and `stalled_keys.rs` reads on past a consumer that hangs.
 //! - `send.rs` sends or parks one entry, and `send_chunks.rs` a chunked message.
 //! - `choose.rs` picks the consumer, and `emit.rs` writes to it.
@@ -13,6 +14,7 @@ mod acks;
 mod choose;
 mod dispatch;
 mod emit;
+mod flat;
 mod footprint;
 mod parts;
 mod send;
@@ -219,7 +221,7 @@ impl Dispatcher {
 
     /// Panics if a count that is kept by hand differs from what it counts.
     pub(super) fn check_invariants(&self, cursor: &Cursor, consumers: &Consumers) {
-        self.sharing.check_invariants();
+        self.sharing.check_invariants(|slot| Some(consumers[consumers.claimant_of(slot)?].handle));
         self.delays.iter().for_each(|delays| delays.check_invariants());
         self.check_charges(cursor);
         for consumer in consumers.iter() {

@@ -12,7 +12,27 @@ use crate::subscription::round::Round;
 use crate::subscription::sharing::Slot;
 
 impl Dispatcher {
+    /// Moves past the new entry at `offset`, which must then be placed. Returns false if its consumer has no room for it.
+    #[inline]
+    pub(super) fn advance(
+        &mut self,
+        parts: &mut Parts,
+        anyone: usize,
+        offset: Offset,
+        entry: &CachedEntry,
+        round: &mut Round<impl Log, impl Events>,
+    ) -> bool {
+        // A shared subscription can park the entry instead.
+        let has_room = parts.consumers.are_shared() || parts.make_room(anyone, entry, round);
+        if has_room {
+            self.next = offset + 1;
+            round.steps += parts.steps_for(entry);
+        }
+        has_room
+    }
+
     /// `anyone` is a consumer that could take an entry without a slot.
+    #[inline]
     pub(super) fn send_or_park(
         &mut self,
         parts: &mut Parts,

@@ -1,0 +1,80 @@
+//! What each step of an ordinary message needs of its topic, by the [pass](Pass) in which it can be asked for.
+
+use super::Topic;
+use crate::deduplication::NameId;
+use crate::prefetch::{Pass, prefetch, prefetch_end};
+use crate::stored::SubscriptionId;
+use crate::subscription::Subscription;
+
+/// More would push each other out of the cache before their turn.
+const SUBSCRIPTIONS_PREFETCHED: usize = 8;
+
+impl Topic {
+    #[inline(always)]
+    pub fn prefetch_for_send(&self, pass: Pass, name: NameId) {
+        if pass == Pass::Topic {
+            prefetch(&self.producers);
+            prefetch(&self.subscriptions.throttles);
+        }
+        self.producers.names.prefetch(pass, name);
+    }
+
+    /// For an entry that is confirmed, answered and delivered.
+    #[inline(always)]
+    pub fn prefetch_for_entry(&self, pass: Pass, name: NameId) {
+        self.prefetch_whole(pass);
+        match pass {
+            Pass::Parties => self.entries.tail.prefetch_newest(),
+            Pass::Details => self.first_subscriptions().for_each(Subscription::prefetch_details),
+            Pass::Shard | Pass::Lists | Pass::Topic => {}
+        }
+        self.producers.names.prefetch(pass, name);
+    }
+
+    /// For an ack, or a grant of permits.
+    #[inline(always)]
+    pub fn prefetch_for_ack(&self, pass: Pass, id: SubscriptionId) {
+        match pass {
+            Pass::Shard | Pass::Lists => {}
+            Pass::Topic => {
+                prefetch(&self.subscriptions);
+                prefetch(&self.entries.chain);
+                prefetch(&self.producers.uploads);
+                prefetch(&self.producers.intake);
+            }
+            Pass::Parties => {
+                prefetch_end(self.entries.chain.links());
+                self.subscriptions
+                    .likely_with_id(id)
+                    .into_iter()
+                    .for_each(|subscription| prefetch(subscription));
+            }
+            Pass::Details => {
+                self.subscriptions.likely_with_id(id).into_iter().for_each(Subscription::prefetch_details)
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_for_commit(&self, pass: Pass) {
+        self.prefetch_whole(pass);
+        self.producers.names.prefetch_changed(pass);
+    }
+
+    #[inline(always)]
+    fn prefetch_whole(&self, pass: Pass) {
+        if pass == Pass::Topic {
+            prefetch(self);
+        } else if pass == Pass::Parties {
+            prefetch_end(self.entries.chain.links());
+            self.entries.timeline.prefetch_newest();
+            self.sizes.prefetch_newest();
+            self.first_subscriptions().for_each(|subscription| prefetch(subscription));
+        }
+    }
+
+    #[inline]
+    fn first_subscriptions(&self) -> impl Iterator<Item = &Subscription> {
+        self.subscriptions.iter().take(SUBSCRIPTIONS_PREFETCHED).map(Box::as_ref)
+    }
+}
