@@ -2,7 +2,7 @@
 
 .PHONY: build dist chart check test long lint test-programs scenarios crate-tests ci-cases cases known-issues
 .PHONY: drills promises promises-self-test soak fingerprint replay model fuzz
-.PHONY: fuzz-guided mutants golden settings fixture demo example bench audit client-suites pulsar peers yardstick plots advisories help tools
+.PHONY: fuzz-guided mutants golden settings fixture demo example bench audit client-suites pulsar calls peers yardstick plots advisories help tools
 
 # A command whose output is filtered must still be able to fail.
 SHELL := bash
@@ -155,6 +155,12 @@ pulsar:
 	rm -rf target/pulsar
 	tools/audit/audit run tools/audit/workloads/$(WORKLOAD).json --out target/pulsar \
 		--init '$(CURDIR)/tools/peers/pulsar/init --profile fast-failover'
+
+## Time the stock clients' ordinary calls, such as a subscribe or a seek, beside Apache Pulsar.
+calls: build
+	@tests/cases/build
+	PATH=$(CURDIR)/target/tools:$(CURDIR)/target/tools/go/bin:$$PATH tools/calls/compare \
+		'$(CURDIR)/target/release/ledgerline cluster init' tools/peers/pulsar/init
 
 ## Put Ledgerline, Kafka and NATS under the same load. It wants a quiet machine with 32 cores.
 SERVER_CPUS ?= 0-7

@@ -56,3 +56,13 @@ A subscription was charged `size_of` itself, so any change of its layout would h
 ## Not shown
 
 `make audit WORKLOAD=broker-crash` ran once with the hold after a crash, at a load average of 95 to 127 on 32 cores. It kept the promises and **missed its limit** of 1 s: the longest stall was 3.96 s and began before the kill, and the kill's own was 2.87 s. The auditor itself lagged by 2 s. No publish took the hold's 4 s, but only a run on a quiet machine can show that the limit is met.
+
+## The waits that remain
+
+`make calls` times them beside Pulsar. Each was read again for evidence that could end it sooner, and none was found that loses nothing. No shorter form was built.
+
+| Wait | Why nothing on the wire ends it |
+|---|---|
+| Java, 200 ms before a seek and 400 before an unload | A pong comes from the thread that reads, and the loss is in the one that sorts. Only an ack shows that a message is sorted. |
+| Java, 750 ms after a seek in several partitions | The other partitions' answers come from other brokers. Only newer releases grant permits when all have come. |
+| Go, one entry for each round trip after a seek to an ID | A crash can come at any moment, and any entry that is then queued moves the client's start past the one in its hand. A spare ID cannot help: it would have to lie above the next entry's. |
