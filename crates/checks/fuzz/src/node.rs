@@ -1,8 +1,7 @@
 //! A storage node under hostile requests. It must go on serving a shard that they do not name.
 
-use ledger::log::Ticket;
 use ledger::protocol::{
-    Append, Class, Copy, Fence, Hello, Read, ReadId, Reply, Request, Span, TailRead, VERSION,
+    Append, Class, Copy, Fence, Frame, Hello, Hold, Read, ReadId, Reply, Request, Span, TailRead, VERSION,
 };
 use ledger::{
     ClusterId, DiskId, Entry, Epoch, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure,
@@ -112,18 +111,12 @@ impl Storage {
         entries: Vec<Entry>,
         confirmed_ends: Vec<(LedgerId, Extent)>,
     ) -> Vec<Reply> {
-        let (Key { shard, generation, tenure }, tickets) = (key, Ticket(0)..Ticket(1));
-        let append = Append {
-            roll_call: Some(ledger::RollCallId::NONE),
-            shard,
-            epoch: Epoch(1),
-            generation,
-            tenure,
-            tickets,
-            entries,
-            confirmed_ends,
-        };
-        self.ask(Request::Append { incarnation: self.incarnation(), appends: append.into() })
+        let Key { shard, generation, tenure } = key;
+        let append = Append { shard, generation, tenure, entries, confirmed_ends };
+        self.ask(Request::Append {
+            incarnation: self.incarnation(),
+            frame: Frame { appends: append.into(), ..Frame::default() },
+        })
     }
 
     pub fn read(&mut self, key: Key, ledger: LedgerId, first: u64) -> Vec<Payload> {
@@ -163,8 +156,11 @@ fn hello() -> Request {
 }
 
 pub fn request(choices: &mut Choices, incarnation: Incarnation) -> Request {
-    match choices.below(16) {
-        0..8 => Request::Append { incarnation, appends: choices.list(2, append).into_iter().collect() },
+    match choices.below(17) {
+        0..8 => Request::Append {
+            incarnation,
+            frame: Frame { appends: choices.list(2, append).into_iter().collect(), ..Frame::default() },
+        },
         8 => Request::FenceInParts(choices.list(2, tail_read)),
         9..11 => Request::CopyPart(
             choices.below(3) as u64,
@@ -172,6 +168,7 @@ pub fn request(choices: &mut Choices, incarnation: Incarnation) -> Request {
         ),
         11..14 => Request::Read(choices.list(3, read)),
         14 => Request::Watch(choices.list(3, |choices| key(choices).shard)),
+        15 => Request::Hold(choices.list(3, hold)),
         _ => Request::Ping,
     }
 }
@@ -210,22 +207,18 @@ fn fence(choices: &mut Choices) -> Fence {
     Fence { shard, epoch: Epoch(choices.number(3)), generation, tenure }
 }
 
+fn hold(choices: &mut Choices) -> Hold {
+    let fence = fence(choices);
+    Hold { key: fence.key(), epoch: fence.epoch, is_held: choices.below(4) > 0 }
+}
+
 fn append(choices: &mut Choices) -> Append {
-    let Fence { shard, epoch, generation, tenure } = fence(choices);
+    let Key { shard, generation, tenure } = key(choices);
     let confirmed_end = |choices: &mut Choices| {
         (ledger(choices), Extent { entries: choices.number(20), bytes: choices.number(99) })
     };
-    let (tickets, confirmed_ends) = (Ticket(choices.edge())..Ticket(0), choices.list(1, confirmed_end));
-    Append {
-        roll_call: Some(ledger::RollCallId::NONE),
-        shard,
-        epoch,
-        generation,
-        tenure,
-        tickets,
-        entries: entries(choices),
-        confirmed_ends,
-    }
+    let confirmed_ends = choices.list(1, confirmed_end);
+    Append { shard, generation, tenure, entries: entries(choices), confirmed_ends }
 }
 
 /// A run of ids, which may overlap others, repeat with other payloads, and wrap around.

@@ -22,6 +22,8 @@ use crate::world::World;
 pub enum Drill {
     /// With how soon every shard that it hits must be writing a new generation without the victim.
     Failure(Fault, Duration),
+    /// An owner loses the metadata store in the middle of a roll. Its seats still hear it, but the shard must move.
+    StuckRoll,
     /// A broker joins. It must be given its share of the load, and then nothing may move.
     Growth,
     /// A cut that lasts. Only a broker whose own fault it is may stand aside.
@@ -75,6 +77,7 @@ impl World {
     pub fn drill(&mut self, drill: Drill) {
         match drill {
             Drill::Failure(fault, deadline) => self.drill_failure(fault, deadline),
+            Drill::StuckRoll => self.drill_stuck_roll(),
             Drill::Growth => self.drill_growth(),
             Drill::Overload(bottleneck) => self.drill_overload(bottleneck),
             Drill::Lease => self.drill_lease(),

@@ -32,6 +32,7 @@ mod run;
 mod scenario;
 mod soak;
 mod storage;
+mod stuck_roll;
 mod trace;
 mod unreached;
 mod workload;

@@ -334,6 +334,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
             roll_age_seconds: tiny_or(1..=5, 3600) as u64,
             announce_bytes: tiny_or(1..=1_000, 256 << 10) as u64,
             append_bytes: tiny_or(1..=1_000, 1 << 20),
+            ..LogTuning::default()
         },
         topics: TopicTuning {
             tail_cache_bytes: tiny_or(1..=4_000, usual.tail_cache_bytes),

@@ -74,3 +74,11 @@ fn a_change_that_leaves_the_partitions_unlike_is_caught() {
         }
     });
 }
+
+#[test]
+fn a_shard_whose_roll_is_stuck_moves_although_its_lane_is_heard() {
+    for seed in 0..SEEDS {
+        assert_eq!(drill(Drill::StuckRoll, seed, None), None, "seed {seed}");
+    }
+    assert!((0..SEEDS).any(|seed| drill(Drill::StuckRoll, seed, Some(Bug::HoldNeverEnds)).is_some()));
+}

@@ -158,7 +158,7 @@ impl<P: Protocol> Attaching<'_, P> {
     /// Refuses the attaches that have waited too long, and tries the others again.
     pub fn tick(&mut self) {
         self.catalogue.head_starts.tick(self.now.time);
-        let with_attaches = self.shards.table.iter().filter(|owned| !owned.waitlist.is_idle());
+        let with_attaches = self.shards.table.active().filter(|owned| !owned.waitlist.is_idle());
         for shard in with_attaches.map(|owned| owned.id).collect::<Vec<_>>() {
             let owned = self.shards.table.touch(shard).expect("it was just listed");
             let is_ready = owned.is_ready();

@@ -135,8 +135,7 @@ impl Links {
                 self.disconnect(id, env, out);
             }
             Reply::Status(status) => env.nodes.set_status(&link.node, status),
-            Reply::Appended(answers) if answers.is_empty() => env.nodes.mark_behind(&link.node, env.now.time),
-            // These answer only requests that this build does not send.
+            Reply::Behind => env.nodes.mark_behind(&link.node, env.now.time),
             reply @ (Reply::Appended(_)
             | Reply::FencedPart(_)
             | Reply::CopiedPart(..)
@@ -183,7 +182,7 @@ impl Links {
         }
     }
 
-    /// Pings the links that are due, and gives up on those that have been silent for too long.
+    /// Sends the heartbeats, pings the other links that are due, and gives up on those that have been silent for too long.
     pub fn tick(&mut self, env: &mut Env, out: &mut impl Peers) {
         let now = env.now.time;
         let idle_ping_every = env.timeouts.idle_ping_spacing() * env.nodes.iter().len() as u32;
@@ -191,6 +190,11 @@ impl Links {
         for id in self.by_node.values().flatten().flatten().copied().collect::<Vec<_>>() {
             let Some(link) = self.by_id.get_mut(&id) else { continue };
             let waited = link.waiting_since.map_or(Duration::ZERO, |since| now - since);
+            if link.class == Class::Write && env.nodes.get(&link.node).is_some_and(|node| node.seats > 0) {
+                link.pinged_at = now;
+                link.waiting_since.get_or_insert(now);
+                out.request(id, Request::Ping);
+            }
             if link.class != Class::Write {
                 if waited >= env.timeouts.dead_for_reads() {
                     self.disconnect(id, env, out);
@@ -251,8 +255,11 @@ impl Links {
             for (part, copy) in outgoing.copies {
                 self.send(write, Request::CopyPart(part, copy), now, out);
             }
-            for appends in outgoing.appends {
-                self.send(write, Request::Append { incarnation, appends }, now, out);
+            if !outgoing.holds.is_empty() {
+                out.request(write, Request::Hold(outgoing.holds));
+            }
+            for frame in outgoing.frames {
+                self.send(write, Request::Append { incarnation, frame }, now, out);
             }
             for (class, reads) in
                 [(Class::Tail, outgoing.tail_reads), (Class::Backlog, outgoing.backlog_reads)]

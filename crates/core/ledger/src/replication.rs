@@ -61,8 +61,16 @@ impl Replication {
 
     /// The seats that get this entry.
     pub fn write_set(self, ledger: LedgerId, entry: EntryId) -> SeatSet {
-        let first = (u64::from(ledger.0) + entry / Self::STRIPE_ENTRIES) % u64::from(self.seats);
-        self.write_set_from(first as usize)
+        self.write_set_from(self.write_set_number(ledger, entry))
+    }
+
+    /// The place of this entry's among the [write sets](Self::write_sets).
+    #[inline]
+    pub fn write_set_number(self, ledger: LedgerId, entry: EntryId) -> usize {
+        if self.seats == self.write_quorum {
+            return 0;
+        }
+        ((u64::from(ledger.0) + entry / Self::STRIPE_ENTRIES) % u64::from(self.seats)) as usize
     }
 
     /// Every write set that an entry can have.

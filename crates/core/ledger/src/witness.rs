@@ -1,4 +1,7 @@
-//! Failure detection. A storage node sees every owner's heartbeats, so it tells the other brokers when they stop.
+//! Failure detection. A storage node hears from every owner, so it tells the other brokers when one falls silent.
+//!
+//! A lane says which shards it [holds](Hold), and whatever it sends is then a sign of life for all of those. So a quiet
+//! shard needs no heartbeat of its own, and one that a live lane has lost, or cannot write, is still reported.
 //!
 //! No promise rests on it: a false report costs a needless takeover and nothing more. Still, silence counts only
 //! while the node itself was reading its sockets, or one that was frozen for a while would wake up and report every
@@ -8,8 +11,8 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use crate::protocol::Suspicion;
-use crate::{Epoch, ShardId, Time, Timeouts};
+use crate::protocol::{Hold, Suspicion};
+use crate::{Epoch, Key, ShardId, Time, Timeouts};
 
 /// Names one connection to a storage node. Never reused within an incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,6 +24,9 @@ pub struct Witness {
     timeouts: Timeouts,
     shards: FxHashMap<ShardId, Liveness>,
     watchers: BTreeMap<ConnectionId, Watcher>,
+    /// The open connections that have held a shard.
+    holders: FxHashMap<ConnectionId, Holder>,
+    holders_ever: u64,
     /// The time that the witness has spent listening.
     listened: Time,
     last_look: Time,
@@ -34,6 +40,8 @@ struct Liveness {
     speaker: Speaker,
     /// When the owner last wrote, or its connection closed, on the clock of [`Witness::listened`].
     since: Time,
+    /// The generation for which that connection holds the shard. Then `since` may lag behind the connection's last word.
+    held: Option<Key>,
     watchers: u32,
 }
 
@@ -43,6 +51,13 @@ enum Speaker {
     Unknown,
     Connected(ConnectionId),
     Closed,
+}
+
+#[derive(Debug)]
+struct Holder {
+    /// How many connections held a shard before this one did.
+    number: u64,
+    heard_at: Time,
 }
 
 #[derive(Debug, Default)]
@@ -68,18 +83,54 @@ impl Witness {
         self.last_look = self.last_look.max(now);
     }
 
-    /// Notes an append, a fence or a copy from the broker that claimed the shard at `epoch`.
+    /// Notes that anything has arrived on a connection.
+    pub fn heard_from(&mut self, connection: ConnectionId) {
+        if let Some(holder) = self.holders.get_mut(&connection) {
+            holder.heard_at = self.listened;
+        }
+    }
+
+    /// Notes a fence or a copy from the broker that claimed the shard at `epoch`.
     pub fn heard(&mut self, connection: ConnectionId, shard: ShardId, epoch: Epoch) {
         let liveness = self.shards.entry(shard).or_default();
-        if epoch >= liveness.epoch {
-            liveness.epoch = epoch;
-            liveness.speaker = Speaker::Connected(connection);
-            liveness.since = self.listened;
+        // A recovery's last requests may come after its generation has opened.
+        if epoch > liveness.epoch || (epoch == liveness.epoch && liveness.held.is_none()) {
+            liveness.hear(connection, epoch, None, self.listened);
+        }
+    }
+
+    /// Begins or ends a connection's hold on a shard.
+    pub fn hold(&mut self, connection: ConnectionId, Hold { key, epoch, is_held }: Hold) {
+        let Holder { number, .. } = *self.holders.entry(connection).or_insert_with(|| {
+            self.holders_ever += 1;
+            Holder { number: self.holders_ever - 1, heard_at: self.listened }
+        });
+        let liveness = self.shards.entry(key.shard).or_default();
+        // A connection that its lane has given up may still be read after the next one.
+        let is_newer = |other| self.holders.get(&other).is_some_and(|other| other.number > number);
+        let is_stale = matches!(liveness.speaker, Speaker::Connected(other) if is_newer(other));
+        if epoch > liveness.epoch || (epoch == liveness.epoch && !is_stale) {
+            liveness.hear(connection, epoch, is_held.then_some(key), self.listened);
+        }
+    }
+
+    /// The connection that holds a shard, and the generation that it writes.
+    pub fn holder(&self, shard: ShardId) -> Option<(ConnectionId, Key)> {
+        self.shards.get(&shard)?.holder()
+    }
+
+    /// Passes each connection's last sign of life on to the shards that it holds.
+    fn credit_holders(&mut self) {
+        for liveness in self.shards.values_mut() {
+            if let Some((connection, _)) = liveness.holder() {
+                liveness.since = self.holders[&connection].heard_at;
+            }
         }
     }
 
     /// Replaces the shards that `connection` watches.
     pub fn watch(&mut self, connection: ConnectionId, mut shards: Vec<ShardId>) {
+        self.credit_holders();
         shards.sort_unstable();
         shards.dedup();
         let watched = self.watchers.get(&connection).map_or(&[][..], |watcher| &watcher.shards);
@@ -87,7 +138,10 @@ impl Witness {
         for &shard in &shards {
             let liveness = self.shards.entry(shard).or_default();
             // A shard that nobody watched had no seat here, so its owner's silence until now means nothing.
-            if liveness.watchers == 0 && !liveness.is_fresh(self.listened, self.timeouts) {
+            if liveness.watchers == 0
+                && liveness.held.is_none()
+                && !liveness.is_fresh(self.listened, self.timeouts)
+            {
                 liveness.speaker = Speaker::Unknown;
                 liveness.since = self.listened;
             }
@@ -103,12 +157,14 @@ impl Witness {
 
     /// Ends the connection's watch, and has any owner that last wrote on it reported at once.
     pub fn closed(&mut self, connection: ConnectionId) {
+        self.holders.remove(&connection);
         if let Some(watcher) = self.watchers.remove(&connection) {
             self.release(&watcher.shards);
         }
         for liveness in self.shards.values_mut() {
             if liveness.speaker == Speaker::Connected(connection) {
                 liveness.speaker = Speaker::Closed;
+                liveness.held = None;
                 liveness.since = self.listened;
                 self.next_report = self.last_look;
             }
@@ -126,6 +182,7 @@ impl Witness {
             return;
         }
         self.next_report = self.last_look + self.timeouts.report_interval();
+        self.credit_holders();
         let suspect = |(&shard, owner): (_, &Liveness)| owner.suspicion(shard, self.listened, self.timeouts);
         let mut all: Vec<_> = self.shards.iter().filter_map(suspect).collect();
         all.sort_unstable_by_key(|suspicion| suspicion.shard);
@@ -147,6 +204,15 @@ impl Witness {
 }
 
 impl Liveness {
+    fn hear(&mut self, connection: ConnectionId, epoch: Epoch, held: Option<Key>, since: Time) {
+        *self = Self { epoch, speaker: Speaker::Connected(connection), since, held, ..*self };
+    }
+
+    fn holder(&self) -> Option<(ConnectionId, Key)> {
+        let Speaker::Connected(connection) = self.speaker else { return None };
+        Some((connection, self.held?))
+    }
+
     fn is_fresh(&self, listened: Time, timeouts: Timeouts) -> bool {
         self.speaker != Speaker::Unknown && listened - self.since < timeouts.suspicion() / 2
     }
@@ -196,6 +262,42 @@ mod tests {
         witness.heard(OWNER, SHARD, Epoch(3));
         assert_eq!(pass(&mut witness, 1, 100, true), Some(vec![]));
         assert_eq!(pass(&mut witness, 1, 100, true), None);
+    }
+
+    fn hold(is_held: bool) -> Hold {
+        Hold { key: Key { shard: SHARD, ..Key::default() }, epoch: Epoch(3), is_held }
+    }
+
+    /// Whether the owner is suspected after three seconds in which only this connection speaks.
+    fn is_suspected_beside(witness: &mut Witness, speaker: ConnectionId) -> bool {
+        let step = |_| {
+            witness.heard_from(speaker);
+            pass(witness, 1, 50, true)
+        };
+        (0..60).filter_map(step).collect::<Vec<_>>().pop().is_some_and(|last| !last.is_empty())
+    }
+
+    #[test]
+    fn any_request_speaks_for_a_shard_for_as_long_as_its_connection_holds_it() {
+        let mut witness = watching();
+        assert!(is_suspected_beside(&mut witness, OWNER));
+        witness.hold(OWNER, hold(true));
+        assert!(!is_suspected_beside(&mut witness, OWNER));
+        assert!(is_suspected_beside(&mut witness, WATCHER));
+        witness.heard(OWNER, SHARD, Epoch(3));
+        assert!(!is_suspected_beside(&mut witness, OWNER));
+        witness.hold(OWNER, hold(false));
+        assert!(is_suspected_beside(&mut witness, OWNER));
+    }
+
+    #[test]
+    fn what_is_left_on_an_owners_old_connection_does_not_undo_its_new_hold() {
+        let (mut witness, newer) = (watching(), ConnectionId(3));
+        witness.hold(OWNER, hold(true));
+        witness.hold(newer, hold(true));
+        witness.hold(OWNER, hold(false));
+        witness.closed(OWNER);
+        assert!(!is_suspected_beside(&mut witness, newer));
     }
 
     #[test]

@@ -73,6 +73,13 @@ pub enum Bug {
     BarrierAnyTwo,
     /// Replies about the generation before a roll count for the one after it.
     OldAcksCount,
+    /// A seat's answer to a frame counts for the generations that it refused too.
+    RefusalsCount,
+    /// A frame that is sent again lacks appends that still need a quorum.
+    RepeatLeavesOut,
+    /// A lane's heartbeats go on speaking for a shard that it has lost, or whose roll is stuck.
+    #[strum(props(caught_by = "a_shard_whose_roll_is_stuck_moves_although_its_lane_is_heard"))]
+    HoldNeverEnds,
     /// Recovery ends a ledger although as many seats admit losses as an entry had copies.
     TwoLossesOk,
     /// The balancer evens out the number of shards, whatever their traffic.

@@ -11,10 +11,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use clap::Parser;
 use hdrhistogram::Histogram;
-use ledger::log::Ticket;
-use ledger::protocol::{self, Append, Class, Hello, Reply, Request};
+use ledger::protocol::{self, Append, Class, Frame, FrameId, Hello, Reply, Request};
 use ledger::{
-    ClusterId, DiskId, Entry, Epoch, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure,
+    ClusterId, DiskId, Entry, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure,
 };
 use rand::RngExt;
 use storage_engine::Setup;
@@ -144,20 +143,17 @@ fn speak(args: &Args, index: u32, socket: &mut TcpStream, started: Instant) {
                 payload: payload.clone(),
             };
             extents[ledger].push(&payload);
-            let (shard, tickets) =
-                (ShardId(shard as u32 * args.brokers + index), Ticket(frame)..Ticket(frame + 1));
+            let shard = ShardId(shard as u32 * args.brokers + index);
             Append {
-                roll_call: Some(ledger::RollCallId::NONE),
                 tenure: Tenure(1),
                 shard,
-                epoch: Epoch(1),
                 generation: GenerationId(1),
-                tickets,
                 entries: vec![entry],
                 confirmed_ends,
             }
         });
-        send(socket, &Request::Append { incarnation: INCARNATION, appends: appends.collect() });
+        let frame = Frame { id: FrameId(frame), appends: appends.collect(), ..Frame::default() };
+        send(socket, &Request::Append { incarnation: INCARNATION, frame });
     }
 }
 
@@ -171,8 +167,8 @@ fn listen(args: &Args, mut socket: TcpStream, started: Instant) -> Histogram<u64
         while let Some((reply, length)) = protocol::decode(&input).unwrap() {
             input.drain(..length);
             let Reply::Appended(appended) = reply else { continue };
-            assert!(appended.iter().all(|appended| appended.outcome.is_ok()));
-            let latency = started.elapsed() - args.due(appended[0].tickets.start.0);
+            assert!(appended.refused.is_empty());
+            let latency = started.elapsed() - args.due(appended.frame.0);
             latencies.record(latency.as_micros() as u64).unwrap();
         }
     }

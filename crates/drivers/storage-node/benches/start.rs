@@ -8,11 +8,9 @@ use std::io;
 use std::time::Instant;
 
 use clap::Parser;
-use ledger::log::Ticket;
-use ledger::protocol::{self, Append, Class, Fence, Hello, Request, TailRead};
+use ledger::protocol::{self, Append, Class, Fence, Frame, Hello, Request, TailRead};
 use ledger::{
-    ClusterId, DiskId, Entry, Epoch, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure,
-    Time,
+    ClusterId, DiskId, Entry, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure, Time,
 };
 use rustix::fs::Advice;
 use storage_engine::{
@@ -53,7 +51,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let mut node = timed("start", || open(&directory, 2));
     timed("fence the open generations", || {
-        let fence = |Key { shard, generation, tenure }| Fence { shard, epoch: Epoch(2), generation, tenure };
+        let fence =
+            |Key { shard, generation, tenure }| Fence { shard, epoch: ledger::Epoch(2), generation, tenure };
         let read = |fence| TailRead { fence, from: None, bytes_max: u64::MAX };
         node.handle(
             Time(0),
@@ -116,19 +115,16 @@ fn populate(args: &Args, disk: &dyn Disk) {
     let mut id = args.chunks;
     while node.stats().journal_bytes_written < 2 * Settings::default().journal_bytes {
         let append = |Key { shard, generation, tenure }| Append {
-            roll_call: Some(ledger::RollCallId::NONE),
             tenure,
             shard,
-            epoch: Epoch(1),
             generation,
-            tickets: Ticket(0)..Ticket(0),
             entries: row(id, &real),
             confirmed_ends: (0..LEDGERS)
                 .map(|ledger| (LedgerId(ledger), Extent { entries: id, bytes: id }))
                 .collect(),
         };
-        let appends = (0..args.open).map(key).map(append).collect();
-        node.handle(Time(0), CONNECTION, Request::Append { incarnation: Incarnation(1), appends });
+        let frame = Frame { appends: (0..args.open).map(key).map(append).collect(), ..Frame::default() };
+        node.handle(Time(0), CONNECTION, Request::Append { incarnation: Incarnation(1), frame });
         settle(&mut node, disk);
         id += 1;
     }

@@ -5,11 +5,8 @@ use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::log::Ticket;
-use ledger::protocol::{self, Append, Class, Hello, Read, ReadId, Reply, Request, Span};
-use ledger::{
-    ClusterId, DiskId, Entry, Epoch, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure,
-};
+use ledger::protocol::{self, Append, Class, Frame, FrameId, Hello, Read, ReadId, Reply, Request, Span};
+use ledger::{ClusterId, DiskId, Entry, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure};
 use storage_engine::{Settings, Setup};
 
 use crate::{Directory, Error, Server};
@@ -83,9 +80,9 @@ impl Client {
         }
     }
 
-    fn next_ticket(&mut self) -> u64 {
+    fn next_frame(&mut self) -> u64 {
         match self.receive() {
-            Some(Reply::Appended(appended)) if appended[0].outcome.is_ok() => appended[0].tickets.start.0,
+            Some(Reply::Appended(appended)) if appended.refused.is_empty() => appended.frame.0,
             other => panic!("{other:?}"),
         }
     }
@@ -101,18 +98,16 @@ fn payload(id: u64) -> Payload {
     Payload::new(format!("{id:01000}"))
 }
 
-fn append(ticket: u64, ids: std::ops::Range<u64>) -> Request {
+fn append(frame: u64, ids: std::ops::Range<u64>) -> Request {
     let append = Append {
-        roll_call: Some(ledger::RollCallId::NONE),
         tenure: Tenure(1),
         shard: ShardId(1),
-        epoch: Epoch(1),
         generation: GenerationId(1),
-        tickets: Ticket(ticket)..Ticket(ticket + 1),
         entries: ids.map(|id| Entry { ledger: LedgerId(1), id, payload: payload(id) }).collect(),
         confirmed_ends: Vec::new(),
     };
-    Request::Append { incarnation: Incarnation(1), appends: append.into() }
+    let frame = Frame { id: FrameId(frame), appends: append.into(), ..Frame::default() };
+    Request::Append { incarnation: Incarnation(1), frame }
 }
 
 #[test]
@@ -122,7 +117,7 @@ fn a_flood_of_appends_and_of_reads_is_answered_in_full() {
     let node = start(&data);
     let appends: Vec<_> = (0..ENTRIES).map(|id| append(id, id..id + 1)).collect();
     let mut writer = Client::open(node.address, Class::Write, &appends);
-    (0..ENTRIES).for_each(|ticket| assert_eq!(writer.next_ticket(), ticket));
+    (0..ENTRIES).for_each(|frame| assert_eq!(writer.next_frame(), frame));
 
     let read = |id| {
         let span =
@@ -152,12 +147,14 @@ fn barriers_pass_and_a_close_is_witnessed_while_the_disk_hangs() {
     while node.server.stats().entries_appended == 0 {
         std::thread::yield_now();
     }
-    let mut owner = Client::open(node.address, Class::Write, &[append(2, 0..0)]);
-    assert_eq!(owner.next_ticket(), 2);
+    let key = ledger::Key { shard: ShardId(1), generation: GenerationId(1), tenure: Tenure(1) };
+    let hold = Request::Hold(vec![protocol::Hold { key, epoch: ledger::Epoch(1), is_held: true }]);
+    let mut owner = Client::open(node.address, Class::Write, &[hold, append(2, 0..0)]);
+    assert_eq!(owner.next_frame(), 2);
     drop(owner);
     while !matches!(watcher.receive().unwrap(), Reply::Suspicions(all) if all.iter().any(|one| one.closed)) {}
     drop(hang);
-    assert_eq!(waiter.next_ticket(), 1);
+    assert_eq!(waiter.next_frame(), 1);
 }
 
 #[test]
@@ -173,7 +170,7 @@ fn a_stranger_is_told_what_is_wrong_and_harms_nobody() {
         assert_eq!(stranger.receive(), None);
     }
     owner.send(append(1, 0..1));
-    assert_eq!(owner.next_ticket(), 1);
+    assert_eq!(owner.next_frame(), 1);
 }
 
 #[test]

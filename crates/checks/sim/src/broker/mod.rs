@@ -53,6 +53,9 @@ impl Broker {
         let process = Rc::new(Process::new(&me, scenario.settings));
         for port in 0..lanes {
             let mut tuning = scenario.tuning.clone();
+            if scenario.has_small_frames {
+                tuning.log.frame_bytes = 1;
+            }
             if scenario.is_crowded {
                 // Each lane has another size, so that some inherit more than they have room for.
                 tuning.topics.budgets.fixed_bytes = self.dice.scale(3_000..=40_000) as usize;

@@ -30,7 +30,6 @@ pub struct Wiring {
     pub process: Rc<Process>,
     pub traffic: Traffic,
     unread_max: usize,
-    has_small_frames: bool,
     pub clients: BTreeMap<Socket, Output>,
     congested: BTreeSet<Socket>,
     /// When each client's gathered frames are due, in the order in which they began to wait.
@@ -81,7 +80,6 @@ impl Wiring {
             process,
             traffic: Traffic::new(&limits, scenario.pacing, pulsar_wire::DEFAULT_MAX_FRAME, now),
             unread_max: scenario.unread_max,
-            has_small_frames: scenario.has_small_frames,
             clients: BTreeMap::new(),
             congested: BTreeSet::new(),
             gathering: VecDeque::new(),
@@ -236,8 +234,8 @@ impl Peers for Port<'_> {
         self.env.checker.on_storage_request(self.wiring.incarnation, &request);
         let host = self.wiring.address.host;
         match &request {
-            Request::Append { appends, .. } => {
-                let appends = appends.to_vec().expect("a lane's appends decode");
+            Request::Append { frame, .. } => {
+                let appends = frame.appends.to_vec().expect("a lane's appends decode");
                 appends.iter().for_each(|append| self.env.checker.on_append(self.wiring.incarnation, append));
                 if appends.iter().any(|append| !append.entries.is_empty()) {
                     self.env.pass(Moment::EntriesSent, host);
@@ -251,17 +249,7 @@ impl Peers for Port<'_> {
             _ => {}
         }
         let Some(&socket) = self.wiring.links.get(&link) else { return };
-        match request {
-            Request::Append { incarnation, appends } if self.wiring.has_small_frames => {
-                for append in appends.to_vec().expect("a lane's appends decode") {
-                    self.env.send(
-                        socket,
-                        Packet::Request(Request::Append { incarnation, appends: append.into() }),
-                    );
-                }
-            }
-            request => self.env.send(socket, Packet::Request(request)),
-        }
+        self.env.send(socket, Packet::Request(request));
     }
 
     fn disconnect(&mut self, link: LinkId) {

@@ -3,19 +3,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::log::Ticket;
-use ledger::protocol::{Appended, Fence, Read, ReadId, ReadResult, Reply, Request, TailPart};
-use ledger::{EntryId, GenerationId, LedgerId, Position, ShardId};
+use ledger::protocol::{Appended, Fence, FrameId, Read, ReadId, ReadResult, Reply, Request, TailPart};
+use ledger::{EntryId, GenerationId, Key, LedgerId, Position, ShardId};
 
 use super::{Checker, ensure};
 use crate::network::Socket;
 
-type Names = Vec<(LedgerId, EntryId)>;
+type Names = BTreeSet<(Key, LedgerId, EntryId)>;
 
 /// What one storage process has been asked, and has promised.
 #[derive(Default)]
 pub struct Word {
-    offered: BTreeMap<(Socket, ShardId, GenerationId, Ticket, Ticket), Names>,
+    offered: BTreeMap<(Socket, FrameId), Names>,
     taken: BTreeMap<(ShardId, GenerationId), BTreeSet<(LedgerId, EntryId)>>,
     reads: BTreeMap<(Socket, ShardId, ReadId), Read>,
 }
@@ -23,17 +22,14 @@ pub struct Word {
 impl Word {
     pub fn on_request(&mut self, socket: Socket, request: &Request) {
         match request {
-            Request::Append { appends, .. } => {
-                let appends = appends.read().expect("a lane's appends decode");
-                for append in appends.iter().filter(|append| !append.entries.is_empty()) {
-                    let tickets = &append.heading.tickets;
-                    let key = (socket, append.key.shard, append.key.generation, tickets.start, tickets.end);
-                    // A repeat may hold fewer entries, and the reply does not say which of the two it answers.
-                    let names =
-                        append.entries.iter().map(|entry| (entry.ledger, entry.id)).collect::<Names>();
-                    let offered = self.offered.entry(key).or_insert_with(|| names.clone());
-                    offered.retain(|name| names.contains(name));
+            Request::Append { frame, .. } => {
+                let mut names = Names::new();
+                for append in frame.appends.read().expect("a lane's appends decode") {
+                    names.extend(append.entries.iter().map(|entry| (append.key, entry.ledger, entry.id)));
                 }
+                // A repeat may hold fewer entries, and the reply does not say which of the two it answers.
+                let offered = self.offered.entry((socket, frame.id)).or_insert_with(|| names.clone());
+                offered.retain(|name| names.contains(name));
             }
             Request::Read(reads) => {
                 self.reads.extend(reads.iter().map(|read| ((socket, read.shard, read.id), read.clone())))
@@ -42,14 +38,11 @@ impl Word {
         }
     }
 
-    fn on_appended(
-        &mut self,
-        socket: Socket,
-        Appended { shard, generation, tickets, outcome, .. }: &Appended,
-    ) {
-        let offered = self.offered.get(&(socket, *shard, *generation, tickets.start, tickets.end));
-        if let Some(names) = offered.filter(|_| outcome.is_ok()) {
-            self.taken.entry((*shard, *generation)).or_default().extend(names);
+    fn on_appended(&mut self, socket: Socket, Appended { frame, refused }: &Appended) {
+        for &(key, ledger, id) in self.offered.get(&(socket, *frame)).into_iter().flatten() {
+            if refused.iter().all(|&(other, _)| other != key) {
+                self.taken.entry((key.shard, key.generation)).or_default().insert((ledger, id));
+            }
         }
     }
 }
@@ -67,7 +60,7 @@ impl Checker {
 
     pub fn on_storage_reply(&mut self, word: &mut Word, socket: Socket, reply: &Reply) {
         match reply {
-            Reply::Appended(replies) => replies.iter().for_each(|reply| word.on_appended(socket, reply)),
+            Reply::Appended(reply) => word.on_appended(socket, reply),
             Reply::FencedPart(part) => self.check_fenced(word, part),
             Reply::Read(results) => results.iter().for_each(|result| self.check_read(word, socket, result)),
             _ => {}

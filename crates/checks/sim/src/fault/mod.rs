@@ -105,6 +105,8 @@ pub enum Act {
     Inflict(Fault, Aim),
     /// A broker in the middle of a takeover is held up, and another takes the shard.
     Overtake(Host),
+    /// A broker loses the metadata store until the faults end.
+    CutOff(Host),
     Resume(Host),
     Mend(Cut),
     MetadataReturns,
@@ -335,6 +337,7 @@ impl World {
                 }
             }
             Act::Overtake(claimer) => self.overtake(claimer),
+            Act::CutOff(host) => self.env.network.cut(Cut { from: vec![host], to: vec![Host::Metadata] }),
             Act::Resume(host) => self.resume(host),
             Act::Mend(cut) => self.env.network.mend(&mut self.env.agenda, &cut),
             Act::MetadataReturns => self.env.network.plug_in(&mut self.env.agenda, Host::Metadata),

@@ -33,7 +33,7 @@ use crate::links::Links;
 use crate::lookups::{Doors, Lookups};
 use crate::port::{Input, Peers, Protocol};
 use crate::relayed_requests;
-use crate::shards::{Heartbeats, Shards, UnreadableShards, isolation, seats};
+use crate::shards::{Shards, UnreadableShards, isolation, seats};
 
 /// A new owner or new seats are watched this soon. A takeover changes many records, and they share the work.
 const WATCH_DELAY: Duration = Duration::from_millis(40);
@@ -46,7 +46,6 @@ pub struct Lane {
     clock: AwakeClock,
     cluster: Cluster,
     shards: Shards,
-    heartbeats: Heartbeats,
     links: Links,
     failover: Failover,
     balancer: Balancer,
@@ -79,7 +78,6 @@ impl Lane {
             clock: AwakeClock::new(now.time, tuning.timeouts.pause_gap()),
             cluster: Cluster::new(&config, now),
             shards,
-            heartbeats: Heartbeats::default(),
             links: Links::new(settings.id),
             failover: Failover::new(tuning.timeouts, settings.replication),
             balancer: Balancer::new(now),
@@ -158,10 +156,11 @@ impl Lane {
     /// closed, of which the driver will say nothing more.
     pub fn flush(&mut self, out: &mut impl Protocol) -> Vec<ClientId> {
         let now = self.cluster.env.now.time;
+        self.cluster.env.review_links();
         if self.next_tick <= now {
             self.tick(out);
         }
-        self.heartbeats.flush(&mut self.shards.table, &mut self.cluster.env);
+        self.shards.pass_notices(&mut self.cluster, out);
         if self.next_watch <= now {
             self.next_watch = Time::NEVER;
             if let Some(wanted) = self.cluster.directory.wanted_witnesses(self.cluster.lane) {
@@ -192,6 +191,7 @@ impl Lane {
         if mem::take(&mut self.cluster.has_news) {
             self.lookups.retry(&self.shards, &self.cluster, out);
         }
+        self.cluster.env.flush_streams();
         self.links.flush(&mut self.cluster.env, out.peers());
         self.limits.ask(&mut self.shards, &mut self.cluster);
         for (id, waiter, request) in self.cluster.env.meta_requests.drain(..) {
@@ -231,7 +231,7 @@ impl Lane {
 
     /// When [`Lane::flush`] must next be called even without input, by the driver's clock.
     pub fn deadline(&self) -> Time {
-        if self.heartbeats.are_due() || self.shards.has_loads() {
+        if self.shards.has_loads() {
             return self.clock.to_driver(self.cluster.env.now.time);
         }
         let timers = self.shards.table.deadline().min(self.links.deadline()).min(self.limits.deadline());
@@ -318,8 +318,12 @@ impl Lane {
         let now = self.cluster.env.now.time;
         self.next_tick = now + self.tuning.timeouts.heartbeat();
         self.next_watch = now;
+        if mem::take(&mut self.shards.have_moved) {
+            seats::recount(&self.shards.table, &mut self.cluster.env);
+        }
         self.links.tick(&mut self.cluster.env, out.peers());
-        self.heartbeats.begin_round(&mut self.shards.table, &mut self.cluster.env);
+        self.cluster.env.tick_streams();
+        self.shards.table.tick(&mut self.cluster.env);
         for client in isolation::review(&mut self.shards.table, &self.shards.routes, &self.cluster) {
             self.close_client(client, out);
         }
@@ -364,7 +368,7 @@ impl Lane {
     /// Puts off the planned move of each shard that has a consumer which is not ready for it.
     fn put_off_moves(&mut self) {
         let now = self.cluster.env.now.time;
-        let holds = self.shards.table.iter().filter_map(|owned| {
+        let holds = self.shards.table.active().filter_map(|owned| {
             let open = owned.open().filter(|open| open.topics.wants_move_put_off(now))?;
             Some(Move::hold(owned.id, open.log.record().value.epoch))
         });
@@ -379,10 +383,9 @@ impl Lane {
     fn on_storage(&mut self, node: NodeName, reply: Reply, out: &mut impl Protocol) {
         let Self { shards, cluster, failover, .. } = self;
         match reply {
-            Reply::Appended(replies) => {
-                for reply in replies {
-                    shards.on_appended(&node, reply, cluster, out);
-                }
+            Reply::Appended(reply) => {
+                cluster.env.on_appended(&node, reply);
+                shards.pass_notices(cluster, out);
             }
             Reply::Read(results) => {
                 for result in results {
@@ -409,7 +412,7 @@ impl Lane {
                     }
                 }
             }
-            Reply::Welcome(_) | Reply::Unwelcome(_) | Reply::Status(_) => {
+            Reply::Welcome(_) | Reply::Unwelcome(_) | Reply::Status(_) | Reply::Behind => {
                 unreachable!("the links keep these")
             }
         }

@@ -19,16 +19,16 @@ pub struct Alerts {
 }
 
 impl Alerts {
-    /// Looks at every shard, and logs each alert once, when it appears or changes.
+    /// Looks at the active shards, and logs each alert once, when it appears or changes.
     pub fn review(&mut self, table: &ShardTable, env: &Env) {
         let alerts = table
-            .iter()
+            .active()
             .filter_map(|owned| Some((owned.id, owned.alert(env.now.time, env.timeouts.alert())?)));
         let earlier = std::mem::replace(&mut self.shards, alerts.collect());
         for (shard, alert) in self.shards.iter().filter(|&(shard, alert)| earlier.get(shard) != Some(alert)) {
             tracing::error!("shard {shard} is stuck: {alert}");
         }
-        let logs = table.iter().filter_map(|owned| Some(&owned.open()?.log));
+        let logs = table.active().filter_map(|owned| Some(&owned.open()?.log));
         self.awaited = logs.flat_map(|log| log.awaited_holders()).cloned().collect();
         self.review_roll_call(env);
     }

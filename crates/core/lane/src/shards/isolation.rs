@@ -18,7 +18,13 @@ pub fn review(table: &mut ShardTable, routes: &Routes, cluster: &Cluster) -> Vec
     let patience = cluster.env.timeouts.isolation();
     let is_cut_off = !cluster.directory.is_following();
     let mut newly_isolated: Vec<ShardId> = Vec::new();
-    for owned in table.iter_mut() {
+    let concerned: Vec<_> = if is_cut_off {
+        table.iter().map(|owned| owned.id).collect()
+    } else {
+        table.active().filter(|owned| owned.is_isolated).map(|owned| owned.id).collect()
+    };
+    for shard in concerned {
+        let owned = table.touch(shard).expect("it was just listed");
         let Some(open) = owned.open_mut() else {
             owned.is_isolated = is_cut_off && now - owned.claimed_at >= patience;
             continue;

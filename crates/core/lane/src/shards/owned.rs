@@ -26,6 +26,8 @@ pub struct OwnedShard {
     pub is_isolated: bool,
     /// Whether it is listed for the next flush.
     pub is_touched: bool,
+    /// Whether it is listed for the next tick.
+    pub is_active: bool,
     /// When the lane's timer for this shard is due.
     pub timer: Time,
     /// This shard's part of the lane's total.
@@ -67,6 +69,7 @@ impl OwnedShard {
             waitlist: Waitlist::default(),
             is_isolated: false,
             is_touched: false,
+            is_active: false,
             timer: Time::NEVER,
             unconfirmed_bytes: 0,
         }
@@ -79,6 +82,12 @@ impl OwnedShard {
 
     pub fn is_ready(&self) -> bool {
         matches!(self.phase, Phase::Serving(_))
+    }
+
+    /// Whether a tick would have nothing to do for it, or to say of it.
+    pub fn is_quiet(&self) -> bool {
+        let Phase::Serving(Open { log, topics }) = &self.phase else { return false };
+        log.is_quiet() && self.waitlist.is_idle() && !self.is_isolated && !topics.is_moving()
     }
 
     pub fn open(&self) -> Option<&Open> {

@@ -3,31 +3,39 @@
 use ledger::log::Log;
 use ledger::owner::Env;
 use rand::RngExt;
-use rand::seq::IndexedMutRandom;
+use rand::seq::IteratorRandom;
 
+use super::owned::Open;
 use super::table::ShardTable;
 
 /// Every broker hears of every roll, and all copysets change at once. So at each tick only about this many of
 /// the cluster's lanes may roll a shard merely to spread its seats.
 const SPREADING_LANES: f64 = 25.0;
 
-/// Recounts the seats on each node, and rolls one shard if a node has too few.
-pub fn spread(table: &mut ShardTable, env: &mut Env) {
+/// Recounts the seats on each node.
+pub fn recount(table: &ShardTable, env: &mut Env) {
     for (_, node) in env.nodes.iter_mut() {
         node.seats = 0;
     }
-    let mut logs: Vec<_> = table.iter_mut().filter_map(|owned| Some(&mut owned.open_mut()?.log)).collect();
-    for seat in logs.iter().flat_map(|log| log.open().seats.iter().flatten()) {
+    let logs = table.iter().filter_map(|owned| Some(&owned.open()?.log));
+    for seat in logs.flat_map(|log| log.open().seats.iter().flatten()) {
         if let Some(node) = env.nodes.get_mut(&seat.node) {
             node.seats += 1;
         }
     }
+}
+
+/// Rolls one shard if a node has too few seats.
+pub fn spread(table: &mut ShardTable, env: &mut Env) {
     if !env.rng.random_bool((SPREADING_LANES / env.rank.lanes as f64).min(1.0)) {
         return;
     }
     let Some(underused) = env.underused_node() else { return };
-    logs.retain(|log| log.open().seats.iter().flatten().all(|seat| seat.node != underused));
-    if let Some(log) = logs.as_mut_slice().choose_mut(&mut env.rng) {
-        log.request_roll();
+    let is_elsewhere =
+        |open: &Open| open.log.open().seats.iter().flatten().all(|seat| seat.node != underused);
+    let candidates = table.iter().filter(|owned| owned.open().is_some_and(is_elsewhere));
+    let chosen = candidates.map(|owned| owned.id).choose(&mut env.rng);
+    if let Some(open) = chosen.and_then(|shard| table.touch(shard)?.open_mut()) {
+        open.log.request_roll();
     }
 }

@@ -1,10 +1,12 @@
 //! The shards that a lane owns, and which of them have work.
 //!
 //! Inputs only mark a shard as *touched*. A flush then does each touched shard's work once, however many inputs it
-//! has had, and an idle shard costs nothing.
+//! has had. A tick visits only the *active* shards, which have been touched since the last one or wait for something.
+//! A quiet shard costs nothing until its topics' next timer.
 
 use std::collections::BTreeSet;
 
+use ledger::owner::Env;
 use ledger::{ShardId, Time};
 
 use super::owned::{OwnedShard, Phase};
@@ -13,12 +15,14 @@ pub struct ShardTable {
     /// Indexed by shard.
     by_id: Vec<Option<Box<OwnedShard>>>,
     touched: Vec<ShardId>,
+    active: Vec<ShardId>,
     timers: BTreeSet<(Time, ShardId)>,
 }
 
 impl ShardTable {
     pub fn new(shards: u32) -> Self {
-        Self { by_id: (0..shards).map(|_| None).collect(), touched: Vec::new(), timers: BTreeSet::new() }
+        let (touched, active, timers) = Default::default();
+        Self { by_id: (0..shards).map(|_| None).collect(), touched, active, timers }
     }
 
     pub fn get(&self, shard: ShardId) -> Option<&OwnedShard> {
@@ -33,14 +37,29 @@ impl ShardTable {
         self.by_id.iter().flatten().map(|owned| &**owned)
     }
 
-    /// For changes that can wait for the shard's next heartbeat, since this touches nothing.
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut OwnedShard> {
-        self.by_id.iter_mut().flatten().map(|owned| &mut **owned)
+    /// They include every shard that is not [quiet](OwnedShard::is_quiet).
+    pub fn active(&self) -> impl Iterator<Item = &OwnedShard> {
+        self.active.iter().filter_map(|&shard| self.get(shard))
     }
 
-    /// For changes that leave a flush nothing to do, since this touches nothing.
-    pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut OwnedShard> {
-        self.by_id.get_mut(shard.0 as usize)?.as_deref_mut()
+    /// Ticks the active shards' logs. A flush must follow.
+    pub fn tick(&mut self, env: &mut Env) {
+        let mut active = std::mem::take(&mut self.active);
+        active.retain(|&shard| {
+            let owned = self.by_id[shard.0 as usize].as_deref_mut().expect("an active shard is owned");
+            let needs_flush = owned.open_mut().is_some_and(|open| open.log.tick(env));
+            if needs_flush || owned.is_touched || !owned.is_ready() || owned.deadline() < owned.timer {
+                return self.touch(shard).is_some();
+            }
+            owned.is_active = !owned.is_quiet();
+            owned.is_active
+        });
+        self.active = active;
+    }
+
+    /// For changes that need no flush, since this touches nothing.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut OwnedShard> {
+        self.by_id.iter_mut().flatten().map(|owned| &mut **owned)
     }
 
     /// The shard, with a flush promised.
@@ -50,12 +69,17 @@ impl ShardTable {
         if !owned.is_touched {
             owned.is_touched = true;
             self.touched.push(shard);
+            if !std::mem::replace(&mut owned.is_active, true) {
+                self.active.push(shard);
+            }
         }
         Some(owned)
     }
 
     pub fn insert(&mut self, owned: OwnedShard) {
-        let earlier = self.by_id[owned.id.0 as usize].replace(Box::new(owned));
+        self.active.push(owned.id);
+        let earlier =
+            self.by_id[owned.id.0 as usize].replace(Box::new(OwnedShard { is_active: true, ..owned }));
         assert!(earlier.is_none(), "a shard is given up before it is claimed again");
     }
 
@@ -64,6 +88,7 @@ impl ShardTable {
         self.timers.remove(&(owned.timer, shard));
         // If the shard were claimed again and listed twice, each flush of it would ask for another.
         self.touched.retain(|&touched| touched != shard);
+        self.active.retain(|&active| active != shard);
         owned
     }
 
@@ -117,6 +142,8 @@ impl ShardTable {
     pub fn check_invariants(&self) {
         for owned in self.iter() {
             assert_eq!(owned.is_touched, self.touched.contains(&owned.id), "a flush follows a touch");
+            assert_eq!(owned.is_active, self.active.contains(&owned.id), "an active shard is listed");
+            assert!(owned.is_active || owned.is_quiet(), "a shard that waits for anything is ticked");
         }
         for &(due, shard) in &self.timers {
             assert_eq!(self.get(shard).map(|owned| owned.timer), Some(due), "a shard has one timer");

@@ -30,7 +30,7 @@ impl UnreadableShards {
         let Cluster { env, directory, .. } = cluster;
         let mut first = None;
         let mut moves = Vec::new();
-        for owned in table.iter() {
+        for owned in table.active() {
             let Some(open) = owned.open() else { continue };
             let Some(reason) = open.topics.unreadable() else { continue };
             first.get_or_insert(reason);

@@ -1,13 +1,15 @@
 //! What the shards of one thread share: the time, the storage nodes and the way to the metadata store.
 
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use smol_str::SmolStr;
 
+use super::streams::{Notice, Streams};
 use super::{Nodes, Rank};
 use crate::meta::{MetaId, MetaRequest};
+use crate::protocol::Appended;
 use crate::roll_call::RollCall;
-use crate::{Now, Replication, ShardId, Timeouts, racks};
+use crate::{Key, NodeName, Now, Replication, ShardId, Timeouts, racks};
 
 /// The settings of the writer: when it rolls, and how much it sends at once.
 #[derive(Clone, Copy, Debug)]
@@ -16,15 +18,23 @@ pub struct LogTuning {
     pub roll_bytes: u64,
     /// A generation that holds anything is closed when it is about this old.
     pub roll_age_seconds: u64,
-    /// Confirmed ends are announced with each heartbeat, and after this much, which bounds what a fence reply holds.
+    /// Confirmed ends are announced a few times a second, and after this much, which bounds what a fence reply holds.
     pub announce_bytes: u64,
     /// An append ends with the entry that takes it past this size. So does each part of what a recovery fetches or copies.
     pub append_bytes: usize,
+    /// A frame ends with the append that takes it to this size.
+    pub frame_bytes: usize,
 }
 
 impl Default for LogTuning {
     fn default() -> Self {
-        Self { roll_bytes: 1 << 30, roll_age_seconds: 3600, announce_bytes: 256 << 10, append_bytes: 1 << 20 }
+        Self {
+            roll_bytes: 1 << 30,
+            roll_age_seconds: 3600,
+            announce_bytes: 256 << 10,
+            append_bytes: 1 << 20,
+            frame_bytes: 1 << 20,
+        }
     }
 }
 
@@ -50,6 +60,7 @@ pub struct Env {
     pub rng: SmallRng,
     /// Requests yet to be sent, each with the shard that waits for its reply.
     pub meta_requests: Vec<(MetaId, Option<ShardId>, MetaRequest)>,
+    pub(super) streams: Streams,
     next_id: u64,
 }
 
@@ -66,6 +77,7 @@ impl Env {
             roll_call: RollCall::default(),
             rank: Rank::ALONE,
             rack: None,
+            streams: Streams::new(SmallRng::seed_from_u64(!seed).random()),
             rng,
             meta_requests: Vec::new(),
             next_id: 0,
@@ -78,6 +90,31 @@ impl Env {
         let id = MetaId(self.fresh_id());
         self.meta_requests.push((id, shard, request));
         id
+    }
+
+    /// Queues this turn's frames for their nodes. Call it after the shards' flushes.
+    pub fn flush_streams(&mut self) {
+        self.streams.flush(&mut self.nodes, self.now.time);
+    }
+
+    /// Call it at every heartbeat.
+    pub fn tick_streams(&mut self) {
+        self.streams.tick(&mut self.nodes, self.now.time, self.timeouts.slow());
+    }
+
+    /// Acts on the write links that have opened or closed. There may be [notices](Self::take_notices) afterwards.
+    pub fn review_links(&mut self) {
+        self.streams.review_links(&mut self.nodes, self.now.time);
+    }
+
+    /// Takes a node's answer to a frame. There may be [notices](Self::take_notices) afterwards.
+    pub fn on_appended(&mut self, node: &NodeName, answer: Appended) {
+        self.streams.on_appended(node, answer, self.replication.ack_quorum());
+    }
+
+    /// Swaps what the shards have yet to be told for an empty list.
+    pub fn take_notices(&mut self, empty: &mut Vec<(Key, Notice)>) {
+        std::mem::swap(&mut self.streams.notices, empty);
     }
 
     /// Whether the storage node is known to be in another rack than this broker.

@@ -20,6 +20,7 @@ mod report;
 mod roll;
 mod seating;
 mod shard_log;
+mod streams;
 mod swap;
 mod takeover;
 mod trim;
@@ -33,6 +34,7 @@ pub use nodes::{Health, Node, Nodes, Outgoing};
 pub use report::{GenerationEnd, LedgerEnd, SeatReport, TakeoverReport, TestimonyKind};
 pub use roll::ENTRIES_MAX;
 pub use shard_log::ShardLog;
+pub use streams::Notice;
 pub use takeover::{Progress, Takeover};
 pub use writer::unconfirmed_weight;
 

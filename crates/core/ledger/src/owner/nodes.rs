@@ -9,14 +9,9 @@ use indexmap::IndexMap;
 use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
-use crate::protocol::{Appends, Class, Copy, Heading, Read, Room, Status, TailRead, Welcome};
+use crate::protocol::{Class, Copy, Frame, Hold, Read, Room, Status, TailRead, Welcome};
 use crate::racks::{Rack, Racks};
-use crate::{
-    EntryRef, Extent, Key, LedgerId, NodeName, Seat, ShardId, StorageRecord, StorageState, Time, Timeouts,
-};
-
-/// A frame ends with the append that takes it past this size.
-const FRAME_BYTES: usize = 2 << 20;
+use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time, Timeouts};
 
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,10 +29,12 @@ pub enum Health {
 /// Requests that leave with the next frames.
 #[derive(Debug, Default)]
 pub struct Outgoing {
-    /// The appends of each frame. They are dropped if the connection closes first.
-    pub appends: Vec<Appends>,
+    /// They are dropped if the connection closes first.
+    pub frames: Vec<Frame>,
     /// The size of their entries.
     appended_bytes: u64,
+    /// They are dropped with the connection too.
+    pub holds: Vec<Hold>,
     /// From the takeovers that are recovering a generation with a seat here.
     pub fences: Vec<TailRead>,
     /// Recovered entries that need another copy, each lot with its number among the parts of that copy.
@@ -56,13 +53,11 @@ pub struct Node {
     /// Add to it only after `Nodes::address`, or the next flush will not send it.
     pub outgoing: Outgoing,
     is_addressed: bool,
-    /// The size of the last frame of appends. The next is likely to need as much.
-    frame_bytes: usize,
     /// How many of this thread's open seats are here.
     pub seats: u32,
     /// The disk and the run that answer on the write connection, while there is one.
     occupant: Option<Seat>,
-    /// Counts write connections. What was sent on an earlier one may never have arrived.
+    /// Numbers write connections. What was sent on an earlier one may never have arrived.
     connection: u64,
     status: Status,
     slow_until: Time,
@@ -86,7 +81,7 @@ pub struct Nodes {
     addressed: Vec<NodeName>,
     racks: Racks,
     connected: usize,
-    welcomes: u64,
+    link_changes: u64,
     changed: bool,
 }
 
@@ -101,7 +96,7 @@ impl Outgoing {
     pub fn is_empty(&self) -> bool {
         let no_reads = self.tail_reads.is_empty() && self.backlog_reads.is_empty();
         let no_recovery = self.fences.is_empty() && self.copies.is_empty();
-        self.appends.is_empty() && no_recovery && no_reads
+        self.frames.is_empty() && self.holds.is_empty() && no_recovery && no_reads
     }
 }
 
@@ -145,20 +140,9 @@ impl Node {
         }
     }
 
-    /// Adds an append to the next frame.
-    pub(super) fn append(
-        &mut self,
-        heading: &Heading,
-        key: Key,
-        entries: &[EntryRef],
-        confirmed_ends: &[(LedgerId, Extent)],
-    ) {
-        self.outgoing.appended_bytes += entries.iter().map(|entry| entry.bytes.len() as u64).sum::<u64>();
-        let frames = &mut self.outgoing.appends;
-        if frames.last().is_none_or(|last| last.bytes() >= FRAME_BYTES) {
-            frames.push(Appends::with_capacity(self.frame_bytes.next_power_of_two()));
-        }
-        frames.last_mut().expect("there is a frame").push(heading, key, entries, confirmed_ends);
+    pub(super) fn send_frame(&mut self, frame: Frame, payload_bytes: u64) {
+        self.outgoing.appended_bytes += payload_bytes;
+        self.outgoing.frames.push(frame);
     }
 
     pub(super) fn ask(&mut self, read: Read, class: Class, now: Time) {
@@ -248,7 +232,6 @@ impl Nodes {
             node.is_addressed = false;
             if !node.outgoing.is_empty() {
                 let outgoing = std::mem::take(&mut node.outgoing);
-                node.frame_bytes = outgoing.appends.first().map_or(node.frame_bytes, Appends::bytes);
                 send(&name, node, outgoing);
             }
         }
@@ -278,9 +261,14 @@ impl Nodes {
         self.connected
     }
 
-    /// How many write connections have ever been welcomed. Until it rises, no seat needs anything sent again.
-    pub(super) fn welcomes(&self) -> u64 {
-        self.welcomes
+    /// Rises whenever a write connection is welcomed or closes. Until then, no seat needs anything sent again.
+    pub(super) fn link_changes(&self) -> u64 {
+        self.link_changes
+    }
+
+    /// The [connection](Node::connection) to the very process that got `seat`, if there is one.
+    pub(super) fn connection_to(&self, seat: &Seat) -> Option<u64> {
+        self.get(&seat.node).filter(|node| node.occupies(seat)).map(Node::connection)
     }
 
     /// Whether anything has changed that a shard might act on, since the last call.
@@ -298,7 +286,6 @@ impl Nodes {
                     record,
                     outgoing: Outgoing::default(),
                     is_addressed: false,
-                    frame_bytes: 0,
                     seats: 0,
                     occupant: None,
                     connection: 0,
@@ -321,9 +308,9 @@ impl Nodes {
 
     /// The node has accepted a new write connection.
     pub fn welcomed(&mut self, welcome: Welcome) {
-        self.welcomes += 1;
+        let connection = self.link_changes + 1;
         self.change(&welcome.seat.node.clone(), |node| {
-            node.connection += 1;
+            node.connection = connection;
             node.status = welcome.status;
             node.occupant = Some(welcome.seat);
         });
@@ -334,7 +321,8 @@ impl Nodes {
         self.change(name, |node| {
             node.occupant = None;
             // They were addressed to that incarnation, and must not reach the next one.
-            node.outgoing.appends.clear();
+            node.outgoing.frames.clear();
+            node.outgoing.holds.clear();
             node.outgoing.appended_bytes = 0;
             node.reads_out = Default::default();
             node.copies_out.clear();
@@ -374,6 +362,7 @@ impl Nodes {
         if let Some(node) = self.by_name.get_mut(name) {
             self.connected -= usize::from(node.occupant.is_some());
             change(node);
+            self.link_changes += 1;
             self.connected += usize::from(node.occupant.is_some());
             self.changed = true;
         }

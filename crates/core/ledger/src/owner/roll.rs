@@ -87,6 +87,11 @@ impl Roller {
         matches!(self.phase, Phase::Swapping(_))
     }
 
+    /// Whether it has no reason to roll that a tick would have to follow up.
+    pub fn is_quiet(&self) -> bool {
+        matches!(self.phase, Phase::Idle) && !self.requested && self.absent_since.is_none()
+    }
+
     pub fn request(&mut self) {
         self.requested = true;
     }
@@ -183,7 +188,7 @@ impl Roller {
         };
         match swap.on_reply(reply, env) {
             Outcome::Applied { record, closed, roll_call } => {
-                writer.roll_to(record.value.open.clone().expect("a roll opens a generation"), roll_call);
+                writer.roll_to(record.value.open.clone().expect("a roll opens a generation"), roll_call, env);
                 *self = Self::new(self.shard, record, env);
                 Ok(Rolled::Done(closed))
             }

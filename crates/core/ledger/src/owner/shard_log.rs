@@ -9,12 +9,12 @@ use super::reader::{Generations, Reader};
 use super::roll::{Rolled, Roller};
 use super::trim::Trimmer;
 use super::writer::Writer;
-use super::{Env, Loss};
+use super::{Env, Loss, Notice};
 use crate::log::{Log, LogEvent, Ticket};
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
-use crate::protocol::{Appended, Class, ReadId, ReadResult, Refusal, Span};
+use crate::protocol::{Class, ReadId, ReadResult, Refusal, Span};
 use crate::{
-    ClosedGeneration, GenerationId, LedgerId, NodeName, OpenGeneration, Payload, RollCallId, ShardId,
+    ClosedGeneration, GenerationId, Key, LedgerId, NodeName, OpenGeneration, Payload, RollCallId, ShardId,
     ShardRecord, Time, Versioned,
 };
 
@@ -48,7 +48,7 @@ impl ShardLog {
         let open = record.value.open.clone().expect("a takeover opens a generation");
         Self {
             shard,
-            writer: Writer::new(shard, record.value.epoch, open, roll_call, env.replication),
+            writer: Writer::new(shard, record.value.epoch, open, roll_call, env),
             reader: Reader::new(shard, record.value.epoch),
             roller: Roller::new(shard, record, env),
             trimmer: Trimmer::default(),
@@ -107,7 +107,10 @@ impl ShardLog {
     /// Queues everything that is due. Call it after any other method.
     pub fn flush(&mut self, env: &mut Env, events: &mut Vec<LogEvent>) {
         self.roller.flush(&self.writer, env);
-        if !self.is_rolling() {
+        if self.is_rolling() {
+            // It can confirm nothing meanwhile, and if that lasts, a successor may do better.
+            self.writer.let_go(env);
+        } else {
             self.writer.flush(env);
         }
         self.reader.flush(Generations { open: self.writer.generation(), closed: &self.closed }, env, events);
@@ -134,19 +137,25 @@ impl ShardLog {
         self.roller.deadline().min(self.reader.deadline())
     }
 
-    /// Call it at every [heartbeat](crate::Timeouts::heartbeat). Without that, the seats report this owner as
-    /// failed.
-    pub fn tick(&mut self, env: &mut Env) {
+    /// Whether it waits for nothing that only a tick would bring.
+    pub fn is_quiet(&self) -> bool {
+        let is_settled = self.impasse.is_none() && self.reader.deadline() == Time::NEVER;
+        self.writer.is_quiet() && self.roller.is_quiet() && self.trimmer.is_quiet() && is_settled
+    }
+
+    /// Call it at the first [heartbeat](crate::Timeouts::heartbeat) after any other method, at every one while it is
+    /// not [quiet](Self::is_quiet), and every few seconds in any case. Returns whether a flush must follow.
+    pub fn tick(&mut self, env: &mut Env) -> bool {
         let now = env.now.time;
         if self.stalled_for(now).is_zero() {
             self.waiting = self.writer.oldest_pending().map(|ticket| (ticket, now));
         }
-        self.writer.tick(env);
         self.roller.consider(&self.writer, env);
         self.trimmer.tick(self.open().key(self.shard), self.roller.record().value.epoch, &self.closed, env);
         if self.refresh.is_none() && self.reader.take_wants_fresh_holders() {
             self.refresh = Some(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
         }
+        self.writer.tick(env) || self.impasse.is_some()
     }
 
     /// Call it after [`Nodes::take_changed`](super::Nodes::take_changed), so that the shard can leave a sick node
@@ -156,27 +165,31 @@ impl ShardLog {
         self.reader.on_health_changed(env);
     }
 
-    /// Takes a seat's answer to an append, and confirms what it can. Fails if the seat has been fenced.
-    pub fn on_appended(
-        &mut self,
-        node: &str,
-        reply: Appended,
-        events: &mut Vec<LogEvent>,
-    ) -> Result<(), Loss> {
-        // A reply about an earlier generation says nothing of this one, not even "fenced": it may
+    /// Takes what the streams have learnt of a generation, and confirms what it can. Fails if a seat has been fenced.
+    #[inline]
+    pub fn on_notice(&mut self, key: Key, notice: Notice, events: &mut Vec<LogEvent>) -> Result<(), Loss> {
+        // News of an earlier generation says nothing of this one, not even "fenced": it may
         // answer an append from before this broker's own takeover.
-        let is_of_this_one = reply.generation == self.open().id && reply.tenure == self.open().tenure;
-        let counts = is_of_this_one || (probe::planted(Bug::OldAcksCount) && reply.outcome.is_ok());
-        let Some(seat) = self.writer.seat_of(node).filter(|_| counts) else {
+        let counts_anyway = probe::planted(Bug::OldAcksCount) && matches!(notice, Notice::Stored(_));
+        if key != self.writer.key() && !counts_anyway {
             return Ok(());
-        };
-        match reply.outcome {
-            Ok(()) => self.writer.on_taken(seat, reply.tickets),
-            Err(Refusal::Fenced) => return Err(Loss::Fenced),
-            Err(refusal) => self.writer.on_refused(seat, refusal),
         }
-        self.confirm(events);
+        match notice {
+            Notice::Stored(tickets) => {
+                self.writer.on_stored(tickets);
+                self.confirm(events);
+            }
+            Notice::Missed(node) => self.writer.on_missed(&node),
+            Notice::Refused(_, Refusal::Fenced) => return Err(Loss::Fenced),
+            Notice::Refused(node, Refusal::OtherRollCall) => self.writer.on_barred(&node),
+            Notice::Refused(_, Refusal::WrongIncarnation | Refusal::Full | Refusal::Damaged) => {}
+        }
         Ok(())
+    }
+
+    /// Call it when the shard is lost. Otherwise its seats would go on taking this lane for its owner.
+    pub fn leave(&mut self, env: &mut Env) {
+        self.writer.leave(env);
     }
 
     fn confirm(&mut self, events: &mut Vec<LogEvent>) {

@@ -26,6 +26,10 @@ impl Trimmer {
         *wanted = keep_from.max(*wanted);
     }
 
+    pub fn is_quiet(&self) -> bool {
+        self.keep_from.is_empty()
+    }
+
     pub fn tick(&mut self, open: Key, epoch: Epoch, closed: &[ClosedGeneration], env: &mut Env) {
         let period = env.now.time.0 / PERIOD_MICROS;
         if std::mem::replace(&mut self.period, period) == period

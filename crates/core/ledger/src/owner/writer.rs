@@ -1,22 +1,27 @@
-//! Writing one generation: send each entry to its write set, and confirm in order.
+//! Writing one generation: put each entry into its write set's [stream](super::streams), and confirm in order.
 //!
 //! An entry is confirmed when Qa seats have synced it and every earlier ticket is confirmed. A barrier
 //! is a ticket without an entry, so "stored" and "still the owner" are one mechanism.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use probe::Bug;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Env, Health, Node};
+use super::streams::{Pace, Parcel, StreamId};
+use super::{Env, Health};
 use crate::log::{LogEvent, Ticket};
-use crate::protocol::{Heading, Refusal};
+use crate::protocol::Hold;
 use crate::{
-    AppendTime, Entry, EntryId, EntryRef, Epoch, Extent, LedgerId, OpenGeneration, Payload, Position,
+    AppendTime, Entry, EntryId, EntryRef, Epoch, Extent, Key, LedgerId, OpenGeneration, Payload, Position,
     Replication, RollCallId, Seat, SeatSet, ShardId, Time,
 };
+
+/// Confirmed ends that have waited this long leave with the shard's next entry, and after twice as long they go alone.
+const ANNOUNCE_AFTER: Duration = Duration::from_millis(200);
 
 /// What an entry of this size counts for among the unconfirmed bytes. Keeping any entry takes some hundreds of
 /// bytes, so without a least weight a flood of empty messages would take fifty times the lane's bound.
@@ -28,8 +33,8 @@ pub fn unconfirmed_weight(bytes: usize) -> usize {
 struct Pending {
     /// `None` for a barrier.
     entry: Option<Entry>,
-    write_set: SeatSet,
-    taken_by: SeatSet,
+    /// It has an ack quorum, and waits only for earlier tickets or for a roll.
+    is_stored: bool,
 }
 
 #[derive(Debug, Default)]
@@ -40,37 +45,29 @@ struct Ledger {
 }
 
 #[derive(Debug, Default)]
-struct SeatProgress {
-    /// The node's connection on which everything before `unsent` went out.
-    connection: u64,
-    unsent: Ticket,
-    /// Each append that awaits its reply, and when it left. Inline, since each pointer here is a miss of the cache.
-    unanswered: SmallVec<[(Range<Ticket>, Time); 2]>,
-    /// It may lack confirmed entries. Only closing the generation lets it fetch them.
-    has_holes: bool,
-    /// It refused entries, and gets no more before the next heartbeat.
-    resting: bool,
-    /// It has taken an append, and so needs no more proof that it may.
-    has_begun: bool,
-    /// It has signed another roll call, so only a new generation can use it.
-    is_barred: bool,
-}
-
-#[derive(Debug, Default)]
 pub(super) struct Writer {
-    shard: ShardId,
+    key: Key,
     epoch: Epoch,
     generation: OpenGeneration,
-    /// The one under which the generation was opened.
-    roll_call: RollCallId,
     replication: Replication,
-    progress: SmallVec<[SeatProgress; 3]>,
-    /// [`Nodes::welcomes`](super::Nodes::welcomes) at the last flush.
-    welcomes: u64,
+    /// One for each write set.
+    streams: SmallVec<[StreamId; 2]>,
+    /// For each seat, the connection that has been told of the generation, and holds the shard.
+    greeted: Vec<Option<u64>>,
+    /// [`Nodes::link_changes`](super::Nodes::link_changes) when that was last brought up to date.
+    link_changes: Option<u64>,
+    /// The seats that may lack confirmed entries. Only closing the generation lets them fetch those.
+    with_holes: SeatSet,
+    /// The seats that have signed another roll call, so that only a new generation can use them.
+    barred: SeatSet,
+    /// Some ticket has had an ack quorum in this generation.
+    has_begun: bool,
     /// Unconfirmed tickets, from `first_pending` on. The lane bounds their bytes.
     pending: VecDeque<Pending>,
     first_pending: Ticket,
     pending_bytes: usize,
+    /// No ticket from here on has been sent in this generation.
+    unsent: Ticket,
     /// No ticket from here on has left this process.
     never_sent: Ticket,
     /// What the entries that leave now are dated. It stands still while the clock is behind it.
@@ -79,7 +76,8 @@ pub(super) struct Writer {
     unannounced: Vec<LedgerId>,
     confirmed: Extent,
     announced_bytes: u64,
-    heartbeat_due: bool,
+    /// When a tick first found confirmed ends that are still unannounced.
+    unannounced_since: Option<Time>,
 }
 
 impl Writer {
@@ -88,49 +86,49 @@ impl Writer {
         epoch: Epoch,
         generation: OpenGeneration,
         roll_call: RollCallId,
-        replication: Replication,
+        env: &mut Env,
     ) -> Self {
-        let replication = replication.for_seats(generation.seats.len());
-        let progress = generation.seats.iter().map(|_| SeatProgress::default()).collect();
-        Self {
-            shard,
-            epoch,
-            generation,
-            roll_call,
-            replication,
-            progress,
-            heartbeat_due: true,
-            ..Self::default()
-        }
+        let replication = env.replication.for_seats(generation.seats.len());
+        let key = generation.key(shard);
+        let join = |write_set: SeatSet| {
+            let seats = write_set.iter().filter_map(|seat| generation.seats[seat].clone()).collect();
+            env.streams.join(key, seats, roll_call, &env.nodes)
+        };
+        let streams = replication.write_sets().map(join).collect();
+        let greeted = vec![None; generation.seats.len()];
+        Self { key, epoch, generation, replication, streams, greeted, ..Self::default() }
     }
 
     /// Moves to the next generation, where what is unconfirmed keeps its tickets but is written afresh.
-    pub fn roll_to(&mut self, generation: OpenGeneration, roll_call: RollCallId) {
+    pub fn roll_to(&mut self, generation: OpenGeneration, roll_call: RollCallId, env: &mut Env) {
         assert!(generation.id > self.generation.id, "a roll opens a later generation");
-        let old = std::mem::replace(
-            self,
-            Self::new(self.shard, self.epoch, generation, roll_call, self.replication),
-        );
+        self.leave(env);
+        let old = std::mem::replace(self, Self::new(self.key.shard, self.epoch, generation, roll_call, env));
         self.first_pending = old.first_pending;
+        self.unsent = old.first_pending;
         self.never_sent = old.never_sent;
         self.time = old.time;
-        for progress in &mut self.progress {
-            progress.unsent = old.first_pending;
-        }
         for pending in old.pending {
             probe::reached("roll: rewrote an unconfirmed ticket");
             match pending.entry {
-                Some(entry) => self.append(entry.ledger, Payload { time: AppendTime::NONE, ..entry.payload }),
-                None => self.push(None, self.replication.all_seats()),
+                Some(entry) => self.append(entry.ledger, entry.payload),
+                None => self.push(None),
             };
         }
     }
 
+    /// Nothing more of this generation is to be sent.
+    pub fn leave(&mut self, env: &mut Env) {
+        self.let_go(env);
+        env.streams.leave(self.key, &std::mem::take(&mut self.streams));
+    }
+
+    #[inline]
     pub fn append(&mut self, ledger: LedgerId, payload: Payload) -> Ticket {
         let next_entry = &mut self.ledgers.entry(ledger).or_default().next_entry;
         let id = std::mem::replace(next_entry, *next_entry + 1);
         self.pending_bytes += unconfirmed_weight(payload.bytes.len());
-        self.push(Some(Entry { ledger, id, payload }), self.replication.write_set(ledger, id))
+        self.push(Some(Entry { ledger, id, payload }))
     }
 
     pub fn barrier(&mut self) -> Ticket {
@@ -138,103 +136,130 @@ impl Writer {
         if self.never_sent < end && !self.pending.is_empty() {
             return Ticket(end.0 - 1);
         }
-        self.push(None, self.replication.all_seats())
+        self.push(None)
     }
 
-    fn push(&mut self, entry: Option<Entry>, write_set: SeatSet) -> Ticket {
-        assert!(write_set.len() >= self.replication.ack_quorum(), "a ticket can be confirmed");
+    #[inline]
+    fn push(&mut self, entry: Option<Entry>) -> Ticket {
         let ticket = self.end();
-        let taken_by =
-            if entry.is_none() && probe::planted(Bug::NoBarrier) { write_set } else { SeatSet::EMPTY };
-        self.pending.push_back(Pending { entry, write_set, taken_by });
+        let is_stored = entry.is_none() && probe::planted(Bug::NoBarrier);
+        self.pending.push_back(Pending { entry, is_stored });
         ticket
     }
 
-    /// Queues what each connected seat has not been sent. With each heartbeat, and after every so many bytes, it
-    /// also *announces* the new confirmed ends, so that a recovery need look only at the entries above them.
+    /// Hands the new tickets to their streams. Now and then it also *announces* the new confirmed ends, so that a
+    /// recovery need look only at the entries above them.
+    #[inline]
     pub fn flush(&mut self, env: &mut Env) {
+        if self.link_changes != Some(env.nodes.link_changes()) {
+            self.greet(env);
+        }
+        if self.unsent < self.end() {
+            self.send_unsent(env);
+        }
+        if self.must_announce(2 * ANNOUNCE_AFTER, env) {
+            let confirmed_ends = self.take_unannounced();
+            self.send_to_all(Ticket::default()..Ticket::default(), &confirmed_ends, Pace::Usual, env);
+        }
+    }
+
+    /// Tells each new connection to a seat of the generation and of its owner. A seat that is fenced will say so.
+    fn greet(&mut self, env: &mut Env) {
+        self.link_changes = Some(env.nodes.link_changes());
+        let mut has_news = false;
+        for seat in 0..self.greeted.len() {
+            let connection =
+                self.generation.seats[seat].as_ref().and_then(|seat| env.nodes.connection_to(seat));
+            if std::mem::replace(&mut self.greeted[seat], connection) != connection && connection.is_some() {
+                self.send_hold(seat, true, env);
+                has_news = true;
+            }
+        }
+        if has_news {
+            self.send_to_all(Ticket::default()..Ticket::default(), &[], Pace::FirstNews, env);
+        }
+    }
+
+    /// Has the seats no longer take the lane's heartbeats for this shard's, until the next flush.
+    pub fn let_go(&mut self, env: &mut Env) {
+        self.link_changes = None;
+        for seat in 0..self.greeted.len() {
+            if self.greeted[seat].take().is_some() && !probe::planted(Bug::HoldNeverEnds) {
+                self.send_hold(seat, false, env);
+            }
+        }
+    }
+
+    fn send_hold(&self, seat: usize, is_held: bool, env: &mut Env) {
+        let Some(place) = &self.generation.seats[seat] else { return };
+        if let Some(node) = env.nodes.address(&place.node).filter(|node| node.occupies(place)) {
+            node.outgoing.holds.push(Hold { key: self.key, epoch: self.epoch, is_held });
+        }
+    }
+
+    fn send_unsent(&mut self, env: &mut Env) {
         self.time = self.time.max(AppendTime(env.now.wall.0));
-        let announce =
-            self.heartbeat_due || self.confirmed.bytes - self.announced_bytes >= env.tuning.announce_bytes;
-        let has_new_link = std::mem::replace(&mut self.welcomes, env.nodes.welcomes()) != self.welcomes;
-        // Most flushes follow an ack or a reply. A seat that is resting is woken by a heartbeat.
-        if !announce && !has_new_link && self.never_sent == self.end() {
-            return;
-        }
-        let confirmed_ends = if announce { self.take_unannounced() } else { Vec::new() };
-        for seat in 0..self.progress.len() {
-            let Some(place) = &self.generation.seats[seat] else { continue };
-            let Some(node) = env.nodes.address(&place.node).filter(|node| node.occupies(place)) else {
-                continue;
-            };
-            if self.progress[seat].connection != node.connection() {
-                self.progress[seat].connection = node.connection();
-                self.send_again(seat);
-            }
-            self.send_unsent(seat, node, env.tuning.append_bytes, env.now.time);
-            if announce {
-                let heading = self.heading(seat, Ticket::default()..Ticket::default());
-                node.append(&heading, self.generation.key(self.shard), &[], &confirmed_ends);
-            }
-        }
+        self.unsent = self.unsent.max(self.first_pending);
         self.never_sent = self.end();
-    }
-
-    fn send_unsent(&mut self, seat: usize, node: &mut Node, bytes_max: usize, now: Time) {
-        let end = self.end();
-        if self.progress[seat].resting {
-            return;
-        }
-        if self.progress[seat].unsent < self.first_pending {
-            self.progress[seat].unsent = self.first_pending;
-            self.progress[seat].has_holes = true;
-        }
-        while self.progress[seat].unsent < end {
-            let start = self.progress[seat].unsent;
-            let mut heading = self.heading(seat, start..start);
-            let mut entries = SmallVec::<[EntryRef; 4]>::new();
-            let mut bytes = 0;
-            let mut wanted = false;
-            let first = self.index_of(start);
-            for pending in self.pending.range_mut(first..) {
-                heading.tickets.end.0 += 1;
-                if let Some(entry) = &mut pending.entry
-                    && entry.payload.time == AppendTime::NONE
-                {
-                    entry.payload.time = self.time;
-                }
-                if pending.write_set.without(pending.taken_by).contains(seat) {
-                    wanted = true;
-                    bytes += pending.entry.as_ref().map_or(0, |entry| entry.payload.bytes.len());
-                    entries.extend(pending.entry.as_ref().map(Entry::to_ref));
-                }
-                if bytes >= bytes_max {
-                    break;
-                }
-            }
-            self.progress[seat].unsent = heading.tickets.end;
-            if wanted {
-                self.progress[seat].unanswered.push((heading.tickets.clone(), now));
-                node.append(&heading, self.generation.key(self.shard), &entries, &[]);
+        while self.unsent < self.never_sent {
+            let start = self.unsent;
+            if let Some(entry) = &self.pending[self.index_of(start)].entry {
+                self.send_run(self.replication.write_set_number(entry.ledger, entry.id), env);
+            } else {
+                // An ack quorum within any one write set passes a barrier.
+                self.unsent.0 += 1;
+                let pace = if self.has_begun { Pace::Usual } else { Pace::FirstNews };
+                self.send_to_all(start..self.unsent, &[], pace, env);
             }
         }
     }
 
-    /// Forgets what is on its way to the seat.
-    fn send_again(&mut self, seat: usize) {
-        let progress = &mut self.progress[seat];
-        progress.has_holes |=
-            progress.unanswered.drain(..).any(|(tickets, _)| tickets.start < self.first_pending);
-        progress.unsent = progress.unsent.min(self.first_pending);
+    /// Sends the next entries, for as long as they are of this write set.
+    fn send_run(&mut self, write_set: usize, env: &mut Env) {
+        let has_ride = self.streams.len() == 1 && self.must_announce(ANNOUNCE_AFTER, env);
+        let confirmed_ends = &if has_ride { self.take_unannounced() } else { Vec::new() };
+        let start = self.unsent;
+        let mut entries = SmallVec::<[EntryRef; 4]>::new();
+        let mut bytes = 0;
+        let first = self.index_of(start);
+        for entry in self.pending.range_mut(first..).map_while(|pending| pending.entry.as_mut()) {
+            let is_elsewhere = self.replication.write_set_number(entry.ledger, entry.id) != write_set;
+            if is_elsewhere || (bytes >= env.tuning.append_bytes && !entries.is_empty()) {
+                break;
+            }
+            entry.payload.time = self.time;
+            bytes += entry.payload.bytes.len();
+            entries.push(entry.to_ref());
+        }
+        self.unsent.0 += entries.len() as u64;
+        let tickets = start..self.unsent;
+        let parcel = Parcel { key: self.key, tickets, entries: &entries, confirmed_ends, pace: Pace::Usual };
+        env.streams.push(self.streams[write_set], parcel, env.tuning.frame_bytes);
     }
 
-    fn heading(&self, seat: usize, tickets: Range<Ticket>) -> Heading {
-        let roll_call = (!self.progress[seat].has_begun).then_some(self.roll_call);
-        Heading { epoch: self.epoch, roll_call, tickets }
+    /// Sends an append without entries to as few write sets as reach every seat.
+    fn send_to_all(
+        &self,
+        tickets: Range<Ticket>,
+        confirmed_ends: &[(LedgerId, Extent)],
+        pace: Pace,
+        env: &mut Env,
+    ) {
+        for &stream in self.streams.iter().step_by(self.replication.write_quorum()) {
+            let parcel =
+                Parcel { key: self.key, tickets: tickets.clone(), entries: &[], confirmed_ends, pace };
+            env.streams.push(stream, parcel, env.tuning.frame_bytes);
+        }
+    }
+
+    #[inline]
+    fn must_announce(&self, patience: Duration, env: &Env) -> bool {
+        self.unannounced_since.is_some_and(|since| since + patience <= env.now.time)
+            || self.confirmed.bytes - self.announced_bytes >= env.tuning.announce_bytes
     }
 
     fn take_unannounced(&mut self) -> Vec<(LedgerId, Extent)> {
-        self.heartbeat_due = false;
+        self.unannounced_since = None;
         self.announced_bytes = self.confirmed.bytes;
         let end_of = |id| {
             let ledger = self.ledgers.get_mut(&id).expect("a ledger with a confirmed end exists");
@@ -244,36 +269,31 @@ impl Writer {
         self.unannounced.drain(..).map(end_of).collect()
     }
 
-    pub fn seat_of(&self, node: &str) -> Option<usize> {
-        self.generation.seats.iter().position(|seat| seat.as_ref().is_some_and(|seat| seat.node == node))
+    fn seat_of(&self, node: &str) -> SeatSet {
+        let is_there = |seat: &Option<Seat>| seat.as_ref().is_some_and(|seat| seat.node == node);
+        self.generation.seats.iter().position(is_there).into_iter().collect()
     }
 
-    /// The seat has synced its share of these tickets.
-    pub fn on_taken(&mut self, seat: usize, tickets: Range<Ticket>) {
-        let SeatProgress { unanswered, has_begun, is_barred, .. } = &mut self.progress[seat];
-        *has_begun = true;
-        *is_barred = false;
-        if let Some(index) = unanswered.iter().position(|(sent, _)| *sent == tickets) {
-            unanswered.remove(index);
-        }
-        let end = self.index_of(tickets.end);
-        let start = self.index_of(tickets.start).min(end);
-        for pending in self.pending.range_mut(start..end) {
-            if pending.write_set.contains(seat) {
-                pending.taken_by.insert(seat);
-            }
+    /// An ack quorum has synced these tickets.
+    #[inline]
+    pub fn on_stored(&mut self, tickets: Range<Ticket>) {
+        self.has_begun = true;
+        for index in self.index_of(tickets.start)..self.index_of(tickets.end) {
+            self.pending[index].is_stored = true;
         }
     }
 
-    pub fn on_refused(&mut self, seat: usize, refusal: Refusal) {
-        self.send_again(seat);
-        self.progress[seat].resting = true;
-        self.progress[seat].is_barred = refusal == Refusal::OtherRollCall;
+    pub fn on_missed(&mut self, node: &str) {
+        self.with_holes = self.with_holes.or(self.seat_of(node));
+    }
+
+    pub fn on_barred(&mut self, node: &str) {
+        self.barred = self.barred.or(self.seat_of(node));
     }
 
     /// Reports every ticket that has become confirmed.
     pub fn confirm(&mut self, events: &mut Vec<LogEvent>) {
-        while self.pending.front().is_some_and(|pending| self.has_quorum(pending)) {
+        while self.pending.front().is_some_and(|pending| pending.is_stored) {
             let ticket = self.first_pending;
             self.first_pending.0 += 1;
             let Some(Entry { ledger, id, payload }) =
@@ -295,37 +315,27 @@ impl Writer {
         }
     }
 
-    fn has_quorum(&self, pending: &Pending) -> bool {
-        match pending.entry {
-            Some(_) => pending.taken_by.len() >= self.replication.ack_quorum(),
-            None => self.replication.passes_barrier(pending.taken_by),
-        }
-    }
-
     fn is_quorum(&self, write_set: SeatSet, seats: SeatSet) -> bool {
         write_set.and(seats).len() >= self.replication.ack_quorum()
     }
 
-    /// Asks for a heartbeat, and notices the seats that keep appends waiting. Those are not sent again: a connection
-    /// loses nothing without closing, and a repeat would only lengthen the queue of a disk that is behind.
-    pub fn tick(&mut self, env: &mut Env) {
-        self.heartbeat_due = true;
-        for seat in 0..self.progress.len() {
-            self.progress[seat].resting = false;
-            let Some(&(_, sent)) = self.progress[seat].unanswered.first() else { continue };
-            let Some(place) = &self.generation.seats[seat] else { continue };
-            if env.now.time - sent >= env.timeouts.slow() && self.seat_health(seat, env) != Health::Down {
-                env.nodes.mark_slow(&place.node, env.now.time);
-            }
+    /// Starts the wait of new confirmed ends. Returns whether a flush would announce some.
+    pub fn tick(&mut self, env: &Env) -> bool {
+        if !self.unannounced.is_empty() {
+            self.unannounced_since.get_or_insert(env.now.time);
         }
+        self.must_announce(2 * ANNOUNCE_AFTER, env)
+    }
+
+    /// Whether everything is confirmed and announced.
+    pub fn is_quiet(&self) -> bool {
+        self.pending.is_empty() && self.unannounced.is_empty()
     }
 
     fn seat_health(&self, seat: usize, env: &Env) -> Health {
         let occupied = |place: &Seat| env.nodes.get(&place.node).filter(|node| node.occupies(place));
-        let node = self.generation.seats[seat]
-            .as_ref()
-            .and_then(occupied)
-            .filter(|_| !self.progress[seat].is_barred);
+        let node =
+            self.generation.seats[seat].as_ref().and_then(occupied).filter(|_| !self.barred.contains(seat));
         node.map_or(Health::Down, |node| node.health(env.now.time))
     }
 
@@ -333,7 +343,7 @@ impl Writer {
     /// entries scores one less, so that a new generation on the same nodes counts as better.
     pub fn health(&self, env: &Env) -> usize {
         let of = |seat| {
-            (self.seat_health(seat, env) as usize).saturating_sub(self.progress[seat].has_holes.into())
+            (self.seat_health(seat, env) as usize).saturating_sub(self.with_holes.contains(seat).into())
         };
         self.replication.write_sets().map(|set| set.iter().map(of).sum()).min().unwrap_or(0)
     }
@@ -346,7 +356,8 @@ impl Writer {
 
     /// Whether every write set has an ack quorum of seats at least this healthy.
     pub fn has_quorums_of(&self, health: Health, env: &Env) -> bool {
-        let seats = (0..self.progress.len()).filter(|&seat| self.seat_health(seat, env) >= health).collect();
+        let seats =
+            (0..self.replication.seats()).filter(|&seat| self.seat_health(seat, env) >= health).collect();
         self.replication.write_sets().all(|set| self.is_quorum(set, seats))
     }
 
@@ -354,6 +365,10 @@ impl Writer {
     pub fn confirmed_ends(&self) -> BTreeMap<LedgerId, Extent> {
         let written = self.ledgers.iter().filter(|(_, ledger)| ledger.confirmed_end.entries > 0);
         written.map(|(&id, ledger)| (id, ledger.confirmed_end)).collect()
+    }
+
+    pub fn key(&self) -> Key {
+        self.key
     }
 
     pub fn generation(&self) -> &OpenGeneration {
@@ -392,7 +407,7 @@ impl Writer {
         assert_eq!(self.confirmed, confirmed, "the generation's extent is the sum of its confirmed ends");
         assert_eq!(unconfirmed, entries().count() as u64, "every entry above a confirmed end is pending");
         assert_eq!(self.unannounced.len(), news, "every new confirmed end is listed once");
-        assert!(self.progress.iter().all(|progress| progress.unsent <= self.end()));
+        assert!(self.unsent <= self.end());
     }
 
     fn end(&self) -> Ticket {

@@ -1,41 +1,25 @@
 //! The appends of one frame, as the bytes that travel.
 //!
-//! Under load nearly every message is alone in its shard's turn, so whatever an append costs, each message pays three
-//! times. A lane therefore encodes its shards' appends straight into one buffer for each node, and the node reads them
-//! in place: neither side allocates for an append. Each append ends with its *record*, which is laid out as the node's
-//! journal keeps it, and goes there without being encoded again.
+//! A lane encodes its shards' appends once, straight into the frame that all their seats get, and a node reads them in
+//! place. Each append is laid out as a *record* of the node's journal, and goes there without being encoded again.
 
 use std::fmt;
-use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::encoding::{put, take};
-use crate::id::Ticket;
-use crate::{Entry, EntryRef, Epoch, Extent, GenerationId, Key, LedgerId, RollCallId, ShardId, Tenure};
+use crate::{Entry, EntryRef, Extent, GenerationId, Key, LedgerId, ShardId, Tenure};
 
 /// Appends for any number of shards, in the order in which each shard's owner made them.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Appends(#[serde(with = "serde_bytes")] Vec<u8>);
+pub struct Appends(Bytes);
 
-/// What an append says besides its entries and confirmed ends.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heading {
-    /// The sender's claim. It is used only to tell which owner is alive: fencing goes by the generation.
-    pub epoch: Epoch,
-    /// The roll call under which the generation was opened. It is left out once the seat has taken an append.
-    pub roll_call: Option<RollCallId>,
-    /// Echoed in the reply; it means nothing to the node.
-    pub tickets: Range<Ticket>,
-}
-
-/// The entries that one seat gets from a run of a shard's tickets, read in place. With no entries it is a barrier or a
-/// heartbeat, and waits for the disk only if it is the node's first news of its generation.
+/// The entries of a run of one shard's tickets, read in place. With neither entries nor confirmed ends it is a barrier,
+/// and waits for the disk only if it is the node's first news of its generation.
 #[derive(Debug)]
 pub struct AppendRef<'a> {
-    /// Who sends it, and what to echo.
-    pub heading: Heading,
     /// The open generation.
     pub key: Key,
     /// A seat may get an entry twice, and may miss some.
@@ -43,17 +27,14 @@ pub struct AppendRef<'a> {
     /// How far each ledger is confirmed, for those that have advanced. They keep a fence reply small, so the node
     /// journals them, but it need not sync them.
     pub confirmed_ends: Vec<(LedgerId, Extent)>,
-    /// The bytes of the last three fields.
+    /// The bytes of the other fields.
     pub record: &'a [u8],
 }
 
 /// An [`AppendRef`] that owns its entries, for those who make or inspect appends one at a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "the fields are those of `Heading`, `Key` and `AppendRef`")]
+#[expect(missing_docs, reason = "the fields are those of `Key` and `AppendRef`")]
 pub struct Append {
-    pub epoch: Epoch,
-    pub roll_call: Option<RollCallId>,
-    pub tickets: Range<Ticket>,
     pub shard: ShardId,
     pub generation: GenerationId,
     pub tenure: Tenure,
@@ -62,20 +43,15 @@ pub struct Append {
 }
 
 impl Appends {
-    /// None yet, with room for so many bytes.
-    pub fn with_capacity(bytes: usize) -> Self {
-        Self(Vec::with_capacity(bytes))
+    /// Adds one append to the bytes of a frame that is being made.
+    #[inline]
+    pub fn put(key: Key, entries: &[EntryRef], confirmed_ends: &[(LedgerId, Extent)], bytes: &mut Vec<u8>) {
+        put(&(key, entries, confirmed_ends), bytes);
     }
 
-    /// Adds one append.
-    pub fn push(
-        &mut self,
-        heading: &Heading,
-        key: Key,
-        entries: &[EntryRef],
-        confirmed_ends: &[(LedgerId, Extent)],
-    ) {
-        put(&(heading, key, entries, confirmed_ends), &mut self.0);
+    /// Their records, one after another.
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.0
     }
 
     /// Their encoded size.
@@ -88,10 +64,9 @@ impl Appends {
         let mut appends = Vec::new();
         let mut rest = &self.0[..];
         while !rest.is_empty() {
-            let (heading, from_record) = take(rest)?;
-            let ((key, entries, confirmed_ends), after) = take(from_record)?;
-            let record = &from_record[..from_record.len() - after.len()];
-            appends.push(AppendRef { heading, key, entries, confirmed_ends, record });
+            let ((key, entries, confirmed_ends), after) = take(rest)?;
+            let record = &rest[..rest.len() - after.len()];
+            appends.push(AppendRef { key, entries, confirmed_ends, record });
             rest = after;
         }
         Ok(appends)
@@ -99,10 +74,10 @@ impl Appends {
 
     /// Copies the appends out.
     pub fn to_vec(&self) -> postcard::Result<Vec<Append>> {
-        let copy = |AppendRef { heading, key, entries, confirmed_ends, .. }| {
-            let (Heading { epoch, roll_call, tickets }, Key { shard, generation, tenure }) = (heading, key);
+        let copy = |AppendRef { key, entries, confirmed_ends, .. }| {
+            let Key { shard, generation, tenure } = key;
             let entries = entries.iter().map(EntryRef::to_entry).collect();
-            Append { epoch, roll_call, tickets, shard, generation, tenure, entries, confirmed_ends }
+            Append { shard, generation, tenure, entries, confirmed_ends }
         };
         Ok(self.read()?.into_iter().map(copy).collect())
     }
@@ -114,7 +89,13 @@ impl FromIterator<Append> for Appends {
         for append in appends {
             put(&append, &mut bytes);
         }
-        Self(bytes)
+        bytes.into()
+    }
+}
+
+impl From<Vec<u8>> for Appends {
+    fn from(records: Vec<u8>) -> Self {
+        Self(records.into())
     }
 }
 

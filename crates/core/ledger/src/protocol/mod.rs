@@ -14,12 +14,11 @@ use std::ops::Range;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::appends::{Append, AppendRef, Appends, Heading};
+pub use self::appends::{Append, AppendRef, Appends};
 pub use self::encoding::put;
-use crate::id::Ticket;
 use crate::{
     ClusterId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, Key, LedgerId, NodeName, Payload,
-    Seat, ShardId, Tenure,
+    RollCallId, Seat, ShardId, Tenure,
 };
 
 /// The version that a [`Hello`] names.
@@ -62,25 +61,27 @@ pub enum Class {
 pub enum Request {
     /// The first frame of every connection, and only the first.
     Hello(Hello),
-    /// Appends for any number of shards. Each gets an [`Appended`].
+    /// Appends for any number of shards. They get one [`Appended`].
     Append {
         /// The run of the node that the generations' seats name. Any other run refuses the appends.
         incarnation: Incarnation,
-        /// A node that cannot decode them takes none, and closes the connection.
-        appends: Appends,
+        /// A node that cannot decode its appends takes none, and closes the connection.
+        frame: Frame,
     },
     /// Each read gets a [`ReadResult`]; a reply may hold any of them.
     Read(Vec<Read>),
     /// Asks to be told when the owners of these shards seem to have failed. It replaces the connection's earlier
     /// list.
     Watch(Vec<ShardId>),
-    /// Asks for a [`Reply::Status`].
+    /// Asks for a [`Reply::Status`]. It is also a lane's heartbeat.
     Ping,
     /// Each fence gets its own [`Reply::FencedPart`].
     FenceInParts(Vec<TailRead>),
     /// One part of a recovery's copy, with its number. It is answered with [`Reply::CopiedPart`] once the entries are
     /// synced, and not at all if they cannot be stored.
     CopyPart(u64, Copy),
+    /// Changes which shards the sender holds, in this order. It gets no reply.
+    Hold(Vec<Hold>),
 }
 
 /// What a storage node sends back. Replies need not come in the order of their requests.
@@ -90,9 +91,8 @@ pub enum Reply {
     Welcome(Welcome),
     /// The hello was refused, and why. The node then closes the connection.
     Unwelcome(String),
-    /// The outcomes of some appends, which may have come in different requests. A node that has stopped reading sends
-    /// an empty list unasked, which says that it is alive but behind.
-    Appended(Vec<Appended>),
+    /// The answer to one [`Frame`].
+    Appended(Appended),
     /// The answers to some reads, which may have come in different requests.
     Read(Vec<ReadResult>),
     /// Every watched shard whose owner has closed its connection or gone silent. It is sent as soon as a connection
@@ -105,6 +105,8 @@ pub enum Reply {
     FencedPart(TailPart),
     /// The answer to the [`Request::CopyPart`] with this number.
     CopiedPart(u64, Copied),
+    /// Sent unasked by a node that has stopped reading: it is alive, but its disk is behind.
+    Behind,
 }
 
 /// Says who is calling, and for what.
@@ -151,19 +153,44 @@ pub enum Room {
     Ample,
 }
 
-/// A node's answer to one [`Append`]. All but the outcome is copied from it.
+/// Pairs an [`Appended`] with its [`Frame`]. It means nothing to the node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FrameId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl FrameId {
+    /// No lane's frame has it. A node uses it to tell an idle owner that it has been fenced.
+    pub const NONE: Self = Self(0);
+}
+
+/// What one turn of a lane has for the seats of one write set. They all get the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Frame {
+    /// Echoed in the reply. A frame that is sent again keeps it.
+    pub id: FrameId,
+    /// The roll call under which all its generations were opened.
+    pub roll_call: RollCallId,
+    /// Each is taken or refused by itself.
+    pub appends: Appends,
+}
+
+/// A node's answer to one [`Frame`]: it has synced the entries of every generation that it does not list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Appended {
-    /// Routes the answer to the shard's owner.
-    pub shard: ShardId,
-    /// An owner ignores answers about any generation but its open one.
-    pub generation: GenerationId,
-    /// Tells that generation from another with the same number.
-    pub tenure: Tenure,
-    /// The tickets that the outcome is for.
-    pub tickets: Range<Ticket>,
-    /// `Ok` means that the append's entries are synced.
-    pub outcome: Result<(), Refusal>,
+    /// Copied from the frame.
+    pub frame: FrameId,
+    /// The node vouches for no append of these generations. A fenced one may be listed although the frame had none.
+    pub refused: Vec<(Key, Refusal)>,
+}
+
+/// While a connection *holds* a shard, each of its requests is a sign of life of that shard's owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// The generation that the sender writes.
+    pub key: Key,
+    /// The sender's claim. It is used only to tell which owner is alive: fencing goes by the generation.
+    pub epoch: Epoch,
+    /// False ends the hold, because the sender has lost the shard or cannot write it.
+    pub is_held: bool,
 }
 
 /// Why a node did not take an append.

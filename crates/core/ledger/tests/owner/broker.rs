@@ -22,6 +22,8 @@ pub struct Broker {
 
 impl Broker {
     pub fn flush(&mut self) {
+        self.env.review_links();
+        self.pass_notices();
         let health_changed = self.env.nodes.take_changed();
         match &mut self.phase {
             Phase::TakingOver(takeover) => takeover.flush(&mut self.env),
@@ -33,9 +35,29 @@ impl Broker {
             }
             Phase::Lost(_) => {}
         }
+        self.env.flush_streams();
+    }
+
+    fn pass_notices(&mut self) {
+        let mut notices = Vec::new();
+        self.env.take_notices(&mut notices);
+        for (key, notice) in notices {
+            if let Phase::Serving(log) = &mut self.phase
+                && let Err(loss) = log.on_notice(key, notice, &mut self.events)
+            {
+                self.lose(loss);
+            }
+        }
+    }
+
+    fn lose(&mut self, loss: Loss) {
+        if let Phase::Serving(mut log) = std::mem::replace(&mut self.phase, Phase::Lost(loss)) {
+            log.leave(&mut self.env);
+        }
     }
 
     pub fn tick(&mut self) {
+        self.env.tick_streams();
         if let Phase::Serving(log) = &mut self.phase {
             log.tick(&mut self.env);
         }
@@ -56,12 +78,9 @@ impl Broker {
                 );
                 results.into_iter().for_each(|result| log.on_read(&from.node, result, events));
             }
-            (Phase::Serving(log), Reply::Appended(replies)) => {
-                let outcome =
-                    replies.into_iter().try_for_each(|reply| log.on_appended(&from.node, reply, events));
-                if let Err(loss) = outcome {
-                    self.phase = Phase::Lost(loss);
-                }
+            (_, Reply::Appended(reply)) => {
+                self.env.on_appended(&from.node, reply);
+                self.pass_notices();
             }
             _ => {}
         }
@@ -82,7 +101,7 @@ impl Broker {
         match progress {
             Ok(Progress::Pending | Progress::Claimed(_)) => {}
             Ok(Progress::Opened(log)) => self.phase = Phase::Serving(log),
-            Err(loss) => self.phase = Phase::Lost(loss),
+            Err(loss) => self.lose(loss),
         }
     }
 }

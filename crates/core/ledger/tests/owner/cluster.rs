@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use ledger::log::{Log, LogEvent};
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::owner::{Env, LogTuning, Loss, ShardLog, Takeover};
-use ledger::protocol::{Append, Appends, Class, FIRST_ENTRY, Hello, Reply, Request, Span, VERSION, Welcome};
+use ledger::protocol::{Class, FIRST_ENTRY, Hello, Reply, Request, Span, VERSION, Welcome};
 use ledger::reconcile::{Answer, Question};
 use ledger::roll_call::{Roll, Signature};
 use ledger::{
@@ -438,14 +438,12 @@ impl Cluster {
                 let Some(incarnation) = node.occupant().map(|seat| seat.incarnation) else { continue };
                 let requests = [
                     Request::FenceInParts(outgoing.fences),
-                    Request::Append {
-                        incarnation,
-                        appends: appends_in(&outgoing.appends).into_iter().collect(),
-                    },
+                    Request::Hold(outgoing.holds),
                     Request::Read([outgoing.tail_reads, outgoing.backlog_reads].concat()),
                 ];
                 let requests = requests
                     .into_iter()
+                    .chain(outgoing.frames.into_iter().map(|frame| Request::Append { incarnation, frame }))
                     .chain(outgoing.copies.into_iter().map(|(part, copy)| Request::CopyPart(part, copy)));
                 self.in_flight.extend(requests.map(|request| (from, to, Message::Request(request))));
             }
@@ -473,8 +471,4 @@ fn connection_of(broker: Name) -> ConnectionId {
 
 fn text(payload: &Payload) -> String {
     String::from_utf8_lossy(&payload.bytes).into()
-}
-
-pub fn appends_in(frames: &[Appends]) -> Vec<Append> {
-    frames.iter().flat_map(|frame| frame.to_vec().unwrap()).collect()
 }

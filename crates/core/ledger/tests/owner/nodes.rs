@@ -7,7 +7,7 @@ use ledger::owner::{Env, Health, Rank};
 use ledger::protocol::{Room, Status};
 use ledger::{Payload, StorageState};
 
-use crate::cluster::{Cluster, Name, TOPIC, appends_in};
+use crate::cluster::{Cluster, Name, TOPIC};
 
 fn claimed(nodes: &[Name]) -> Cluster {
     let mut cluster = Cluster::new(3, nodes);
@@ -53,9 +53,9 @@ fn what_is_queued_for_a_node_is_handed_over_once() {
         cluster.broker("old").flush();
         let mut sent = Vec::new();
         for _ in 0..2 {
-            env(&mut cluster).nodes.send_outgoing(|name, _, outgoing| {
-                sent.push(format!("{name} {}", appends_in(&outgoing.appends).len()))
-            });
+            env(&mut cluster)
+                .nodes
+                .send_outgoing(|name, _, outgoing| sent.push(format!("{name} {}", outgoing.frames.len())));
         }
         sent.sort();
         assert_eq!(sent, ["a 1", "b 1", "c 1"]);

@@ -1,15 +1,15 @@
 //! What a writer sends to each seat, and what it makes of the seat's answers and silences.
 //!
-//! These scripts stand between the log and its seats: they take the appends that it queues, and answer by hand.
+//! These scripts stand between the log and its seats: they take the frames that it queues, and answer by hand.
 
 use std::time::Duration;
 
-use ledger::log::Log;
-use ledger::owner::Health;
-use ledger::protocol::{Append, Appended, Refusal};
-use ledger::{Extent, GenerationId, LedgerId, Payload, Tenure};
+use ledger::log::{Log, Ticket};
+use ledger::owner::{Health, Notice};
+use ledger::protocol::{Append, Appended, Frame, FrameId, Refusal, Reply};
+use ledger::{Extent, GenerationId, Key, LedgerId, Payload, Tenure};
 
-use crate::cluster::{Cluster, Name, TOPIC, appends_in};
+use crate::cluster::{Cluster, Name, TOPIC};
 
 const SEATS: [Name; 3] = ["a", "b", "c"];
 
@@ -18,22 +18,29 @@ fn append(cluster: &mut Cluster, text: &'static str) {
 }
 
 /// Takes what the log has for each of its three seats.
-fn flush(cluster: &mut Cluster) -> [Vec<Append>; 3] {
+fn flush(cluster: &mut Cluster) -> [Vec<Frame>; 3] {
     let broker = cluster.broker("old");
     broker.flush();
-    SEATS.map(|seat| {
-        appends_in(&std::mem::take(&mut broker.env.nodes.get_mut(seat).unwrap().outgoing.appends))
-    })
+    SEATS.map(|seat| std::mem::take(&mut broker.env.nodes.get_mut(seat).unwrap().outgoing.frames))
 }
 
-fn answer(cluster: &mut Cluster, seat: Name, append: &Append, outcome: Result<(), Refusal>) {
-    let Append { shard, generation, tenure, .. } = *append;
-    let reply = Appended { shard, generation, tenure, tickets: append.tickets.clone(), outcome };
-    cluster.log("old").on_appended(seat, reply, &mut Vec::new()).unwrap();
+fn appends_in(frames: &[Frame]) -> impl Iterator<Item = Append> {
+    frames.iter().flat_map(|frame| frame.appends.to_vec().unwrap())
 }
 
-/// Has a and b confirm one more entry. Returns the append that c has yet to answer.
-fn confirm_without_c(cluster: &mut Cluster, text: &'static str) -> Append {
+fn key_in(frame: &Frame) -> Key {
+    frame.appends.read().unwrap()[0].key
+}
+
+fn answer(cluster: &mut Cluster, seat: Name, frame: &Frame, outcome: Result<(), Refusal>) {
+    let refused = Vec::from_iter(outcome.err().map(|refusal| (key_in(frame), refusal)));
+    let broker = cluster.broker("old");
+    let seat = broker.env.nodes.get(seat).unwrap().occupant().unwrap().clone();
+    broker.on_storage(&seat, Reply::Appended(Appended { frame: frame.id, refused }));
+}
+
+/// Has a and b confirm one more entry. Returns the frame that c has yet to answer.
+fn confirm_without_c(cluster: &mut Cluster, text: &'static str) -> Frame {
     append(cluster, text);
     let [a, b, mut c] = flush(cluster);
     answer(cluster, "a", &a[0], Ok(()));
@@ -47,13 +54,13 @@ fn tick_after(cluster: &mut Cluster, millis: u64) {
     broker.tick();
 }
 
-fn entry_ids(appends: &[Append]) -> Vec<Vec<u64>> {
-    let with_entries = appends.iter().filter(|append| !append.entries.is_empty());
+fn entry_ids(frames: &[Frame]) -> Vec<Vec<u64>> {
+    let with_entries = appends_in(frames).filter(|append| !append.entries.is_empty());
     with_entries.map(|append| append.entries.iter().map(|entry| entry.id).collect()).collect()
 }
 
-fn confirmed_ends(appends: &[Append]) -> Vec<(LedgerId, Extent)> {
-    appends.iter().flat_map(|append| append.confirmed_ends.clone()).collect()
+fn confirmed_ends(frames: &[Frame]) -> Vec<(LedgerId, Extent)> {
+    appends_in(frames).flat_map(|append| append.confirmed_ends).collect()
 }
 
 fn health(cluster: &mut Cluster, node: Name) -> Health {
@@ -62,19 +69,33 @@ fn health(cluster: &mut Cluster, node: Name) -> Health {
 }
 
 #[test]
-fn a_heartbeat_announces_each_new_mark_once() {
+fn each_new_end_is_announced_once_and_an_idle_shard_then_sends_nothing() {
     let mut cluster = Cluster::serving();
+    let announced_later = |cluster: &mut Cluster| {
+        tick_after(cluster, 0);
+        tick_after(cluster, 400);
+        confirmed_ends(&flush(cluster)[0])
+    };
     confirm_without_c(&mut cluster, "x");
-    tick_after(&mut cluster, 0);
-    assert_eq!(confirmed_ends(&flush(&mut cluster)[0]), [(TOPIC, Extent { entries: 1, bytes: 1 })]);
+    assert_eq!(announced_later(&mut cluster), [(TOPIC, Extent { entries: 1, bytes: 1 })]);
     confirm_without_c(&mut cluster, "y");
     confirm_without_c(&mut cluster, "z");
     assert_eq!(confirmed_ends(&flush(&mut cluster)[0]), []);
+    assert_eq!(announced_later(&mut cluster), [(TOPIC, Extent { entries: 3, bytes: 3 })]);
     tick_after(&mut cluster, 0);
-    assert_eq!(confirmed_ends(&flush(&mut cluster)[0]), [(TOPIC, Extent { entries: 3, bytes: 3 })]);
+    assert_eq!(flush(&mut cluster)[0], []);
+    assert!(cluster.log("old").is_quiet());
+}
+
+#[test]
+fn an_end_that_has_waited_a_while_leaves_with_the_next_entry() {
+    let mut cluster = Cluster::serving();
+    confirm_without_c(&mut cluster, "x");
     tick_after(&mut cluster, 0);
-    let heartbeat = &flush(&mut cluster)[0];
-    assert_eq!((heartbeat.len(), confirmed_ends(heartbeat)), (1, vec![]));
+    tick_after(&mut cluster, 200);
+    assert_eq!(flush(&mut cluster)[0], []);
+    let frames = [confirm_without_c(&mut cluster, "y")];
+    assert_eq!((appends_in(&frames).count(), confirmed_ends(&frames).len()), (1, 1));
 }
 
 #[test]
@@ -123,15 +144,15 @@ fn a_seat_that_may_have_missed_a_confirmed_entry_causes_a_roll_and_no_other_does
 }
 
 #[test]
-fn a_seat_that_refuses_is_left_alone_until_the_next_heartbeat() {
+fn what_a_seat_has_refused_is_not_offered_again_before_the_next_heartbeat() {
     let mut cluster = Cluster::serving();
     append(&mut cluster, "x");
     let [a, ..] = flush(&mut cluster);
     answer(&mut cluster, "a", &a[0], Err(Refusal::Full));
     append(&mut cluster, "y");
-    assert!(flush(&mut cluster)[0].is_empty());
+    assert_eq!(entry_ids(&flush(&mut cluster)[0]), [[1]]);
     tick_after(&mut cluster, 0);
-    assert_eq!(entry_ids(&flush(&mut cluster)[0]), [[0, 1]]);
+    assert_eq!(entry_ids(&flush(&mut cluster)[0]), [[0]]);
 }
 
 #[test]
@@ -166,10 +187,8 @@ fn a_log_says_how_much_it_holds_and_for_how_long_it_has_confirmed_nothing() {
     assert_eq!((stalled_millis(&mut cluster), cluster.log("old").unconfirmed_bytes()), (300, 1000));
 
     append(&mut cluster, "later");
-    let with_entries =
-        |appends: &[Append]| appends.iter().find(|append| !append.entries.is_empty()).unwrap().clone();
-    answer(&mut cluster, "a", &with_entries(&a), Ok(()));
-    answer(&mut cluster, "b", &with_entries(&b), Ok(()));
+    answer(&mut cluster, "a", &a[0], Ok(()));
+    answer(&mut cluster, "b", &b[0], Ok(()));
     assert_eq!(stalled_millis(&mut cluster), 0);
 }
 
@@ -180,11 +199,12 @@ fn an_answer_about_another_generation_or_another_tenure_neither_confirms_nor_dep
     let [mut a, b, _] = flush(&mut cluster);
     answer(&mut cluster, "b", &b[0], Ok(()));
     let ours = a.remove(0);
-    let others =
-        [Append { generation: GenerationId(0), ..ours.clone() }, Append { tenure: Tenure(0), ..ours }];
-    for other in &others {
-        answer(&mut cluster, "a", other, Ok(()));
-        answer(&mut cluster, "a", other, Err(Refusal::Fenced));
+    answer(&mut cluster, "a", &Frame { id: FrameId(ours.id.0 + 1), ..ours.clone() }, Ok(()));
+    let key = key_in(&ours);
+    for other in [Key { generation: GenerationId(0), ..key }, Key { tenure: Tenure(0), ..key }] {
+        for notice in [Notice::Stored(Ticket(0)..Ticket(9)), Notice::Refused("a".into(), Refusal::Fenced)] {
+            cluster.log("old").on_notice(other, notice, &mut Vec::new()).unwrap();
+        }
     }
     assert_ne!(cluster.log("old").unconfirmed_bytes(), 0);
 }

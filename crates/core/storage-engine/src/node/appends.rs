@@ -1,60 +1,44 @@
 //! Taking a frame of appends, which is nearly all that a busy node does.
 
-use ledger::protocol::{AppendRef, Appended, Appends, FrameError, Refusal, Reply, Room};
+use ledger::protocol::{AppendRef, Appended, Frame, FrameError, Refusal, Reply, Room};
 use ledger::{EntryId, EntryRef, Extent, Incarnation, LedgerId};
 use probe::Bug;
 
 use super::{AfterSave, Node};
 use crate::store::Arena;
-use crate::{ConnectionId, Key, Output};
+use crate::{ConnectionId, Key};
 
 impl Node {
-    pub(super) fn append(&mut self, from: ConnectionId, incarnation: Incarnation, appends: &Appends) {
-        let appends = match appends.read() {
+    pub(super) fn append(&mut self, from: ConnectionId, incarnation: Incarnation, frame: &Frame) {
+        let appends = match frame.appends.read() {
             Ok(appends) => appends,
             Err(error) => return self.reply(from, Reply::Unwelcome(FrameError::from(error).to_string())),
         };
-        // Each append is for another shard, whose state has left the cache since its last. In short loops of their own
-        // the processor waits for many of those misses at once.
+        let mut refused = Vec::new();
+        let mut has_entries = false;
+        let mut changes_to_save = 0;
         for append in &appends {
-            self.witness.heard(from, append.key.shard, append.heading.epoch);
-        }
-        let admit =
-            |append: &AppendRef| self.replica.admit(incarnation, append.key, append.heading.roll_call);
-        let admissions: Vec<_> = appends.iter().map(admit).collect();
-
-        let mut at_once = Vec::new();
-        let mut once_synced = Vec::with_capacity(appends.len());
-        for (append, admitted) in appends.iter().zip(admissions) {
-            let outcome = admitted.and_then(|_| self.check(&append.entries));
-            match outcome {
-                Ok(()) => self.take(append),
-                Err(_) => self.stats.appends_refused += 1,
-            }
-            let Key { shard, generation, tenure } = append.key;
-            let answer =
-                Appended { shard, generation, tenure, tickets: append.heading.tickets.clone(), outcome };
-            let must_wait =
-                outcome.is_ok() && !append.entries.is_empty() && !probe::planted(Bug::AckBeforeFsync);
-            match admitted {
-                _ if must_wait => once_synced.push(answer),
+            let admitted = self.replica.admit(incarnation, append.key, Some(frame.roll_call));
+            match admitted.and_then(|changes| self.check(&append.entries).map(|()| changes)) {
                 // A barrier leaves nothing in the journal, and yet clients are served on the strength of it.
-                Ok(changes)
-                    if !self.watermarks.covers(changes)
-                        && !answer.tickets.is_empty()
-                        && !probe::planted(Bug::BarrierBeforeWatermark) =>
-                {
-                    self.once_saved(changes, AfterSave::Reply(from, Reply::Appended(vec![answer])))
+                Ok(changes) if append.entries.is_empty() && append.confirmed_ends.is_empty() => {
+                    changes_to_save = changes_to_save.max(changes)
                 }
-                _ => at_once.push(answer),
+                Ok(_) => {
+                    has_entries |= !append.entries.is_empty();
+                    self.take(append);
+                }
+                Err(refusal) => refused.push((append.key, refusal)),
             }
         }
-        if !at_once.is_empty() {
-            self.reply(from, Reply::Appended(at_once));
-        }
-        if !once_synced.is_empty() {
-            self.once_synced(Output::Reply(from, Reply::Appended(once_synced)));
-        }
+        self.stats.appends_refused += refused.len() as u64;
+        let reply = Reply::Appended(Appended { frame: frame.id, refused });
+        let next = if has_entries && !probe::planted(Bug::AckBeforeFsync) {
+            AfterSave::SyncAndReply(from, reply)
+        } else {
+            AfterSave::Reply(from, reply)
+        };
+        self.once_saved(if probe::planted(Bug::BarrierBeforeWatermark) { 0 } else { changes_to_save }, next);
     }
 
     fn check(&self, entries: &[EntryRef]) -> Result<(), Refusal> {

@@ -76,6 +76,7 @@ pub struct Node {
 #[derive(Debug)]
 enum AfterSave {
     Reply(ConnectionId, Reply),
+    SyncAndReply(ConnectionId, Reply),
     Task(MaintenanceId, Maintenance),
 }
 
@@ -205,7 +206,7 @@ impl Node {
         if self.excuse_at() <= now {
             self.in_touch_at = now;
             let writers = self.connections.iter().filter(|&(_, &class)| class == Class::Write);
-            self.outputs.extend(writers.map(|(&to, _)| Output::Reply(to, Reply::Appended(Vec::new()))));
+            self.outputs.extend(writers.map(|(&to, _)| Output::Reply(to, Reply::Behind)));
         }
         if self.space.start_measuring(now) {
             self.start(Work::Measure);
@@ -371,6 +372,7 @@ impl Node {
         match next {
             next if !self.watermarks.covers(changes) => self.awaiting_save.push((changes, next)),
             AfterSave::Reply(to, reply) => self.outputs.push_back(Output::Reply(to, reply)),
+            AfterSave::SyncAndReply(to, reply) => self.once_synced(Output::Reply(to, reply)),
             AfterSave::Task(id, task) => self.begin_task(id, task),
         }
     }

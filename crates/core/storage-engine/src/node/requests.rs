@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use ledger::protocol::{
-    self, Appended, Class, Copied, Copy, EntryKey, Hello, Read, ReadResult, Refusal, Reply, Request,
+    self, Appended, Class, Copied, Copy, EntryKey, FrameId, Hello, Read, ReadResult, Refusal, Reply, Request,
     TailRead, Welcome,
 };
 use ledger::{Entry, Time};
 use probe::Bug;
 
-use super::Node;
 use super::appends::is_sound;
+use super::{AfterSave, Node};
 use crate::job::Work;
 use crate::store::{Arena, Tail};
 use crate::{ConnectionId, Key, Output};
@@ -22,12 +22,18 @@ impl Node {
     /// Takes one request. Until a connection's hello has been welcomed, its other requests are ignored.
     pub fn handle(&mut self, now: Time, from: ConnectionId, request: Request) {
         self.advance(now);
+        self.witness.heard_from(from);
         const WRITER: Option<Class> = Some(Class::Write);
         match (request, self.connections.get(&from).copied()) {
             (Request::Hello(hello), _) => self.greet(from, &hello),
             (Request::Read(reads), Some(class)) => self.read(from, class, reads),
             (Request::Ping, Some(_)) => self.reply(from, Reply::Status(self.status())),
-            (Request::Append { incarnation, appends }, WRITER) => self.append(from, incarnation, &appends),
+            (Request::Append { incarnation, frame }, WRITER) => self.append(from, incarnation, &frame),
+            (Request::Hold(holds), WRITER) => {
+                for hold in holds {
+                    self.witness.hold(from, hold);
+                }
+            }
             (Request::FenceInParts(reads), WRITER) => {
                 for read in reads {
                     self.fence(from, read);
@@ -56,6 +62,13 @@ impl Node {
     fn fence(&mut self, from: ConnectionId, read: TailRead) {
         let fence = read.fence;
         self.stats.fences += 1;
+        // An idle owner sends nothing that could be refused.
+        if let Some((owner, held)) = self.witness.holder(fence.shard)
+            && held.generation <= fence.generation
+        {
+            let refused = vec![(held, Refusal::Fenced)];
+            self.reply(owner, Reply::Appended(Appended { frame: FrameId::NONE, refused }));
+        }
         self.witness.heard(from, fence.shard, fence.epoch);
         let key = fence.key();
         let watermark = self.replica.fence(key);
@@ -90,11 +103,13 @@ impl Node {
             return unsynced;
         }
         for (_, output) in &mut self.awaiting_sync {
-            let Output::Reply(_, Reply::Appended(answers)) = output else { continue };
-            for Appended { shard, generation, tenure, outcome, .. } in answers {
-                if (*shard, *generation, *tenure) == (key.shard, key.generation, key.tenure) {
-                    *outcome = Err(Refusal::Fenced);
-                }
+            if let Output::Reply(_, Reply::Appended(answer)) = output {
+                answer.refused.push((key, Refusal::Fenced));
+            }
+        }
+        for (_, next) in &mut self.awaiting_save {
+            if let AfterSave::SyncAndReply(_, Reply::Appended(answer)) = next {
+                answer.refused.push((key, Refusal::Fenced));
             }
         }
         unsynced

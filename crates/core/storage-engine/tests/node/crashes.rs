@@ -22,7 +22,7 @@ type Name = (Key, u32, EntryId);
 /// Appends, fences and does tasks at random, with jobs running in any order.
 struct Workload {
     random: StdRng,
-    /// By ticket.
+    /// By frame.
     sent: Vec<Vec<Name>>,
     next_id: EntryId,
     task: Option<Maintenance>,
@@ -87,8 +87,8 @@ impl Workload {
     fn hear(&mut self, rig: &mut Rig) {
         for reply in rig.replies.drain(..) {
             match reply {
-                Reply::Appended(appended) if appended[0].outcome.is_ok() => {
-                    self.vouched.extend(&self.sent[appended[0].tickets.start.0 as usize]);
+                Reply::Appended(appended) if appended.refused.is_empty() => {
+                    self.vouched.extend(&self.sent[appended.frame.0 as usize]);
                 }
                 Reply::FencedPart(TailPart { fenced, .. }) => {
                     let key = fenced.fence.key();

@@ -1,15 +1,17 @@
 //! One frame holds the appends of many shards, and each of them is judged alone.
 
-use ledger::log::Ticket;
-use ledger::protocol::{Append, Appends, Refusal, Reply, Request};
-use ledger::{Entry, Epoch, RollCallId};
-use storage_engine::Key;
+use ledger::Entry;
+use ledger::protocol::{Append, Frame, Refusal, Reply, Request};
+use storage_engine::{Key, Queue};
 
 use crate::rig::{Rig, entries, key};
 
 fn append(Key { shard, generation, tenure }: Key, entries: Vec<Entry>) -> Append {
-    let (epoch, roll_call, tickets) = (Epoch(1), Some(RollCallId::NONE), Ticket(0)..Ticket(1));
-    Append { epoch, roll_call, tickets, shard, generation, tenure, entries, confirmed_ends: vec![] }
+    Append { shard, generation, tenure, entries, confirmed_ends: vec![] }
+}
+
+fn frame(appends: impl IntoIterator<Item = Append>) -> Frame {
+    Frame { appends: appends.into_iter().collect(), ..Frame::default() }
 }
 
 #[test]
@@ -26,15 +28,10 @@ fn what_is_refused_of_a_frame_is_not_replayed_and_the_rest_is() {
         append(damaged, rotten),
         append(long, entries(long, 1, 0..20)),
     ];
-    rig.send(Request::Append { incarnation: rig.incarnation, appends: appends.into_iter().collect() });
+    rig.send(Request::Append { incarnation: rig.incarnation, frame: frame(appends) });
     rig.settle();
-    let mut outcomes = Vec::new();
-    for reply in &rig.replies {
-        let Reply::Appended(answers) = reply else { panic!("{reply:?}") };
-        outcomes.extend(answers.iter().map(|answer| (answer.shard.0, answer.outcome)));
-    }
-    outcomes.sort_by_key(|&(shard, _)| shard);
-    assert_eq!(outcomes, [(1, Ok(())), (2, Err(Refusal::Fenced)), (3, Err(Refusal::Damaged)), (4, Ok(()))]);
+    let [Reply::Appended(answer)] = &rig.replies[..] else { panic!("{:?}", rig.replies) };
+    assert_eq!(answer.refused, [(fenced, Refusal::Fenced), (damaged, Refusal::Damaged)]);
 
     let mut rig = rig.after_power_cut(1);
     let held = [first, fenced, damaged, long].map(|key| rig.fence(key).entries);
@@ -49,10 +46,23 @@ fn nothing_is_taken_of_a_frame_that_ends_inside_an_append() {
         ledger::protocol::put(&append(key, entries(key, 1, 0..1)), &mut bytes);
     }
     bytes.pop();
-    let appends: Appends = postcard::from_bytes(&postcard::to_stdvec(&bytes).unwrap()).unwrap();
+    let frame = Frame { appends: bytes.into(), ..Frame::default() };
     let mut rig = Rig::new();
-    rig.send(Request::Append { incarnation: rig.incarnation, appends });
+    rig.send(Request::Append { incarnation: rig.incarnation, frame });
     rig.settle();
     assert!(matches!(rig.replies.drain(..).as_slice(), [Reply::Unwelcome(_)]));
     assert_eq!(rig.fence(whole).entries, []);
+}
+
+#[test]
+fn a_frame_with_entries_and_a_first_barrier_waits_for_the_journal_and_for_the_watermark() {
+    for stuck in [Queue::Journal, Queue::Prompt] {
+        let mut rig = Rig::new();
+        let appends = [append(key(1, 1), entries(key(1, 1), 1, 0..1)), append(key(2, 1), vec![])];
+        rig.send(Request::Append { incarnation: rig.incarnation, frame: frame(appends) });
+        rig.settle_but(&[stuck]);
+        assert_eq!(rig.replies, []);
+        rig.settle();
+        assert!(matches!(&rig.replies[..], [Reply::Appended(answer)] if answer.refused.is_empty()));
+    }
 }

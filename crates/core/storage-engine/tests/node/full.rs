@@ -159,9 +159,13 @@ fn a_journal_without_room_answers_a_fence_and_never_acknowledges_what_it_left_ou
 
     rig.disk.capacity.set(None);
     rig.pass_seconds(5);
-    let outcome =
-        |reply: &Reply| if let Reply::Appended(answers) = reply { Some(answers[0].outcome) } else { None };
-    assert_eq!(Vec::from_iter(rig.replies.iter().filter_map(outcome)), [Ok(()), Err(Refusal::Fenced)]);
+    let mut refusals = Vec::new();
+    for reply in &rig.replies {
+        let Reply::Appended(answer) = reply else { continue };
+        let sent = [key(2, 1), KEY][answer.frame.0 as usize];
+        refusals.push(answer.refused.iter().find(|&&(key, _)| key == sent).map(|&(_, refusal)| refusal));
+    }
+    assert_eq!(refusals, [None, Some(Refusal::Fenced)]);
 }
 
 #[test]

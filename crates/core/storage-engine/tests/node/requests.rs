@@ -1,7 +1,7 @@
 //! Appends, fences and reads on a healthy disk.
 
-use ledger::protocol::{Hello, Refusal, Reply, Request};
-use ledger::{ClusterId, Time};
+use ledger::protocol::{Hello, Hold, Refusal, Reply, Request};
+use ledger::{ClusterId, Epoch, Time};
 use storage_engine::{ConnectionId, Output, Queue, Settings, Setup};
 
 use crate::disk::FaultyDisk;
@@ -37,7 +37,7 @@ fn a_stuck_journal_holds_up_no_barrier_and_stops_the_intake() {
     rig.send_append(KEY, entries(KEY, 1, 0..1), vec![], 0);
     rig.send_append(KEY, vec![], vec![], 1);
     rig.settle_but(&[storage_engine::Queue::Journal]);
-    assert!(matches!(&rig.replies[..], [Reply::Appended(appended)] if appended[0].tickets.start.0 == 1));
+    assert!(matches!(&rig.replies[..], [Reply::Appended(appended)] if appended.frame.0 == 1));
     let stopped = (1..100).any(|id| {
         rig.send_append(KEY, entries(KEY, 1, id..id + 1), vec![], 0);
         !rig.node.accepts_appends()
@@ -60,7 +60,7 @@ fn a_node_that_has_stopped_reading_says_that_it_is_behind_until_it_is_hung() {
         rig.collect();
         rig.settle_but(&[storage_engine::Queue::Journal]);
     }
-    assert_eq!(rig.replies.iter().filter(|&reply| *reply == Reply::Appended(vec![])).count(), 19);
+    assert_eq!(rig.replies.iter().filter(|&reply| *reply == Reply::Behind).count(), 19);
 }
 
 #[test]
@@ -186,4 +186,20 @@ fn an_entry_that_was_replayed_from_an_unsynced_batch_outlives_a_power_cut() {
     for seed in 0..20 {
         assert!(rig.after_power_cut(seed).unreadable(KEY, 1, 0..1).is_empty(), "seed {seed}");
     }
+}
+
+#[test]
+fn a_fence_is_reported_to_the_connection_that_holds_the_generation() {
+    let mut rig = Rig::new();
+    let held = key(1, 2);
+    rig.send(Request::Hold(vec![Hold { key: held, epoch: Epoch(9), is_held: true }]));
+    let mut refused_after_fence = |fenced| {
+        rig.send_fence(fenced);
+        rig.settle();
+        let refused = |reply| if let Reply::Appended(answer) = reply { answer.refused } else { Vec::new() };
+        Vec::from_iter(rig.replies.drain(..).flat_map(refused))
+    };
+    assert_eq!(refused_after_fence(key(1, 1)), []);
+    assert_eq!(refused_after_fence(key(2, 2)), []);
+    assert_eq!(refused_after_fence(held), [(held, Refusal::Fenced)]);
 }

@@ -3,10 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::log::Ticket;
 use ledger::protocol::{
-    self, Append, Class, Copy, FIRST_ENTRY, Fence, Fenced, Hello, Read, ReadId, Refusal, Reply, Request,
-    Span, TailPart, TailRead,
+    self, Append, Class, Copy, FIRST_ENTRY, Fence, Fenced, Frame, FrameId, Hello, Read, ReadId, Refusal,
+    Reply, Request, Span, TailPart, TailRead,
 };
 use ledger::{
     ClusterId, DiskId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId,
@@ -112,20 +111,17 @@ impl Rig {
         key: Key,
         entries: Vec<Entry>,
         confirmed_ends: Vec<(LedgerId, Extent)>,
-        ticket: u64,
+        frame: u64,
     ) {
-        let tickets = Ticket(ticket)..Ticket(ticket + 1);
         let append = Append {
-            roll_call: Some(ledger::RollCallId::NONE),
             shard: key.shard,
-            epoch: Epoch(1),
             generation: key.generation,
             tenure: key.tenure,
-            tickets,
             entries,
             confirmed_ends,
         };
-        self.send(Request::Append { incarnation: self.incarnation, appends: append.into() });
+        let frame = Frame { id: FrameId(frame), appends: append.into(), ..Frame::default() };
+        self.send(Request::Append { incarnation: self.incarnation, frame });
     }
 
     pub fn run_job(&mut self, index: usize) -> Result<(), Fatal> {
@@ -163,7 +159,9 @@ impl Rig {
     ) -> Result<(), Refusal> {
         self.send_append(key, entries, confirmed_ends, 0);
         match self.answer() {
-            Some(Reply::Appended(appended)) => appended[0].outcome,
+            Some(Reply::Appended(appended)) => {
+                appended.refused.first().map_or(Ok(()), |&(_, refusal)| Err(refusal))
+            }
             other => panic!("{other:?}"),
         }
     }

@@ -10,7 +10,7 @@ use crate::rig::{KEY, Rig, key};
 
 /// Sends a barrier of a generation of shard 1. The node's jobs do not run.
 fn raise(rig: &mut Rig, generation: u64) {
-    rig.send_append(key(1, generation), Vec::new(), Vec::new(), 0);
+    rig.send_append(key(1, generation), Vec::new(), Vec::new(), generation);
 }
 
 fn raise_and_save(rig: &mut Rig, generation: u64) {
@@ -21,7 +21,7 @@ fn raise_and_save(rig: &mut Rig, generation: u64) {
 /// The generations that the node has answered for since the last call.
 fn answered(rig: &mut Rig) -> Vec<u64> {
     let generation = |reply| match reply {
-        Reply::Appended(answers) => Some(answers[0].generation.0),
+        Reply::Appended(answer) => Some(answer.frame.0),
         _ => None,
     };
     rig.replies.drain(..).filter_map(generation).collect()
