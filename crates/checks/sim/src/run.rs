@@ -116,7 +116,7 @@ impl Run {
         }
         scenario.seekers = self.seekers;
         let mut world = World::new(scenario, &mut dice, self.traced);
-        if self.bug.is_some() {
+        if self.bug.is_some() && self.drill.is_none() {
             // A run that a planted bug wedges proves nothing, and would take most of the search's time.
             world.events_max /= 10;
         }
