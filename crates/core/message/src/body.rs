@@ -5,7 +5,7 @@
 use bytes::Bytes;
 
 use crate::fields::{Fields, Value, put_bytes, put_sized};
-use crate::metadata::{BATCH_MESSAGES_MAX, CHUNK_UUID, PUBLISH_TIME, split};
+use crate::metadata::{BATCH_MESSAGES_MAX, CHUNK_UUID, COMPRESSION, PUBLISH_TIME, split};
 use crate::{Malformed, Metadata};
 
 /// So much of a body does not count towards its size, if it is not payload.
@@ -45,6 +45,13 @@ impl Body {
     /// Reads the metadata in place. A client can send anything here, so a failure is its error.
     pub fn metadata(&self) -> Result<Metadata<'_>, Malformed> {
         Metadata::of_body(&self.bytes)
+    }
+
+    /// Whether its metadata names a compression. This is quicker than [`Self::metadata`], and checks nothing.
+    #[inline]
+    pub fn may_be_compressed(&self) -> bool {
+        let metadata = split(&self.bytes).unwrap_or_default().0;
+        Fields::new(metadata).any(|field| matches!(field, Ok((COMPRESSION, Value::Number(1..)))))
     }
 
     /// The application's own properties, up to 4,096. Those of a batch's messages are in its payload.

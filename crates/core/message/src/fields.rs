@@ -1,7 +1,7 @@
 //! Protobuf fields, read in place and written without a schema. Generated code would allocate a
 //! string for each message's metadata, and build a struct of sixty options for each command.
 
-use prost::encoding::{decode_varint, encode_varint};
+use prost::encoding::decode_varint;
 
 const VARINT: u64 = 0;
 const FIXED_64: u64 = 1;
@@ -49,13 +49,26 @@ impl<'a> Fields<'a> {
         self.rest.len()
     }
 
-    #[inline]
+    #[inline(always)]
+    fn varint(&mut self) -> Option<u64> {
+        // Tags, lengths and most numbers take one byte.
+        if let [byte @ ..0x80, rest @ ..] = self.rest {
+            self.rest = rest;
+            return Some(u64::from(*byte));
+        }
+        let mut rest = self.rest;
+        let number = decode_varint(&mut rest).ok()?;
+        self.rest = rest;
+        Some(number)
+    }
+
+    #[inline(always)]
     fn read(&mut self) -> Option<(u64, Value<'a>)> {
-        let key = decode_varint(&mut self.rest).ok()?;
+        let key = self.varint()?;
         let value = match key & 7 {
-            VARINT => Value::Number(decode_varint(&mut self.rest).ok()?),
+            VARINT => Value::Number(self.varint()?),
             DELIMITED => {
-                let length = usize::try_from(decode_varint(&mut self.rest).ok()?).ok()?;
+                let length = usize::try_from(self.varint()?).ok()?;
                 Value::Bytes(self.rest.split_off(..length)?)
             }
             FIXED_64 => self.rest.split_off(..8).map(|_| Value::Fixed)?,
@@ -69,7 +82,7 @@ impl<'a> Fields<'a> {
 impl<'a> Iterator for Fields<'a> {
     type Item = Result<(u64, Value<'a>), Malformed>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         if self.rest.is_empty() {
             return None;
@@ -81,18 +94,27 @@ impl<'a> Iterator for Fields<'a> {
     }
 }
 
+#[inline]
+fn put_varint(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
 /// Appends a varint field.
 #[inline]
 pub fn put_number(tag: u64, number: u64, out: &mut Vec<u8>) {
-    encode_varint(tag << 3 | VARINT, out);
-    encode_varint(number, out);
+    put_varint(tag << 3 | VARINT, out);
+    put_varint(number, out);
 }
 
 /// Starts a field whose `length` bytes the caller writes next.
 #[inline]
 pub fn put_length(tag: u64, length: usize, out: &mut Vec<u8>) {
-    encode_varint(tag << 3 | DELIMITED, out);
-    encode_varint(length as u64, out);
+    put_varint(tag << 3 | DELIMITED, out);
+    put_varint(length as u64, out);
 }
 
 /// Appends a field that holds bytes.

@@ -12,7 +12,7 @@ const SEQUENCE_ID: u64 = 2;
 pub(crate) const PUBLISH_TIME: u64 = 3;
 const REPLICATED_FROM: u64 = 5;
 pub(crate) const PARTITION_KEY: u64 = 6;
-const COMPRESSION: u64 = 8;
+pub(crate) const COMPRESSION: u64 = 8;
 const UNCOMPRESSED_SIZE: u64 = 9;
 const BATCH_SIZE: u64 = 11;
 const ENCRYPTION_KEYS: u64 = 13;
@@ -200,6 +200,7 @@ impl<'a> Metadata<'a> {
 }
 
 /// A body's encoded metadata, and its payload.
+#[inline]
 pub(crate) fn split(body: &[u8]) -> Result<(&[u8], &[u8]), Malformed> {
     split_sized(body).ok_or(Malformed("the metadata is longer than its message"))
 }

@@ -5,9 +5,11 @@ use message::fields::{Fields, Value, put_length, put_number};
 
 use crate::DecodeError;
 use crate::commands::*;
+use crate::frequent::{read_ack, read_send};
 
 const TYPE_TAG: u64 = 1;
 const SEND: u32 = 6;
+const ACK: u32 = 10;
 const SUCCESS: u32 = 13;
 const PING: u32 = 18;
 const PONG: u32 = 19;
@@ -146,6 +148,7 @@ impl Command {
         ErrorResponse { request_id, error: error.into(), message: message.into() }.into()
     }
 
+    #[inline]
     pub(crate) fn read(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut kind = None;
         let mut content = None;
@@ -164,6 +167,16 @@ impl Command {
             _ => return Err(DecodeError::Malformed("the command's fields do not match its type")),
         };
         let command = match beside {
+            _ if kind == SEND
+                && let Some(send) = read_send(fields) =>
+            {
+                return Ok(Self::Send(send));
+            }
+            _ if kind == ACK
+                && let Some(ack) = read_ack(fields) =>
+            {
+                Ok(Self::Ack(ack))
+            }
             Some((tag, stats)) if kind == SUCCESS && tag == u64::from(CONSUMER_STATS_RESPONSE) => {
                 prost::Message::decode(stats).map(Self::Renamed)
             }

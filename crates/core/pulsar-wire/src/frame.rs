@@ -12,6 +12,7 @@ use bytes::Bytes;
 use message::Body;
 use message::fields::{put_sized, split_sized};
 
+use crate::head::{HEAD_BYTES_MAX, Head};
 use crate::{Command, DecodeError};
 
 const CHECKSUM_MAGIC: [u8; 2] = [0x0e, 0x01];
@@ -59,6 +60,31 @@ pub fn decode(input: &[u8], max_frame: usize) -> Result<Option<(Frame, usize)>, 
 
 /// Appends one frame to `out`.
 pub fn encode(command: &Command, body: Option<&Body>, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend_from_slice(&[0; HEAD_BYTES_MAX]);
+    let mut head = Head { bytes: out.last_chunk_mut().expect("just added"), length: 8 };
+    if !head.command(command) {
+        out.truncate(start);
+        return encode_any(command, body, out);
+    }
+    let command_size = head.length as u32 - 8;
+    let mut bytes = &[][..];
+    if let Some(body) = body {
+        for byte in CHECKSUM_MAGIC.into_iter().chain(body.crc.to_be_bytes()) {
+            head.byte(byte);
+        }
+        bytes = &body.bytes;
+    }
+    let frame_size = u32::try_from(head.length - 4 + bytes.len()).expect("a frame is smaller than 4 GiB");
+    head.bytes[..4].copy_from_slice(&frame_size.to_be_bytes());
+    head.bytes[4..8].copy_from_slice(&command_size.to_be_bytes());
+    let end = start + head.length;
+    out.truncate(end);
+    out.extend_from_slice(bytes);
+}
+
+#[inline(never)]
+fn encode_any(command: &Command, body: Option<&Body>, out: &mut Vec<u8>) {
     put_sized(out, |out| {
         put_sized(out, |out| command.write(out));
         if let Some(body) = body {

@@ -11,6 +11,8 @@ mod command;
 mod commands;
 mod error;
 mod frame;
+mod frequent;
+mod head;
 mod options;
 mod request;
 

@@ -7,7 +7,7 @@ use lane::traffic::Work;
 /// What pacing and admission need to know of a request.
 #[inline]
 pub fn work_of(frame: &Frame) -> Work {
-    let is_compressed = || frame.body.iter().flat_map(|body| body.metadata()).any(|it| it.compression != 0);
+    let is_compressed = || frame.body.as_ref().is_some_and(message::Body::may_be_compressed);
     match &frame.command {
         Command::Send(_) if is_compressed() => Work::CompressedPublish,
         Command::Send(_) => Work::Publish,
