@@ -1,15 +1,14 @@
 //! Where the requests of each producer and consumer go.
 //!
-//! A request names its connection and an id that its client chose. The connection is an index into a table. Clients
-//! may choose any ids, even ids that hash alike, so each connection has a tree of its own. What it finds there leads
+//! A request names its connection and an id that its client chose. The connection is an index into a table, and
+//! the id leads to a place in that connection's [`ByAttachment`]. What it finds there leads
 //! to the shard and to the topic by index. In another shard that index names a stranger's topic, so an id leads to one
 //! shard for as long as anything is attached or waits under it, and a route takes only its own shard's handles.
 
-use std::collections::BTreeMap;
-
 use ledger::ShardId;
-use topics::{Address, Attachment, ClientId, Handle, Shared};
+use topics::{Address, ClientId, Handle, Shared};
 
+use super::by_attachment::ByAttachment;
 use crate::client_table::ClientTable;
 
 /// Where one producer's or consumer's requests go.
@@ -22,11 +21,11 @@ pub struct Route {
 
 /// The route of every producer and consumer, from the moment that it asks to attach.
 #[derive(Debug, Default)]
-pub struct Routes(ClientTable<BTreeMap<Attachment, Route>>);
+pub struct Routes(ClientTable<ByAttachment<Route>>);
 
 impl Routes {
     pub fn open(&mut self, client: ClientId) {
-        self.0.insert(client, BTreeMap::default());
+        self.0.insert(client, ByAttachment::default());
     }
 
     pub fn is_open(&self, client: ClientId) -> bool {
@@ -43,23 +42,23 @@ impl Routes {
 
     #[inline]
     pub fn get(&self, address: Address) -> Option<Route> {
-        self.0.get(address.client)?.get(&address.attachment).copied()
+        self.0.get(address.client)?.get(address.attachment).copied()
     }
 
     /// The route of an attach, which is added if it is new. `None` if the client has gone, or its id leads to
     /// another shard.
     pub fn add(&mut self, address: Address, shard: ShardId) -> Option<&mut Route> {
         let routes = self.0.get_mut(address.client)?;
-        let route = routes.entry(address.attachment).or_insert(Route { shard, handle: Handle::default() });
+        let route = routes.get_or_insert(address.attachment, Route { shard, handle: Handle::default() });
         (route.shard == shard).then_some(route)
     }
 
     /// Drops a route, unless its id has meanwhile been used for another shard.
     pub fn remove(&mut self, address: Address, shard: ShardId) {
         if let Some(routes) = self.0.get_mut(address.client)
-            && routes.get(&address.attachment).is_some_and(|route| route.shard == shard)
+            && routes.get(address.attachment).is_some_and(|route| route.shard == shard)
         {
-            routes.remove(&address.attachment);
+            routes.remove(address.attachment);
         }
     }
 
@@ -94,7 +93,7 @@ impl Routes {
 
     /// The shards on which a client has a producer or consumer, in order.
     pub fn shards_of(&self, client: ClientId) -> Vec<ShardId> {
-        let routes = self.0.get(client).into_iter().flat_map(BTreeMap::values);
+        let routes = self.0.get(client).into_iter().flat_map(ByAttachment::values);
         let mut shards: Vec<_> = routes.map(|route| route.shard).collect();
         shards.sort_unstable();
         shards.dedup();
