@@ -54,7 +54,7 @@ pub struct Wiring {
     pub links: FxHashMap<LinkId, ConnectionId>,
     /// The links that were written to in this turn.
     written_links: Vec<ConnectionId>,
-    /// Those of the last turn.
+    /// Those of the last turn that wrote to any.
     pub asked_links: Vec<ConnectionId>,
     /// Links and clients that were closed here while the lane was running, and of which it has yet to hear.
     closings: VecDeque<Closing>,
@@ -167,8 +167,12 @@ impl Driver for Ports<'_> {
 
     fn write(&mut self) {
         // Storage first, so that the disks work while the clients are written to.
-        self.wiring.asked_links = mem::take(&mut self.wiring.written_links);
-        self.wiring.asked_links.dedup();
+        let Wiring { asked_links, written_links, .. } = self.wiring;
+        if !written_links.is_empty() {
+            mem::swap(asked_links, written_links);
+            written_links.clear();
+            asked_links.dedup();
+        }
         for &id in &self.wiring.asked_links {
             self.network.flush_one(id);
         }

@@ -144,7 +144,7 @@ impl Thread {
         self.wiring.traffic.pace.count_turn(mem::take(&mut self.wiring.worked), now.time);
         match self.pause {
             Pause::None if has_work => now.time,
-            Pause::None | Pause::Sleep(_) => self.server.lane.deadline().min(self.wiring.gathered_until),
+            Pause::None => self.server.lane.deadline().min(self.wiring.gathered_until),
             Pause::AwaitStorage(end) => end,
         }
     }

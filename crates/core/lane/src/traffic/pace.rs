@@ -16,16 +16,8 @@ use topics::ClientId;
 const WINDOW: Duration = Duration::from_millis(50);
 /// The load is the share of its time that a lane works. The newest window makes up this much of the average.
 const LOAD_SMOOTHING: f64 = 0.25;
-/// Turns reach their full length at this load. Below it, a lane has little to save by waiting.
-const LOAD_FOR_LONG_TURNS: f64 = 0.4;
-/// At this load, work alone takes up all the latency that there is to spend...
-const LOAD_WITHOUT_ROOM: f64 = 0.7;
-/// ...so turns shorten again over this range of loads below it.
-const LOAD_OF_SHORTENING: f64 = 0.25;
-/// A busy lane's shortest turn, as a share of its longest.
-const TURN_SHARE_MIN: f64 = 0.25;
-/// In a shorter turn than this, storage would seldom answer in time, and listening for it would only cost wake-ups.
-const LONG_TURN: Duration = Duration::from_millis(2);
+/// Deliveries gather for their full time from this load on. Below it, a lane has little to save by waiting.
+const LOAD_FOR_GATHERING: f64 = 0.4;
 /// A consumer that grants permits this often in one window is held back by the round trip.
 const FREQUENT_GRANTS: u32 = 4;
 /// A consumer that grants fewer permits than this at a time would run dry while its deliveries gather.
@@ -34,7 +26,7 @@ const FEW_PERMITS: u32 = 64;
 /// How long a busy lane waits. Zero turns either kind of waiting off, which buys lower latency with more CPU.
 #[derive(Clone, Copy, Debug)]
 pub struct Pacing {
-    /// A busy lane begins its turns between a quarter of this and this far apart.
+    /// A busy lane begins its turns this far apart.
     pub turn_micros: u64,
     /// A busy lane lets deliveries gather for up to this long.
     pub delivery_micros: u64,
@@ -44,7 +36,7 @@ pub struct Pacing {
 
 impl Default for Pacing {
     fn default() -> Self {
-        Self { turn_micros: 4000, delivery_micros: 8000, busy_requests_per_second: 5000 }
+        Self { turn_micros: 1500, delivery_micros: 8000, busy_requests_per_second: 5000 }
     }
 }
 
@@ -53,8 +45,6 @@ impl Default for Pacing {
 pub enum Pause {
     /// It begins the next turn as soon as there is input.
     None,
-    /// It reads nothing until this time.
-    Sleep(Time),
     /// It reads only storage until this time. As soon as all its entries are confirmed, it sends their receipts and
     /// deliveries together. A message then waits for one turn, and not for one on its way in and one on its way out.
     AwaitStorage(Time),
@@ -65,12 +55,12 @@ impl Pause {
     pub fn end(self) -> Option<Time> {
         match self {
             Self::None => None,
-            Self::Sleep(end) | Self::AwaitStorage(end) => Some(end),
+            Self::AwaitStorage(end) => Some(end),
         }
     }
 }
 
-/// Measures a lane's load, and sets the length of its turns from it.
+/// Measures a lane's load, and decides from it whether to wait.
 pub struct Pace {
     pacing: Pacing,
     window: Window,
@@ -113,13 +103,7 @@ impl Pace {
     /// What to do after the turn that `began` then. A lane that has left work over does not pause.
     pub fn pause_after(&self, began: Time, has_work: bool) -> Pause {
         let end = began + self.turn_interval;
-        if has_work || end == began {
-            Pause::None
-        } else if self.turn_interval < LONG_TURN {
-            Pause::Sleep(end)
-        } else {
-            Pause::AwaitStorage(end)
-        }
+        if has_work || end == began { Pause::None } else { Pause::AwaitStorage(end) }
     }
 
     /// Counts the time that a turn has `worked`, and at the end of a window adapts to the load.
@@ -135,12 +119,10 @@ impl Pace {
         let is_busy = u128::from(window.requests) >= busy_requests;
         let if_busy = |micros| Duration::from_micros(if is_busy { micros } else { 0 });
 
-        let saving = (self.load / LOAD_FOR_LONG_TURNS).powi(2).min(1.0);
-        let room = (LOAD_WITHOUT_ROOM - self.load) / LOAD_OF_SHORTENING;
         let holds_consumer_back = window.grants.values().any(|&grants| grants >= FREQUENT_GRANTS);
-        let share = if holds_consumer_back { TURN_SHARE_MIN } else { saving.min(room).max(TURN_SHARE_MIN) };
-        self.turn_interval = if_busy(self.pacing.turn_micros).mul_f64(share);
-        self.delivery_delay = if_busy(self.pacing.delivery_micros).mul_f64(saving.sqrt());
+        self.turn_interval = if_busy(self.pacing.turn_micros) / if holds_consumer_back { 2 } else { 1 };
+        self.delivery_delay =
+            if_busy(self.pacing.delivery_micros).mul_f64((self.load / LOAD_FOR_GATHERING).min(1.0));
     }
 }
 
@@ -161,16 +143,20 @@ mod tests {
         pace.turn_interval
     }
 
+    fn usual() -> Duration {
+        Duration::from_micros(Pacing::default().turn_micros)
+    }
+
     #[test]
-    fn turns_are_longest_when_a_lane_has_both_work_and_time() {
+    fn a_quiet_lane_does_not_wait_and_a_busy_one_keeps_one_beat_at_any_load() {
         assert_eq!(interval_after(100, 5 * MILLI, 0), Duration::ZERO);
-        assert_eq!(interval_after(1000, 5 * MILLI, 0), MILLI);
-        assert!(interval_after(1000, 21 * MILLI, 0) > 3 * MILLI);
-        assert_eq!(interval_after(1000, 40 * MILLI, 0), MILLI);
+        for worked in [5, 21, 45] {
+            assert_eq!(interval_after(1000, worked * MILLI, 0), usual());
+        }
     }
 
     #[test]
     fn a_consumer_that_keeps_running_out_of_permits_keeps_the_turns_short() {
-        assert_eq!(interval_after(1000, 21 * MILLI, FREQUENT_GRANTS), MILLI);
+        assert_eq!(interval_after(1000, 21 * MILLI, FREQUENT_GRANTS), usual() / 2);
     }
 }

@@ -1,0 +1,187 @@
+//! A core of its own for each busy lane.
+//!
+//! Linux leaves two busy lanes on one core for seconds while others idle, and each then waits out the other's turns.
+//! So a busy lane claims a core, and stays on it. A claim is a name in the kernel's abstract namespace of sockets, which
+//! the machine's other brokers see, and which ends with its process.
+//!
+//! Other programs, and brokers in other containers, know nothing of claims. So a lane watches how long it waits for
+//! its core, and gives up one that is contested. It is then scheduled like any thread, for longer each time. It never
+//! leaves the cores that the process is allowed. `journal/own-cores.md` has the measurements.
+
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::time::Duration;
+use std::{fs, io, mem};
+
+use ledger::Time;
+use rustix::process::getpid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(400);
+/// A lane claims a core when it works this share of its time, and gives it up below half of that.
+const BUSY_SHARE: f64 = 0.15;
+/// A core is contested if its lane waits for it this long, as a share of the time that it works.
+const CONTESTED_SHARE: f64 = 0.25;
+const ABSTAIN_MAX: Duration = Duration::from_secs(30);
+
+/// The core to which the calling thread is bound, if any.
+#[derive(Default)]
+pub struct OwnCore {
+    claim: Option<Claim>,
+    last: Totals,
+    policy: Policy,
+    /// The system does not tell how long a thread waits, or does not let it choose.
+    is_unsupported: bool,
+}
+
+/// Since the lane began.
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    at: Time,
+    worked: Duration,
+    /// For a core, while it could have run.
+    waited: Duration,
+}
+
+impl OwnCore {
+    /// Claims a core or gives one up, if that is due. `worked` is the lane's total so far.
+    pub fn review(&mut self, now: Time, worked: Duration) {
+        if self.is_unsupported || now - self.last.at < REVIEW_INTERVAL {
+            return;
+        }
+        if let Err(error) = self.try_review(now, worked) {
+            tracing::info!(%error, "this lane cannot have a core of its own, and is scheduled like any thread");
+            self.is_unsupported = true;
+            _ = self.give_up();
+        }
+    }
+
+    fn try_review(&mut self, at: Time, worked: Duration) -> io::Result<()> {
+        let waited = if self.claim.is_some() { time_in_run_queue()? } else { Duration::ZERO };
+        let before = mem::replace(&mut self.last, Totals { at, worked, waited });
+        match (self.claim.is_some(), self.policy.wants_core(self.claim.is_some(), before, self.last)) {
+            (false, true) => self.take(),
+            (true, false) => self.give_up(),
+            (false, false) | (true, true) => Ok(()),
+        }
+    }
+
+    fn take(&mut self) -> io::Result<()> {
+        self.claim = Claim::nearest("ledgerline", sched_getcpu(), &allowed_cores()?);
+        if let Some(claim) = &self.claim {
+            tracing::debug!(core = claim.core, "claimed a core");
+            let mut only = CpuSet::new();
+            only.set(claim.core);
+            sched_setaffinity(None, &only)?;
+            self.last.waited = time_in_run_queue()?;
+        }
+        Ok(())
+    }
+
+    fn give_up(&mut self) -> io::Result<()> {
+        self.claim = None;
+        Ok(sched_setaffinity(None, &allowed_cores()?)?)
+    }
+}
+
+/// Those of the process's first thread, which is never a lane.
+fn allowed_cores() -> io::Result<CpuSet> {
+    Ok(sched_getaffinity(Some(getpid()))?)
+}
+
+fn time_in_run_queue() -> io::Result<Duration> {
+    let figures = fs::read_to_string("/proc/thread-self/schedstat")?;
+    let nanos = figures.split(' ').nth(1).unwrap_or_default().parse().map_err(io::Error::other)?;
+    Ok(Duration::from_nanos(nanos))
+}
+
+/// When a lane should have a core.
+#[derive(Default)]
+struct Policy {
+    abstain_until: Time,
+    /// It doubles with each contest, and halves with each review that finds none.
+    abstain_for: Duration,
+}
+
+impl Policy {
+    fn wants_core(&mut self, has_core: bool, before: Totals, now: Totals) -> bool {
+        let worked = now.worked - before.worked;
+        let load = worked.div_duration_f64(now.at - before.at);
+        if !has_core {
+            return load >= BUSY_SHARE && now.at >= self.abstain_until;
+        }
+        if now.waited - before.waited > worked.mul_f64(CONTESTED_SHARE) {
+            // Chance keeps two lanes that cannot see each other's claims from coming back together.
+            self.abstain_until = now.at + self.abstain_for.mul_f64(rand::random_range(0.5..1.5));
+            self.abstain_for = (2 * self.abstain_for).clamp(REVIEW_INTERVAL, ABSTAIN_MAX);
+            return false;
+        }
+        self.abstain_for /= 2;
+        load >= BUSY_SHARE / 2.0
+    }
+}
+
+/// A core that no other lane of this machine takes.
+struct Claim {
+    core: usize,
+    _names: Vec<UnixDatagram>,
+}
+
+impl Claim {
+    /// The first free core from `current` on. One that shares its hardware with a claimed one comes last.
+    fn nearest(prefix: &str, current: usize, allowed: &CpuSet) -> Option<Self> {
+        let hold = |name: String| {
+            UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!("{prefix}/{name}")).ok()?).ok()
+        };
+        let alone = |core| Some(Self { core, _names: vec![hold(format!("cpu/{core}"))?] });
+        let with_siblings = |core| {
+            let mut claim = alone(core)?;
+            let path = format!("/sys/devices/system/cpu/cpu{core}/topology/thread_siblings_list");
+            claim._names.push(hold(format!("core/{}", fs::read_to_string(path).ok()?.trim()))?);
+            Some(claim)
+        };
+        let mut cores = (current..CpuSet::MAX_CPU).chain(0..current).filter(|&core| allowed.is_set(core));
+        cores.clone().find_map(with_siblings).or_else(|| cores.find_map(alone))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_allowed_core_is_claimed_once_and_is_free_again_afterwards() {
+        let prefix = format!("ledgerline-test-{}", rand::random::<u64>());
+        let mut allowed = CpuSet::new();
+        allowed.set(1);
+        allowed.set(900);
+        let claim = || Claim::nearest(&prefix, 1, &allowed);
+        let (first, second) = (claim().unwrap(), claim().unwrap());
+        assert_eq!((first.core, second.core), (1, 900));
+        assert!(claim().is_none());
+        drop(first);
+        assert_eq!(claim().unwrap().core, 1);
+    }
+
+    /// The share of ten minutes for which a lane has a core, if it waits for that as given. Both are in percent.
+    fn time_with_core(load: u32, waiting: u32) -> u32 {
+        let (mut policy, mut totals, mut has_core) = (Policy::default(), Totals::default(), false);
+        let mut reviews_with_core = 0;
+        for _ in 0..1500 {
+            let before = totals;
+            totals.at = totals.at + REVIEW_INTERVAL;
+            totals.worked += REVIEW_INTERVAL * load / 100;
+            totals.waited += REVIEW_INTERVAL * waiting / 100;
+            has_core = policy.wants_core(has_core, before, totals);
+            reviews_with_core += u32::from(has_core);
+        }
+        reviews_with_core / 15
+    }
+
+    #[test]
+    fn only_a_busy_lane_whose_core_is_not_contested_keeps_it() {
+        assert_eq!(time_with_core(60, 5), 100);
+        assert_eq!(time_with_core(5, 0), 0);
+        assert!(time_with_core(60, 30) < 4);
+    }
+}
