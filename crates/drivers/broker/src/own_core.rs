@@ -21,7 +21,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(400);
 /// A lane claims a core when it works this share of its time, and gives it up below half of that.
 const BUSY_SHARE: f64 = 0.15;
 /// A core is contested if its lane waits for it this long, as a share of the time that it works.
-const CONTESTED_SHARE: f64 = 0.25;
+const CONTESTED_SHARE: f64 = 0.4;
 const ABSTAIN_MAX: Duration = Duration::from_secs(30);
 
 /// The core to which the calling thread is bound, if any.

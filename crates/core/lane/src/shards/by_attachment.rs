@@ -105,7 +105,7 @@ mod tests {
     fn it_agrees_with_a_tree_while_it_grows_and_shrinks() {
         let (mut table, mut tree) = (ByAttachment::default(), BTreeMap::new());
         for step in 0..6000_u64 {
-            let id = step.pow(3) % 701;
+            let id = (step % 701).pow(3);
             let attachment = if step % 3 == 0 { Attachment::Producer(id) } else { Attachment::Consumer(id) };
             if step % 5 == 0 {
                 table.remove(attachment);
