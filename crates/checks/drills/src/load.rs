@@ -19,6 +19,8 @@ const WARMUP: u64 = 5;
 const QUIET: u64 = 10;
 pub const TOPICS: u64 = 3600;
 pub const MESSAGE_BYTES: u64 = 256;
+/// Backlogs are written in larger messages, only so that they are written sooner.
+pub const BACKLOG_MESSAGE_BYTES: u64 = 4000;
 
 /// What a scene asks of the load. Its times are seconds of the run.
 pub struct Traffic {

@@ -98,7 +98,8 @@ pub struct Workload {
     pub topic_prefix: Option<String>,
 
     /// A subscription on every topic. TYPE is exclusive, failover, shared or key-shared. The options are
-    /// receipts, consumers=N, start=SECOND (catch up from then) and pause=FROM..UNTIL (stop reading). Repeatable
+    /// receipts, consumers=N, start=SECOND (catch up from then), pause=FROM..UNTIL (stop reading) and
+    /// hang=FROM..UNTIL (each topic's first consumer asks for no more, and only the others are timed). Repeatable
     #[arg(
         long = "subscription",
         value_name = "NAME:TYPE[:OPTION...]",

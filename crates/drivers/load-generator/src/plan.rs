@@ -98,10 +98,11 @@ fn subscriptions(workload: &Workload) -> Result<Vec<Subscription>> {
     let mut all = if workload.no_subscriptions { Vec::new() } else { workload.subscriptions.clone() };
     all.extend(workload.read_back.then(Subscription::read_back));
     let mut names = BTreeSet::new();
-    for Subscription { name, absence, .. } in &all {
+    for Subscription { name, absence, hang, .. } in &all {
         ensure!(names.insert(name), "two subscriptions are named {name}; rename one");
         ensure!(
-            absence.is_none_or(|absence| absence.until <= workload.end()),
+            absence.is_none_or(|absence| absence.until <= workload.end())
+                && hang.as_ref().is_none_or(|hang| hang.end <= workload.end()),
             "{name} would start reading after the run's {} seconds; lengthen --duration",
             workload.end()
         );

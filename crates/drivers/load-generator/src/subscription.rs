@@ -1,5 +1,6 @@
 //! One subscription of the workload, as the command line describes it.
 
+use std::ops::Range;
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, bail, ensure};
@@ -14,6 +15,8 @@ pub struct Subscription {
     pub receipts: bool,
     pub durable: bool,
     pub absence: Option<Absence>,
+    /// The seconds in which the first consumer of each topic grants no permits.
+    pub hang: Option<Range<u64>>,
 }
 
 /// A stretch of the run in which the consumers take nothing. They catch up afterwards.
@@ -31,7 +34,15 @@ impl Subscription {
     }
 
     fn new(name: &str, sharing: Sharing) -> Self {
-        Self { name: name.to_owned(), sharing, consumers: 1, receipts: false, durable: true, absence: None }
+        Self {
+            name: name.to_owned(),
+            sharing,
+            consumers: 1,
+            receipts: false,
+            durable: true,
+            absence: None,
+            hang: None,
+        }
     }
 
     /// Whether it follows the tail throughout, so that its latency means something.
@@ -45,15 +56,23 @@ impl Subscription {
             Some(("consumers", count)) => self.consumers = count.parse()?,
             Some(("start", second)) => self.absence = Some(Absence { from: None, until: second.parse()? }),
             Some(("pause", range)) => {
-                let (from, until) = range.split_once("..").context("write pause=FROM..UNTIL")?;
-                let (from, until) = (from.parse()?, until.parse()?);
-                ensure!(from < until, "a pause must end after it begins");
-                self.absence = Some(Absence { from: Some(from), until });
+                let Range { start, end } = seconds_of("pause", range)?;
+                self.absence = Some(Absence { from: Some(start), until: end });
             }
-            _ => bail!("the options are receipts, consumers=N, start=SECOND and pause=FROM..UNTIL"),
+            Some(("hang", range)) => self.hang = Some(seconds_of("hang", range)?),
+            _ => bail!(
+                "the options are receipts, consumers=N, start=SECOND, pause=FROM..UNTIL and hang=FROM..UNTIL"
+            ),
         }
         Ok(())
     }
+}
+
+fn seconds_of(option: &str, range: &str) -> Result<Range<u64>> {
+    let (from, until) = range.split_once("..").with_context(|| format!("write {option}=FROM..UNTIL"))?;
+    let (from, until) = (from.parse()?, until.parse()?);
+    ensure!(from < until, "a {option} must end after it begins");
+    Ok(from..until)
 }
 
 impl FromStr for Subscription {
@@ -73,6 +92,10 @@ impl FromStr for Subscription {
             subscription.consumers == 1 || sharing != Sharing::Exclusive,
             "an exclusive subscription has one consumer"
         );
+        ensure!(
+            subscription.hang.is_none() || subscription.absence.is_none(),
+            "hang cannot be combined with start or pause"
+        );
         Ok(subscription)
     }
 }
@@ -91,7 +114,15 @@ mod tests {
 
     #[test]
     fn nonsense_is_refused() {
-        for text in ["", "a", "a:b", "a:shared:loud", "a:shared:pause=9..5", "a:exclusive:consumers=2"] {
+        for text in [
+            "",
+            "a",
+            "a:b",
+            "a:shared:loud",
+            "a:shared:pause=9..5",
+            "a:exclusive:consumers=2",
+            "a:shared:hang=1..2:start=3",
+        ] {
             assert!(text.parse::<Subscription>().is_err(), "{text}");
         }
     }

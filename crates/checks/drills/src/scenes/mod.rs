@@ -1,8 +1,10 @@
 //! What goes wrong in each drill, and what must hold when it does.
 
+mod backlogs;
 mod brokers;
 mod clients;
 mod maintenance;
+mod repair;
 mod storage;
 
 use anyhow::Result;
@@ -30,6 +32,12 @@ pub enum Scene {
     Growth,
     /// A subscription reads a backlog far larger than memory
     CatchUp,
+    /// A subscription on every topic comes back after 15 s
+    ShortAbsence,
+    /// An overload of twice the capacity ends, and its backlog drains
+    Drain,
+    /// One of two Key_Shared consumers hangs for 30 s
+    HungConsumer,
     /// A subscription reads the backlog of a few slow topics, which lies among that of busy ones
     SlowBacklog,
     /// A storage node is lost for good, and after the repair another
@@ -55,9 +63,12 @@ impl Scene {
             Self::StorageSlow => storage::trouble(stage, storage::slow),
             Self::RollingRestart => maintenance::rolling_restart(stage),
             Self::Growth => maintenance::growth(stage),
-            Self::CatchUp => storage::catch_up(stage),
-            Self::SlowBacklog => storage::slow_backlog(stage),
-            Self::Repair => storage::repair(stage),
+            Self::CatchUp => backlogs::catch_up(stage),
+            Self::ShortAbsence => backlogs::short_absence(stage),
+            Self::Drain => backlogs::drain(stage),
+            Self::HungConsumer => backlogs::hung_consumer(stage),
+            Self::SlowBacklog => backlogs::slow_backlog(stage),
+            Self::Repair => repair::repair(stage),
             Self::Overload => clients::overload(stage),
             Self::OverloadOnOneCore => clients::overload_on_one_core(stage),
             Self::StuckConsumer => clients::stuck_consumer(stage),

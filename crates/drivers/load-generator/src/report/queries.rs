@@ -30,6 +30,11 @@ impl Report {
         self.latencies(seconds.clone(), |tally| &tally.publish).count() as f64 / seconds.count() as f64
     }
 
+    /// The first deliveries to live subscriptions that came in these seconds.
+    pub fn deliveries(&self, seconds: Range<u64>) -> u64 {
+        self.latencies(seconds, |tally| &tally.delivery).count()
+    }
+
     /// The most memory that any one node of the role used.
     pub fn peak_rss_bytes(&self, role: &str, seconds: Range<u64>) -> u64 {
         let nodes = self.seconds(seconds.start, seconds.end).iter().flat_map(|second| &second.servers);

@@ -38,7 +38,7 @@ impl Worker<'_> {
             None => self.client.add_pool(self.shared.per_thread(sockets / durable.max(1))),
         };
         let reading = spec.absence.is_none_or(|absence| absence.from.is_some());
-        self.groups.push(Group { pool, reading, ack_requests: 0 });
+        self.groups.push(Group { pool, reading, hanging: false, ack_requests: 0 });
         for (topic, state) in self.topics.iter().enumerate() {
             for number in 0..spec.consumers {
                 let request = Subscribe {
@@ -52,7 +52,8 @@ impl Worker<'_> {
                     ..Subscribe::default()
                 };
                 self.client.add(pool, Request::Subscribe(Box::new(request)));
-                self.consumers.push(Consumer { topic, subscription: index, ..Consumer::default() });
+                let may_hang = number == 0 && spec.hang.is_some();
+                self.consumers.push(Consumer { topic, subscription: index, may_hang, ..Consumer::default() });
             }
         }
     }
@@ -87,10 +88,16 @@ impl Worker<'_> {
         (0..self.consumers.len()).for_each(|index| self.grant(index));
     }
 
+    pub(super) fn set_hanging(&mut self, subscription: usize, hanging: bool) {
+        self.groups[subscription].hanging = hanging;
+        (0..self.consumers.len()).for_each(|index| self.grant(index));
+    }
+
     fn grant(&mut self, index: usize) {
         let (consumer, handle) = (&mut self.consumers[index], self.producers.len() + index);
         if consumer.owed >= self.shared.workload.permits.div_ceil(2)
             && self.groups[consumer.subscription].reading
+            && !(consumer.may_hang && self.groups[consumer.subscription].hanging)
         {
             let flow = Flow { consumer_id: handle as u64, permits: std::mem::take(&mut consumer.owed) };
             self.client.send(handle, &Command::Flow(flow), None);
@@ -137,6 +144,9 @@ impl Worker<'_> {
             return;
         }
         report.counts.delivered += count;
+        if consumer.may_hang {
+            return;
+        }
         if spec.is_live() {
             let previous = std::mem::replace(&mut topic.last_delivery[consumer.subscription], self.now);
             sound

@@ -16,6 +16,7 @@ enum Event {
     Reconnect,
     Leave { subscription: usize },
     Return { subscription: usize },
+    Hang { subscription: usize, hanging: bool },
     End,
 }
 
@@ -85,6 +86,7 @@ impl Worker<'_> {
             match event {
                 Event::Reconnect => self.client.drop_all_sockets(),
                 Event::Leave { subscription } => self.set_reading(subscription, false),
+                Event::Hang { subscription, hanging } => self.set_hanging(subscription, hanging),
                 Event::Return { subscription } => self.set_reading(subscription, true),
                 Event::End => {}
             }
@@ -97,6 +99,10 @@ impl Worker<'_> {
         let mut script = vec![(workload.end(), Event::End)];
         script.extend(workload.reconnect_at.iter().map(|&second| (second, Event::Reconnect)));
         for (subscription, spec) in self.shared.plan.subscriptions.iter().enumerate() {
+            if let Some(hang) = &spec.hang {
+                script.push((hang.start, Event::Hang { subscription, hanging: true }));
+                script.push((hang.end, Event::Hang { subscription, hanging: false }));
+            }
             let Some(absence) = spec.absence else { continue };
             script.extend(absence.from.map(|second| (second, Event::Leave { subscription })));
             script.push((absence.until, Event::Return { subscription }));

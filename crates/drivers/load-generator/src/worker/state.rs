@@ -36,6 +36,8 @@ pub struct Pending {
 pub struct Group {
     pub pool: Pool,
     pub reading: bool,
+    /// Whether the consumers that may hang do so now.
+    pub hanging: bool,
     pub ack_requests: u64,
 }
 
@@ -44,6 +46,7 @@ pub struct Consumer {
     pub topic: usize,
     pub subscription: usize,
     pub settled: Settled,
+    pub may_hang: bool,
     /// Permits that it has yet to grant.
     pub owed: u32,
     pub unsent_acks: Vec<Id>,
