@@ -1,6 +1,6 @@
 # A backlog's pace follows the publishes' latency
 
-**Verdict.** A backlog is read at a pace that follows the publishes' time in the broker. That halved their p99 during a catch-up, and still misses the limit. **This stands.**
+**Verdict.** A backlog is read at a pace that follows the publishes' time in the broker. That halved their p99 during a catch-up, and still misses the limit. **It was replaced by [the background window](background-window.md).**
 
 The order in which reads take their turns has since changed: see [one rule](one-rule.md#the-queue-of-backlog-reads-did-not-follow-the-rule).
 

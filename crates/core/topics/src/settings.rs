@@ -39,8 +39,8 @@ pub struct TopicTuning {
     pub read_budget_bytes: usize,
     /// The size of one read.
     pub read_bytes: u32,
-    /// How fast a lane that takes publishes may read backlogs, counting 512 bytes more for each entry, or four
-    /// times the publishes' own rate if that is more. It slows down while publishes take longer than usual.
+    /// How fast a lane that takes publishes may read backlogs, counting 512 bytes more for each entry, or over
+    /// twice what is published for their readers if that is more. It slows down while publishes take longer than usual.
     pub backlog_bytes_per_second: u64,
     /// How long an ack without a receipt may wait for others to share its write.
     pub ack_delay_millis: u64,

@@ -97,6 +97,13 @@ impl Topics {
         }
     }
 
+    /// Gives a topic a round of dispatch at the next flush.
+    pub fn wake(&mut self, ledger: ledger::LedgerId) {
+        if self.is_ready() && self.shard.table.get_mut(ledger).is_some() {
+            self.shard.agenda.wake(ledger);
+        }
+    }
+
     /// Only the part of a flush that delivers. A flush must still follow.
     pub fn deliver(&mut self, cx: &mut Context<impl Log, impl Events>) {
         if self.is_ready() {

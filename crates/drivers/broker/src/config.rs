@@ -80,8 +80,8 @@ pub struct Config {
     /// last sequence ID kept.
     #[serde_inline_default(Tuning::default().topics.producer_memory_seconds)]
     deduplication_seconds: u64,
-    /// How fast a thread that takes publishes may read backlogs for consumers that are far behind. Raise it to let
-    /// them catch up sooner, at some cost in the latency of publishes.
+    /// How fast a thread that takes publishes may read backlogs for consumers that are far behind. It reads less while
+    /// publishes suffer, and may always read twice what is published for those consumers.
     #[serde_inline_default(Tuning::default().topics.backlog_bytes_per_second)]
     backlog_bytes_per_second: u64,
     /// How long a new topic's first producers may wait for the pattern consumers that watch for it. With 0 they

@@ -176,6 +176,9 @@ impl Lane {
             self.shards.review_unclaimed(&mut self.cluster, out);
         }
         self.shards.table.touch_due(now);
+        for (shard, ledger) in self.shards.shared.call_readers(now) {
+            self.shards.with_topics(shard, self.cluster.env.now, out, |topics, _| topics.wake(ledger));
+        }
         loop {
             relayed_requests::run(&mut self.shards, &self.cluster, &mut self.relays, out);
             if self.shards.table.touched().is_empty() && self.shards.shared.hang_up.is_empty() {
@@ -235,6 +238,7 @@ impl Lane {
             return self.clock.to_driver(self.cluster.env.now.time);
         }
         let timers = self.shards.table.deadline().min(self.links.deadline()).min(self.limits.deadline());
+        let timers = timers.min(self.shards.shared.readers_deadline());
         self.clock.to_driver(
             timers.min(self.shards.shared.rests.deadline()).min(self.next_tick).min(self.next_watch),
         )

@@ -221,8 +221,12 @@ fn a_consumer_that_a_takeover_left_seconds_behind_does_not_queue_with_those_that
 
     rig.crash();
     let pass_a_tenth_of_a_second = |rig: &mut Rig| {
-        rig.wait(100);
-        rig.shared.tick(rig.now.time);
+        for _ in 0..10 {
+            for (_, ledger) in rig.shared.call_readers(rig.now.time) {
+                rig.with(|topics, _| topics.wake(ledger));
+            }
+            rig.wait(10);
+        }
         rig.fill(10).len()
     };
     (0..10).for_each(|_| owed += pass_a_tenth_of_a_second(&mut rig));

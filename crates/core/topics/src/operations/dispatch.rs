@@ -36,6 +36,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     let messages_before = cx.shared.stats.delivered_messages;
     let bytes_before = cx.shared.stats.delivered_bytes;
     let mut round = Round {
+        shard: shard.id,
         ledger,
         name: &topic.name,
         chain: &topic.entries.chain,

@@ -63,7 +63,7 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
         topic.entries.tail.clear(&mut shared.stats.tail_cache_bytes);
         for subscription in topic.subscriptions.iter_mut() {
             for fetcher in subscription.dispatcher.fetchers_mut() {
-                fetcher.release(&mut shared.stats.read_bytes);
+                fetcher.release(shared);
             }
             subscription.dispatcher.drop_delays(&mut shared.stats);
             let search = subscription.seek.end();

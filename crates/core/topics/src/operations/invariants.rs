@@ -36,6 +36,7 @@ impl Totals {
             name_bytes: self.name_bytes,
         };
         assert_eq!(kept, *self, "the lane's totals differ from a recount");
+        shared.background.check_invariants();
         assert_eq!(shared.attachments.len(), self.producers + self.consumers, "each is charged once");
     }
 }

@@ -2,7 +2,7 @@
 //! the clients. The budgets are the lane's, so that memory does not grow with the number of shards.
 
 mod attachments;
-mod backlog_pace;
+mod background;
 mod budgets;
 mod censuses;
 mod commit_buffers;
@@ -19,15 +19,15 @@ mod top_ten;
 mod waitlist;
 
 use budget::Budget;
-use ledger::{ShardId, Time};
+use ledger::{LedgerId, ShardId, Time};
 use rand::RngExt;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use self::attachments::Attachments;
 pub use self::attachments::{Attached, Party, Producer, Roster, SubscriptionKey};
-use self::backlog_pace::{BacklogPace, Publishes};
-pub use self::backlog_pace::{Booking, weight};
+pub use self::background::{Admission, BacklogRead, weight};
+use self::background::{Background, Publishes};
 pub use self::budgets::{BudgetStats, Budgets, Demand};
 pub use self::censuses::Censuses;
 use self::commit_buffers::CommitBuffers;
@@ -81,7 +81,7 @@ pub struct Shared {
     /// How many the cluster has.
     pub(crate) shards: u32,
     pub(crate) stats: TopicStats,
-    pub(crate) backlog_pace: BacklogPace,
+    pub(crate) background: Background,
     /// What each shard has appended to its state ledger and not had confirmed.
     pub(crate) state_window: Budget<ShardId>,
     pub(crate) commit_buffers: CommitBuffers,
@@ -118,9 +118,9 @@ impl Shared {
             upkeep: Effort::new(tuning.load_steps_per_turn),
             leftovers: Leftovers::default(),
             unheeded: UnheededAnswers::default(),
+            background: Background::new(tuning.backlog_bytes_per_second),
             tuning,
             stats: TopicStats::default(),
-            backlog_pace: BacklogPace::default(),
             outgrown: Default::default(),
         }
     }
@@ -131,16 +131,20 @@ impl Shared {
         self.attachments.take_changes()
     }
 
-    /// Call this several times a second, so that the pace of backlogs can follow the publishes.
+    /// Call this several times a second.
     pub fn tick(&mut self, now: Time) {
         self.relayed_requests.tick(now);
         self.leftovers.free(2 * self.tuning.load_steps_per_turn);
-        let publishes = Publishes {
-            count: self.latencies.count(),
-            bytes: self.stats.published_bytes,
-            took: self.latencies.total,
-        };
-        self.backlog_pace.observe(now, publishes, self.tuning.backlog_bytes_per_second);
+    }
+
+    /// The topics whose turn it is to read a backlog. Call it in every turn, and [wake](crate::Topics::wake) them at once.
+    pub fn call_readers(&mut self, now: Time) -> Vec<(ShardId, LedgerId)> {
+        self.background.call(now, || Publishes { count: self.latencies.count(), took: self.latencies.total })
+    }
+
+    /// When [`Self::call_readers`] is next needed.
+    pub fn readers_deadline(&self) -> Time {
+        self.background.deadline()
     }
 
     /// How many steps a shard may take `now` at work that grows with its state. It must then [spend](Self::spend) them.

@@ -7,7 +7,6 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::Time;
 use ledger::log::Log;
 use ledger::protocol::{Class, ReadId};
 
@@ -15,12 +14,15 @@ use super::round::Round;
 use crate::api::Events;
 use crate::entries::{CachedEntry, Fetched, Offset, Window};
 use crate::log::{Reader, Reads};
-use crate::settings::{CLIENT_BACKOFF, READ_BUDGET_POLL};
-use crate::shared::{Booking, Context, Shared, SubscriptionKey, weight};
+use crate::settings::READ_BUDGET_POLL;
+use crate::shared::{Admission, BacklogRead, Context, Shared, SubscriptionKey, weight};
 use crate::stored::SubscriptionId;
 
-/// A reader that is further behind than this, or than a reconnection explains, is catching up.
+/// A reader that is further behind than this, or for longer than a takeover explains, reads in the background.
 const TAIL_BYTES: u64 = 128 << 10;
+const TAIL_LAG: Duration = Duration::from_secs(5);
+/// However little a read brings, asking for it and answering it weigh as much as this many bytes.
+const READ_WEIGHT: u64 = 4 << 10;
 /// A read may ask for this many entries however tight the budget is.
 const READ_ENTRIES_MIN: u64 = 32;
 
@@ -29,12 +31,19 @@ pub struct Fetcher {
     pub window: Window,
     /// The read in flight, and the bytes that are reserved for it.
     read: Option<(ReadId, u32)>,
-    /// The place of its next read in the lane's queue of backlog reads, once it has one.
-    booking: Option<Booking>,
+    /// Only while a read of a backlog waits or is in flight.
+    background: Option<Box<InBackground>>,
     /// What the last read brought, if that was dropped for being far more than it had reserved.
     dropped_bytes: u32,
     /// Where the last read began.
     last_start: Option<Offset>,
+}
+
+#[derive(Debug)]
+struct InBackground {
+    admission: Admission,
+    /// The topic's end, as far as the lane's window has been told of it.
+    counted_end: Offset,
 }
 
 impl Fetcher {
@@ -49,7 +58,7 @@ impl Fetcher {
         mut offsets: Range<Offset>,
         round: &mut Round<impl Log, impl Events>,
     ) {
-        if self.read.is_some() {
+        if self.waits_in_background(round) || self.read.is_some() {
             return;
         }
         let Round { chain, cx, .. } = round;
@@ -60,31 +69,34 @@ impl Fetcher {
             offsets.end = offsets.end.min(offsets.start + (2 * used).max(READ_ENTRIES_MIN));
         }
         let cached = round.tail.first().filter(|&first| first > offsets.start).unwrap_or(chain.stored_end());
-        let span =
-            chain.span(round.ledger, offsets.start..offsets.end.min(cached), cx.shared.tuning.read_bytes);
-        let age = cx.now.wall.0.saturating_sub(chain.link_of(offsets.start).newest.0);
+        offsets.end = offsets.end.min(cached);
+        let mut span = chain.span(round.ledger, offsets.clone(), cx.shared.tuning.read_bytes);
         let mean_bytes = chain.mean_bytes(offsets.start);
         let behind_bytes = (chain.stored_end() - offsets.start - 1).saturating_mul(mean_bytes);
-        let (class, budget) = if behind_bytes > TAIL_BYTES || Duration::from_millis(age) > CLIENT_BACKOFF {
-            let entries =
-                (span.entries.end - span.entries.start).min(u64::from(span.bytes_max).div_ceil(mean_bytes));
-            let start = self.start_time(weight(entries, entries * mean_bytes), round);
-            if start > round.cx.now.time {
-                probe::reached("dispatch: a backlog waits for its turn");
-                round.alarm = round.alarm.min(start);
-                return;
-            }
+        let (class, budget) = if behind_bytes > TAIL_BYTES || round.lag() > TAIL_LAG {
             (Class::Backlog, round.cx.shared.tuning.read_budget_bytes / 2)
         } else {
-            (Class::Tail, cx.shared.tuning.read_budget_bytes)
+            (Class::Tail, round.cx.shared.tuning.read_budget_bytes)
         };
-        let cx = &mut *round.cx;
-        if cx.shared.stats.read_bytes > budget {
+        if round.cx.shared.stats.read_bytes > budget {
             probe::reached("dispatch: a read waits for the budget");
-            round.alarm = round.alarm.min(cx.now.time + READ_BUDGET_POLL);
+            round.wake_after(READ_BUDGET_POLL);
             return;
         }
-        self.booking = None;
+        if class == Class::Backlog {
+            let wanted =
+                (span.entries.end - span.entries.start).min(u64::from(span.bytes_max).div_ceil(mean_bytes));
+            let earlier = self.background.as_ref().map(|own| &own.admission);
+            let entries = round.cx.shared.background.slice(earlier, wanted, mean_bytes);
+            if !self.enter_background(READ_WEIGHT + weight(entries, mean_bytes), round) {
+                probe::reached("dispatch: a backlog waits for its turn");
+                return;
+            }
+            if entries < wanted {
+                span = round.chain.span(round.ledger, offsets.start..offsets.start + entries, span.bytes_max);
+            }
+        }
+        let cx = &mut *round.cx;
         self.last_start = Some(offsets.start);
         // A tiny entry takes several times its size in a window.
         let entries = (span.entries.end - span.entries.start).min(u64::from(span.bytes_max) / mean_bytes);
@@ -95,12 +107,35 @@ impl Fetcher {
         self.read = Some((round.reads.start(reader, offsets.start, span, class, cx.log), reserved));
     }
 
-    fn start_time(&mut self, weight: u64, round: &mut Round<impl Log, impl Events>) -> Time {
-        let (now, lag) = (round.cx.now.time, round.lag());
-        let pace = &mut round.cx.shared.backlog_pace;
-        let booking =
-            *self.booking.get_or_insert_with(|| pace.book(now, round.name.namespace(), lag, weight));
-        pace.start_time(now, booking)
+    /// Whether its read is in the window's queue. Either way, tells the window what has been published meanwhile.
+    fn waits_in_background(&mut self, round: &mut Round<impl Log, impl Events>) -> bool {
+        let Some(own) = &mut self.background else { return false };
+        let (window, end) = (&mut round.cx.shared.background, round.chain.stored_end());
+        let is_queued = window.is_queued(&own.admission);
+        if end > own.counted_end && (is_queued || self.read.is_some()) {
+            // A ledger's mean would not do, since its older entries may be far larger.
+            let cached = round.tail.first().unwrap_or(end).max(own.counted_end)..end;
+            let entries = cached.filter_map(|offset| round.tail.get(offset));
+            window.note_arrivals(entries.map(|entry| weight(1, entry.body.bytes.len() as u64)).sum());
+        }
+        own.counted_end = end;
+        is_queued
+    }
+
+    /// Returns whether the read may start. If not, the topic is woken when it may.
+    fn enter_background(&mut self, weight: u64, round: &mut Round<impl Log, impl Events>) -> bool {
+        let read = BacklogRead {
+            topic: (round.shard, round.ledger),
+            namespace: round.name.namespace(),
+            lag: round.lag(),
+            backlog: round.backlog,
+            weight,
+        };
+        let earlier = self.background.take().map(|own| own.admission);
+        let admission = round.cx.shared.background.enter(round.cx.now.time, earlier, &read);
+        let has_entered = matches!(admission, Admission::Entered(_));
+        self.background = Some(Box::new(InBackground { admission, counted_end: round.chain.stored_end() }));
+        has_entered
     }
 
     /// Whether this is its read.
@@ -113,8 +148,8 @@ impl Fetcher {
     /// dropped, and are read again once there is room for their true size.
     pub fn on_read(&mut self, fetched: Fetched, shared: &mut Shared) {
         let reserved = self.read.map_or(0, |(_, reserved)| reserved as usize);
+        self.release(shared);
         let total = &mut shared.stats.read_bytes;
-        self.release(total);
         let bytes: usize =
             fetched.payloads().map(|payload| payload.bytes.len() + size_of::<CachedEntry>()).sum();
         self.dropped_bytes = 0;
@@ -130,7 +165,7 @@ impl Fetcher {
 
     /// Gives up the read in flight and the window.
     pub fn cancel(&mut self, reads: &mut Reads, cx: &mut Context<impl Log, impl Events>) {
-        if let Some(id) = self.release(&mut cx.shared.stats.read_bytes) {
+        if let Some(id) = self.release(cx.shared) {
             reads.cancel(id, cx.log);
         }
     }
@@ -153,7 +188,11 @@ impl Fetcher {
     }
 
     /// Gives back all of the budget that it holds. Returns the read that was in flight.
-    pub fn release(&mut self, total: &mut usize) -> Option<ReadId> {
+    pub fn release(&mut self, shared: &mut Shared) -> Option<ReadId> {
+        if let Some(own) = self.background.take() {
+            shared.background.leave(own.admission);
+        }
+        let total = &mut shared.stats.read_bytes;
         self.window.clear(total);
         let (id, reserved) = self.read.take()?;
         *total -= reserved as usize;

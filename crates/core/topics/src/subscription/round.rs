@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use budget::Limit;
 use ledger::log::Log;
-use ledger::{LedgerId, Time};
+use ledger::{LedgerId, ShardId, Time};
 use records::TopicName;
 
 use crate::api::{ClientId, Events, PingNumber};
@@ -16,6 +16,7 @@ use crate::shared::Context;
 
 /// What a subscription may use during a round, and what the round has to report.
 pub struct Round<'a, 'b, L: Log, E: Events> {
+    pub shard: ShardId,
     pub ledger: LedgerId,
     pub name: &'a TopicName,
     pub chain: &'a Chain,

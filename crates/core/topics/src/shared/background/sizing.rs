@@ -1,0 +1,220 @@
+//! How large the background window is.
+//!
+//! How much is too much depends on the machine, so the window follows the publishes. It grows in each tick in which they
+//! take their usual time, and shrinks in any other. What is usual is measured in the ticks without background work, and
+//! one tick in twenty is kept free for that, so a slower disk or a heavier load is soon told from the backlogs' own harm.
+//!
+//! Those ticks also lack the deliveries that the readers would have had if they had kept up. By latency alone, a lane
+//! whose subscriptions were all behind would starve them for good. So the window always has room for twice what is being
+//! published for them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledger::Time;
+
+/// At most one window of reads starts in this time. It is less than the gate allows a delivery.
+pub const HORIZON: Duration = Duration::from_millis(20);
+const WINDOW_MIN: f64 = (128 << 10) as f64;
+const WINDOW_MAX: f64 = (32 << 20) as f64;
+/// One read takes this part of the window.
+const SLICES: f64 = 16.0;
+/// Twice, and a little for the ticks that are kept free.
+const TIMES_ARRIVALS: f64 = 2.25;
+/// The rate of arrivals is the mean over about this long.
+const ARRIVALS_SMOOTHING: Duration = Duration::from_millis(200);
+
+/// A tick lasts at least this long...
+const TICK_MIN: Duration = Duration::from_millis(25);
+/// ...and until it has seen this many publishes, and has outlasted one this many times...
+const TICK_PUBLISHES: u64 = 32;
+const TICK_ROUND_TRIPS: u32 = 4;
+/// ...but no longer than this, if it has seen any.
+const TICK_MAX: Duration = Duration::from_millis(250);
+/// Without publishes for this long, there is nothing to protect.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+const FREE_TICK_EVERY: u32 = 20;
+const USUAL_TICKS: usize = 12;
+/// Publishes suffer in a tick whose mean is this far above all the usual ones, so that mere jitter seldom counts.
+const TOLERANCE: f64 = 1.05;
+/// A usual tick counts for no more than this many times their upper quartile.
+const OUTLIER: f64 = 1.25;
+/// The window never falls below this part of the highest rate.
+const RATE_SHARE_MIN: f64 = 0.125;
+/// A difference that is small beside the gate is no harm, however quick the machine.
+const MARGIN: Duration = Duration::from_micros(200);
+/// The window grows quickly up to this part of the size that last did harm, and then slowly, so that it hardly overshoots.
+const SAFE_SHARE: f64 = 0.85;
+const QUICK_GROWTH: f64 = 1.25;
+const SLOW_GROWTH: f64 = 1.015;
+const SHRINKING: f64 = 0.75;
+
+/// A lane's publishes since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Publishes {
+    pub count: u64,
+    pub took: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mode {
+    /// Nothing is published, and nothing held back.
+    Open,
+    Sized,
+    /// This tick is kept free.
+    Shut,
+}
+
+/// What is known of the tick that is under way.
+#[derive(Debug, Default)]
+struct Tick {
+    from: Time,
+    publishes_before: Publishes,
+    reads_before: u64,
+    arrivals: u64,
+    /// Whether a larger window would have been used.
+    has_demand: bool,
+    used_max: u64,
+}
+
+#[derive(Debug)]
+pub struct Sizing {
+    mode: Mode,
+    window: f64,
+    safe_window: f64,
+    weight_per_second_max: f64,
+    arrivals_per_second: f64,
+    tick: Tick,
+    /// The publishes' mean time in the latest ticks without background work.
+    usual: VecDeque<Duration>,
+    ticks_since_usual: u32,
+}
+
+impl Sizing {
+    pub fn new(weight_per_second_max: u64) -> Self {
+        Self {
+            mode: Mode::Open,
+            window: WINDOW_MIN,
+            safe_window: WINDOW_MAX,
+            weight_per_second_max: weight_per_second_max as f64,
+            arrivals_per_second: 0.0,
+            tick: Tick::default(),
+            usual: VecDeque::new(),
+            ticks_since_usual: 0,
+        }
+    }
+
+    /// A read may start while less than this is under way.
+    pub fn window(&self) -> u64 {
+        match self.mode {
+            Mode::Open => u64::MAX,
+            Mode::Sized => self.window as u64,
+            Mode::Shut => 0,
+        }
+    }
+
+    /// The weight of the largest read.
+    pub fn slice(&self) -> u64 {
+        if self.mode == Mode::Open { u64::MAX } else { (self.window / SLICES) as u64 }
+    }
+
+    /// How long after a read of this weight the next may start.
+    pub fn time_for(&self, weight: u64) -> Duration {
+        if self.mode == Mode::Open {
+            return Duration::ZERO;
+        }
+        Duration::from_secs_f64(weight as f64 / (self.window / HORIZON.as_secs_f64()).min(self.rate_max()))
+    }
+
+    pub fn note_demand(&mut self, has_demand: bool) {
+        self.tick.has_demand |= has_demand;
+    }
+
+    pub fn note_used(&mut self, weight: u64) {
+        self.tick.used_max = self.tick.used_max.max(weight);
+    }
+
+    pub fn note_arrivals(&mut self, weight: u64) {
+        self.tick.arrivals += weight;
+    }
+
+    /// Call it in every turn, with or without backlogs: what is usual must be known before they begin. `reads` is how
+    /// many have ever entered the window.
+    #[inline]
+    pub fn observe(&mut self, now: Time, reads: u64, publishes: impl FnOnce() -> Publishes) {
+        if now - self.tick.from >= TICK_MIN {
+            self.end_tick_if_due(now, reads, publishes());
+        }
+    }
+
+    fn end_tick_if_due(&mut self, now: Time, reads: u64, publishes: Publishes) {
+        let length = now - self.tick.from;
+        let count = publishes.count - self.tick.publishes_before.count;
+        let mean = (publishes.took - self.tick.publishes_before.took).div_f64(count.max(1) as f64);
+        let length_min = match count {
+            0 => IDLE_AFTER,
+            1..TICK_PUBLISHES => TICK_MAX,
+            TICK_PUBLISHES.. => (TICK_ROUND_TRIPS * mean).min(TICK_MAX),
+        };
+        if length < length_min {
+            return;
+        }
+        let next = Tick { from: now, publishes_before: publishes, reads_before: reads, ..Tick::default() };
+        let tick = std::mem::replace(&mut self.tick, next);
+        let newest_share = length.div_duration_f64(ARRIVALS_SMOOTHING).min(1.0);
+        self.arrivals_per_second +=
+            newest_share * (tick.arrivals as f64 / length.as_secs_f64() - self.arrivals_per_second);
+        if count == 0 {
+            self.mode = Mode::Open;
+            self.window = WINDOW_MIN;
+            return;
+        }
+        if self.mode != Mode::Shut {
+            self.resize(mean, &tick);
+        }
+        self.ticks_since_usual += 1;
+        if reads == tick.reads_before || self.mode == Mode::Shut {
+            self.ticks_since_usual = 0;
+            self.usual.truncate(USUAL_TICKS - 1);
+            self.usual.push_front(mean);
+        }
+        let is_free = self.ticks_since_usual + 1 >= FREE_TICK_EVERY || self.usual.is_empty();
+        self.mode = if is_free { Mode::Shut } else { Mode::Sized };
+    }
+
+    fn resize(&mut self, mean: Duration, tick: &Tick) {
+        let rate_min = self.owed_per_second().max(RATE_SHARE_MIN * self.weight_per_second_max);
+        let least = (rate_min * HORIZON.as_secs_f64()).clamp(WINDOW_MIN, WINDOW_MAX);
+        if !tick.has_demand {
+            self.window *= SHRINKING;
+            if self.window <= least {
+                self.safe_window = WINDOW_MAX;
+            }
+        } else if self.is_harmful(mean) {
+            self.safe_window = SAFE_SHARE * self.window;
+            self.window *= SHRINKING;
+        } else {
+            self.window = (QUICK_GROWTH * self.window).min(self.safe_window).max(SLOW_GROWTH * self.window);
+        }
+        // Beyond what the rate or slow storage can use, it would only be slow to shrink.
+        let most = (self.rate_max() * HORIZON.as_secs_f64()).max(2.0 * tick.used_max as f64);
+        self.window = self.window.min(most).clamp(least, WINDOW_MAX);
+    }
+
+    fn is_harmful(&self, mean: Duration) -> bool {
+        let mut usual = Vec::from_iter(self.usual.iter().copied());
+        usual.sort_unstable();
+        let Some(&slowest) = usual.last() else { return false };
+        let slowest = slowest.min(usual[usual.len() * 3 / 4].mul_f64(OUTLIER));
+        mean > slowest.mul_f64(TOLERANCE).max(slowest + MARGIN)
+    }
+
+    /// However low the setting, a backlog moves.
+    fn rate_max(&self) -> f64 {
+        self.weight_per_second_max.max(self.owed_per_second()).max(WINDOW_MIN)
+    }
+
+    fn owed_per_second(&self) -> f64 {
+        TIMES_ARRIVALS * self.arrivals_per_second
+    }
+}

@@ -1,0 +1,170 @@
+//! The window beside a model of one link, which publishes and reads share in the order of their coming.
+
+use std::collections::VecDeque;
+
+use super::*;
+
+const MILLI: Duration = Duration::from_millis(1);
+const MEGABYTE: u64 = 1_000_000;
+const ENTRY: u64 = 1000 - ENTRY_BYTES;
+
+#[derive(Default)]
+struct Reader {
+    namespace: &'static str,
+    backlog: u64,
+    arrivals_per_milli: u64,
+    is_never_answered: bool,
+    admission: Option<Admission>,
+    weight_read: u64,
+}
+
+struct Lane {
+    window: Background,
+    now: Time,
+    readers: Vec<Reader>,
+    publishes: Publishes,
+    sync: Duration,
+    link_per_second: u64,
+    link_free_at: Time,
+    answers: VecDeque<(Time, usize)>,
+}
+
+impl Lane {
+    /// One that has taken publishes for a second.
+    fn new(link_megabytes: u64) -> Self {
+        let mut lane = Self {
+            window: Background::new(100 * MEGABYTE),
+            now: Time::default(),
+            readers: Vec::new(),
+            publishes: Publishes::default(),
+            sync: 5 * MILLI,
+            link_per_second: link_megabytes * MEGABYTE,
+            link_free_at: Time::default(),
+            answers: VecDeque::new(),
+        };
+        lane.run(1);
+        lane
+    }
+
+    fn add(&mut self, count: usize, reader: impl Fn() -> Reader) {
+        for _ in 0..count {
+            self.readers.push(reader());
+            self.ask(self.readers.len() - 1);
+        }
+    }
+
+    fn ask(&mut self, index: usize) {
+        let reader = &mut self.readers[index];
+        let weight = weight(self.window.slice(reader.admission.as_ref(), 256, ENTRY), ENTRY);
+        let Reader { namespace, backlog, .. } = *reader;
+        let topic = (ShardId(0), LedgerId(index as _));
+        let read = BacklogRead { topic, namespace, lag: Duration::MAX, backlog, weight };
+        let admission = self.window.enter(self.now, reader.admission.take(), &read);
+        if matches!(admission, Admission::Entered(_)) && !reader.is_never_answered {
+            let takes = Duration::from_secs_f64(weight as f64 / self.link_per_second as f64);
+            self.link_free_at = self.link_free_at.max(self.now) + takes;
+            self.answers.push_back((self.link_free_at, index));
+            reader.weight_read += weight;
+        }
+        reader.admission = Some(admission);
+    }
+
+    /// Returns the megabytes a second that were read, and the publishes' p99 over that of a lane without backlogs.
+    fn run(&mut self, seconds: u64) -> (u64, f64) {
+        self.readers.iter_mut().for_each(|reader| reader.weight_read = 0);
+        let mut times = Vec::new();
+        for _ in 0..seconds * 1000 {
+            self.now = self.now + MILLI;
+            let took = self.sync + (self.link_free_at - self.now);
+            self.publishes =
+                Publishes { count: self.publishes.count + 10, took: self.publishes.took + 10 * took };
+            times.push(took);
+            self.window.note_arrivals(self.readers.iter().map(|reader| reader.arrivals_per_milli).sum());
+            while let Some((_, index)) = self.answers.pop_front_if(|(due, _)| *due <= self.now) {
+                self.window.leave(self.readers[index].admission.take().unwrap());
+                self.ask(index);
+            }
+            for (_, ledger) in self.window.call(self.now, || self.publishes) {
+                self.ask(ledger.0 as usize);
+            }
+        }
+        self.window.check_invariants();
+        times.sort_unstable();
+        let read: u64 = self.readers.iter().map(|reader| reader.weight_read).sum();
+        (read / seconds / MEGABYTE, times[times.len() * 99 / 100].div_duration_f64(self.sync))
+    }
+}
+
+#[test]
+fn without_publishes_no_read_waits() {
+    let mut window = Background::new(1);
+    let topic = (ShardId(0), LedgerId(1));
+    let read = BacklogRead { topic, namespace: "a/b", lag: Duration::MAX, backlog: 1, weight: MEGABYTE };
+    assert!((0..100).all(|_| matches!(window.enter(Time(0), None, &read), Admission::Entered(_))));
+}
+
+#[test]
+fn backlogs_take_most_of_a_link_and_publishes_hardly_notice() {
+    for link_megabytes in [40, 80, 1000] {
+        let mut lane = Lane::new(link_megabytes);
+        lane.add(200, Reader::default);
+        let (rate, slowdown) = lane.run(30);
+        assert!(rate >= link_megabytes.min(100) / 2 && rate <= 100, "{link_megabytes}: {rate}");
+        assert!(slowdown <= 1.2, "{link_megabytes}: {rate} {slowdown}");
+    }
+}
+
+#[test]
+fn a_disk_that_has_become_slower_is_soon_not_blamed_on_the_backlogs() {
+    let mut lane = Lane::new(1000);
+    lane.add(200, Reader::default);
+    lane.run(3);
+    lane.sync *= 2;
+    lane.run(10);
+    assert!(lane.run(2).0 >= 90);
+}
+
+#[test]
+fn readers_outrun_their_topics_although_publishes_suffer() {
+    let mut lane = Lane::new(21);
+    lane.add(100, || Reader { arrivals_per_milli: 100, ..Reader::default() });
+    lane.run(1);
+    assert!(lane.run(10).0 >= 20);
+}
+
+#[test]
+fn without_room_for_that_no_publish_waits_behind_more_than_a_window() {
+    let mut lane = Lane::new(10);
+    lane.add(1000, || Reader { arrivals_per_milli: 10, ..Reader::default() });
+    let slowest = lane.sync.mul_f64(lane.run(10).1);
+    assert!(slowest < 3 * HORIZON, "{slowest:?}");
+}
+
+#[test]
+fn one_namespaces_backlogs_leave_half_of_the_window_to_another() {
+    let mut lane = Lane::new(1000);
+    lane.add(10, || Reader { namespace: "other/eu", ..Reader::default() });
+    lane.add(500, Reader::default);
+    let all = lane.run(5).0 * 5 * MEGABYTE;
+    let others: u64 = lane.readers[..10].iter().map(|reader| reader.weight_read).sum();
+    assert!((45..=55).contains(&(100 * others / all)), "{others} of {all}");
+}
+
+#[test]
+fn a_busy_topics_reader_gets_its_share_and_starves_no_quiet_one() {
+    let mut lane = Lane::new(1000);
+    lane.add(1, || Reader { backlog: 100_000, ..Reader::default() });
+    lane.add(900, || Reader { backlog: 1_000, ..Reader::default() });
+    let all = lane.run(10).0 * 10 * MEGABYTE;
+    assert!(100 * lane.readers[0].weight_read / all >= 7, "it has a tenth of the backlog");
+    assert!(lane.readers.iter().all(|reader| reader.weight_read > 0));
+}
+
+#[test]
+fn reads_that_are_never_answered_hold_no_other_up_for_long() {
+    let mut lane = Lane::new(1000);
+    lane.add(1000, || Reader { is_never_answered: true, ..Reader::default() });
+    lane.add(10, Reader::default);
+    lane.run(5);
+    assert!(lane.run(1).0 >= 90);
+}
