@@ -4,14 +4,9 @@ use ring::digest::{Context, SHA256};
 use serde_json::{Value, json};
 
 use crate::avro::{self, Decoder};
+use crate::schema::{AVRO, JSON, KEY_VALUE, PROTOBUF, PROTOBUF_NATIVE};
 use crate::{Compatibility, Layout, Schema, SchemaVersion, protobuf};
 
-/// The protocol's numbers for the types that have a definition. All but the last two give it in Avro.
-const JSON: i32 = 2;
-pub(crate) const PROTOBUF: i32 = 3;
-const AVRO: i32 = 4;
-pub(crate) const KEY_VALUE: i32 = 15;
-const PROTOBUF_NATIVE: i32 = 20;
 /// Only Java's client gives a schema this property. In a pair of key and value, it is within another.
 const MARK_OF_JAVA: &str = "__alwaysAllowNull";
 

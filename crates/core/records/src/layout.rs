@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, HashMap};
 use serde::Deserialize;
 
 use crate::Schema;
-use crate::compatibility::{KEY_VALUE, PROTOBUF};
 use crate::protobuf::widens;
+use crate::schema::{KEY_VALUE, PROTOBUF};
 
 /// Java's client lists the outermost message's fields here. No other client says anything of them.
 const FIELDS: &str = "__PARSING_INFO__";

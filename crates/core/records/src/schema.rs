@@ -3,6 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// The protocol's numbers for the types that have a definition. All but the last two give it in Avro.
+pub(crate) const JSON: i32 = 2;
+pub(crate) const PROTOBUF: i32 = 3;
+pub(crate) const AVRO: i32 = 4;
+pub(crate) const KEY_VALUE: i32 = 15;
+pub(crate) const PROTOBUF_NATIVE: i32 = 20;
+
 /// Counts a topic's schemas from 0. A partitioned topic's partitions share them.
 pub type SchemaVersion = u64;
 
