@@ -17,6 +17,9 @@ use crate::port::{Peer, Port};
 use crate::relay::Relay;
 use crate::{Directory, Error, MaintenanceHandle};
 
+/// Shorter than a lane's, since many lanes wait for one journal.
+const JOURNAL_SLICE: Duration = Duration::from_micros(200);
+
 /// Reads block, so a class needs several threads to keep a disk busy.
 const WORKERS: [(Queue, &str, usize); 6] = [
     (Queue::Flush, "flush", 1),
@@ -88,7 +91,10 @@ impl Server {
                 let relay =
                     Arc::new(Relay::new(port, self.hub.clone(), self.directory.clone(), self.sync_interval));
                 for relay in [relay.clone(), relay] {
-                    self.spawn("write", move || relay.run())?;
+                    self.spawn("write", move || {
+                        transport::scheduling::wake_promptly(JOURNAL_SLICE);
+                        relay.run()
+                    })?;
                 }
             } else {
                 self.spawn(if class == Class::Tail { "tail" } else { "backlog" }, move || {

@@ -51,11 +51,13 @@ mod output;
 mod outside;
 pub mod pool;
 mod resolver;
+pub mod scheduling;
 pub mod status;
 mod strangers;
 mod table;
 pub mod text;
 mod tls;
+mod tls_io;
 
 pub use audit::AUDIT_PATH;
 pub use buffers::OutputChange;

@@ -3,12 +3,14 @@
 //! exception is a read that [was cut short](Tls::was_cut_short).
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::mem;
 
 use mio::net::TcpStream;
 use rustls::{ClientConnection, Connection, ServerConnection};
 
 use crate::credentials::{self, Callers};
 use crate::logins;
+use crate::tls_io::{Gathered, ReadAhead};
 
 /// What a connection may take from its socket at one go, without yielding any data. Records need not carry data, so
 /// without a bound a peer could keep a thread to itself for as long as it liked. It is more than the largest record.
@@ -18,11 +20,13 @@ pub(crate) const OVERHEAD_BYTES_MAX: usize = 20 << 10;
 pub(crate) struct Tls {
     connection: Connection,
     was_cut_short: bool,
+    /// What the last read took from the socket and did not get to.
+    undecrypted: Vec<u8>,
 }
 
 impl Tls {
     fn new(connection: impl Into<Connection>) -> Box<Self> {
-        Box::new(Self { connection: connection.into(), was_cut_short: false })
+        Box::new(Self { connection: connection.into(), was_cut_short: false, undecrypted: Vec::new() })
     }
 
     /// `None` in a process without credentials.
@@ -61,6 +65,18 @@ impl Tls {
         buffer: &mut [u8],
         has_ended: &mut bool,
     ) -> io::Result<usize> {
+        let mut input = ReadAhead::new(stream, mem::take(&mut self.undecrypted), *has_ended);
+        let outcome = self.decrypt(&mut input, buffer, has_ended);
+        self.undecrypted = input.into_rest();
+        outcome
+    }
+
+    fn decrypt(
+        &mut self,
+        input: &mut ReadAhead,
+        buffer: &mut [u8],
+        has_ended: &mut bool,
+    ) -> io::Result<usize> {
         let (mut count, mut received) = (0, 0);
         self.was_cut_short = false;
         while count < buffer.len() {
@@ -72,7 +88,8 @@ impl Tls {
                 Ok(more) => count += more,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.was_cut_short = received > count + OVERHEAD_BYTES_MAX;
-                    if self.was_cut_short || !self.receive(stream, &mut received)? {
+                    input.wanted = if self.connection.is_handshaking() { 0 } else { buffer.len() - count };
+                    if self.was_cut_short || !self.receive(input, &mut received)? {
                         break;
                     }
                 }
@@ -83,7 +100,7 @@ impl Tls {
                 Err(error) => return Err(error),
             }
         }
-        self.send(stream)?;
+        self.send(input.stream)?;
         if count == 0 { Err(ErrorKind::WouldBlock.into()) } else { Ok(count) }
     }
 
@@ -106,19 +123,20 @@ impl Tls {
     }
 
     /// Returns whether anything came, and adds its bytes to `received`.
-    fn receive(&mut self, stream: &mut TcpStream, received: &mut usize) -> io::Result<bool> {
-        *received += match self.connection.read_tls(stream) {
+    fn receive(&mut self, input: &mut ReadAhead, received: &mut usize) -> io::Result<bool> {
+        *received += match self.connection.read_tls(input) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
             outcome => outcome?,
         };
         let is_login = self.connection.is_handshaking() && matches!(self.connection, Connection::Server(_));
         if let Err(error) = self.connection.process_new_packets() {
-            let (error, peer) = (io::Error::new(ErrorKind::InvalidData, error), stream.peer_addr().ok());
+            let (error, peer) =
+                (io::Error::new(ErrorKind::InvalidData, error), input.stream.peer_addr().ok());
             if is_login {
                 logins::fail_handshake(peer, &error);
             }
             // The alert tells the peer why, if it gets through.
-            self.send(stream).ok();
+            self.send(input.stream).ok();
             return Err(error);
         }
         Ok(true)
@@ -127,7 +145,7 @@ impl Tls {
     /// Returns whether all is sent.
     fn send(&mut self, stream: &mut TcpStream) -> io::Result<bool> {
         while self.connection.wants_write() {
-            match self.connection.write_tls(stream) {
+            match self.connection.write_tls(&mut Gathered(stream)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 outcome => outcome?,
             };
@@ -142,6 +160,7 @@ mod tests {
     use std::sync::Arc;
 
     use ledger::WallTime;
+    use rustix::event::{PollFd, PollFlags, poll};
     use rustls::pki_types::pem::PemObject;
     use rustls::pki_types::{CertificateDer, PrivateKeyDer};
     use rustls::{ClientConfig, RootCertStore, ServerConfig};
@@ -208,5 +227,35 @@ mod tests {
         assert!(first < RECORDS && server.was_cut_short());
         assert_eq!(first + server.read(&mut called, &mut buffer, &mut false).unwrap(), RECORDS);
         assert!(!server.was_cut_short());
+    }
+
+    #[test]
+    fn reads_of_any_size_lose_nothing_and_an_end_behind_half_a_record_is_seen() {
+        let sent: Vec<u8> = (0..40_000_u32).map(|index| (index % 251) as u8).collect();
+        for size in [1, 4095, 16_384, 20_000, 1 << 16] {
+            let [(mut client, mut calling), (mut server, mut called)] = pair();
+            let mut records = Vec::new();
+            for piece in [&sent[..100], &sent[100..], b"cut off"] {
+                client.connection.writer().write_all(piece).unwrap();
+                client.connection.write_tls(&mut records).unwrap();
+            }
+            let (whole, half) = records.split_at(records.len() - 20);
+            let mut buffer = vec![0; 1 << 16];
+            calling.write_all(whole).unwrap();
+            while !called.peek(&mut buffer).is_ok_and(|arrived| arrived == whole.len()) {}
+
+            let mut read = Vec::new();
+            while let Ok(count) = server.read(&mut called, &mut buffer[..size], &mut false) {
+                read.extend_from_slice(&buffer[..count]);
+                assert!(count == size || read.len() == sent.len(), "a short read has taken all");
+            }
+            assert!(read == sent);
+
+            calling.write_all(&half[..5]).unwrap();
+            calling.shutdown(std::net::Shutdown::Write).unwrap();
+            poll(&mut [PollFd::new(&called, PollFlags::RDHUP)], None).unwrap();
+            let end = server.read(&mut called, &mut buffer[..size], &mut true).unwrap_err();
+            assert_eq!(end.kind(), ErrorKind::UnexpectedEof);
+        }
     }
 }
