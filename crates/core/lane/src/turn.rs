@@ -166,6 +166,9 @@ fn take<S: Speaks<D>, D: Driver>(
     lent: &mut Lent<impl Speaks<D>, D>,
 ) -> Step {
     let client = slice.client();
+    if lent.lane.must_run_gathered(client, work) {
+        run_gathered(sessions, lent);
+    }
     if lent.lane.is_resting(client) && matches!(work, Work::Publish | Work::CompressedPublish) {
         lent.driver.traffic().begin_rest(client);
         return Step::Throttled;
@@ -178,9 +181,18 @@ fn take<S: Speaks<D>, D: Driver>(
     let frame = receive(lent.driver);
     let now = Now { time: lent.lane.set_time(now), ..now };
     sessions.on_frame(client, frame, now, lent);
+    if matches!(work, Work::CompressedPublish) {
+        // Checking it may be slow, and that time is this client's.
+        run_gathered(sessions, lent);
+    }
     if slice.is_out_of_time(work, || lent.driver.time()) {
         lent.driver.traffic().note_out_of_time();
         return Step::OutOfTime;
     }
     Step::Next
+}
+
+fn run_gathered<S: Speaks<D>, D: Driver>(sessions: &mut S, lent: &mut Lent<impl Speaks<D>, D>) {
+    let (lane, wires) = &mut lent.with(sessions);
+    lane.run_gathered(wires);
 }

@@ -10,6 +10,7 @@ use topics::{Address, Attach, ClientId, Events, Habits, Request};
 use super::Lane;
 use crate::lookups::Lookup;
 use crate::port::Protocol;
+use crate::traffic::Work;
 
 impl Lane {
     /// Notes a new connection.
@@ -106,15 +107,32 @@ impl Lane {
         }
     }
 
-    /// Passes a request of a producer or a consumer to its topic.
+    /// Passes a request of a producer or a consumer to its topic. A small one may wait for others of its turn.
     #[inline]
     pub fn request(&mut self, address: Address, mut request: Request, out: &mut impl Protocol) {
         self.client_arrived();
         if let Request::Close(_) = request {
+            self.shards.run_gathered(&self.cluster.env, out);
             let Some(close) = self.shards.shared.on_close(address, request) else { return };
             request = close;
         }
-        self.shards.on_request(address, request, &self.cluster.env, out);
+        self.shards.gather(address, request, &self.cluster.env, out);
+    }
+
+    /// Carries out the requests that wait for others. Call it before the lane is told anything but a further one.
+    #[inline]
+    pub(crate) fn run_gathered(&mut self, out: &mut impl Events) {
+        self.shards.run_gathered(&self.cluster.env, out);
+    }
+
+    /// Whether that must be done before this work of a client is judged.
+    #[inline]
+    pub(crate) fn must_run_gathered(&self, client: ClientId, work: Work) -> bool {
+        match work {
+            Work::Publish | Work::CompressedPublish => self.shards.may_have_to_rest(client),
+            Work::Ack | Work::Grant { .. } => false,
+            Work::Other => true,
+        }
     }
 
     /// Whether a producer or consumer at this address is attached, or waits to be.

@@ -18,7 +18,7 @@ use ledger::{NodeName, Now, ShardId, Time};
 use records::Change;
 use rustc_hash::FxHashMap;
 use topics::admin::{Request, RequestId, Verb};
-use topics::{ClientId, RelayedRequests};
+use topics::{ClientId, Errand, RelayedRequests};
 
 pub use self::stats::LaneStats;
 use crate::attaching::Attaching;
@@ -33,7 +33,7 @@ use crate::links::Links;
 use crate::lookups::{Doors, Lookups};
 use crate::port::{Input, Peers, Protocol};
 use crate::relayed_requests;
-use crate::shards::{Shards, UnreadableShards, isolation, seats};
+use crate::shards::{BATCH_MAX, Shards, UnreadableShards, isolation, seats};
 
 /// A new owner or new seats are watched this soon. A takeover changes many records, and they share the work.
 const WATCH_DELAY: Duration = Duration::from_millis(40);
@@ -155,6 +155,7 @@ impl Lane {
     /// Runs the timers and the touched shards, and sends what they have queued. Returns the connections that it has
     /// closed, of which the driver will say nothing more.
     pub fn flush(&mut self, out: &mut impl Protocol) -> Vec<ClientId> {
+        self.run_gathered(out);
         let now = self.cluster.env.now.time;
         self.cluster.env.review_links();
         if self.next_tick <= now {
@@ -187,8 +188,8 @@ impl Lane {
             while let Some(client) = self.shards.shared.hang_up.pop() {
                 self.close_client(client, out);
             }
-            while let Some(shard) = self.shards.table.next_touched() {
-                self.flush_shard(shard, out);
+            while !self.shards.table.touched().is_empty() {
+                self.flush_batch(out);
             }
         }
         if mem::take(&mut self.cluster.has_news) {
@@ -274,6 +275,7 @@ impl Lane {
 
     /// Detaches all that a connection had. The driver has closed it.
     pub fn client_closed(&mut self, client: ClientId, out: &mut impl Protocol) {
+        self.run_gathered(out);
         self.shards.shared.rests.forget(client);
         let shards = self.shards.routes.shards_of(client);
         self.shards.routes.close(client);
@@ -301,6 +303,16 @@ impl Lane {
 
     fn attaching<'a, P>(&'a mut self, out: &'a mut P) -> Attaching<'a, P> {
         Attaching { shards: &mut self.shards, catalogue: &mut self.catalogue, now: self.cluster.env.now, out }
+    }
+
+    /// Flushes the shards that were touched last.
+    fn flush_batch(&mut self, out: &mut impl Protocol) {
+        let flush = Errand::Flush(self.cluster.env.now.time);
+        self.shards.prefetch(self.shards.table.touched().iter().rev().map(|&shard| (shard, flush)));
+        for _ in 0..BATCH_MAX {
+            let Some(shard) = self.shards.table.next_touched() else { return };
+            self.flush_shard(shard, out);
+        }
     }
 
     fn flush_shard(&mut self, shard: ShardId, out: &mut impl Protocol) {

@@ -58,11 +58,13 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
         A: Speaks<D>,
         B: Speaks<D>,
     {
+        self.run_gathered(driver);
         let now = Now { time: self.lane.set_time(now), ..now };
         match input {
             ServerInput::Client(client, frame) => {
                 let (first, lent) = &mut self.lend_to_first(driver);
-                first.on_frame(client, frame, now, lent)
+                first.on_frame(client, frame, now, lent);
+                self.run_gathered(driver);
             }
             ServerInput::Cluster(input) => {
                 let (lane, wires) = &mut self.wired(driver);
@@ -96,6 +98,7 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
         A: Speaks<D>,
         B: Speaks<D>,
     {
+        self.run_gathered(driver);
         let lane_time = self.lane.set_time(now);
         let (first, lent) = &mut self.lend_to_first(driver);
         first.flush(now, lane_time, lent);
@@ -114,6 +117,7 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
         B: Speaks<D>,
     {
         let (lane, wires) = &mut self.wired(driver);
+        lane.run_gathered(wires);
         lane.deliver(wires);
     }
 
@@ -123,6 +127,7 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
         A: Speaks<D>,
         B: Speaks<D>,
     {
+        self.run_gathered(driver);
         if self.second.has(client) {
             let (second, lent) = &mut self.lend_to_second(driver);
             second.dismiss(client, why, reason, lent)
@@ -156,6 +161,15 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
     #[inline(always)]
     fn wired<'a, D>(&'a mut self, driver: &'a mut D) -> (&'a mut Lane, Wires<'a, A, B, D>) {
         (&mut self.lane, Wires { own: &mut self.first, other: &mut self.second, driver })
+    }
+
+    fn run_gathered<D>(&mut self, driver: &mut D)
+    where
+        A: Speaks<D>,
+        B: Speaks<D>,
+    {
+        let (lane, wires) = &mut self.wired(driver);
+        lane.run_gathered(wires);
     }
 
     fn remove(&mut self, client: ClientId) -> bool {

@@ -27,7 +27,12 @@ impl Room {
     }
 
     pub fn accepts_publishes(&self) -> bool {
-        self.unconfirmed_bytes < self.unconfirmed_max
+        self.would_accept_after(0)
+    }
+
+    /// Whether it would still do so after publishes of this weight.
+    pub fn would_accept_after(&self, weight: usize) -> bool {
+        self.unconfirmed_bytes + weight < self.unconfirmed_max
     }
 
     /// Whether the disks are full. Producers are then turned away, so that consumers can still be served.
