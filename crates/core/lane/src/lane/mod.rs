@@ -344,6 +344,7 @@ impl Lane {
             self.close_client(client, out);
         }
         seats::spread(&mut self.shards.table, &mut self.cluster.env);
+        seats::gather(&mut self.shards.table, &mut self.cluster.env);
         self.shards.room.review(&self.cluster.env);
         self.shards.alerts.review(&self.shards.table, &self.cluster.env);
         self.unreadable.hand_over(&self.shards.table, &mut self.cluster);

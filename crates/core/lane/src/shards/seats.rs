@@ -1,5 +1,8 @@
 //! Spreading a lane's seats over the storage nodes. A new or returning node gets seats only when shards roll.
 
+use std::time::Duration;
+
+use ledger::ShardId;
 use ledger::log::Log;
 use ledger::owner::Env;
 use rand::RngExt;
@@ -11,6 +14,9 @@ use super::table::ShardTable;
 /// Every broker hears of every roll, and all copysets change at once. So at each tick only about this many of
 /// the cluster's lanes may roll a shard merely to spread its seats.
 const SPREADING_LANES: f64 = 25.0;
+
+/// A lane rolls about one shard in this time merely to gather its seats.
+const GATHERING_PACE: Duration = Duration::from_secs(1);
 
 /// Recounts the seats on each node.
 pub fn recount(table: &ShardTable, env: &mut Env) {
@@ -35,6 +41,28 @@ pub fn spread(table: &mut ShardTable, env: &mut Env) {
         |open: &Open| open.log.open().seats.iter().flatten().all(|seat| seat.node != underused);
     let candidates = table.iter().filter(|owned| owned.open().is_some_and(is_elsewhere));
     let chosen = candidates.map(|owned| owned.id).choose(&mut env.rng);
+    request_roll(table, chosen);
+}
+
+/// Rolls one shard that is not on the lane's one set of seats, since each further node costs a frame in every turn. A
+/// young generation is left alone, so that brokers which come and go do not fill the metadata store with short ones.
+pub fn gather(table: &mut ShardTable, env: &mut Env) {
+    if !env.rng.random_bool(env.timeouts.heartbeat().div_duration_f64(GATHERING_PACE).min(1.0)) {
+        return;
+    }
+    let Some(only) = env.only_seats() else { return };
+    let youth = Duration::from_secs(env.tuning.roll_age_seconds) / 4;
+    let is_astray = |Open { log, .. }: &Open| {
+        log.in_use_since().is_some_and(|since| env.now.time - since >= youth)
+            && log.open().seats.iter().flatten().any(|seat| !only.contains(&seat.node))
+    };
+    if env.nodes.iter().any(|(name, node)| node.seats > 0 && !only.contains(name)) {
+        let chosen = table.iter().find(|owned| owned.open().is_some_and(is_astray)).map(|owned| owned.id);
+        request_roll(table, chosen);
+    }
+}
+
+fn request_roll(table: &mut ShardTable, chosen: Option<ShardId>) {
     if let Some(open) = chosen.and_then(|shard| table.touch(shard)?.open_mut()) {
         open.log.request_roll();
     }

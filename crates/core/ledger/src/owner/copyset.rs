@@ -3,6 +3,7 @@
 //! A lane sends one frame to every node that it writes to, and a frame costs far more than an entry. So
 //! the nodes are laid round a ring, each with an arc by its free space, and every lane prefers one
 //! stretch of it. The stretches cover the ring evenly, with no more agreement than the list of brokers.
+//! Where that loads the nodes nearly as evenly, each lane takes just one set of seats, and so has one stream.
 //!
 //! A lost node can be repaired only from the nodes that it has shared generations with. So the ring is
 //! shuffled for each period of time, and over a day's data a node has had most others as neighbours.
@@ -11,7 +12,10 @@ use std::collections::BTreeMap;
 
 use smol_str::SmolStr;
 
-use crate::NodeName;
+use crate::{NodeName, racks};
+
+/// With one set of seats for each lane, no node may get more than this many times its share.
+const UNEVENNESS_MAX: f64 = 1.15;
 
 /// Which of the cluster's lanes this is. Lanes that disagree cost balance, and nothing else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,8 +38,43 @@ pub(super) struct Member<'a> {
     pub arc: f64,
 }
 
-/// How much of each node's arc lies in the lane's stretch, which is wide enough for `seats` nodes.
+/// The nodes that the lane prefers, each with its weight among them.
 pub(super) fn shares(members: Vec<Member>, rank: Rank, seats: usize, period: u64) -> BTreeMap<NodeName, f64> {
+    let members = shuffled(members, period);
+    one_set(&members, rank, seats).unwrap_or_else(|| stretch(&members, rank, seats))
+}
+
+/// Just `seats` nodes, unless that would overload some node, or leave some lane with fewer racks than it could have.
+fn one_set(members: &[Member], rank: Rank, seats: usize) -> Option<BTreeMap<NodeName, f64>> {
+    let mut ends = Vec::new();
+    for member in members {
+        ends.push(ends.last().unwrap_or(&0.0) + member.arc);
+    }
+    let ring = ends.last().copied().filter(|&ring| ring >= seats as f64)?;
+    // No arc is longer than 1, so points that lie so far apart fall on different nodes.
+    let set_of = |lane: usize| {
+        let points = (0..seats)
+            .map(move |seat| (lane as f64 * ring / rank.lanes as f64 + seat as f64 + SLIVER) % ring);
+        points.map(|point| ends.partition_point(|&end| end <= point))
+    };
+    let racks = racks::distinct(members.iter().map(|member| member.rack), seats);
+    let mut lanes_served = vec![0.0; members.len()];
+    for lane in 0..rank.lanes {
+        if racks::distinct(set_of(lane).map(|index| members[index].rack), seats) < racks {
+            return None;
+        }
+        for index in set_of(lane) {
+            lanes_served[index] += 1.0;
+        }
+    }
+    let most = UNEVENNESS_MAX * (rank.lanes * seats) as f64 / ring;
+    let is_even =
+        members.iter().zip(lanes_served).all(|(member, lanes)| (1.0..=most * member.arc).contains(&lanes));
+    is_even.then(|| set_of(rank.index).map(|index| (members[index].name.clone(), 1.0)).collect())
+}
+
+/// How much of each node's arc lies in the lane's stretch, which is wide enough for `seats` nodes.
+fn stretch(members: &[Member], rank: Rank, seats: usize) -> BTreeMap<NodeName, f64> {
     let ring: f64 = members.iter().map(|member| member.arc).sum();
     let stride = ring / rank.lanes as f64;
     // A whole number of strides, so that every point of the ring is in equally many stretches.
@@ -43,7 +82,7 @@ pub(super) fn shares(members: Vec<Member>, rank: Rank, seats: usize, period: u64
     let start = rank.index as f64 * stride;
     let mut shares = BTreeMap::new();
     let mut from = 0.0;
-    for member in shuffled(members, period) {
+    for member in members {
         let overlap = |from: f64| ((from + member.arc).min(start + width) - from.max(start)).max(0.0);
         let share = overlap(from) + overlap(from + ring);
         if share > SLIVER {
@@ -112,6 +151,25 @@ mod tests {
                 "{loads:?}"
             );
         }
+    }
+
+    #[test]
+    fn a_lane_has_one_set_of_seats_where_that_is_nearly_even_and_costs_no_rack() {
+        let names: Vec<NodeName> = (0..5).map(|node| node.to_string().into()).collect();
+        let without_racks = |lanes| {
+            let members = || names.iter().map(|name| Member { name, rack: None, arc: 1.0 }).collect();
+            Vec::from_iter((0..lanes).map(|index| shares(members(), Rank { index, lanes }, 3, 1)))
+        };
+        let are_sets = |lanes: Vec<BTreeMap<_, _>>| lanes.iter().all(|shares| shares.len() == 3);
+        assert!(are_sets(without_racks(6)) && are_sets(layout(80, 160, 1)));
+        // One node would serve three lanes of four; one lane would have a rack twice.
+        assert!(!are_sets(without_racks(4)) && !are_sets(layout(5, 6, 1)));
+
+        let sets = without_racks(6);
+        let mut served =
+            Vec::from_iter(names.iter().map(|name| sets.iter().filter(|set| set.contains_key(name)).count()));
+        served.sort_unstable();
+        assert_eq!(served, [3, 3, 4, 4, 4]);
     }
 
     #[test]

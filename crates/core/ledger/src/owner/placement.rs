@@ -2,6 +2,7 @@
 //! those in further racks, then those of the lane's [copyset], then the least used.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::RngExt;
 use smallvec::SmallVec;
@@ -149,6 +150,21 @@ impl Env {
             (seats + f64::from(peer.seats), width + share)
         });
         (crowding(&emptiest) < seats / width / 2.0).then(|| name.clone())
+    }
+
+    /// The lane's copyset, if that is just one set of seats and all of them are good.
+    pub fn only_seats(&self) -> Option<Vec<NodeName>> {
+        let names: Vec<_> = self.shares().into_keys().collect();
+        let is_good = |name: &NodeName| self.nodes.get(name).is_some_and(|node| self.is_good_for_seats(node));
+        let enough = self.replication.seats();
+        let reached = racks::distinct(names.iter().map(|name| self.nodes.rack_of(name)), enough);
+        (names.len() == enough && reached == enough && names.iter().all(is_good)).then_some(names)
+    }
+
+    /// How long it is until the ring is shuffled, and the copysets change.
+    pub(super) fn until_shuffle(&self) -> Duration {
+        let period = self.tuning.roll_age_seconds.max(1).saturating_mul(1000);
+        Duration::from_millis(period - self.now.wall.0 % period)
     }
 
     /// Every node that can take entries: the copyset, least crowded first; then the substitutes that the

@@ -47,6 +47,7 @@ pub(super) struct Roller {
     follows_loss: bool,
     last_attempt: Time,
     next_attempt: Time,
+    opened_at: Time,
     too_old_at: Time,
     /// Since when a seat's node has been out of reach, or has restarted.
     absent_since: Option<Time>,
@@ -62,7 +63,12 @@ pub(super) enum Rolled {
 impl Roller {
     pub fn new(shard: ShardId, record: Versioned<ShardRecord>, env: &mut Env) -> Self {
         // Shards that were opened together should not all grow old together.
-        let age = Duration::from_secs(env.tuning.roll_age_seconds).mul_f64(env.rng.random_range(0.8..1.0));
+        let full_age = Duration::from_secs(env.tuning.roll_age_seconds);
+        let mut age = full_age.mul_f64(env.rng.random_range(0.8..1.0));
+        // A roll just before the copysets change would soon need another.
+        if age < env.until_shuffle() {
+            age = env.until_shuffle() + (full_age - age) / 4;
+        }
         let now = env.now.time;
         let phase = Phase::Idle;
         Self {
@@ -74,6 +80,7 @@ impl Roller {
             follows_loss: false,
             last_attempt: now,
             next_attempt: Time::NEVER,
+            opened_at: now,
             too_old_at: now + age,
             absent_since: None,
         }
@@ -81,6 +88,10 @@ impl Roller {
 
     pub fn record(&self) -> &Versioned<ShardRecord> {
         &self.record
+    }
+
+    pub fn opened_at(&self) -> Time {
+        self.opened_at
     }
 
     pub fn is_swapping(&self) -> bool {

@@ -70,6 +70,11 @@ impl ShardLog {
         self.writer.generation()
     }
 
+    /// When that generation was opened, unless it is still empty.
+    pub fn in_use_since(&self) -> Option<Time> {
+        (self.writer.confirmed().entries > 0).then(|| self.roller.opened_at())
+    }
+
     /// The [weight](super::unconfirmed_weight) of the entries that await an ack quorum. The lane bounds the sum
     /// over its shards.
     pub fn unconfirmed_bytes(&self) -> usize {
