@@ -74,7 +74,10 @@ impl World {
         let is_confirming = !now.is_rolling || self.planted(Bug::ConfirmDuringRoll);
         let ack_quorum = self.shape.generation().ack_quorum();
         for (entry, write_set) in self.write_sets.iter().enumerate() {
-            for node in write_set.iter().filter(|&node| self.takes_appends(now, node)) {
+            // A node answers a frame although it has refused this generation, since it may have taken others.
+            let is_counted =
+                |&node: &usize| self.takes_appends(now, node) || self.planted(Bug::RefusalsCount);
+            for node in write_set.iter().filter(is_counted) {
                 let mut next = *now;
                 if is_confirming && !now.confirmed.has(entry) {
                     next.taken_by[entry].add(node);
@@ -82,6 +85,16 @@ impl World {
                 // Which seats made the quorum no longer matters, and forgetting it merges states.
                 if next.taken_by[entry].len() >= ack_quorum {
                     next.taken_by[entry] = *write_set;
+                }
+                if !self.takes_appends(now, node) {
+                    visit(next, format_args!("node {node} refuses entry {entry}, and answers its frame"));
+                    continue;
+                }
+                if self.planted(Bug::RepeatLeavesOut) {
+                    visit(
+                        next,
+                        format_args!("node {node} answers a copy of the frame without entry {entry}"),
+                    );
                 }
                 if self.planted(Bug::AckBeforeFsync) {
                     visit(

@@ -50,6 +50,8 @@ holds! {
 
 caught! {
     catches_an_ack_before_fsync: Flaw::Planted(Bug::AckBeforeFsync), "three-seats", NoSurvivingCopy;
+    catches_a_refusal_that_counts: Flaw::Planted(Bug::RefusalsCount), "three-seats", NoSurvivingCopy;
+    catches_a_repeated_frame_that_lacks_an_entry: Flaw::Planted(Bug::RepeatLeavesOut), "three-seats", NoSurvivingCopy;
     catches_a_decision_on_one_fence_reply: Flaw::Planted(Bug::OneFenceReplySuffices), "three-seats", StaleBarrier;
     catches_a_timeout_taken_for_a_denial: Flaw::Planted(Bug::TimeoutIsAbsent), "three-seats", StaleBarrier;
     catches_a_doubtful_denial_taken_for_sure: Flaw::Planted(Bug::DoubtfulIsSure), "three-seats", ConfirmedBeyondEnd;
