@@ -14,6 +14,7 @@ pub mod lineage;
 pub mod log;
 pub mod meta;
 pub mod owner;
+pub mod prefetch;
 pub mod protocol;
 pub mod racks;
 pub mod reconcile;

@@ -1,12 +1,6 @@
-//! Asking the processor for memory before it is needed.
-//!
-//! A lane visits each of its topics only every few dozen milliseconds, and by then none of it is in a cache. Following a
-//! chain of pointers takes a trip to memory for each link, while lines that are asked for together arrive together. Nothing
-//! here reads or changes a value, so a wrong address costs only time. See `journal/flat-path.md`.
+//! The passes in which a batch of work is [prefetched](ledger::prefetch).
 
-use std::collections::VecDeque;
-
-const LINE_BYTES: usize = 64;
+pub use ledger::prefetch::*;
 
 /// One walk over a batch of work. Each follows the pointers that the one before has fetched, so the whole batch waits for
 /// memory only once for each pass.
@@ -27,43 +21,4 @@ pub enum Pass {
 impl Pass {
     /// In their order.
     pub const ALL: [Self; 5] = [Self::Shard, Self::Lists, Self::Topic, Self::Parties, Self::Details];
-}
-
-/// Asks for all of a value, but for nothing that it points to.
-#[inline]
-pub fn prefetch<T>(value: *const T) {
-    let line_at = |offset| branches::prefetch_read_data::<u8, 0>(value.cast::<u8>().wrapping_add(offset));
-    for line in 0..size_of::<T>().div_ceil(LINE_BYTES) {
-        line_at(line * LINE_BYTES);
-    }
-    line_at(size_of::<T>().saturating_sub(1));
-}
-
-/// Asks for what is in a box, if there is one.
-#[inline]
-pub fn prefetch_boxed<T>(boxed: &Option<Box<T>>) {
-    if let Some(value) = boxed.as_deref() {
-        prefetch(value);
-    }
-}
-
-/// Asks for a list's last item, and for the room behind it.
-#[inline]
-pub fn prefetch_end<T>(items: &[T]) {
-    prefetch(items.as_ptr().wrapping_add(items.len().saturating_sub(1)).cast::<[T; 2]>());
-}
-
-/// The same for a queue.
-#[inline]
-pub fn prefetch_back<T>(queue: &VecDeque<T>) {
-    let (front, back) = queue.as_slices();
-    prefetch_end(if back.is_empty() { front } else { back });
-}
-
-/// Has a queue that is empty begin again at the start of its memory, so that a short one stays on one line.
-#[inline]
-pub fn rewind_if_empty<T>(queue: &mut VecDeque<T>) {
-    if queue.is_empty() {
-        queue.clear();
-    }
 }

@@ -109,6 +109,19 @@ impl ShardLog {
         assert!(self.closed.last().is_none_or(|last| last.id < self.open().id));
     }
 
+    /// Asks for the memory that the log's own fields point to, and that an append, a flush or a confirmation will need.
+    #[inline]
+    pub fn prefetch_queues(&self) {
+        self.writer.prefetch_queues();
+    }
+
+    /// Asks for what an append to `ledger` needs besides. With `None` it is what the next confirmation needs, and the
+    /// queues should have been fetched first.
+    #[inline]
+    pub fn prefetch_ledger(&self, ledger: Option<LedgerId>) {
+        self.writer.prefetch_ledger(ledger);
+    }
+
     /// Queues everything that is due. Call it after any other method.
     pub fn flush(&mut self, env: &mut Env, events: &mut Vec<LogEvent>) {
         self.roller.flush(&self.writer, env);

@@ -8,12 +8,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use probe::Bug;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::streams::{Pace, Parcel, StreamId};
 use super::{Env, Health};
 use crate::log::{LogEvent, Ticket};
+use crate::prefetch::{prefetch, prefetch_back, prefetch_end, rewind_if_empty};
 use crate::protocol::Hold;
 use crate::{
     AppendTime, Entry, EntryId, EntryRef, Epoch, Extent, Key, LedgerId, OpenGeneration, Payload, Position,
@@ -72,7 +72,8 @@ pub(super) struct Writer {
     never_sent: Ticket,
     /// What the entries that leave now are dated. It stands still while the clock is behind it.
     time: AppendTime,
-    ledgers: FxHashMap<LedgerId, Ledger>,
+    /// By ID, up to the highest that has been written. A shard gives its IDs out from 0, and uses them again.
+    ledgers: Vec<Ledger>,
     unannounced: Vec<LedgerId>,
     confirmed: Extent,
     announced_bytes: u64,
@@ -125,7 +126,10 @@ impl Writer {
 
     #[inline]
     pub fn append(&mut self, ledger: LedgerId, payload: Payload) -> Ticket {
-        let next_entry = &mut self.ledgers.entry(ledger).or_default().next_entry;
+        if self.ledgers.len() <= ledger.0 as usize {
+            self.ledgers.resize_with(ledger.0 as usize + 1, Ledger::default);
+        }
+        let next_entry = &mut self.ledgers[ledger.0 as usize].next_entry;
         let id = std::mem::replace(next_entry, *next_entry + 1);
         self.pending_bytes += unconfirmed_weight(payload.bytes.len());
         self.push(Some(Entry { ledger, id, payload }))
@@ -261,8 +265,8 @@ impl Writer {
     fn take_unannounced(&mut self) -> Vec<(LedgerId, Extent)> {
         self.unannounced_since = None;
         self.announced_bytes = self.confirmed.bytes;
-        let end_of = |id| {
-            let ledger = self.ledgers.get_mut(&id).expect("a ledger with a confirmed end exists");
+        let end_of = |id: LedgerId| {
+            let ledger = &mut self.ledgers[id.0 as usize];
             ledger.is_unannounced = false;
             (id, ledger.confirmed_end)
         };
@@ -302,7 +306,7 @@ impl Writer {
                 events.push(LogEvent::Passed(ticket));
                 continue;
             };
-            let state = self.ledgers.get_mut(&ledger).expect("an entry's ledger exists");
+            let state = &mut self.ledgers[ledger.0 as usize];
             assert_eq!(state.confirmed_end.entries, id, "entries are confirmed in order");
             state.confirmed_end.push(&payload);
             if !std::mem::replace(&mut state.is_unannounced, true) {
@@ -313,6 +317,7 @@ impl Writer {
             let position = Position { generation: self.generation.id, entry: id };
             events.push(LogEvent::Confirmed { ticket, ledger, position, payload });
         }
+        rewind_if_empty(&mut self.pending);
     }
 
     fn is_quorum(&self, write_set: SeatSet, seats: SeatSet) -> bool {
@@ -363,8 +368,25 @@ impl Writer {
 
     /// Where each ledger ends if the generation is closed now.
     pub fn confirmed_ends(&self) -> BTreeMap<LedgerId, Extent> {
-        let written = self.ledgers.iter().filter(|(_, ledger)| ledger.confirmed_end.entries > 0);
-        written.map(|(&id, ledger)| (id, ledger.confirmed_end)).collect()
+        let written = (0..).zip(&self.ledgers).filter(|(_, ledger)| ledger.confirmed_end.entries > 0);
+        written.map(|(id, ledger)| (LedgerId(id), ledger.confirmed_end)).collect()
+    }
+
+    #[inline]
+    pub fn prefetch_queues(&self) {
+        prefetch(self.pending.as_slices().0.as_ptr());
+        prefetch_back(&self.pending);
+        prefetch_end(&self.unannounced);
+        // The state ledger, and all the topics of a small shard.
+        prefetch(self.ledgers.as_ptr().cast::<[Ledger; 6]>());
+    }
+
+    #[inline]
+    pub fn prefetch_ledger(&self, ledger: Option<LedgerId>) {
+        let oldest = || Some(self.pending.front()?.entry.as_ref()?.ledger);
+        if let Some(ledger) = ledger.or_else(oldest) {
+            prefetch(self.ledgers.as_ptr().wrapping_add(ledger.0 as usize));
+        }
     }
 
     pub fn key(&self) -> Key {
@@ -398,7 +420,7 @@ impl Writer {
         let mut confirmed = Extent::default();
         let mut unconfirmed = 0;
         let mut news = 0;
-        for ledger in self.ledgers.values() {
+        for ledger in &self.ledgers {
             confirmed.entries += ledger.confirmed_end.entries;
             confirmed.bytes += ledger.confirmed_end.bytes;
             unconfirmed += ledger.next_entry - ledger.confirmed_end.entries;
