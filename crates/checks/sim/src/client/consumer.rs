@@ -76,6 +76,8 @@ pub struct Consumer {
     /// Its last cumulative ack on this attachment, unless it has asked for redelivery.
     acked_through: (i64, i64),
     is_seeking: bool,
+    /// The cumulative ack for which Java's client has dropped a chunk of the message that is arriving.
+    chunk_dropped_below: Option<(i64, i64)>,
     /// The seek of a reader, which is owed the message that it names only once it hears of success.
     unconfirmed_seek: Option<u64>,
     is_winding_down: bool,
@@ -111,6 +113,7 @@ impl Consumer {
             bookmark: None,
             acked_through: (-1, -1),
             is_seeking: false,
+            chunk_dropped_below: None,
             unconfirmed_seek: None,
             is_winding_down: false,
         }
@@ -230,8 +233,16 @@ impl Consumer {
             probe::reached("client: discards a delivery from before its rewind");
             return self.refund(session, unacked.count_ones());
         }
+        self.chunk_dropped_below.take_if(|_| metadata.chunk.is_none_or(|chunk| chunk.index == 0));
         if is_early_chunk(&metadata) {
             return self.on_early_chunk(session, id);
+        }
+        if let Some(acked) = self.chunk_dropped_below.take() {
+            ensure!(
+                (id.ledger, id.entry) <= acked,
+                NeverLost,
+                "Java's client would throw away a chunk of {id:?}, since it has acked {acked:?}"
+            );
         }
         let held = Held { id, messages, unacked, publish_time: metadata.publish_time };
         self.queue.push_back(held);
@@ -249,12 +260,9 @@ impl Consumer {
 
     /// Clients give its permit back at once, and ack it if the rest is long in coming.
     fn on_early_chunk(&mut self, session: &mut Session, id: MessageId) {
-        ensure!(
-            session.links.kind != Kind::Java || (id.ledger, id.entry) > self.acked_through,
-            NeverLost,
-            "Java's client would throw away the chunk {id:?}, since it has acked {:?}",
-            self.acked_through
-        );
+        if session.links.kind == Kind::Java && (id.ledger, id.entry) <= self.acked_through {
+            self.chunk_dropped_below = Some(self.acked_through);
+        }
         if self.plan.subscription.is_some() && session.dice.chance(self.plan.habits.skip) {
             let ids = vec![AckId::new(id.ledger, id.entry)];
             session.send(Ack { consumer_id: session.id, ids, ..Default::default() });
