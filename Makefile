@@ -122,11 +122,6 @@ example: build
 drills: build
 	cargo run --release --locked -p drills -- $(DRILLS)
 
-## Find the highest rate within the latency gate, and print it for each server core.
-bench: build
-	@scripts/provide python3
-	@scripts/bench headline
-
 ## Have the official Java client check every promise under one workload: make audit WORKLOAD=broker-crash.
 WORKLOAD ?= smoke
 audit: build
@@ -163,8 +158,9 @@ calls: build
 		'$(CURDIR)/target/release/ledgerline cluster init' tools/peers/pulsar/init
 
 ## Put Ledgerline, Kafka and NATS under the same load. It wants a quiet machine with 32 cores.
-SERVER_CPUS ?= 0-7
-CLIENT_CPUS ?= 8-31
+SERVER_CORES = $(shell cores=$$(nproc); echo $$((cores < 16 ? (cores + 1) / 2 : 8)))
+SERVER_CPUS ?= 0-$(shell echo $$(($(SERVER_CORES) - 1)))
+CLIENT_CPUS ?= $(SERVER_CORES)-$(shell echo $$(($$(nproc) - 1)))
 peers: build
 	@scripts/provide java go python3
 	rm -rf target/peers
@@ -172,9 +168,11 @@ peers: build
 		target/release/ledgerline target/peers $(SERVER_CPUS) $(CLIENT_CPUS) --tools target/tools/peers
 
 ## Time Ledgerline against the least that any durable broker must do. It wants a quiet machine with 32 cores.
-yardstick: build
+bench: build
 	@scripts/provide python3
 	tools/yardstick/ratio target/release/ledgerline --server-cpus $(SERVER_CPUS) --client-cpus $(CLIENT_CPUS)
+
+yardstick: bench
 
 ## Draw the plots of journal/measurements.md again.
 plots:

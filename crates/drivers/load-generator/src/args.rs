@@ -82,6 +82,9 @@ pub struct Workload {
     /// The Zipf exponent of the topics' popularity; 0 is even
     #[arg(long, default_value_t = 0.7, help_heading = "Traffic")]
     pub zipf: f64,
+    /// Deal that popularity out afresh at each step
+    #[arg(long, help_heading = "Traffic")]
+    pub move_hot_topics: bool,
     /// Each topic gets one, and the rest go by traffic [default: 2.58 for each topic]
     #[arg(long, help_heading = "Traffic")]
     pub producers: Option<usize>,

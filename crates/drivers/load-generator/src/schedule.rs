@@ -4,6 +4,7 @@
 use anyhow::{Result, ensure};
 use pulsar_client::clock::{Nanos, SECOND};
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 use rand_distr::weighted::WeightedAliasIndex;
@@ -47,7 +48,11 @@ impl Step {
 pub struct Schedule {
     rng: SmallRng,
     producers: WeightedAliasIndex<f64>,
+    /// Each topic's share of the whole workload, and the number of its producers.
+    topics: (Vec<f64>, Vec<u32>),
     share: f64,
+    /// Whether the shares are dealt out afresh at each step.
+    moves_hot_topics: bool,
     /// Those not yet over, the present one last.
     steps: Vec<Step>,
     /// Seconds from the start of the run to the next message.
@@ -55,12 +60,14 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// `shares` has each producer's share of the whole workload.
-    pub fn new(steps: &[Step], shares: Vec<f64>, seed: u64) -> Self {
+    /// `topics` has each topic's share of the whole workload, and the number of its producers.
+    pub fn new(steps: &[Step], topics: (Vec<f64>, Vec<u32>), moves_hot_topics: bool, seed: u64) -> Self {
         let mut schedule = Self {
             rng: SmallRng::seed_from_u64(seed),
-            share: shares.iter().sum(),
-            producers: WeightedAliasIndex::new(shares).expect("a thread has a producer with traffic"),
+            share: topics.0.iter().sum(),
+            producers: weigh_producers(&topics),
+            topics,
+            moves_hot_topics,
             steps: steps.iter().rev().copied().collect(),
             next: 0.0,
         };
@@ -93,8 +100,19 @@ impl Schedule {
             // The process has no memory, so it may start afresh at the edge.
             self.next = step.until as f64;
             self.steps.pop();
+            if self.moves_hot_topics {
+                self.topics.0.shuffle(&mut self.rng);
+                self.producers = weigh_producers(&self.topics);
+            }
         }
     }
+}
+
+fn weigh_producers((shares, producers): &(Vec<f64>, Vec<u32>)) -> WeightedAliasIndex<f64> {
+    let of_topic =
+        |(share, &count): (&f64, &u32)| std::iter::repeat_n(share / f64::from(count), count as usize);
+    let weights = shares.iter().zip(producers).flat_map(of_topic).collect();
+    WeightedAliasIndex::new(weights).expect("a thread has a producer with traffic")
 }
 
 #[cfg(test)]
@@ -107,7 +125,7 @@ mod tests {
         let workload = workload("--rate 40000 --warmup 1 --duration 3 --step 3:80000 --step 2:0");
         let steps = Step::of(&workload).unwrap();
         assert_eq!(Vec::from_iter(steps.iter().map(|step| step.timed)), [false, true, true, true]);
-        let mut schedule = Schedule::new(&steps, vec![0.375, 0.125], 1);
+        let mut schedule = Schedule::new(&steps, (vec![0.375, 0.125], vec![1, 1]), false, 1);
         let (mut by_second, mut by_producer) = ([0; 4], [0; 2]);
         while let Some(due) = schedule.peek() {
             by_second[(due / SECOND) as usize] += 1;
@@ -116,5 +134,18 @@ mod tests {
         let thousands = |count: i32| (count + 500) / 1000;
         assert_eq!(by_second.map(thousands), [20, 20, 0, 40]);
         assert_eq!(by_producer.map(thousands), [60, 20]);
+    }
+
+    #[test]
+    fn hot_topics_move_at_the_steps_only_if_that_is_asked() {
+        let steps =
+            Step::of(&workload("--rate 100 --warmup 1 --duration 3 --step 2:300 --step 3:100")).unwrap();
+        for (moves, expected) in [(false, 1), (true, 4)] {
+            let mut shares = vec![0.0; 1000];
+            shares[0] = 1.0;
+            let mut schedule = Schedule::new(&steps, (shares, vec![1; 1000]), moves, 1);
+            let senders = std::iter::from_fn(|| schedule.peek().map(|_| schedule.pop())).take(550);
+            assert_eq!(std::collections::BTreeSet::from_iter(senders).len(), expected);
+        }
     }
 }

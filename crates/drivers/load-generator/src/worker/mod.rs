@@ -83,16 +83,14 @@ impl<'a> Worker<'a> {
             last_receipt: 0,
             last_delivery: vec![0; subscriptions],
         });
-        let shares = part.topics.iter().flat_map(|topic| {
-            std::iter::repeat_n(topic.share / f64::from(topic.producers), topic.producers as usize)
-        });
+        let shares = part.topics.iter().map(|topic| (topic.share, topic.producers));
         let seed = workload.seed << 32 | u64::from(part.topics[0].number);
         let mut worker = Self {
             shared,
             client: Client::new(shared.service_url, shared.settings, shared.clock)?,
             recorder: Recorder::new(&plan.steps, &shared.timeline),
             payloads: Payloads::new(),
-            schedule: Schedule::new(&plan.steps, shares.collect(), seed),
+            schedule: Schedule::new(&plan.steps, shares.collect(), workload.move_hot_topics, seed),
             share: part.share(),
             start: None,
             now: 0,
