@@ -23,9 +23,10 @@ To hold an eviction back until a ping is answered only narrows the race, since t
 and was refused too. The client doubles its wait at each failure, so its outage grew by 24 to 37 s. Any failed attach makes the client hold its sends, so an ignored send now counts only against the attach that it meets, and the next
 to come on its connection. `ordinary_strays_cost_java_no_attach_after_an_outage` shows it.
 
-**Cost.** One more attach for a Java producer whose topic returns to a lane at which it once had a send ignored, whose very first send crosses an eviction, or that sends twins just after it has reconnected.
+**Cost.** One more attach for a Java producer whose topic returns to a lane that ignored a send which it wrote just as it read its eviction, whose very first send crosses an eviction, or that sends twins just after it has reconnected.
 That comes 100 ms later as a rule. But a producer that returns to such a lane at the end of an outage waits a whole step of its backoff, which can double the outage, by a minute at most.
-Only their age tells its old sends from early ones, and to trust that would lose messages of a client that stalls (`known_issue_ordinary_strays_cost_java_no_attach_when_it_returns_from_another_lane`).
+At first any ignored send cost that, since only its age told it from an early one, and to trust that would lose messages of a client that stalls. Now a ping goes just *before* the eviction, and what precedes the pong cannot be early
+(`ordinary_strays_cost_java_no_attach_when_it_returns_from_another_lane`). A ping behind the eviction would spare a few more, but a lost packet could delay it past an early send.
 An exclusive producer is also more likely to lose its topic to a standby, which wins most such races anyway.
 The watch takes eight bytes for each unread receipt, and for 32 sends at least. It assumes that a client which answers a ping runs its queued tasks within five seconds.
 

@@ -216,10 +216,23 @@ impl Connections {
         }
     }
 
+    /// Call it just before a client is told of an eviction.
+    pub(crate) fn on_eviction(&mut self, address: Address, events: &mut impl Events) {
+        if let Some(connection) = self.by_client.get_mut(&address.client) {
+            connection.absent_producers.on_eviction(address.attachment, || {
+                events.ping(address.client);
+                connection.pings_sent.0 += 1;
+                connection.pings_sent
+            });
+        }
+    }
+
     /// Notes that a send has been dropped, because its producer is not attached.
     pub(crate) fn on_stray_send(&mut self, producer: Address, sequence_id: u64) {
-        if let Some(Connection { absent_producers, client, .. }) = self.by_client.get_mut(&producer.client) {
-            absent_producers.on_stray_send(producer.attachment, sequence_id, client);
+        if let Some(Connection { absent_producers, client, pings_answered, .. }) =
+            self.by_client.get_mut(&producer.client)
+        {
+            absent_producers.on_stray_send(producer.attachment, sequence_id, *pings_answered, client);
         }
     }
 

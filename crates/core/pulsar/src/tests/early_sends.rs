@@ -134,9 +134,18 @@ fn ordinary_strays_cost_java_no_attach_after_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "it is refused once more")]
-fn known_issue_ordinary_strays_cost_java_no_attach_when_it_returns_from_another_lane() {
-    assert_eq!(error_in(&with_a_stray().ask(A, attach(2))), None, "it is refused once more");
+fn ordinary_strays_cost_java_no_attach_when_it_returns_from_another_lane() {
+    let mut rig = with_a_stray();
+    assert_eq!(error_in(&rig.ask(A, attach(2))), None, "it is refused once more");
+    assert_eq!(write(&mut rig, [1, 2]), (vec![1, 2], false));
+}
+
+#[test]
+fn a_stray_that_may_follow_the_eviction_still_costs_that_attach() {
+    let mut rig = with_a_stray();
+    rig.pong(A);
+    rig.tell(A, send("p", 2));
+    assert_eq!(error_in(&rig.ask(A, attach(2))), Some(ServerError::ServiceNotReady));
 }
 
 #[test]

@@ -6,11 +6,12 @@
 //!
 //! It then writes new sends at once, and again when its attach is answered. An attach whose sends have begun is refused,
 //! after which the client waits. One whose sends may yet cross the answer is watched (`deduplication/quirks/early_sends.rs`).
+//! A ping goes before each eviction, so a send that comes before its answer is known to be no such send.
 
 use std::collections::BTreeMap;
 
 use super::client::Client;
-use crate::api::Attachment;
+use crate::api::{Attachment, PingNumber};
 
 /// So many producers of one connection are remembered.
 const ABSENT_MAX: usize = 4096;
@@ -22,10 +23,19 @@ struct Absence {
     sent_at: Option<u64>,
     /// Whether that attachment had been paused.
     was_paused: bool,
-    /// The sequence ID of the first send that has been dropped since its last attach but one.
-    stray: Option<u64>,
-    /// That of the first since its last attach.
-    new_stray: Option<u64>,
+    /// The ping that went just before its eviction.
+    ping: Option<PingNumber>,
+    /// The sends that have been dropped since its last attach but one.
+    strays: Option<Strays>,
+    /// Those since its last attach.
+    new_strays: Option<Strays>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Strays {
+    first_sequence_id: u64,
+    /// Whether the client wrote them all before it had read the eviction.
+    precede_eviction: bool,
 }
 
 /// Whether a producer that asks to attach has waited for the answer.
@@ -74,18 +84,35 @@ impl AbsentProducers {
         }
     }
 
+    /// A producer is about to be told of its eviction. `ping` sends a ping first, if sends may be on their way.
+    pub fn on_eviction(&mut self, producer: Attachment, ping: impl FnOnce() -> PingNumber) {
+        if let Some(absence) = self.0.get_mut(&producer).filter(|absence| absence.sent_at.is_some()) {
+            absence.ping.get_or_insert_with(ping);
+        }
+    }
+
     /// A send has been dropped, because its producer is not attached.
-    pub fn on_stray_send(&mut self, producer: Attachment, sequence_id: u64, client: &Client) {
+    pub fn on_stray_send(
+        &mut self,
+        producer: Attachment,
+        sequence_id: u64,
+        answered: PingNumber,
+        client: &Client,
+    ) {
         if let Some(absence) = self.absence(producer, client) {
-            absence.stray.get_or_insert(sequence_id);
-            absence.new_stray.get_or_insert(sequence_id);
+            for strays in [&mut absence.strays, &mut absence.new_strays] {
+                let first = Strays { first_sequence_id: sequence_id, precede_eviction: true };
+                strays.get_or_insert(first).precede_eviction &=
+                    absence.ping.is_some_and(|ping| answered < ping);
+            }
         }
     }
 
     pub fn on_attach(&mut self, producer: Attachment) {
         if let Some(absence) = self.0.get_mut(&producer) {
             // An earlier attach has failed, whatever the reason, and after that a client waits for its next answer.
-            absence.stray = absence.new_stray.take();
+            absence.strays = absence.new_strays.take();
+            absence.ping = None;
         }
     }
 
@@ -98,10 +125,11 @@ impl AbsentProducers {
     /// stalled until now. One that was paused is trusted, or each of its twins would cost an attach.
     pub fn take_patience(&mut self, producer: Attachment, reconnections: u64, client: &Client) -> Patience {
         let absence = self.0.remove(&producer).unwrap_or_default();
+        let may_have_sent_early = absence.strays.is_some_and(|strays| !strays.precede_eviction);
         match reconnections.checked_sub(1).filter(|_| client.sends_before_answer()) {
-            Some(last) if absence.sent_at != Some(last) && absence.stray.is_some() => Patience::Lost,
+            Some(last) if absence.sent_at != Some(last) && may_have_sent_early => Patience::Lost,
             Some(last) if absence.sent_at != Some(last) || !absence.was_paused => {
-                Patience::Doubtful { stray: absence.stray }
+                Patience::Doubtful { stray: absence.strays.map(|strays| strays.first_sequence_id) }
             }
             Some(_) | None => Patience::Certain,
         }

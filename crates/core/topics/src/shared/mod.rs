@@ -227,6 +227,7 @@ impl Shared {
         if self.connections.client(address.client).ignores_eviction_of(address.attachment) {
             self.hang_up.push(address.client);
         } else {
+            self.connections.on_eviction(address, events);
             events.emit(address, Event::Evicted(next_address));
         }
     }
