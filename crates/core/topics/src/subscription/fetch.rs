@@ -138,6 +138,11 @@ impl Fetcher {
         has_entered
     }
 
+    /// Whether a read waits for its turn, or for its answer.
+    pub fn is_busy(&self) -> bool {
+        self.read.is_some() || self.background.is_some()
+    }
+
     /// Whether this is its read.
     pub fn awaits(&self, id: ReadId) -> bool {
         self.read.is_some_and(|(read, _)| read == id)

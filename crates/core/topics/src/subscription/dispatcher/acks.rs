@@ -124,7 +124,6 @@ impl Dispatcher {
             self.sharing.restart();
             self.next = 0;
             self.delayed_end = 0;
-            self.stall = None;
         }
         let borrowers: BTreeSet<Handle> =
             gone.iter().filter(|each| each.unacked > 0).map(|each| each.handle).collect();

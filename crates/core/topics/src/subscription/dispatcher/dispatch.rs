@@ -43,9 +43,6 @@ impl Dispatcher {
         if parts.consumers.iter().any(|consumer| consumer.has_refused_all) {
             round.steps += self.take_back_refused(parts) / VISITS_PER_STEP;
         }
-        if self.stall.is_some() {
-            self.review_stall(parts, round);
-        }
         let may_send = !is_quiet(parts, round) && !is_any_leaving && !self.waits_for_renewal(parts, round);
         if !(may_send && self.send_flat(parts, round)) {
             self.dispatch_in_full(may_send, parts, round);
@@ -76,6 +73,9 @@ impl Dispatcher {
                 self.send_new(parts, round);
                 // Some that have only just been held back may be due already.
                 self.send_due(parts, round);
+                if self.stall.is_some() {
+                    self.send_forgotten(parts, round);
+                }
             }
             self.read_for_parcels(parts, round);
         }
@@ -210,12 +210,15 @@ impl Dispatcher {
             if !self.has_room_for_gap(parts, offset, round) {
                 return;
             }
-            let is_forgetting = self.stall.as_ref().is_some_and(|stall| !stall.slots.is_empty());
-            if is_forgetting && self.postponed.rest_from(offset).is_some() {
+            let stall = self.stall.as_ref().filter(|stall| stall.is_forgetting());
+            if stall
+                .is_some_and(|it| it.halted_at == Some(offset) || self.postponed.rest_from(offset).is_some())
+            {
                 return;
             } else if parts.consumers.are_shared()
-                && let Some(end) = self.skip_placed(offset, round)
+                && let Some(end) = self.skip_postponed(offset, round)
             {
+                self.delayed_end = end;
                 self.next = end;
                 continue;
             }
@@ -224,7 +227,8 @@ impl Dispatcher {
                 return;
             };
             if entry.summary.deliver_at > WallTime(0) {
-                if is_forgetting {
+                if let Some(stall) = self.stall.as_mut().filter(|stall| stall.is_forgetting()) {
+                    stall.halted_at = Some(offset);
                     return;
                 }
                 self.delayed_end = offset + 1;
@@ -234,16 +238,6 @@ impl Dispatcher {
             }
             self.place(parts, anyone, offset, &entry, round);
         }
-    }
-
-    /// Passes, unread, the entries at `offset` that have their place already. Returns their end, if there are any.
-    #[inline]
-    fn skip_placed(&mut self, offset: Offset, round: &mut Round<impl Log, impl Events>) -> Option<Offset> {
-        if self.stall.is_some() && self.sharing.is_pending(offset) {
-            round.steps += 1;
-            return Some(offset + 1);
-        }
-        self.skip_postponed(offset, round).inspect(|&end| self.delayed_end = end)
     }
 
     /// Sends, parks, delays or acks an entry that has just been read. `anyone` could take it if it had no key.

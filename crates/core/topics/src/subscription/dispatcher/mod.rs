@@ -73,7 +73,9 @@ impl Dispatcher {
         self.next = 0;
         self.began_at = 0;
         self.delayed_end = 0;
-        self.stall = None;
+        if let Some(stall) = &mut self.stall {
+            stall.restart();
+        }
     }
 
     #[inline]
@@ -138,7 +140,7 @@ impl Dispatcher {
         self.delays.as_ref().map(|delays| delays.charged())
     }
 
-    /// Its reads: one for the entries in their order, one for the delayed ones, and one for passed chunks.
+    /// Its reads: one for the entries in their order, and one each for delayed ones, passed chunks and forgotten keys.
     pub fn fetchers(&self) -> impl Iterator<Item = &Fetcher> {
         let chunks = self.chunks.as_ref().map(|chunks| &chunks.fetcher);
         self.fetcher
@@ -146,6 +148,7 @@ impl Dispatcher {
             .into_iter()
             .chain(self.delays.as_ref().map(|delays| &delays.fetcher))
             .chain(chunks)
+            .chain(self.stall.as_ref().map(|stall| &stall.fetcher))
     }
 
     /// The same, to be changed.
@@ -156,6 +159,7 @@ impl Dispatcher {
             .into_iter()
             .chain(self.delays.as_mut().map(|delays| &mut delays.fetcher))
             .chain(chunks)
+            .chain(self.stall.as_mut().map(|stall| &mut stall.fetcher))
     }
 
     /// The oldest entry that may still have to be sent.
@@ -166,8 +170,7 @@ impl Dispatcher {
         }
         let parked = self.sharing.next_parked(0).map(|(offset, _)| offset);
         let due = self.delays.as_ref().and_then(|delays| delays.oldest_due());
-        let forgotten =
-            self.stall.as_ref().filter(|it| !it.slots.is_empty()).map(|it| cursor.next_unacked(it.from));
+        let forgotten = self.stall.as_ref().and_then(|stall| Some(cursor.next_unacked(stall.oldest()?)));
         parked.into_iter().chain(due).chain(forgotten).min().unwrap_or_else(|| cursor.next_unacked(self.next))
     }
 
@@ -205,9 +208,10 @@ impl Dispatcher {
         times.into_iter().flatten().min()
     }
 
-    /// Forgets where chunks are, when no consumer is left. Their read must have been given up.
+    /// Forgets where chunks and forgotten keys are, when no consumer is left. Their reads must have been given up.
     pub(super) fn drop_chunks(&mut self, cursor: &Cursor) {
         self.chunks = None;
+        self.stall = None;
         self.update_charges(cursor);
     }
 
