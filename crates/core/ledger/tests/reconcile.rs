@@ -452,3 +452,26 @@ fn a_node_that_names_no_rack_is_no_target_and_one_that_is_relabelled_hands_a_sea
         assert!(matches!(&planned.repairs[..], [Repair { seat: 1 | 2, target }] if target.node == "c2"));
     }
 }
+
+#[test]
+fn a_striped_drain_ends_although_the_only_nodes_that_could_take_its_seat_have_one() {
+    let replication = Replication::new(5, 3, 2).unwrap();
+    let mut roster = roster(&["a1", "a2", "a3", "a4", "b1", "b2", "c1"]);
+    let draining = StorageRecord { state: StorageState::Draining, ..roster.record("b1").unwrap().clone() };
+    roster.set_record(START, "b1".into(), draining);
+    for seed in 0..20 {
+        let (mut closed, rng) =
+            (closed(&["a1", "a2", "b1", "c1", "b2"], 1), &mut SmallRng::seed_from_u64(seed));
+        for _ in 0..4 {
+            let planner = &roster.planner_of(&closed).unwrap().node;
+            let Some(planned) = plan(&closed, planner, &roster, replication, rng) else { break };
+            assert_eq!(plan(&planned, planner, &roster, replication, rng), None, "the plan stands");
+            let Repair { seat, target } = &planned.repairs[0];
+            closed = reconcile::settle(&planned, Revision(1), target, seats(&[*seat]), &roster, replication)
+                .unwrap();
+            let is_outside = |seat: usize| !closed.seats[seat].as_ref().unwrap().node.starts_with('a');
+            assert!(replication.write_sets().all(|set| set.iter().any(is_outside)), "{closed:?}");
+        }
+        assert!(closed.named().all(|holder| holder.node != "b1"), "{closed:?}");
+    }
+}

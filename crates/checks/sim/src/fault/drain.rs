@@ -32,9 +32,7 @@ impl World {
             self.apply(Act::SetState(node, StorageState::Draining));
         }
         let (open, closed) = at_once(seats::count(&self.metadata.store, &name));
-        let fixed =
-            self.closed_generations().filter(|(_, it)| self.holds_last_copy_outside_a_rack(node, it)).count();
-        if !self.can_do_without(node) || (open == 0 && closed > 0 && closed == fixed) {
+        if !self.can_do_without(node) {
             self.nemesis.drained = None;
             self.apply(Act::SetState(node, StorageState::Active));
             return None;

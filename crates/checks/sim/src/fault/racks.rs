@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledger::{ClosedGeneration, SeatSet, StorageState};
+use ledger::StorageState;
 
 use crate::check::Promise;
 use crate::env::Event;
@@ -79,28 +79,6 @@ impl World {
         let limit = (replication.ack_quorum() - 1) * (seats / replication.write_quorum());
         let racks = sizes.iter().filter(|(rack, _)| rack.is_some());
         racks.map(|(_, &size)| size.min(limit)).sum::<usize>() >= seats
-    }
-
-    /// Whether this node's seat could move only by leaving a write set in one rack. A known issue, with striping.
-    pub fn holds_last_copy_outside_a_rack(&self, node: usize, closed: &ClosedGeneration) -> bool {
-        let seat_of = |number: usize| {
-            let name = Host::Storage(number).name();
-            closed.seats.iter().position(|seat| seat.as_ref().is_some_and(|holder| holder.node == name))
-        };
-        let replication = self.scenario.settings.replication.for_seats(closed.seats.len());
-        let is_striped = closed.seats.len() > replication.write_quorum();
-        let Some(seat) = seat_of(node).filter(|_| is_striped && self.has_enough_racks()) else {
-            return false;
-        };
-        let others = || self.storage.iter().filter(|other| other.number != node && other.rack.is_some());
-        let mut takers =
-            others().filter(|it| seat_of(it.number).is_none() && self.nemesis.lost != Some(it.number));
-        takers.all(|taker| {
-            let beside =
-                others().filter(|other| other.rack == taker.rack).filter_map(|other| seat_of(other.number));
-            let in_its_rack: SeatSet = beside.chain([seat]).collect();
-            replication.write_sets().any(|set| set.contains(seat) && set.without(in_its_rack).is_empty())
-        })
     }
 
     /// The promise is checked from the start, for as long as every broker must know that it holds.

@@ -42,6 +42,9 @@ pub fn plan(
         planned
             .repairs
             .extend(repair.inspect(|_| probe::reached("reconcile: a seat is to move to another rack")));
+    } else if planned.repairs.is_empty() {
+        let repair = Outlook::new(&planned, roster, replication).make_way(rng);
+        planned.repairs.extend(repair);
     }
     (planned != *closed).then_some(planned)
 }

@@ -59,6 +59,32 @@ impl<'a> Outlook<'a> {
         draw(choices.filter(helps).collect(), rng)
     }
 
+    /// For a draining holder's seat that no node can take: the move of another seat, whose holder could then take it.
+    pub(super) fn make_way(&self, rng: &mut impl RngExt) -> Option<Repair> {
+        self.stuck_seats().next()?;
+        let choices = (0..self.racks.len()).flat_map(|seat| self.choices(seat));
+        draw(choices.filter(|choice| self.makes_way(&choice.repair)).collect(), rng)
+    }
+
+    /// The draining holder must still run, since until it is replaced it may have the only copy outside some rack.
+    fn stuck_seats(&self) -> impl Iterator<Item = usize> {
+        let is_draining = |holder: &Holder| self.roster.is_leaving(holder) && self.roster.is_readable(holder);
+        (0..self.racks.len()).filter(move |&seat| {
+            self.closed.seats[seat].as_ref().is_some_and(is_draining) && self.choices(seat).next().is_none()
+        })
+    }
+
+    fn makes_way(&self, repair: &Repair) -> bool {
+        let Some(holder) = &self.closed.seats[repair.seat] else { return false };
+        self.stuck_seats().any(|stuck| {
+            let mut moved = self.closed.clone();
+            moved.repairs.clear();
+            moved.seats[repair.seat] = Some(repair.target.clone());
+            let then = Outlook::new(&moved, self.roster, self.replication);
+            then.choices(stuck).any(|choice| choice.repair.target == *holder)
+        })
+    }
+
     /// Whether a repair that is under way is still the right one. `is_needed` says that its seat has no lasting holder.
     pub(super) fn is_worthwhile(&self, repair: &Repair, is_needed: bool) -> bool {
         let can_go_on = |(target, presence): (Holder, Presence)| {
@@ -69,7 +95,9 @@ impl<'a> Outlook<'a> {
         }
         let spread = self.spread_with(repair.seat, &repair.target.node);
         match &self.closed.seats[repair.seat] {
-            Some(holder) if !is_needed => spread > self.spread_with(repair.seat, &holder.node),
+            Some(holder) if !is_needed => {
+                spread > self.spread_with(repair.seat, &holder.node) || self.makes_way(repair)
+            }
             _ => self.choices(repair.seat).all(|other| other.merit.0 <= spread),
         }
     }
