@@ -342,11 +342,12 @@ impl Checker {
     pub fn first_owed(&self) -> Option<String> {
         self.subscriptions.iter().find_map(|((index, name), subscription)| {
             let topic = &self.topics[*index];
-            // A trim shows what a backlog limit has skipped, unless a later message's first chunk holds it back.
+            // A trim shows what a backlog limit has skipped, unless a later message's first chunk holds its ledger back.
             let is_held = |ordinal: usize| {
-                let begins_earlier =
-                    |it: &topic::Stored| it.chunks.first().is_some_and(|&first| first < ordinal);
                 let generation = topic.log[ordinal].position.generation;
+                let begins_earlier = |it: &topic::Stored| {
+                    it.chunks.first().is_some_and(|&first| topic.log[first].position.generation <= generation)
+                };
                 topic.log[ordinal..]
                     .iter()
                     .any(|it| it.position.generation > generation && begins_earlier(it))
