@@ -48,6 +48,11 @@ impl Agenda {
     }
 
     #[inline]
+    pub fn is_any_awake(&self) -> bool {
+        !self.awake.as_slice().is_empty()
+    }
+
+    #[inline]
     pub fn next_awake(&mut self) -> Option<LedgerId> {
         self.awake.pop()
     }

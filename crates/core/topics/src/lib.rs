@@ -62,6 +62,7 @@ pub use self::entries::{is_stand_in, position_of};
 pub use self::operations::attach::validate;
 pub use self::operations::invariants::Totals;
 pub use self::operations::prefetch::Errand;
+pub use self::operations::requests::Sequel;
 pub use self::prefetch::{Pass, prefetch};
 pub use self::quirks::SORTING_MAX;
 pub use self::settings::{BudgetTuning, TopicTuning};

@@ -10,6 +10,7 @@ use crate::log::Action;
 use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
 use crate::operations::prefetch::{self, Errand};
+use crate::operations::requests::Sequel;
 use crate::operations::takeover::Phase;
 use crate::operations::{
     attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, handover, invariants, log_events,
@@ -172,13 +173,15 @@ impl Topics {
         handle: Handle,
         request: Request,
         cx: &mut Context<impl Log, impl Events>,
-    ) {
+    ) -> Sequel {
         let shard = self.ready();
         if !shard.is_moving {
-            requests::route(shard, address, handle, request, cx);
-        } else if let Some(request) = requests::put_off_seek(shard, address, handle, request, cx) {
+            return requests::route(shard, address, handle, request, cx);
+        }
+        if let Some(request) = requests::put_off_seek(shard, address, handle, request, cx) {
             requests::route(shard, address, handle, request, cx);
         }
+        Sequel::Flush
     }
 
     /// The same, for a request that has waited to be relayed, and is to wait no more.

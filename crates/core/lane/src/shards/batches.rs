@@ -4,11 +4,14 @@
 //! for a whole batch is [asked for in passes](Pass), before any of it is worked on. See `journal/flat-path.md`.
 
 use ledger::ShardId;
-use ledger::owner::Env;
-use topics::{Address, ClientId, Errand, Events, Pass, Request, Topics, prefetch};
+use ledger::owner::{Env, ShardLog};
+use smallvec::SmallVec;
+use topics::{Address, ClientId, Errand, Events, Pass, Request, prefetch};
 
 use super::Shards;
 use super::gathered::BATCH_MAX;
+use super::owned::{Open, OwnedShard};
+use super::routes::Route;
 
 impl Shards {
     /// Takes a client's request, and carries it out unless it can wait for others.
@@ -31,8 +34,15 @@ impl Shards {
             return;
         }
         let mut requests = self.gathered.take();
-        let routes = requests.iter().filter_map(|&(address, _)| self.routes.get(address));
-        self.prefetch(routes.map(|route| (route.shard, Errand::Request(route.handle))));
+        let mut errands = SmallVec::<[(ShardId, Errand); BATCH_MAX]>::new();
+        for (address, request) in &requests {
+            if let Some(Route { shard, handle }) = self.routes.get(*address) {
+                let is_send = matches!(request, Request::Send(..));
+                errands.push((shard, if is_send { Errand::Send(handle) } else { Errand::Ack(handle) }));
+            }
+        }
+        errands.dedup();
+        self.prefetch(errands.iter().copied());
         for (address, request) in requests.drain(..) {
             self.on_request(address, request, env, out);
         }
@@ -41,24 +51,32 @@ impl Shards {
 
     /// Asks for the memory that the first [`BATCH_MAX`] of these errands will need. It changes nothing.
     pub fn prefetch(&self, errands: impl Iterator<Item = (ShardId, Errand)>) {
-        let mut owners = [None; BATCH_MAX];
-        let mut count = 0;
+        let mut owners = SmallVec::<[(&OwnedShard, Errand); BATCH_MAX]>::new();
         for (shard, errand) in errands.take(BATCH_MAX) {
-            owners[count] =
-                self.table.get(shard).inspect(|&owned| prefetch(owned)).map(|owned| (owned, errand));
-            count += 1;
-        }
-        let mut batch: [Option<(&Topics, Errand)>; BATCH_MAX] = [None; BATCH_MAX];
-        for (place, (owned, errand)) in batch.iter_mut().zip(owners[..count].iter().flatten()) {
-            *place = owned
-                .open()
-                .inspect(|open| prefetch(&raw const *open.log))
-                .map(|open| (&*open.topics, *errand));
-        }
-        for pass in Pass::ALL {
-            for &(topics, errand) in batch[..count].iter().flatten() {
-                topics.prefetch(pass, errand, &self.shared);
+            if let Some(owned) = self.table.get(shard) {
+                prefetch(owned);
+                owners.push((owned, errand));
             }
+        }
+        let batch = || owners.iter().filter_map(|&(owned, errand)| Some((owned.open()?, errand)));
+        // Each is spelled out, so that the compiler makes a short loop of it, of which many rounds are under way at once.
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Shard, errand));
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Lists, errand));
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Topic, errand));
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Parties, errand));
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Details, errand));
+    }
+
+    #[inline(always)]
+    fn prefetch_one(&self, Open { log, topics }: &Open, pass: Pass, errand: Errand) {
+        topics.prefetch(pass, errand, &self.shared);
+        match (errand, pass) {
+            (Errand::Ack(_), _) => {}
+            (_, Pass::Shard) => prefetch::<ShardLog>(&**log),
+            (_, Pass::Lists) => log.prefetch_queues(),
+            (Errand::Send(handle), Pass::Topic) => log.prefetch_ledger(self.shared.ledger_of(handle)),
+            (Errand::Confirmation, Pass::Topic) => log.prefetch_ledger(None),
+            _ => {}
         }
     }
 }

@@ -62,6 +62,12 @@ impl ShardTable {
         self.by_id.iter_mut().flatten().map(|owned| &mut **owned)
     }
 
+    /// For changes that may leave a flush nothing to do, since this touches nothing.
+    #[inline]
+    pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut OwnedShard> {
+        self.by_id.get_mut(shard.0 as usize)?.as_deref_mut()
+    }
+
     /// The shard, with a flush promised.
     #[inline]
     pub fn touch(&mut self, shard: ShardId) -> Option<&mut OwnedShard> {
@@ -142,6 +148,12 @@ impl ShardTable {
     pub fn check_invariants(&self) {
         for owned in self.iter() {
             assert_eq!(owned.is_touched, self.touched.contains(&owned.id), "a flush follows a touch");
+            if let Phase::Serving(open) = &owned.phase {
+                assert!(
+                    owned.is_touched || owned.timer <= open.topics.deadline(),
+                    "no work waits without a timer"
+                );
+            }
             assert_eq!(owned.is_active, self.active.contains(&owned.id), "an active shard is listed");
             assert!(owned.is_active || owned.is_quiet(), "a shard that waits for anything is ticked");
         }

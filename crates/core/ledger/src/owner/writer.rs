@@ -383,9 +383,15 @@ impl Writer {
 
     #[inline]
     pub fn prefetch_ledger(&self, ledger: Option<LedgerId>) {
-        let oldest = || Some(self.pending.front()?.entry.as_ref()?.ledger);
-        if let Some(ledger) = ledger.or_else(oldest) {
-            prefetch(self.ledgers.as_ptr().wrapping_add(ledger.0 as usize));
+        let prefetch_ledger =
+            |ledger: LedgerId| prefetch(self.ledgers.as_ptr().wrapping_add(ledger.0 as usize));
+        if let Some(ledger) = ledger {
+            return prefetch_ledger(ledger);
+        }
+        for entry in self.pending.iter().take(2).filter_map(|pending| pending.entry.as_ref()) {
+            prefetch_ledger(entry.ledger);
+            // It is about to be delivered. The processor follows a longer one by itself.
+            prefetch(entry.payload.bytes.as_ptr().cast::<[u8; 320]>());
         }
     }
 

@@ -64,7 +64,7 @@ pub struct Rig {
     pub handles: BTreeMap<Address, Handle>,
     /// Those whose routes a lane would have dropped.
     pub detached: Vec<(ClientId, Attachment)>,
-    waitlist: Waitlist,
+    pub waitlist: Waitlist,
     filled: u64,
     /// Of all clients together.
     commands: u64,
@@ -131,7 +131,7 @@ impl Rig {
         match parse(client, frame.into()) {
             Parsed::Request(address, request) => {
                 let handle = self.handles.get(&address).copied().unwrap_or_default();
-                self.with(|topics, cx| topics.handle(address, handle, request, cx));
+                self.with(|topics, cx| _ = topics.handle(address, handle, request, cx));
             }
             Parsed::Attach(attach) => self.with(|topics, cx| {
                 let Attach { address, request_id, .. } = *attach;
@@ -150,7 +150,7 @@ impl Rig {
     pub fn pong(&mut self, client: ClientId) {
         if let Some(address) = self.shared.connections.on_pong(client, self.commands) {
             let handle = self.handles[&address];
-            self.with(|topics, cx| topics.handle(address, handle, topics::Request::Resume, cx));
+            self.with(|topics, cx| _ = topics.handle(address, handle, topics::Request::Resume, cx));
         }
     }
 

@@ -353,7 +353,8 @@ impl World {
         match frame.command {
             Command::Pong => {
                 if self.rig.shared.connections.on_pong(client, link.commands).is_some() {
-                    self.rig.with(|topics, cx| topics.handle(address, handle, topics::Request::Resume, cx));
+                    self.rig
+                        .with(|topics, cx| _ = topics.handle(address, handle, topics::Request::Resume, cx));
                 }
             }
             Command::Send(_) if self.random.random_bool(0.01) => {

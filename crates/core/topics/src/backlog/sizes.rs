@@ -39,6 +39,10 @@ impl Sizes {
         self.fresh_from + self.fresh.len() as u64
     }
 
+    pub fn prefetch_spans(&self) {
+        prefetch_end(&self.spans);
+    }
+
     #[inline]
     pub fn prefetch_newest(&self) {
         prefetch_end(&self.fresh);

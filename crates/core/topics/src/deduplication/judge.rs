@@ -38,7 +38,6 @@ impl Names {
         let stamp = self.stamp(name, metadata, body)?;
         let has_count = name.count.is_some();
         self.all.get_mut(&id).expect("just looked at").accept(stamp);
-        self.settle();
         if has_count {
             self.count_send(id, Verdict::New(stamp), NumberUse::Fresh, stamp, metadata, body);
         }
@@ -133,8 +132,10 @@ impl Names {
                 session.repeats_numbers |= !is_by_number && stamp.sequence.is_some_and(is_repeated);
                 session.resends_from.take_if(|_| !probe::planted(Bug::ResendsNeverEnd));
                 name.accept(stamp);
-                let unread = name.unread() as usize;
-                self.edit_quirks(id, |quirks| quirks.on_new_send(stamp.fingerprint, unread));
+                if name.attached().quirks.watches_sends() {
+                    let unread = name.unread() as usize;
+                    self.edit_quirks(id, |quirks| quirks.on_new_send(stamp.fingerprint, unread));
+                }
             }
             Verdict::Resend(offset) if probe::planted(Bug::OneEntryExcusesMany) => {
                 session.resends_from = Some(offset)

@@ -21,6 +21,11 @@ use crate::prefetch::{Pass, prefetch};
 /// them, because a replicator or a proxy forwarded them. No producer can have this name.
 pub(super) const STRAYS: &str = "";
 
+/// While producers only send, the budget may lag by less than this for each topic.
+const STEP_BYTES: usize = 256;
+
+pub(super) const NAMES_PREFETCHED: usize = 16;
+
 type Changed = SmallVec<[NameId; 2]>;
 
 /// The names under which producers have attached to one topic, as far as they are remembered.
@@ -70,6 +75,13 @@ impl Names {
             && let Some(name) = self.get(id)
         {
             if pass == Pass::Parties { prefetch(name) } else { name.prefetch_parts() }
+        }
+    }
+
+    /// The same for its first few names.
+    pub fn prefetch_first(&self, pass: Pass) {
+        if matches!(pass, Pass::Parties | Pass::Details) {
+            self.all.iter().take(NAMES_PREFETCHED).for_each(|(&id, _)| self.prefetch(pass, id));
         }
     }
 
@@ -183,6 +195,14 @@ impl Names {
     pub(super) fn note_change(&mut self, id: NameId) {
         if self.all.get_mut(&id).is_some_and(|name| !std::mem::replace(&mut name.is_changed, true)) {
             self.changed.push(id);
+        }
+    }
+
+    /// Tells the budget only once it is out by a few fingerprints, since an account's atomic counters wait for all earlier stores.
+    #[inline]
+    pub(super) fn settle_in_steps(&mut self) {
+        if self.charge.as_ref().is_some_and(|charge| charge.amount().abs_diff(self.bytes) >= STEP_BYTES) {
+            self.settle();
         }
     }
 

@@ -42,8 +42,9 @@ impl Names {
         }
         if name.is_absent() {
             self.on_absent(id, rule);
+            self.settle();
         }
-        self.settle();
+        self.settle_in_steps();
     }
 
     /// The receipt for an entry that has just been stored or resent must wait. Its name does not expire meanwhile.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::fingerprint::{Fingerprint, HashKey};
 use super::history::Entry;
 use super::name::{Name, NameId};
-use super::names::Names;
+use super::names::{NAMES_PREFETCHED, Names};
 use super::numbers::Numbers;
 use super::quirks::Count;
 use crate::entries::Offset;
@@ -17,7 +17,6 @@ use crate::stored::{PossibleZero, Record, SavedAges, SavedCount, SavedEntry, Sav
 /// About what a name takes in a snapshot beside its text, and what each of its fingerprints takes.
 const NAME_BYTES: usize = 16;
 const ENTRY_BYTES: usize = 12;
-const NAMES_PREFETCHED: usize = 16;
 
 impl SavedName {
     /// With the entries from `from` on, and neither identity nor removals.

@@ -13,7 +13,7 @@ use ledger::WallTime;
 
 use super::chain::Offset;
 use super::growth::reserve_sparingly;
-use crate::prefetch::prefetch_end;
+use crate::prefetch::{prefetch, prefetch_end};
 use crate::stored::{SavedSpan, SavedSpans};
 
 /// Entries that are stored within this many milliseconds share a span from the start.
@@ -63,6 +63,10 @@ impl Timeline {
     /// The offset after the last entry that it knows.
     pub fn end(&self) -> Offset {
         self.last().end
+    }
+
+    pub fn prefetch_all(&self) {
+        self.spans.iter().for_each(|span| prefetch(span));
     }
 
     #[inline]

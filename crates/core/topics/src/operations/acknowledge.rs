@@ -10,7 +10,8 @@ use crate::shared::{Context, SubscriptionKey};
 use crate::subscription::{AckFault, AckOutcome};
 use crate::topic::Intake;
 
-/// Moves the cursor at once. A receipt waits until the state ledger has confirmed that.
+/// Moves the cursor at once. A receipt waits until the state ledger has confirmed that. Returns whether it has
+/// at most touched and woken the topic besides.
 pub fn acknowledge(
     shard: &mut Shard,
     address: Address,
@@ -18,15 +19,17 @@ pub fn acknowledge(
     key: SubscriptionKey,
     ack: &Ack,
     cx: &mut Context<impl Log, impl Events>,
-) {
+) -> bool {
+    let is_durable = shard.table.subscription(key).0.durable;
     let outcome = apply_ack(shard, address, handle, key, ack, cx);
-    let Some(request_id) = ack.request_id else { return };
+    let Some(request_id) = ack.request_id else { return is_durable && outcome.is_ok() };
     if outcome.is_err() || probe::planted(probe::Bug::ReceiptBeforeDurable) {
         cx.events.emit(address, Event::Acked(request_id, outcome));
     } else {
         // Even if nothing changed: the ack that this one repeats may not be confirmed yet.
         shard.writer.when_durable(Action::Emit(address, Event::Acked(request_id, outcome)));
     }
+    false
 }
 
 fn apply_ack(

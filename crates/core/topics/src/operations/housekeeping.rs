@@ -106,9 +106,12 @@ impl Housekeeper {
         let mut overdue_bytes = 0;
         let mut emptied = Vec::new();
         for ledger in shard.table.ledgers() {
+            shard.table.prefetch_for_walk(ledger);
             let topic = &mut shard.table[ledger];
             topic.entries.shrink(cx.now.wall);
-            topic.subscriptions.shrink();
+            topic
+                .subscriptions
+                .shrink(topic.entries.tail.first().unwrap_or(topic.entries.chain.stored_end()));
             if topic.tidy_sizes() {
                 shard.writer.touch(ledger, cx.now);
             }

@@ -8,21 +8,23 @@ use crate::quirks::{Departure, Grant};
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 
-/// Gives a consumer more permits.
+/// Gives a consumer more permits. Returns whether it has at most woken the topic besides.
 pub fn flow(
     shard: &mut Shard,
     handle: Handle,
     key: SubscriptionKey,
     permits: u32,
     cx: &mut Context<impl Log, impl Events>,
-) {
+) -> bool {
     let consumer = shard.table.subscription(key).0.consumers.with_handle(handle);
-    if consumer.welcomed && consumer.quirks.is_routine_grant(permits) {
+    let is_routine = consumer.welcomed && consumer.quirks.is_routine_grant(permits);
+    if is_routine {
         consumer.permits.grant(permits, &shard.pending);
         wake_if_behind(shard, key);
     } else {
         flow_with_quirks(shard, handle, key, permits, cx);
     }
+    is_routine
 }
 
 fn wake_if_behind(shard: &mut Shard, key: SubscriptionKey) {

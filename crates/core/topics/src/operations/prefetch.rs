@@ -12,10 +12,12 @@ use crate::shared::{Party, Shared};
 const ACTIONS_EXPECTED: usize = 4;
 
 /// What a shard is about to be given.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Errand {
-    /// A request with this handle.
-    Request(Handle),
+    /// A send with this handle.
+    Send(Handle),
+    /// An ack, or a grant of permits.
+    Ack(Handle),
     /// The confirmation of its oldest appends, which it then delivers.
     Confirmation,
     /// A flush at this time.
@@ -26,9 +28,9 @@ pub enum Errand {
 #[inline(always)]
 pub fn prefetch(shard: &Shard, pass: Pass, errand: Errand, shared: &Shared) {
     match (errand, pass) {
-        (Errand::Request(handle), Pass::Shard) => shared.attachments.prefetch(handle),
+        (Errand::Send(handle) | Errand::Ack(handle), Pass::Shard) => shared.attachments.prefetch(handle),
         (_, Pass::Shard) => {}
-        (Errand::Request(handle), _) => {
+        (Errand::Send(handle) | Errand::Ack(handle), _) => {
             let Some(attached) = shared.attachments.get(handle) else { return };
             let Some(topic) = shard.table.get(attached.ledger) else { return };
             match (attached.party, pass) {

@@ -187,6 +187,12 @@ impl Shared {
         self.attachments.get(handle).is_some_and(|attached| attached.address == address)
     }
 
+    /// The ledger of an attachment's topic.
+    #[inline]
+    pub fn ledger_of(&self, handle: Handle) -> Option<LedgerId> {
+        Some(self.attachments.get(handle)?.ledger)
+    }
+
     /// The shard of a consumer that is between two attachments.
     pub fn shard_of_absentee(&self, address: Address) -> Option<ShardId> {
         Some(ShardId::of_topic(self.relayed_requests.identity(address)?.topic.as_str(), self.shards))

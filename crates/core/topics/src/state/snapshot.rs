@@ -57,6 +57,7 @@ impl Snapshot {
                 }
                 None => {
                     self.reached.0 += 1;
+                    table.prefetch_for_walk(self.reached);
                     unwanted.clear();
                     Record::write_progress(&mut table[self.reached], &mut unwanted);
                     Record::write_all(&mut table[self.reached], room, out);

@@ -143,6 +143,11 @@ impl Fetcher {
         self.read.is_some() || self.background.is_some()
     }
 
+    /// Whether it holds nothing, and waits for nothing.
+    pub fn is_idle(&self) -> bool {
+        self.window.is_empty() && self.read.is_none() && self.background.is_none()
+    }
+
     /// Whether this is its read.
     pub fn awaits(&self, id: ReadId) -> bool {
         self.read.is_some_and(|(read, _)| read == id)

@@ -61,6 +61,17 @@ impl Topic {
         self.producers.names.prefetch_changed(pass);
     }
 
+    /// For housekeeping, or a snapshot.
+    pub fn prefetch_for_review(&self, pass: Pass) {
+        self.prefetch_whole(pass);
+        if pass == Pass::Parties {
+            prefetch(self.name.as_str().as_ptr());
+            self.entries.timeline.prefetch_all();
+            self.sizes.prefetch_spans();
+        }
+        self.producers.names.prefetch_first(pass);
+    }
+
     #[inline(always)]
     fn prefetch_whole(&self, pass: Pass) {
         if pass == Pass::Topic {

@@ -140,8 +140,8 @@ impl Subscriptions {
     }
 
     /// Gives back what traffic, and the subscriptions that have gone, have left allocated and empty.
-    pub fn shrink(&mut self) {
-        self.by_id.iter_mut().for_each(|subscription| subscription.shrink());
+    pub fn shrink(&mut self, cached_from: Offset) {
+        self.by_id.iter_mut().for_each(|subscription| subscription.shrink(cached_from));
         if self.by_id.capacity() > self.by_id.len() * 2 {
             self.by_id.shrink_to_fit();
         }

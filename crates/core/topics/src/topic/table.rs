@@ -70,6 +70,20 @@ impl Table {
         }
     }
 
+    /// Call it at each topic of a walk over all of them. Now and then it asks for the next few, with their names.
+    pub fn prefetch_for_walk(&self, at: LedgerId) {
+        const TOPICS_PREFETCHED: usize = 8;
+        let index = at.0 as usize - 1;
+        if index.is_multiple_of(TOPICS_PREFETCHED) {
+            for pass in Pass::ALL {
+                self.topics[index..]
+                    .iter()
+                    .take(TOPICS_PREFETCHED)
+                    .for_each(|topic| topic.prefetch_for_review(pass));
+            }
+        }
+    }
+
     /// Panics unless the table's indexes agree with its topics.
     pub fn check_invariants(&self) {
         let mut live = 0;

@@ -215,8 +215,9 @@ impl Dispatcher {
         self.update_charges(cursor);
     }
 
-    pub(super) fn shrink(&mut self, cursor: &Cursor) {
+    pub(super) fn shrink(&mut self, cursor: &Cursor, cached_from: Offset) {
         self.sharing.shrink();
+        self.fetcher.take_if(|fetcher| fetcher.is_idle() && cursor.next_unacked(self.next) >= cached_from);
         if let Some(fetcher) = &mut self.fetcher {
             fetcher.window.shrink();
         }
