@@ -89,7 +89,7 @@ pub enum Record {
     /// Stretches from a first chunk to a last chunk in a later ledger, the end included. It replaces the last such list.
     Crossings(Vec<Range<u64>>),
     /// Follows `Checkpoint`, under Pulsar's deduplication. The numbers that some names' producers may yet use.
-    Counted(Vec<SavedCount>),
+    Counted(SavedCounts),
     /// The newest limits that the shard has seen. It is written about the first topic, and outlives it.
     LimitsSeen(LimitsVersion),
     /// Format 2's form of [`EntriesRecord::Bygone`]: the offsets and the number of each ledger. Their ids are dense.
@@ -228,6 +228,9 @@ pub struct SavedAges {
     pub away: Vec<(u64, u64)>,
 }
 
+/// A commit mostly has one.
+pub type SavedCounts = SmallVec<[SavedCount; 1]>;
+
 /// The sequence numbers that a name's producer is not known to have used.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedCount {
@@ -248,7 +251,7 @@ pub struct SavedCount {
     /// The earlier gaps that begin below this number stay.
     pub from: u64,
     /// The others, in order.
-    pub gaps: Vec<Range<u64>>,
+    pub gaps: SmallVec<[Range<u64>; 1]>,
 }
 
 /// Gaps that are no longer kept, because no send had ever come for one.

@@ -12,7 +12,9 @@ use super::numbers::Numbers;
 use super::quirks::Count;
 use crate::entries::Offset;
 use crate::prefetch::{Pass, prefetch};
-use crate::stored::{PossibleZero, Record, SavedAges, SavedCount, SavedEntry, SavedName, SavedNames};
+use crate::stored::{
+    PossibleZero, Record, SavedAges, SavedCount, SavedCounts, SavedEntry, SavedName, SavedNames,
+};
 
 /// About what a name takes in a snapshot beside its text, and what each of its fingerprints takes.
 const NAME_BYTES: usize = 16;
@@ -104,7 +106,7 @@ impl Names {
     }
 
     /// What has changed in the counts. Call it before [`Self::save_changes`], whose record must come first.
-    pub fn save_changed_counts(&mut self) -> Vec<SavedCount> {
+    pub fn save_changed_counts(&mut self) -> SavedCounts {
         let saved = |id: &NameId| {
             let changes = self.all.get_mut(id)?.count.as_mut()?.save_changes(id.0);
             changes.filter(|_| !self.uncopied.contains(id))
@@ -113,12 +115,12 @@ impl Names {
     }
 
     /// The counts of these names, for a snapshot.
-    pub fn save_counts(&self, names: &[SavedName]) -> Vec<SavedCount> {
+    pub fn save_counts(&self, names: &[SavedName]) -> SavedCounts {
         names.iter().filter_map(|name| Some(self.all[&NameId(name.id)].count()?.save(name.id))).collect()
     }
 
     /// The records that hold these counts.
-    pub fn records_of(&self, counts: Vec<SavedCount>) -> impl Iterator<Item = Record> + use<> {
+    pub fn records_of(&self, counts: SavedCounts) -> impl Iterator<Item = Record> + use<> {
         let zero = |count: &SavedCount| self.all[&NameId(count.id)].count()?.save_possible_zero(count.id);
         let zeros: Vec<_> = counts.iter().filter_map(zero).collect();
         (!counts.is_empty()).then_some(Record::Counted(counts)).into_iter().chain(zeros)

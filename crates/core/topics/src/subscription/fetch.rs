@@ -145,7 +145,7 @@ impl Fetcher {
 
     /// Whether it holds nothing, and waits for nothing.
     pub fn is_idle(&self) -> bool {
-        self.window.is_empty() && self.read.is_none() && self.background.is_none()
+        self.window.is_empty() && !self.is_busy()
     }
 
     /// Whether this is its read.

@@ -396,7 +396,7 @@ impl Count {
 
     fn save_from(&self, id: u64, from: u64) -> SavedCount {
         let Gaps { ref ranges, recount, is_disordered, is_vague, earlier_end, given_up, .. } = self.confirmed;
-        let gaps = ranges[ranges.partition_point(|gap| gap.start < from)..].to_vec();
+        let gaps = ranges[ranges.partition_point(|gap| gap.start < from)..].into();
         SavedCount {
             id,
             counting: self.counting,
