@@ -1,6 +1,6 @@
 # Copysets, against seats drawn freely
 
-**Verdict.** Each lane opens its generations on a short stretch of a ring of nodes, so that its frames and their syncs are full. **This stands.**
+**Verdict.** Each lane opens its generations on a short stretch of a ring of nodes, so that its frames and their syncs are full. **This stands**, but where it can a lane now takes just [one set of seats](stream.md#one-set-of-seats).
 
 **The problem.** A lane sends a frame to every node that holds a seat of a shard that it has just written. A frame costs a packet each way, a
 wake-up, and often a sync; an entry costs a microsecond. With seats drawn freely, a lane of the target cluster writes to about 50 of its 80 nodes, and

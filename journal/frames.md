@@ -1,7 +1,7 @@
 # A turn's appends travel as one block of bytes
 
 **Verdict.** A lane encodes its shards' appends straight into one buffer for each node. The node reads them in place, and copies each one's record into its journal as it came.
-By itself that gained nothing that the clock could show. **It stands**, because the store that keeps frames whole, and the flat path, both need it. Two small changes beside it did gain: deliveries go on gathering when an ack arrives, and etcd is asked less.
+By itself that gained nothing that the clock could show. **[The stream](stream.md) has replaced it**, and keeps its layout. Two small changes beside it did gain: deliveries go on gathering when an ack arrives, and etcd is asked less.
 
     scripts/bench run 100000 --duration 6
 
