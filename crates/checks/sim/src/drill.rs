@@ -15,6 +15,7 @@ use crate::fault::Fault;
 use crate::host::Host;
 use crate::network::Cut;
 use crate::overload::Bottleneck;
+use crate::sickness::Sickness;
 use crate::trace::note;
 use crate::world::World;
 
@@ -34,12 +35,14 @@ pub enum Drill {
     Changes,
     /// Disks or links carry only half of a steady load. It takes too long for any seed to draw it.
     Overload(Bottleneck),
+    /// Some machine is slow under a steady load. No seed draws this either.
+    Sickness(Sickness),
 }
 
 impl Drill {
     /// Whether some topics have producers that send all the time.
     pub(crate) fn has_steady_load(self) -> bool {
-        matches!(self, Self::Growth | Self::Overload(_))
+        matches!(self, Self::Growth | Self::Overload(_) | Self::Sickness(_))
     }
 }
 
@@ -80,6 +83,7 @@ impl World {
             Drill::StuckRoll => self.drill_stuck_roll(),
             Drill::Growth => self.drill_growth(),
             Drill::Overload(bottleneck) => self.drill_overload(bottleneck),
+            Drill::Sickness(sickness) => self.drill_sickness(sickness),
             Drill::Lease => self.drill_lease(),
             Drill::Changes => self.drill_changes(),
             Drill::Separation(separation) => self.drill_separation(separation),

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledger::ShardId;
+use ledger::{ShardId, ShardRecord};
 
 use crate::capacity::Pipe;
 use crate::check::ensure;
@@ -108,8 +108,12 @@ impl World {
     }
 
     fn owner_of(&self, topic: usize) -> Host {
+        Host::named(&self.record_of(topic).owner.name)
+    }
+
+    pub(crate) fn record_of(&self, topic: usize) -> ShardRecord {
         let shard = ShardId::of_topic(&self.scenario.topics[topic], self.scenario.settings.shards);
-        Host::named(&self.metadata.shard(shard).expect("the warm-up gives every topic an owner").owner.name)
+        self.metadata.shard(shard).expect("the warm-up gives every topic an owner")
     }
 
     fn pipe_of(&mut self, host: Host) -> &mut Pipe {

@@ -145,12 +145,13 @@ impl Scenario {
         if hits_rack {
             (self.layout.racks, self.settings.shards, self.topics) = (3, 16, topics(6));
         }
+        let spares = if matches!(drill, Drill::Sickness(_)) { 2 } else { 1 };
         let replication = Replication::new(dice.within(3..=5), 3, 2).expect("these are in order");
         Self {
             settings: ClusterSettings { replication, ..self.settings },
             brokers: if hits_rack { dice.pick(&[6, 9]) } else { dice.within(2..=4) },
             // Any seat can be replaced, which takes a spare node in every rack.
-            storage_nodes: (replication.seats() + 1).max(2 * self.layout.racks),
+            storage_nodes: (replication.seats() + spares).max(2 * self.layout.racks),
             layout: Layout { is_uneven: false, ..self.layout },
             retention: None,
             tuning: Tuning { balance: drill == Drill::Growth, ..Tuning::default() },

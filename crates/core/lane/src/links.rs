@@ -13,9 +13,6 @@ use rustc_hash::FxHashMap;
 
 use crate::port::{LinkId, Peers};
 
-/// Links that were opened together fall due together.
-const IDLE_PINGS_PER_TICK: usize = 4;
-
 const CLASSES: [Class; 3] = [Class::Write, Class::Tail, Class::Backlog];
 
 #[derive(Debug)]
@@ -24,15 +21,8 @@ struct Link {
     class: Class,
     /// When the first request since the last reply was sent, or part of a reply last arrived.
     waiting_since: Option<Time>,
-    pinged_at: Time,
     /// The shards whose owners the node has been asked to report on.
     watched: Vec<ShardId>,
-}
-
-impl Link {
-    fn is_in_use(&self, env: &Env) -> bool {
-        env.nodes.get(&self.node).is_some_and(|node| node.seats > 0 || node.has_reads_out())
-    }
 }
 
 #[derive(Debug)]
@@ -43,9 +33,6 @@ pub struct Links {
     by_id: FxHashMap<LinkId, Link>,
     by_node: BTreeMap<NodeName, [Option<LinkId>; CLASSES.len()]>,
     reconnect_at: Time,
-    /// When a node in use last fell silent. A power cut or a switch takes many nodes at once, so all of them are
-    /// pinged then. This is not repeated at once, because the cause may be an overload.
-    alarmed_at: Time,
     opened: u64,
     pub crossings: Crossings,
 }
@@ -67,7 +54,6 @@ impl Links {
             by_id: FxHashMap::default(),
             by_node: BTreeMap::new(),
             reconnect_at: Time::NEVER,
-            alarmed_at: Time::default(),
             opened: 0,
             crossings: Crossings::default(),
         }
@@ -118,7 +104,14 @@ impl Links {
             let payloads = results.iter().flat_map(|result| &result.payloads);
             self.crossings.read_bytes += payloads.map(|payload| payload.bytes.len() as u64).sum::<u64>();
         }
-        match (&reply, env.nodes.get_mut(&link.node)) {
+        let mut node = env.nodes.get_mut(&link.node);
+        if let Some(node) = &mut node {
+            node.heard(env.now.time);
+        }
+        match (&reply, node) {
+            (Reply::Pong { sync_micros, .. }, Some(node)) => {
+                node.ponged(Duration::from_micros(*sync_micros), env.now.time)
+            }
             (Reply::Read(results), Some(node)) => node.reads_ended(link.class, results.len(), env.now.time),
             (Reply::CopiedPart(_, copied), Some(node)) => node.copy_ended(copied.fence.shard),
             _ => {}
@@ -134,7 +127,7 @@ impl Links {
                 self.refusal = Some(reason);
                 self.disconnect(id, env, out);
             }
-            Reply::Status(status) => env.nodes.set_status(&link.node, status),
+            Reply::Status(status) | Reply::Pong { status, .. } => env.nodes.set_status(&link.node, status),
             Reply::Behind => env.nodes.mark_behind(&link.node, env.now.time),
             reply @ (Reply::Appended(_)
             | Reply::FencedPart(_)
@@ -185,16 +178,9 @@ impl Links {
     /// Sends the heartbeats, pings the other links that are due, and gives up on those that have been silent for too long.
     pub fn tick(&mut self, env: &mut Env, out: &mut impl Peers) {
         let now = env.now.time;
-        let idle_ping_every = env.timeouts.idle_ping_spacing() * env.nodes.iter().len() as u32;
-        let mut idle_pings = 0..IDLE_PINGS_PER_TICK;
         for id in self.by_node.values().flatten().flatten().copied().collect::<Vec<_>>() {
             let Some(link) = self.by_id.get_mut(&id) else { continue };
             let waited = link.waiting_since.map_or(Duration::ZERO, |since| now - since);
-            if link.class == Class::Write && env.nodes.get(&link.node).is_some_and(|node| node.seats > 0) {
-                link.pinged_at = now;
-                link.waiting_since.get_or_insert(now);
-                out.request(id, Request::Ping);
-            }
             if link.class != Class::Write {
                 if waited >= env.timeouts.dead_for_reads() {
                     self.disconnect(id, env, out);
@@ -202,21 +188,13 @@ impl Links {
             } else if waited >= env.timeouts.dead() {
                 let node = link.node.clone();
                 self.disconnect_node(&node, env, out);
-            } else if waited >= env.timeouts.slow() {
-                if env.nodes.get(&link.node).is_some_and(|node| node.occupant().is_some()) {
-                    env.nodes.mark_slow(&link.node, now);
-                    if link.is_in_use(env) && now - self.alarmed_at >= idle_ping_every {
-                        self.alarmed_at = now;
-                    }
-                }
-            } else if now - link.pinged_at >= env.timeouts.ping_interval()
-                && (link.is_in_use(env)
-                    || link.pinged_at < self.alarmed_at
-                    || (now - link.pinged_at >= idle_ping_every && idle_pings.next().is_some()))
-            {
-                link.pinged_at = now;
-                self.send(id, Request::Ping, now, out);
             }
+        }
+        for name in env.nodes.review(now) {
+            let node = env.nodes.get_mut(&name).expect("a reviewed node is known");
+            node.pinged(now);
+            let id = self.open(&name, node, Class::Write, now, out);
+            self.send(id, Request::Ping, now, out);
         }
     }
 
@@ -286,10 +264,7 @@ impl Links {
         self.opened += 1;
         let id = LinkId(self.opened);
         self.by_node.entry(name.clone()).or_default()[class as usize] = Some(id);
-        self.by_id.insert(
-            id,
-            Link { node: name.clone(), class, waiting_since: None, pinged_at: now, watched: Vec::new() },
-        );
+        self.by_id.insert(id, Link { node: name.clone(), class, waiting_since: None, watched: Vec::new() });
         out.connect(id, &node.record.address);
         self.send(
             id,
@@ -329,13 +304,7 @@ mod tests {
         let mut env =
             Env::new(Now::default(), Replication::default(), Default::default(), Default::default(), 0);
         let (mut links, id, now) = (Links::new(ClusterId(1)), LinkId(1), env.now.time);
-        let link = Link {
-            node: "a".into(),
-            class: Class::Write,
-            waiting_since: Some(now),
-            pinged_at: now,
-            watched: vec![],
-        };
+        let link = Link { node: "a".into(), class: Class::Write, waiting_since: Some(now), watched: vec![] };
         links.by_id.insert(id, link);
         links.by_node.insert("a".into(), [Some(id), None, None]);
         for second in 0..60 {

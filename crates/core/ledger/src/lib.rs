@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 
 mod entry;
+pub mod gauge;
 #[cfg(test)]
 mod golden;
 mod id;

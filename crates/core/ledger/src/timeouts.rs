@@ -103,14 +103,9 @@ impl Timeouts {
 
 /// Of storage nodes.
 impl Timeouts {
-    /// A node that leaves a write unanswered for this long is slow. It is also the least time between two rolls.
+    /// How long a recovery waits for a seat before it copies to another node, and the least time between two rolls.
     pub fn slow(self) -> Duration {
         Duration::from_millis(self.slow_storage_millis.get().into())
-    }
-
-    /// How long a node is avoided after it was last slow, so that a sick one cannot cause flapping.
-    pub fn avoid_slow(self) -> Duration {
-        10 * self.slow()
     }
 
     /// After this long without a word, a link is dropped, and all that it carried is sent again.
@@ -131,17 +126,6 @@ impl Timeouts {
     /// The pause grows with the number of nodes that are `down`, so that calling them all stays cheap.
     pub fn reconnect_with(self, down: u32) -> Duration {
         (down * self.reconnect() / 20).clamp(self.reconnect(), 3 * self.slow())
-    }
-
-    /// Every lane has a link to every node. So the links that it does not use are pinged one at a time, this far
-    /// apart, or pings would grow with the square of the cluster.
-    pub fn idle_ping_spacing(self) -> Duration {
-        self.ping_interval() / 20
-    }
-
-    /// How often a link is pinged, which keeps the node's free space current and shows a node that has died.
-    pub fn ping_interval(self) -> Duration {
-        2 * self.slow()
     }
 
     /// How long a read at the tail, or a recovery's copy, waits for one node before another is asked as well.
@@ -186,14 +170,11 @@ mod tests {
             (timeouts.isolation(), 3000),
             (timeouts.shun(), 12000),
             (timeouts.slow(), 1000),
-            (timeouts.avoid_slow(), 10000),
             (timeouts.dead(), 4000),
             (timeouts.dead_for_reads(), 10000),
             (timeouts.reconnect_with(1), 200),
             (timeouts.reconnect_with(50), 500),
             (timeouts.reconnect_with(1000), 3000),
-            (timeouts.idle_ping_spacing(), 100),
-            (timeouts.ping_interval(), 2000),
             (timeouts.hedge(), 100),
             (timeouts.hedge_backlog(), 2000),
             (timeouts.hedge_anyway(), 3000),

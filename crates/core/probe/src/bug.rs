@@ -157,6 +157,18 @@ pub enum Bug {
     /// A broker that cannot reach storage stands aside although no other can either.
     #[strum(props(caught_by = "a_broker_that_stands_aside_needlessly_is_caught"))]
     AsideWithoutHeir,
+    /// A machine is sick when it is slow, although its peers are as slow.
+    #[strum(props(caught_by = "a_wrong_verdict_on_a_machine_is_caught"))]
+    JudgeWithoutPeers,
+    /// A disk that was slow, and has been left idle, is never measured again.
+    #[strum(props(caught_by = "a_wrong_verdict_on_a_machine_is_caught"))]
+    NeverProbeDisk,
+    /// A broker that was deposed during a pause takes shards again before the next.
+    #[strum(props(caught_by = "a_wrong_verdict_on_a_machine_is_caught"))]
+    ForgetPauses,
+    /// A broker stands aside although it is slow only because it does more than the others.
+    #[strum(props(caught_by = "a_wrong_verdict_on_a_machine_is_caught"))]
+    LoadIsSickness,
     /// A broker that has no clients stands aside although none was sent to it.
     #[strum(props(caught_by = "a_broker_that_stands_aside_needlessly_is_caught"))]
     IdleIsUnreached,

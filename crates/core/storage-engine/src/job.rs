@@ -33,7 +33,7 @@ pub enum Queue {
     Flush,
     /// Syncing generations' files, so that the journal's segments can be reused.
     Checkpoint,
-    /// Preparing segments and measuring free space.
+    /// Preparing segments, measuring free space, and probing a slow disk.
     Upkeep,
     /// Watermarks, fences that need the disk, and tail reads.
     Prompt,
@@ -57,6 +57,7 @@ pub(crate) enum Work {
     Flush(Flush),
     Checkpoint(Checkpoint),
     Measure,
+    Probe,
     SaveWatermarks(Save),
     Fence { to: ConnectionId, fence: Fence, watermark: Key, tail: Tail },
     Read { to: ConnectionId, class: Class, reads: Vec<Read> },
@@ -79,6 +80,7 @@ pub(crate) enum Outcome {
     Checkpointed(Checkpoint),
     WatermarksSaved(Save),
     Measured(Free),
+    Probed,
     Answered(Box<Output>),
 }
 
@@ -89,7 +91,7 @@ impl Job {
             Work::Commit(_) => Queue::Journal,
             Work::Flush(..) => Queue::Flush,
             Work::Checkpoint(..) => Queue::Checkpoint,
-            Work::Prepare(_) | Work::Measure => Queue::Upkeep,
+            Work::Prepare(_) | Work::Measure | Work::Probe => Queue::Upkeep,
             Work::Read { class: Class::Backlog, .. } => Queue::Backlog,
             Work::Read { .. } | Work::Fence { .. } | Work::SaveWatermarks(_) => Queue::Prompt,
             Work::Maintenance { .. } => Queue::Maintenance,
@@ -120,6 +122,7 @@ impl Job {
                 (Ok(()), Outcome::Checkpointed(checkpoint))
             }
             Work::SaveWatermarks(save) => (save.run(disk), Outcome::WatermarksSaved(save)),
+            Work::Probe => (crate::sync_times::probe(disk), Outcome::Probed),
             Work::Measure => (Ok(()), Outcome::Measured(Free::on(disk)?)),
             Work::Fence { to, fence, watermark, mut tail } => {
                 archive.complete_tail(disk, fence.key(), &mut tail)?;

@@ -26,6 +26,7 @@ mod settings;
 mod space;
 mod stats;
 mod store;
+mod sync_times;
 mod watermarks;
 
 pub use disk::{Access, Disk, Files};

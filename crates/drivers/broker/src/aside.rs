@@ -55,6 +55,7 @@ fn log(reason: Option<Reason>, address: &str) {
         None => return tracing::info!("this broker takes shards again"),
         Some(Reason::CutOff) => "it reaches too few storage nodes",
         Some(Reason::Outreached) => "it reaches none of the storage nodes that hold some backlog",
+        Some(Reason::Slow) => "it has paused, or is much slower than they are",
         Some(Reason::Unreached) => &format!(
             "the clients that are sent to {address} do not arrive; check `advertise` and the firewall"
         ),

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use lane::{Input, LaneStats, Timeline};
 use metadata::catalogue::Room;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 use topics::admin::{Outcome, Request, RequestId};
 use transport::Waker;
@@ -25,6 +26,15 @@ const HUNG_AFTER: Duration = Duration::from_secs(3);
 pub struct Report {
     pub lane: LaneStats,
     pub sockets: SocketStats,
+    pub cpu_time: Duration,
+}
+
+impl Report {
+    /// Call it on the lane's thread.
+    pub fn new(lane: LaneStats, sockets: SocketStats) -> Self {
+        let cpu_time = clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative");
+        Self { lane, sockets, cpu_time }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -45,6 +45,7 @@ const COUNTERS: &[Row<u64>] = &[
 const GAUGES: &[Row<usize>] = &[
     ("lanes",             "Threads that serve shards",                   |_| 1),
     ("shards",            "Shards claimed or served",                    |r| r.lane.owned_shards),
+    ("sick_storage_links", "Links to storage nodes that are avoided as slow", |r| r.lane.storage_nodes_sick),
     ("shards_starting",   "Shards claimed but not served yet",           |r| r.lane.starting_shards),
     ("shards_stuck",      "Shards that need an operator; see the log",   |r| r.lane.alerts.len() - usize::from(!r.lane.absent_nodes.is_empty())),
     ("shards_forked",     "Those of them whose history etcd has lost",   |r| r.lane.forked_shards),

@@ -66,6 +66,7 @@ impl Overview {
         let own = Own {
             is_unwell: state.leaving || has_hung_lane,
             is_throttling: reports.iter().any(|report| report.sockets.throttled_clients > 0),
+            cpu_times: reports.iter().map(|report| report.cpu_time).collect(),
             lanes: reports.into_iter().map(|report| report.lane).collect(),
         };
         Some(judge(state.aside.as_mut()?, &own))
@@ -119,6 +120,9 @@ impl Status for Overview {
         }
         if self.state().lanes.iter().any(|lane| lane.still_for() > self.silence + REPORT_INTERVAL) {
             return Err("a lane hangs".into());
+        }
+        if self.state().aside.as_ref().is_some_and(Aside::is_lagging) {
+            return Err("much slower than the other brokers".into());
         }
         let obstacle = self.with_aside(|aside, own| aside.obstacle(&own.lanes));
         obstacle.ok_or("waiting for etcd")?.map_or(Ok(()), Err)

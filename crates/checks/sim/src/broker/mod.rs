@@ -37,13 +37,23 @@ pub struct Broker {
     pub record: Option<BrokerRecord>,
     /// Whether its record is to say that it is leaving, although it is not stopping.
     pub is_aside: bool,
+    /// What a drill says that each of its lanes has used.
+    pub cpu_time: std::time::Duration,
     threads: Vec<Thread>,
 }
 
 impl Broker {
     pub fn new(number: usize, mut dice: Dice, scenario: &Scenario) -> Self {
         let clock = Clock::new(&mut dice, scenario.has_skew);
-        Self { host: Host::Broker(number), clock, dice, record: None, is_aside: false, threads: Vec::new() }
+        Self {
+            host: Host::Broker(number),
+            clock,
+            dice,
+            record: None,
+            is_aside: false,
+            cpu_time: Default::default(),
+            threads: Vec::new(),
+        }
     }
 
     pub fn start(&mut self, env: &mut Env, scenario: &Scenario) -> &BrokerRecord {
@@ -108,6 +118,7 @@ impl Broker {
     pub fn own(&self) -> Own {
         Own {
             lanes: self.threads.iter().map(|thread| thread.server.lane.stats()).collect(),
+            cpu_times: vec![self.cpu_time; self.threads.len()],
             is_unwell: self.record.as_ref().is_none_or(|record| record.leaving),
             is_throttling: self.threads.iter().any(|thread| thread.wiring.traffic.throttled_clients() > 0),
         }

@@ -56,6 +56,8 @@ pub struct Storage {
     pub disk: Disk,
     /// How fast the disk writes. Each queue of jobs is a flow.
     pub pipe: Pipe,
+    /// How much longer each job takes that writes anything.
+    pub write_time: Duration,
     /// An old copy of the disk, which a careless operator may restore.
     pub backup: Option<Platter>,
     pub job_micros_max: u64,
@@ -91,6 +93,7 @@ impl Storage {
             clock,
             disk: Disk::default(),
             pipe: Pipe::default(),
+            write_time: Duration::ZERO,
             backup: None,
             job_micros_max,
             dice,
@@ -295,7 +298,8 @@ impl Storage {
                 let flow = job.queue() as usize;
                 let outcomes = overlap::run(job, jobs, &self.disk, &mut self.dice);
                 let written = std::mem::take(&mut self.disk.platter().written_bytes);
-                let writing = self.pipe.carry(env.now(), flow, written);
+                let writing =
+                    self.pipe.carry(env.now(), flow, written) + self.write_time * u32::from(written > 0);
                 for outcome in outcomes {
                     let stage = Stage::Finished(self.after_disk_work(env, outcome)?);
                     let work = Box::new(Work { incarnation, stage });

@@ -6,9 +6,10 @@
 //! stands aside claims nothing, so no shard moves in a circle.
 //!
 //! A driver takes one look after another: [`Aside::survey`], the calls that it names, and [`Aside::conclude`] when both
-//! those and [`LOOK_EVERY`] are over. `storage.rs` and `unreached.rs` have the rules.
+//! those and [`LOOK_EVERY`] are over. `storage.rs`, `unreached.rs` and `slow.rs` have the rules.
 
 mod brokers;
+mod slow;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -25,9 +26,10 @@ use rand::seq::IteratorRandom;
 use records::Change;
 
 use self::brokers::Brokers;
+use self::slow::Slow;
 use self::storage::{CutOff, Outreached};
 use self::unreached::Unreached;
-pub use self::vantage::{Findings, LOOK_EVERY, Vantage};
+pub use self::vantage::{Findings, LOOK_EVERY, Strain, Vantage};
 
 /// So many heirs are drawn for a look, or the calls would grow with the square of the cluster.
 const ASKED: usize = 4;
@@ -43,6 +45,7 @@ pub struct Aside {
     cut_off: CutOff,
     outreached: Outreached,
     unreached: Unreached,
+    slow: Slow,
 }
 
 /// How a broker's own process stands.
@@ -50,6 +53,8 @@ pub struct Aside {
 pub struct Own {
     /// The latest report of each lane.
     pub lanes: Vec<LaneStats>,
+    /// The CPU time of each lane's thread, as of that report.
+    pub cpu_times: Vec<Duration>,
     /// Whether it is stopping, or a lane hangs.
     pub is_unwell: bool,
     /// Whether some client is left unread. Such a one has plainly arrived.
@@ -74,6 +79,8 @@ pub enum Reason {
     Outreached,
     /// The clients that are sent to it do not arrive.
     Unreached,
+    /// It is much slower than the others, or has just lost its shards by a pause.
+    Slow,
 }
 
 /// What the driver must do after a look.
@@ -96,6 +103,7 @@ impl Aside {
             cut_off: CutOff::default(),
             outreached: Outreached::default(),
             unreached: Unreached::default(),
+            slow: Slow::default(),
         }
     }
 
@@ -107,6 +115,11 @@ impl Aside {
     /// Whether another broker is known to take shards.
     pub fn has_heir(&self) -> bool {
         self.brokers.is_following && !self.brokers.heirs.is_empty()
+    }
+
+    /// Whether this broker is so slow that clients should not even use its door.
+    pub fn is_lagging(&self) -> bool {
+        self.slow.is_lagging()
     }
 
     /// What keeps these lanes from serving, if anything.
@@ -138,6 +151,7 @@ impl Aside {
             name: self.brokers.me.name.clone(),
             client_heard: lanes().filter_map(|lane| lane.client_heard).chain(unread).min(),
             referred_to: lanes().flat_map(|lane| &lane.referred_to).cloned().collect(),
+            strain: self.slow.strain,
             is_doubted: self.unreached.is_doubted(),
             storage_nodes_down: lanes().flat_map(|lane| &lane.storage_nodes_down).cloned().collect(),
         })
@@ -147,6 +161,7 @@ impl Aside {
     pub fn survey(&mut self, own: &Own) -> Survey {
         let vantage = self.vantage(own);
         let has_questions = self.is_cut_off(own)
+            || self.slow.has_questions()
             || self.outreached.has_questions(&own.lanes)
             || self.unreached.has_questions(vantage.as_ref());
         if !has_questions {
@@ -164,12 +179,15 @@ impl Aside {
         let vantage = self.vantage(own);
         let could_serve = self.cut_off.judge(self.is_cut_off(own), &findings.heirs);
         let could_read = self.outreached.judge(&own.lanes, vantage.as_ref(), &findings.heirs);
-        self.witness = could_serve.or(could_read).map(|heir| heir.name.clone());
+        let can_be_spared = self.brokers.can_spare_me(self.slow.is_aside);
+        let is_prompt = self.slow.judge(own, &findings.heirs, can_be_spared, now);
+        self.witness = could_serve.or(could_read).or(is_prompt).map(|heir| heir.name.clone());
         let pings_clients = self.unreached.judge(vantage.as_ref(), findings, &self.brokers, now);
         let reasons = [
             (self.cut_off.is_aside(), Reason::CutOff),
             (self.outreached.is_aside(), Reason::Outreached),
             (self.unreached.is_aside(), Reason::Unreached),
+            (self.slow.is_aside, Reason::Slow),
         ];
         Conclusion {
             reason: reasons.into_iter().find_map(|(holds, why)| holds.then_some(why)),

@@ -22,6 +22,18 @@ pub struct Vantage {
     pub is_doubted: bool,
     /// The storage nodes to which some lane has no link.
     pub storage_nodes_down: BTreeSet<NodeName>,
+    /// How it fared between its last two looks.
+    #[serde(default)]
+    pub strain: Strain,
+}
+
+/// The worst figures among a broker's lanes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Strain {
+    /// The mean of a lane's own lateness and its round trip to storage together.
+    pub delay: Duration,
+    /// The part of a core that a lane has used.
+    pub effort: f64,
 }
 
 impl Vantage {

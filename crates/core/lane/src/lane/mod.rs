@@ -32,6 +32,7 @@ use crate::lease_renewal::LimitsCheck;
 use crate::links::Links;
 use crate::lookups::{Doors, Lookups};
 use crate::port::{Input, Peers, Protocol};
+use crate::pulse::Pulse;
 use crate::relayed_requests;
 use crate::shards::{BATCH_MAX, Shards, UnreadableShards, isolation, seats};
 
@@ -44,6 +45,7 @@ const WATCH_DELAY: Duration = Duration::from_millis(40);
 pub struct Lane {
     tuning: Tuning,
     clock: AwakeClock,
+    pulse: Pulse,
     cluster: Cluster,
     shards: Shards,
     links: Links,
@@ -76,6 +78,7 @@ impl Lane {
         shards.shared.policies.lease.revoke();
         Self {
             clock: AwakeClock::new(now.time, tuning.timeouts.pause_gap()),
+            pulse: Pulse::new(now.time),
             cluster: Cluster::new(&config, now),
             shards,
             links: Links::new(settings.id),
@@ -158,6 +161,7 @@ impl Lane {
         self.run_gathered(out);
         let now = self.cluster.env.now.time;
         self.cluster.env.review_links();
+        self.pulse.take_if_due(self.clock.to_driver(now), &mut self.cluster.env);
         if self.next_tick <= now {
             self.tick(out);
         }
@@ -240,9 +244,8 @@ impl Lane {
         }
         let timers = self.shards.table.deadline().min(self.links.deadline()).min(self.limits.deadline());
         let timers = timers.min(self.shards.shared.readers_deadline());
-        self.clock.to_driver(
-            timers.min(self.shards.shared.rests.deadline()).min(self.next_tick).min(self.next_watch),
-        )
+        let timers = timers.min(self.shards.shared.rests.deadline()).min(self.next_tick).min(self.next_watch);
+        self.clock.to_driver(timers).min(self.pulse.due)
     }
 
     /// Whether any entry is still unconfirmed.
@@ -429,7 +432,11 @@ impl Lane {
                     }
                 }
             }
-            Reply::Welcome(_) | Reply::Unwelcome(_) | Reply::Status(_) | Reply::Behind => {
+            Reply::Welcome(_)
+            | Reply::Unwelcome(_)
+            | Reply::Status(_)
+            | Reply::Behind
+            | Reply::Pong { .. } => {
                 unreachable!("the links keep these")
             }
         }

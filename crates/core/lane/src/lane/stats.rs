@@ -9,6 +9,7 @@ use topics::{BudgetStats, Censuses, DropCounts, Latencies, TopTen, TopicStats};
 
 use super::Lane;
 use crate::links::Crossings;
+use crate::pulse::Promptness;
 use crate::shards::{Counters, Fatal, OUT_OF_ROOM, Timeline};
 
 /// A lane's gauges and counters.
@@ -40,6 +41,10 @@ pub struct LaneStats {
     pub storage_nodes_down: Vec<ledger::NodeName>,
     /// Those of them without which some read cannot go on.
     pub storage_nodes_awaited: BTreeSet<ledger::NodeName>,
+    /// The storage nodes that it avoids, because they are much slower than the others.
+    pub storage_nodes_sick: usize,
+    /// How promptly it runs.
+    pub promptness: Promptness,
     /// What it has appended and not had confirmed.
     pub unconfirmed_bytes: usize,
     /// Whether its view of the metadata is current.
@@ -88,6 +93,14 @@ impl Lane {
             storage_nodes_up: self.cluster.env.nodes.connected(),
             storage_nodes_down: down.map(|(name, _)| name.clone()).collect(),
             storage_nodes_awaited: shards.alerts.awaited.clone(),
+            storage_nodes_sick: self
+                .cluster
+                .env
+                .nodes
+                .iter()
+                .filter(|(_, node)| node.is_sick(self.cluster.env.now.time))
+                .count(),
+            promptness: self.pulse.promptness,
             unconfirmed_bytes: shards.room.unconfirmed_bytes(),
             following: self.cluster.directory.is_following(),
             failover_delay: self.failover.slowness.allowance(self.cluster.env.now.time),

@@ -73,7 +73,7 @@ impl Env {
             replication,
             tuning,
             timeouts,
-            nodes: Nodes::new(timeouts),
+            nodes: Nodes::default(),
             roll_call: RollCall::default(),
             rank: Rank::ALONE,
             rack: None,
@@ -99,7 +99,7 @@ impl Env {
 
     /// Call it at every heartbeat.
     pub fn tick_streams(&mut self) {
-        self.streams.tick(&mut self.nodes, self.now.time, self.timeouts.slow());
+        self.streams.tick(&mut self.nodes, self.now.time);
     }
 
     /// Acts on the write links that have opened or closed. There may be [notices](Self::take_notices) afterwards.

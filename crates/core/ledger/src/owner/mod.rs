@@ -10,6 +10,7 @@ mod copies;
 mod copying;
 mod copyset;
 mod decision;
+mod delays;
 mod env;
 mod gathering;
 mod nodes;

@@ -9,9 +9,12 @@ use indexmap::IndexMap;
 use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
+use super::delays::{self, Delays};
 use crate::protocol::{Class, Copy, Frame, Hold, Read, Room, Status, TailRead, Welcome};
 use crate::racks::{Rack, Racks};
-use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time, Timeouts};
+use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time};
+
+const VERDICT_LASTS_MAX: Duration = Duration::from_millis(150);
 
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,7 +23,7 @@ pub enum Health {
     Down = 0,
     /// Only its reserve of space is left, which is kept for acks and takeovers.
     Full = 1,
-    /// Slow or draining, but fit to make up a quorum.
+    /// Sick or draining, but fit to make up a quorum.
     Poor = 2,
     /// It is connected, prompt and has room.
     Good = 3,
@@ -60,7 +63,7 @@ pub struct Node {
     /// Numbers write connections. What was sent on an earlier one may never have arrived.
     connection: u64,
     status: Status,
-    slow_until: Time,
+    delays: Delays,
     /// When it last said itself that its disk is behind.
     behind_at: Option<Time>,
     /// By class: when each read that it has not answered was asked, oldest first.
@@ -74,7 +77,6 @@ pub struct Node {
 /// Every storage node that has a record, connected or not.
 #[derive(Debug, Default)]
 pub struct Nodes {
-    timeouts: Timeouts,
     /// Sorted, so that walks do not depend on the order of the news.
     by_name: IndexMap<NodeName, Node, FxBuildHasher>,
     /// Those that may have outgoing requests. A flush visits these few, however many nodes there are.
@@ -83,6 +85,11 @@ pub struct Nodes {
     connected: usize,
     link_changes: u64,
     changed: bool,
+    reviewed_at: Option<Time>,
+    /// Counts the reviews, and so picks the idle node that is pinged.
+    reviews: usize,
+    /// Whether some node in use was silent at the last review.
+    has_silent: bool,
 }
 
 impl Outgoing {
@@ -116,6 +123,40 @@ impl Node {
         self.status
     }
 
+    /// How long a sync of its journal takes, as it last reported it.
+    pub fn sync_time(&self) -> Duration {
+        self.delays.sync
+    }
+
+    /// Whether it has been [much slower than its peers](crate::gauge) of late.
+    pub fn is_sick(&self, now: Time) -> bool {
+        self.delays.gauge.is_sick(now)
+    }
+
+    /// A ping is leaving on its write connection.
+    pub fn pinged(&mut self, now: Time) {
+        self.delays.on_ping(now);
+    }
+
+    /// It has answered the oldest of those, and said how long its syncs take.
+    pub fn ponged(&mut self, sync: Duration, now: Time) {
+        self.delays.on_pong(sync, now);
+    }
+
+    /// Something has come from it.
+    pub fn heard(&mut self, now: Time) {
+        self.delays.heard_at = now;
+    }
+
+    /// An append has waited this long for its answer, so far.
+    pub(super) fn note_wait(&mut self, waited: Duration) {
+        self.delays.waited = self.delays.waited.max(waited);
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.seats > 0 || self.has_reads_out()
+    }
+
     /// How well it takes new entries.
     pub fn health(&self, now: Time) -> Health {
         let Some(occupant) = &self.occupant else { return Health::Down };
@@ -124,7 +165,7 @@ impl Node {
             Health::Down
         } else if self.status.room == Room::Reserve {
             Health::Full
-        } else if self.record.state == StorageState::Draining || now < self.slow_until {
+        } else if self.record.state == StorageState::Draining || self.is_sick(now) {
             Health::Poor
         } else {
             Health::Good
@@ -135,7 +176,7 @@ impl Node {
     pub(super) fn read_health(&self, now: Time) -> Health {
         match self.occupant {
             None => Health::Down,
-            Some(_) if now < self.slow_until => Health::Poor,
+            Some(_) if self.is_sick(now) => Health::Poor,
             Some(_) => Health::Good,
         }
     }
@@ -201,11 +242,6 @@ impl Node {
 }
 
 impl Nodes {
-    /// No nodes are known yet.
-    pub fn new(timeouts: Timeouts) -> Self {
-        Self { timeouts, ..Self::default() }
-    }
-
     /// `None` if the node has no record.
     pub fn get(&self, name: &str) -> Option<&Node> {
         self.by_name.get(name)
@@ -280,7 +316,12 @@ impl Nodes {
     pub fn set_record(&mut self, name: NodeName, record: Option<StorageRecord>) {
         self.changed = true;
         match (record, self.by_name.get_mut(&name)) {
-            (Some(record), Some(node)) => node.record = record,
+            (Some(record), Some(node)) => {
+                if node.record.incarnation != record.incarnation {
+                    node.delays.gauge = Delays::default().gauge;
+                }
+                node.record = record;
+            }
             (Some(record), None) => {
                 let node = Node {
                     record,
@@ -290,7 +331,7 @@ impl Nodes {
                     occupant: None,
                     connection: 0,
                     status: Status::default(),
-                    slow_until: Time::default(),
+                    delays: Delays::default(),
                     behind_at: None,
                     reads_out: Default::default(),
                     read_ended_at: Default::default(),
@@ -320,6 +361,7 @@ impl Nodes {
     pub fn disconnected(&mut self, name: &str) {
         self.change(name, |node| {
             node.occupant = None;
+            node.delays.on_disconnected();
             // They were addressed to that incarnation, and must not reach the next one.
             node.outgoing.frames.clear();
             node.outgoing.holds.clear();
@@ -337,17 +379,62 @@ impl Nodes {
         }
     }
 
-    /// Has placement and reads avoid the node for [a while](Timeouts::avoid_slow).
+    /// Has placement and reads avoid the node until it has kept up for a while.
     pub fn mark_slow(&mut self, name: &str, now: Time) {
         if let Some(node) = self.by_name.get_mut(name) {
-            self.changed |= node.slow_until <= now;
-            node.slow_until = now + self.timeouts.avoid_slow();
+            self.changed |= !node.is_sick(now);
+            node.delays.gauge.condemn(now);
         }
+    }
+
+    /// Compares each node with its peers. Call it at every tick, and ping the nodes that it returns.
+    pub fn review(&mut self, now: Time) -> Vec<NodeName> {
+        self.judge(now);
+        self.reviews += 1;
+        // A power cut or a switch takes many nodes at once, and no shard should roll to another of them. Otherwise the idle
+        // nodes take turns, or pings would grow with the square of the cluster.
+        let has_silent = self.linked().any(|(_, node)| node.is_in_use() && node.delays.is_silent(now));
+        let pings_all = !std::mem::replace(&mut self.has_silent, has_silent) && has_silent;
+        let is_due = |index, node: &Node| {
+            pings_all
+                || node.is_in_use()
+                || node.delays.gauge.is_in_doubt(now)
+                || index == self.reviews % self.connected
+        };
+        let due = self.linked().enumerate().filter(|&(index, (_, node))| is_due(index, node));
+        due.map(|(_, (name, _))| name.clone()).collect()
+    }
+
+    fn judge(&mut self, now: Time) {
+        // One late tick must not be a whole debt.
+        let elapsed = (now - self.reviewed_at.replace(now).unwrap_or(now)).min(VERDICT_LASTS_MAX);
+        let peers = delays::reference(self.linked().map(|(_, node)| (&node.delays, node.is_in_use())), now);
+        for (name, node) in &mut self.by_name {
+            if let Some(peers) = peers.filter(|_| node.occupant.is_some()) {
+                let (was_sick, is_behind) = (node.is_sick(now), node.delays.is_behind(peers, now));
+                node.delays.gauge.judge(is_behind, elapsed, now);
+                if node.is_sick(now) && !was_sick {
+                    probe::reached("nodes: one is sick");
+                    let delay = node.delays.total(now);
+                    tracing::warn!(node = %name, ?delay, peers = ?peers.0, "avoiding a slow storage node");
+                    self.changed = true;
+                }
+            }
+            node.delays.waited = Duration::ZERO;
+        }
+    }
+
+    /// The round trip to the nearest node that answers. If even that is long, the fault is the lane's own.
+    pub fn shortest_trip(&self, now: Time) -> Duration {
+        self.linked().filter_map(|(_, node)| node.delays.fresh_trip(now)).min().unwrap_or_default()
+    }
+
+    fn linked(&self) -> impl Iterator<Item = (&NodeName, &Node)> {
+        self.by_name.iter().filter(|(_, node)| node.occupant.is_some())
     }
 
     /// The node says that it has stopped reading, because its disk is behind.
     pub fn mark_behind(&mut self, name: &str, now: Time) {
-        self.mark_slow(name, now);
         if let Some(node) = self.by_name.get_mut(name) {
             node.behind_at = Some(now);
         }

@@ -73,7 +73,7 @@ pub enum Request {
     /// Asks to be told when the owners of these shards seem to have failed. It replaces the connection's earlier
     /// list.
     Watch(Vec<ShardId>),
-    /// Asks for a [`Reply::Status`]. It is also a lane's heartbeat.
+    /// Asks for a [`Reply::Pong`]. It is also a lane's heartbeat.
     Ping,
     /// Each fence gets its own [`Reply::FencedPart`].
     FenceInParts(Vec<TailRead>),
@@ -99,7 +99,7 @@ pub enum Reply {
     /// closes, then at every [report interval](crate::Timeouts::report_interval), and once more, empty, when no
     /// such shard is left.
     Suspicions(Vec<Suspicion>),
-    /// Sent in answer to a ping, and unasked when `room` changes.
+    /// Sent unasked when `room` changes.
     Status(Status),
     /// The answer to one [`TailRead`].
     FencedPart(TailPart),
@@ -107,6 +107,13 @@ pub enum Reply {
     CopiedPart(u64, Copied),
     /// Sent unasked by a node that has stopped reading: it is alive, but its disk is behind.
     Behind,
+    /// The answer to one ping. It does not wait for the disk.
+    Pong {
+        /// The node's space now.
+        status: Status,
+        /// How long a sync of its journal takes, counting one that is under way.
+        sync_micros: u64,
+    },
 }
 
 /// Says who is calling, and for what.

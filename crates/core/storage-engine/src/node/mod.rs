@@ -11,7 +11,6 @@ mod open;
 mod requests;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use ledger::protocol::{Class, EntryKey, Reply, Room, Status};
 use ledger::replica::Replica;
@@ -24,12 +23,12 @@ use crate::journal::{BatchNumber, Journal, SegmentId};
 use crate::maintenance::Buffered;
 use crate::space::{Free, Space};
 use crate::store::Store;
+use crate::sync_times::SyncTimes;
 use crate::watermarks::Watermarks;
 use crate::{ConnectionId, Done, Job, Key, Maintenance, MaintenanceId, MaintenanceResult, Output, Stats};
 
 /// The node stops reading appends when this many outputs wait for the disk, however few bytes they stand for.
 const AWAITING_SYNC_MAX: usize = 1 << 16;
-const COMMIT_HUNG_AFTER: Duration = Duration::from_secs(20);
 
 /// Everything that a storage node decides, apart from repair. A driver calls it under one lock, and then
 /// [polls](Node::poll) it.
@@ -61,8 +60,7 @@ pub struct Node {
     announced_room: Room,
     /// When it last read its write connections, or told them that it is behind.
     in_touch_at: Time,
-    /// When the commit that is under way began.
-    committing_since: Option<Time>,
+    sync_times: SyncTimes,
     /// The last commit found no room.
     journal_is_blocked: bool,
     /// Replay found a gap in this segment or an earlier one, or the whole disk is old.
@@ -113,7 +111,7 @@ impl Node {
 
     /// Whether one commit of the journal has taken so long that the disk must have hung.
     pub fn is_hung(&self, now: Time) -> bool {
-        self.committing_since.is_some_and(|since| now - since >= COMMIT_HUNG_AFTER)
+        self.sync_times.is_hung(now)
     }
 
     /// A connection has closed. If an owner was writing on it, the watchers are told at once.
@@ -223,7 +221,7 @@ impl Node {
         }
         match outcome {
             Outcome::Committed(commit) => {
-                self.committing_since = None;
+                self.sync_times.on_committed(now);
                 self.stats.journal_syncs += 1;
                 self.stats.journal_bytes_written += commit.bytes();
                 self.store.journal_advanced(commit.bytes());
@@ -249,6 +247,7 @@ impl Node {
                 }
             }
             Outcome::Checkpointed(checkpoint) => self.store.finish_checkpoint(checkpoint),
+            Outcome::Probed => self.sync_times.on_probed(now),
             Outcome::Measured(free) => self.measured(free),
             Outcome::Answered(output) => self.outputs.push_back(*output),
         }
@@ -303,6 +302,14 @@ impl Node {
         if has_no_excuse { Time::NEVER } else { self.in_touch_at + self.timeouts.slow() }
     }
 
+    fn pong(&mut self, to: ConnectionId) {
+        let sync_micros = self.sync_times.current(self.now).as_micros() as u64;
+        self.reply(to, Reply::Pong { status: self.status(), sync_micros });
+        if self.sync_times.start_probe(self.now) {
+            self.start(Work::Probe);
+        }
+    }
+
     fn reply(&mut self, to: ConnectionId, reply: Reply) {
         self.outputs.push_back(Output::Reply(to, reply));
     }
@@ -323,7 +330,7 @@ impl Node {
         if (may_grow || !self.journal_is_blocked)
             && let Some(commit) = self.journal.start_commit()
         {
-            self.committing_since = Some(self.now);
+            self.sync_times.on_commit_begun(self.now);
             self.start(Work::Commit(commit));
         }
         if !may_grow {

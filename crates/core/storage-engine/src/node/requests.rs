@@ -27,7 +27,7 @@ impl Node {
         match (request, self.connections.get(&from).copied()) {
             (Request::Hello(hello), _) => self.greet(from, &hello),
             (Request::Read(reads), Some(class)) => self.read(from, class, reads),
-            (Request::Ping, Some(_)) => self.reply(from, Reply::Status(self.status())),
+            (Request::Ping, Some(_)) => self.pong(from),
             (Request::Append { incarnation, frame }, WRITER) => self.append(from, incarnation, &frame),
             (Request::Hold(holds), WRITER) => {
                 for hold in holds {

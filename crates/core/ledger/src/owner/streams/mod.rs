@@ -10,7 +10,6 @@ mod sent;
 mod stream;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
@@ -180,7 +179,7 @@ impl Streams {
     /// Offers again what was refused, and notices the seats that keep frames waiting.
     /// Those are not sent again: a connection loses nothing without closing, and a repeat would only lengthen the
     /// queue of a disk that is behind.
-    pub fn tick(&mut self, nodes: &mut Nodes, now: Time, slow: Duration) {
+    pub fn tick(&mut self, nodes: &mut Nodes, now: Time) {
         let mut has_idle_frames = false;
         for frame in self.sent.values_mut() {
             let seats = &self.streams[frame.stream.0 as usize].seats;
@@ -189,10 +188,11 @@ impl Streams {
             };
             has_idle_frames |= frame.awaited.is_empty() || !frame.resting.is_empty();
             frame.resting = frame.resting.iter().filter(is_full).collect();
-            for seat in frame.awaited.iter().filter(|_| now - frame.sent_at >= slow) {
-                let name = &seats[seat].node;
-                if nodes.get(name).is_some_and(|node| node.health(now) != Health::Down) {
-                    nodes.mark_slow(name, now);
+            for seat in frame.awaited.iter() {
+                if let Some(node) =
+                    nodes.get_mut(&seats[seat].node).filter(|node| node.health(now) != Health::Down)
+                {
+                    node.note_wait(now - frame.sent_at);
                 }
             }
         }

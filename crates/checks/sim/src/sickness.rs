@@ -1,0 +1,127 @@
+//! The drills of the gauge: machines that are slow without failing.
+//!
+//! Work must leave those that are much slower than their peers, stay away while they are, and come back afterwards. It
+//! must leave no other.
+
+use std::time::Duration;
+
+use crate::check::ensure;
+use crate::drill::WARM_UP;
+use crate::host::Host;
+use crate::trace::note;
+use crate::world::World;
+
+const PAYLOAD_BYTES_MAX: u64 = 100;
+const PENDING_MAX: usize = 100;
+const SLOW_SYNC: Duration = Duration::from_millis(200);
+const DISKS_LEFT_WITHIN: Duration = Duration::from_secs(3);
+const BROKER_LEFT_WITHIN: Duration = Duration::from_secs(15);
+/// Longer than a first probation, with the looks that begin and end it.
+const PROBATION: Duration = Duration::from_secs(14);
+
+/// What is slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sickness {
+    /// Two disks of one write set. They must lose their seats.
+    TwoDisks,
+    /// Every disk. No shard may keep rolling.
+    AllDisks,
+    /// A broker runs a tenth of the time. It must leave its shards.
+    StarvedBroker,
+    /// A broker is as late, because it works all the time. It must keep them.
+    BusyBroker,
+    /// A broker pauses for 3 s in every 8. It may lose its shards only once.
+    PausingBroker,
+}
+
+impl World {
+    pub(crate) fn drill_sickness(&mut self, sickness: Sickness) {
+        probe::reached("fault: a slow machine, as a drill of the gauge");
+        let steady = self.clients.len();
+        let (env, scenario) = (&mut self.env, &self.scenario);
+        self.clients.push(self.workload.steady_client(steady, PAYLOAD_BYTES_MAX, PENDING_MAX, env, scenario));
+        self.run_for(WARM_UP);
+        let record = self.record_of(self.scenario.steady_topics().start);
+        let owner = Host::named(&record.owner.name);
+        let seats = record.open.iter().flat_map(|open| open.seats.iter().flatten());
+        note!(self.env, "DRILL {sickness:?}");
+        match sickness {
+            Sickness::TwoDisks => {
+                self.slow_disks(&Vec::from_iter(seats.take(2).map(|seat| Host::named(&seat.node))))
+            }
+            Sickness::AllDisks => self.slow_all_disks(),
+            Sickness::StarvedBroker => self.delay_broker(owner, false),
+            Sickness::BusyBroker => self.delay_broker(owner, true),
+            Sickness::PausingBroker => self.pause_again_and_again(owner),
+        }
+        self.clients[steady].wind_down();
+        self.storage.iter_mut().for_each(|node| node.write_time = Duration::ZERO);
+        self.run_for(PROBATION);
+        ensure!(self.links_to_the_sick() == 0, Detection, "a disk is still avoided long after {sickness:?}");
+        let is_any_aside = self.brokers.iter().any(|broker| broker.is_aside);
+        ensure!(!is_any_aside, Detection, "a broker is still aside long after {sickness:?}");
+    }
+
+    fn slow_disks(&mut self, victims: &[Host]) {
+        victims.iter().for_each(|victim| self.storage[victim.number()].write_time = SLOW_SYNC);
+        for wait in [DISKS_LEFT_WITHIN, PROBATION] {
+            self.run_for(wait);
+            for (shard, record) in self.records() {
+                let mut seats = record.open.iter().flat_map(|open| open.seats.iter().flatten());
+                let stays = seats.any(|seat| victims.contains(&Host::named(&seat.node)));
+                ensure!(
+                    !stays,
+                    Detection,
+                    "shard {shard} still writes to one of the slow disks of {victims:?}"
+                );
+            }
+        }
+    }
+
+    fn slow_all_disks(&mut self) {
+        self.storage.iter_mut().for_each(|node| node.write_time = SLOW_SYNC);
+        // An idle disk looks prompt until it is tried.
+        self.run_for(PROBATION);
+        ensure!(self.links_to_the_sick() == 0, Detection, "a disk is avoided although all are as slow");
+    }
+
+    fn delay_broker(&mut self, victim: Host, is_working: bool) {
+        let (stopped, running) = (Duration::from_millis(200), Duration::from_millis(22));
+        let end = self.env.now() + BROKER_LEFT_WITHIN;
+        while self.env.now() < end {
+            self.stutter(victim, stopped, running);
+            if is_working {
+                self.brokers[victim.number()].cpu_time += stopped;
+            }
+        }
+        let keeps_shards = self.records().iter().any(|(_, record)| record.owner.name == victim.name());
+        ensure!(is_working || !keeps_shards, Detection, "{victim} is starved, but keeps shards");
+        ensure!(
+            !is_working || keeps_shards,
+            Detection,
+            "{victim} has left its shards although it is only busy"
+        );
+    }
+
+    fn pause_again_and_again(&mut self, victim: Host) {
+        for _ in 0..4 {
+            self.stutter(victim, Duration::from_secs(3), Duration::from_secs(5));
+            ensure!(
+                self.brokers[victim.number()].is_aside,
+                Detection,
+                "{victim} would take shards between its pauses"
+            );
+        }
+    }
+
+    fn stutter(&mut self, victim: Host, stopped: Duration, running: Duration) {
+        self.paused.insert(victim, Vec::new());
+        self.run_for(stopped);
+        self.resume(victim);
+        self.run_for(running);
+    }
+
+    fn links_to_the_sick(&self) -> usize {
+        self.brokers.iter().flat_map(|broker| broker.own().lanes).map(|lane| lane.storage_nodes_sick).sum()
+    }
+}

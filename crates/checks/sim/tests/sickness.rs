@@ -1,0 +1,36 @@
+//! Machines that are slow without failing, in drills that few of the fixed seeds would draw.
+
+use probe::Bug;
+use sim::Sickness::*;
+use sim::{Drill, Run, Sickness, Violation};
+
+const SEEDS: u64 = 8;
+
+fn drill(sickness: Sickness, seed: u64, bug: Option<Bug>) -> Option<Violation> {
+    Run { bug, drill: Some(Drill::Sickness(sickness)), ..Run::new(seed) }.execute().violation
+}
+
+#[test]
+fn work_leaves_a_machine_that_is_slower_than_its_peers_and_no_other() {
+    std::thread::scope(|scope| {
+        for sickness in [TwoDisks, AllDisks, StarvedBroker, BusyBroker, PausingBroker] {
+            let check =
+                move |seed| assert_eq!(drill(sickness, seed, None), None, "{sickness:?}, seed {seed}");
+            scope.spawn(move || (0..SEEDS).for_each(check));
+        }
+    });
+}
+
+#[test]
+fn a_wrong_verdict_on_a_machine_is_caught() {
+    for (bug, sickness, evidence) in [
+        (Bug::JudgeWithoutPeers, AllDisks, "all are as slow"),
+        (Bug::NeverProbeDisk, TwoDisks, "still avoided"),
+        (Bug::ForgetPauses, PausingBroker, "between its pauses"),
+        (Bug::LoadIsSickness, BusyBroker, "only busy"),
+    ] {
+        let is_caught =
+            |seed| drill(sickness, seed, Some(bug)).is_some_and(|it| it.evidence.contains(evidence));
+        assert!((0..SEEDS).any(is_caught), "{bug} escaped");
+    }
+}

@@ -1,0 +1,111 @@
+//! What a lane measures of each storage node, and how it compares them by [the gauge](crate::gauge).
+//!
+//! A node's delay is the wait for its disk and the round trip of a ping. Disks are compared among all the nodes that
+//! were pinged of late, so that a few sick seats are not the measure. Round trips are compared only among the nodes in
+//! use, so that a lane whose own link is full accuses nobody.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Time;
+use crate::gauge::{Gauge, Reference};
+
+/// A node is sick once it has been behind for this long.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// A node that runs says something far sooner after a ping, even if its disk has hung.
+const SILENT_AFTER: Duration = Duration::from_millis(300);
+/// Among loaded peers, a node is behind only if it exceeds twice their tolerance by this much. It has all but stopped.
+const STOPPED: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Delays {
+    pub gauge: Gauge,
+    /// How long its syncs take, as it last said.
+    pub sync: Duration,
+    /// The longest that an append has been seen to wait for it since the last review.
+    pub waited: Duration,
+    /// The last round trips. Only the least counts, because any network loses a packet now and then.
+    trips: [Duration; 2],
+    /// When each ping left that has no answer yet, oldest first.
+    pings: VecDeque<Time>,
+    answered_at: Option<Time>,
+    pub heard_at: Time,
+}
+
+impl Default for Delays {
+    fn default() -> Self {
+        let (sync, waited, trips, pings, answered_at, heard_at) = Default::default();
+        Self { gauge: Gauge::new(PATIENCE), sync, waited, trips, pings, answered_at, heard_at }
+    }
+}
+
+impl Delays {
+    pub fn on_ping(&mut self, now: Time) {
+        self.pings.push_back(now);
+    }
+
+    pub fn on_pong(&mut self, sync: Duration, now: Time) {
+        let Some(sent) = self.pings.pop_front() else { return };
+        self.trips = [self.trips[1], now - sent];
+        self.sync = sync;
+        self.answered_at = Some(now);
+    }
+
+    pub fn on_disconnected(&mut self) {
+        self.pings.clear();
+        self.answered_at = None;
+    }
+
+    /// Its round trip, if it has answered a ping so recently that it has had no time to fall sick.
+    pub fn fresh_trip(&self, now: Time) -> Option<Duration> {
+        self.answered_at.filter(|&at| now - at < PATIENCE).map(|_| self.last_trip())
+    }
+
+    pub fn is_silent(&self, now: Time) -> bool {
+        self.pings.front().is_some_and(|&sent| now - sent.max(self.heard_at) >= SILENT_AFTER)
+    }
+
+    pub fn total(&self, now: Time) -> Duration {
+        self.disk(now) + self.trip(now)
+    }
+
+    pub fn is_behind(&self, peers: Reference, now: Time) -> bool {
+        self.total(now) > if peers.is_loaded() { 2 * peers.tolerance() + STOPPED } else { peers.tolerance() }
+    }
+
+    fn last_trip(&self) -> Duration {
+        self.trips[0].min(self.trips[1])
+    }
+
+    /// Counting a ping that is on its way.
+    fn trip(&self, now: Time) -> Duration {
+        self.last_trip().max(now - self.pings.front().copied().unwrap_or(now))
+    }
+
+    fn disk(&self, now: Time) -> Duration {
+        self.sync.max(self.waited.saturating_sub(self.trip(now)))
+    }
+}
+
+/// How the connected nodes fare, of which some are in use. `None` if none answers: the lane is then cut off itself.
+pub(super) fn reference<'a>(nodes: impl Iterator<Item = (&'a Delays, bool)>, now: Time) -> Option<Reference> {
+    let is_peer = |&(node, is_in_use): &(&Delays, bool)| {
+        (is_in_use || node.fresh_trip(now).is_some()) && !node.is_silent(now)
+    };
+    let mut peers: Vec<_> = nodes.filter(is_peer).collect();
+    // A node on probation is idle, so it would make the others look slow.
+    narrow(&mut peers, |(node, _)| node.gauge.is_lagging() || !node.gauge.is_sick(now));
+    let disks = Reference::of(peers.iter().map(|(node, _)| node.disk(now)))?;
+    // A node whose disk is far behind may leave pings unread.
+    narrow(&mut peers, |(node, _)| node.disk(now) <= disks.tolerance());
+    narrow(&mut peers, |&(_, is_in_use)| is_in_use);
+    let trips = Reference::of(peers.iter().map(|(node, _)| node.trip(now)))?;
+    Some(Reference(disks.0 + trips.0))
+}
+
+/// Keeps only the peers that are `preferred`, unless none is.
+fn narrow<T>(peers: &mut Vec<T>, preferred: impl Fn(&T) -> bool) {
+    if peers.iter().any(&preferred) {
+        peers.retain(preferred);
+    }
+}
