@@ -53,9 +53,9 @@ const fn within(millis: u64, fault: Fault) -> Drill {
 pub const DRILLS: [Drill; 16] = [
     within(100, Fault::KillBroker),
     within(1_500, Fault::RetireBroker),
-    within(2_500, Fault::PauseBroker),
-    within(2_500, Fault::PowerOffBroker),
-    within(2_500, Fault::MaroonBroker),
+    within(900, Fault::PauseBroker),
+    within(900, Fault::PowerOffBroker),
+    within(900, Fault::MaroonBroker),
     within(2_500, Fault::PowerOffRack),
     within(1_200, Fault::KillStorage),
     within(2_000, Fault::PauseStorage),

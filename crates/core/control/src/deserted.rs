@@ -40,7 +40,7 @@ impl Lanes {
     /// No lane is known yet.
     pub fn new(timeouts: Timeouts) -> Self {
         let (brokers, owners, owned, deserted) = Default::default();
-        Self { brokers, owners, owned, deserted, shut_for: timeouts.silence() }
+        Self { brokers, owners, owned, deserted, shut_for: timeouts.patience() }
     }
 
     /// Takes what the watch on the metadata store has seen.

@@ -42,6 +42,8 @@ pub struct KnownShard {
     pub epoch_since: Time,
     /// Whether this lane has sent a claim to replace it, which may have applied.
     pub is_claimed: bool,
+    /// Whether its owner is known not to have opened a generation of its own yet.
+    pub is_recovering: bool,
 }
 
 #[derive(Debug)]
@@ -120,7 +122,9 @@ impl Directory {
         {
             let same_epoch = known.as_ref().filter(|known| known.record.value.epoch == record.value.epoch);
             let epoch_since = same_epoch.map_or(now, |known| known.epoch_since);
-            *known = Some(KnownShard { record, since: now, epoch_since, is_claimed: false });
+            let is_recovering = same_epoch.is_none_or(|known| known.is_recovering)
+                && known.as_ref().is_some_and(|known| known.record.value.open == record.value.open);
+            *known = Some(KnownShard { record, since: now, epoch_since, is_recovering, is_claimed: false });
             self.review(shard);
         }
     }

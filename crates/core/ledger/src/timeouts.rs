@@ -14,8 +14,10 @@ pub const RETRY_SWAP: Duration = Duration::from_millis(20);
 /// The pause before a failed read of a record is repeated.
 pub const RETRY_READ: Duration = Duration::from_millis(50);
 
-/// How many heartbeats an owner must miss before its shards are taken over.
-const MISSED_HEARTBEATS: u32 = 8;
+/// How many heartbeats an owner must miss, at least, before its shards are taken over.
+const MISSED_HEARTBEATS: u32 = 7;
+const HEARTBEAT_MAX: Duration = Duration::from_millis(100);
+const PATIENCE_MIN: Duration = Duration::from_secs(2);
 
 /// When a broker or a storage node counts as failed or slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +31,7 @@ pub struct Timeouts {
 impl Default for Timeouts {
     fn default() -> Self {
         let non_zero = |millis| NonZeroU32::new(millis).expect("the defaults are not zero");
-        Self { failover_millis: non_zero(2000), slow_storage_millis: non_zero(1000) }
+        Self { failover_millis: non_zero(700), slow_storage_millis: non_zero(1000) }
     }
 }
 
@@ -38,17 +40,22 @@ impl Timeouts {
     /// How often an owner writes to the seats of each of its shards. It is also the pace of all other periodic
     /// work.
     pub fn heartbeat(self) -> Duration {
-        Duration::from_millis((self.failover_millis.get() / MISSED_HEARTBEATS).max(1).into())
+        (self.silence() / MISSED_HEARTBEATS).min(HEARTBEAT_MAX)
     }
 
     /// A thread that has not run for this long was paused, and does not blame others for its own silence.
     pub fn pause_gap(self) -> Duration {
-        2 * self.heartbeat()
+        self.patience() / 4
     }
 
     /// An owner that its seats have not heard for this long has failed. A closed connection needs no such wait.
     pub fn silence(self) -> Duration {
-        MISSED_HEARTBEATS * self.heartbeat()
+        Duration::from_millis(self.failover_millis.get().max(MISSED_HEARTBEATS).into())
+    }
+
+    /// The same for a broker that sends no heartbeats for a shard, because it recovers it or waits for the metadata store.
+    pub fn patience(self) -> Duration {
+        self.silence().max(PATIENCE_MIN)
     }
 
     /// After this much silence, seats begin to report it, and no client is sent to the owner for as long again.
@@ -58,7 +65,7 @@ impl Timeouts {
 
     /// How often a claimer repeats its fence, also to the seats that have answered, since it serves as a heartbeat.
     pub fn fence_interval(self) -> Duration {
-        self.suspicion() / 2
+        self.patience() / 4
     }
 
     /// How long a recovery waits before it repeats a request that has so many bytes to move. On a thin link a repeat
@@ -71,12 +78,12 @@ impl Timeouts {
 
     /// How often a seat repeats its report of a silent owner.
     pub fn report_interval(self) -> Duration {
-        2 * self.heartbeat() / 5
+        self.heartbeat() / 2
     }
 
     /// A report that has not been repeated for this long has been withdrawn, or its seat is cut off.
     pub fn report_lifetime(self) -> Duration {
-        5 * self.report_interval()
+        10 * self.report_interval()
     }
 
     /// Each successor waits this much longer than the one before it.
@@ -86,18 +93,18 @@ impl Timeouts {
 
     /// How long a claimer has to open its first generation, during which it has no seats to send heartbeats to.
     pub fn first_opening(self) -> Duration {
-        2 * self.silence()
+        2 * self.patience()
     }
 
     /// An owner that has reached nobody for this long has most likely been replaced by its first or second
     /// successor.
     pub fn isolation(self) -> Duration {
-        self.silence() + self.stagger()
+        self.patience() + self.stagger()
     }
 
     /// A broker that has failed a shard is given no other until its lease would have run out.
     pub fn shun(self) -> Duration {
-        LEASE + self.silence()
+        LEASE + self.patience()
     }
 }
 
@@ -158,16 +165,16 @@ mod tests {
     fn the_defaults_are_the_values_that_the_drills_were_measured_with() {
         let timeouts = Timeouts::default();
         for (row, (timeout, millis)) in [
-            (timeouts.heartbeat(), 250),
+            (timeouts.heartbeat(), 100),
             (timeouts.pause_gap(), 500),
-            (timeouts.silence(), 2000),
-            (timeouts.suspicion(), 1000),
+            (timeouts.silence(), 700),
+            (timeouts.suspicion(), 350),
             (timeouts.fence_interval(), 500),
-            (timeouts.report_interval(), 100),
+            (timeouts.report_interval(), 50),
             (timeouts.report_lifetime(), 500),
-            (timeouts.stagger(), 1000),
+            (timeouts.stagger(), 350),
             (timeouts.first_opening(), 4000),
-            (timeouts.isolation(), 3000),
+            (timeouts.isolation(), 2350),
             (timeouts.shun(), 12000),
             (timeouts.slow(), 1000),
             (timeouts.dead(), 4000),

@@ -40,7 +40,7 @@ const SIT_OUT: Duration = Duration::from_millis(12 * PERIOD_MILLIS);
 /// After the disks were behind, the rates have forgotten that, and the draining of the queues, in this time.
 const DISKS_REST: Duration = Duration::from_millis(6 * PERIOD_MILLIS);
 /// A lane counts as overloaded if it was behind with its input at this many of a period's heartbeats.
-const OVERLOADED_TICKS: u32 = 3;
+const OVERLOADED_TICKS: u32 = 8;
 
 #[derive(Debug)]
 pub struct Balancer {

@@ -18,12 +18,12 @@ use self::slowness::Slowness;
 use crate::directory::{Directory, KnownShard};
 
 /// Planned moves are spread over this many heartbeats, so that their clients do not all reconnect at once.
-const PLANNED_HEARTBEATS: u32 = 12;
+const PLANNED_HEARTBEATS: u32 = 25;
 /// A planned move begins this long after it is announced. Its owner stops some deliveries meanwhile, because a client
 /// that is still sorting messages into its queue when it is sent on can lose their order.
 const NOTICE: Duration = Duration::from_millis(400);
 /// An owner that needs longer for a shard says so at every heartbeat. That puts its move off for so many more.
-const HELD_HEARTBEATS: u32 = 3;
+const HELD_HEARTBEATS: u32 = 7;
 
 /// Why a lane has claimed a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,7 +111,7 @@ impl Failover {
     pub fn is_moving(&self, shard: ShardId, directory: &Directory, now: Time) -> bool {
         let is_recent = |since: Time| {
             now < self.start_of_move(shard, since, directory)
-                + (PLANNED_HEARTBEATS + 2) * self.timeouts.heartbeat()
+                + (PLANNED_HEARTBEATS + 10) * self.timeouts.heartbeat()
         };
         let is_planned = |step: &Move| step.shard == shard && directory.is_pending(step);
         let me = directory.member(directory.me());
@@ -142,7 +142,7 @@ impl Failover {
         };
         let Some(namesake) = directory.named(&record.owner.name) else {
             // A broker whose lease has run out may only have lost the metadata store for a moment.
-            let grace = self.timeouts.silence() + allowance;
+            let grace = self.timeouts.patience() + allowance;
             let absent_for = directory.absent_for(&record.owner.name, now).min(now - known.since);
             return is_due(absent_for, grace, stagger).then_some(Reason::OwnerGone);
         };
@@ -151,7 +151,7 @@ impl Failover {
             is_due(now - unchanged_since, Duration::ZERO, stagger).then_some(Reason::OwnerGone)
         } else if namesake.record.leaving {
             // The successor before this one spreads its claims out, and has not failed until well after that.
-            let stagger = PLANNED_HEARTBEATS * self.timeouts.heartbeat() + self.timeouts.silence();
+            let stagger = PLANNED_HEARTBEATS * self.timeouts.heartbeat() + self.timeouts.patience();
             let notice = self.start_of_move(shard, unchanged_since, directory) - unchanged_since;
             is_due(now - unchanged_since, notice, stagger).then_some(Reason::OwnerLeaving)
         } else if record.open.is_none() && record.fork.is_none() {
@@ -181,7 +181,7 @@ impl Failover {
     /// Whether the seats have missed the owner's heartbeats, perhaps not yet for long enough to replace it. Lookups
     /// then wait, so that a client whose keep-alive has just failed is not sent back to the same broker.
     fn is_suspected(&self, shard: ShardId, known: &KnownShard, now: Time) -> bool {
-        let suspicion = self.timeouts.suspicion();
+        let suspicion = self.silence(known) / 2;
         let misses = |report: Suspicion| Duration::from_millis(report.millis.into()) >= suspicion;
         now - known.since >= suspicion && self.enough_say(shard, known, now, misses)
     }
@@ -226,7 +226,11 @@ impl Failover {
         if report.closed && report.epoch == known.record.value.epoch && is_recent {
             Some(reported)
         } else {
-            reported.min(record_age.saturating_sub(allowance)).checked_sub(self.timeouts.silence())
+            reported.min(record_age.saturating_sub(allowance)).checked_sub(self.silence(known))
         }
+    }
+
+    fn silence(&self, known: &KnownShard) -> Duration {
+        if known.is_recovering { self.timeouts.patience() } else { self.timeouts.silence() }
     }
 }

@@ -22,12 +22,12 @@ pub struct Slowness {
 
 impl Slowness {
     pub fn new(timeouts: Timeouts) -> Self {
-        let silence = timeouts.silence();
+        let patience = timeouts.patience();
         Self {
             slowest: Duration::ZERO,
             at: Time::default(),
-            half_life: 5 * silence / 2,
-            answer_max: 3 * silence / 2,
+            half_life: 5 * patience / 2,
+            answer_max: 3 * patience / 2,
         }
     }
 

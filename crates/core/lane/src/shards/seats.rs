@@ -13,7 +13,7 @@ use super::table::ShardTable;
 
 /// Every broker hears of every roll, and all copysets change at once. So at each tick only about this many of
 /// the cluster's lanes may roll a shard merely to spread its seats.
-const SPREADING_LANES: f64 = 25.0;
+const SPREADING_LANES: f64 = 10.0;
 
 /// A lane rolls about one shard in this time merely to gather its seats.
 const GATHERING_PACE: Duration = Duration::from_secs(1);

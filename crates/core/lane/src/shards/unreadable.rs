@@ -45,7 +45,7 @@ impl UnreadableShards {
             return;
         }
         // The balancer or another lane may overwrite the request, so it is repeated.
-        self.next_request = env.now.time + env.timeouts.stagger();
+        self.next_request = env.now.time + env.timeouts.patience() / 2;
         // All planned moves share one record, so those of others are written back with these.
         let is_another =
             |step: &&Move| directory.is_pending(step) && moves.iter().all(|own| own.shard != step.shard);

@@ -22,7 +22,7 @@ impl ConsentRequest {
             return true;
         }
         if self.asking.is_none() && self.ask_at <= env.now.time {
-            self.ask_at = env.now.time + env.timeouts.stagger();
+            self.ask_at = env.now.time + env.timeouts.patience() / 2;
             let id = env.ask_meta(Some(shard), MetaRequest::ReportImpasse(shard, impasse.clone()));
             self.asking = Some((id, impasse));
         }

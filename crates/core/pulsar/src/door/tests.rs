@@ -96,7 +96,7 @@ fn relays_end_when_their_lane_has_lost_its_last_open_shard() {
     }
     assert_eq!(door.observe(&shard(2, A, true), Time(0)), ["b:10"]);
     assert!(!relays(&door, "b:10", Time(1)) && relays(&door, "b:11", Time(1)));
-    assert!(relays(&door, "b:10", Time(0) + Timeouts::default().silence()));
+    assert!(relays(&door, "b:10", Time(0) + Timeouts::default().patience()));
     door.observe(&shard(6, B, false), Time(1));
     assert!(relays(&door, "b:10", Time(1)));
 }
