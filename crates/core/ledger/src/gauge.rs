@@ -24,7 +24,7 @@ const PROBATION_MIN: Duration = Duration::from_secs(8);
 const PROBATION_MAX: Duration = Duration::from_secs(600);
 
 /// The delay within which a machine's peers answer.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Reference(pub Duration);
 
 impl Reference {

@@ -214,7 +214,7 @@ impl Liveness {
     }
 
     fn is_fresh(&self, listened: Time, timeouts: Timeouts) -> bool {
-        self.speaker != Speaker::Unknown && listened - self.since < timeouts.suspicion() / 2
+        self.speaker != Speaker::Unknown && listened - self.since < timeouts.report_lifetime()
     }
 
     fn suspicion(&self, shard: ShardId, listened: Time, timeouts: Timeouts) -> Option<Suspicion> {
@@ -254,10 +254,10 @@ mod tests {
     }
 
     #[test]
-    fn silence_is_reported_after_a_second_and_withdrawn_once() {
+    fn silence_is_reported_after_half_of_the_limit_and_withdrawn_once() {
         let mut witness = watching();
-        assert_eq!(pass(&mut witness, 9, 100, true), None);
-        let suspicion = Suspicion { shard: SHARD, epoch: Epoch(3), closed: false, millis: 1000 };
+        assert_eq!(pass(&mut witness, 3, 100, true), None);
+        let suspicion = Suspicion { shard: SHARD, epoch: Epoch(3), closed: false, millis: 400 };
         assert_eq!(pass(&mut witness, 1, 100, true), Some(vec![suspicion]));
         witness.heard(OWNER, SHARD, Epoch(3));
         assert_eq!(pass(&mut witness, 1, 100, true), Some(vec![]));
@@ -321,7 +321,7 @@ mod tests {
     #[test]
     fn a_deposed_owner_does_not_vouch_for_its_successor() {
         let mut witness = watching();
-        pass(&mut witness, 9, 100, true);
+        pass(&mut witness, 3, 100, true);
         witness.heard(ConnectionId(3), SHARD, Epoch(2));
         assert!(pass(&mut witness, 1, 100, true).is_some());
     }
@@ -339,7 +339,7 @@ mod tests {
         witness.closed(OWNER);
         pass(&mut witness, 50, 100, true);
         witness.watch(WATCHER, vec![SHARD]);
-        assert_eq!(pass(&mut witness, 9, 100, true), None);
+        assert_eq!(pass(&mut witness, 3, 100, true), None);
         assert!(pass(&mut witness, 1, 100, true).is_some());
     }
 }

@@ -45,7 +45,7 @@ fn an_owner_that_died_just_before_the_watch_began_is_reported_and_one_that_left_
 fn a_second_watcher_does_not_start_the_silence_afresh() {
     let mut rig = Rig::default();
     rig.witness.watch(WATCHER, vec![SHARD]);
-    assert_eq!(rig.accusations_in(900), 0);
+    assert_eq!(rig.accusations_in(300), 0);
     rig.witness.watch(ConnectionId(3), vec![SHARD]);
     assert_eq!(rig.accusations_in(100), 2);
 }
@@ -56,7 +56,7 @@ fn a_witness_asks_to_be_woken_only_for_its_next_report() {
     assert_eq!(rig.witness.deadline(), Time::NEVER);
     rig.witness.watch(WATCHER, vec![SHARD]);
     rig.accusations_in(100);
-    let next_report = rig.now + Duration::from_millis(100);
+    let next_report = rig.now + Duration::from_millis(50);
     rig.witness.watch(ConnectionId(3), vec![SHARD]);
     assert_eq!(rig.witness.deadline(), next_report);
 }

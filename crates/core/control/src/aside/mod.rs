@@ -29,7 +29,7 @@ use self::brokers::Brokers;
 use self::slow::Slow;
 use self::storage::{CutOff, Outreached};
 use self::unreached::Unreached;
-pub use self::vantage::{Findings, LOOK_EVERY, Strain, Vantage};
+pub use self::vantage::{Findings, LOOK_EVERY, Own, Strain, Vantage};
 
 /// So many heirs are drawn for a look, or the calls would grow with the square of the cluster.
 const ASKED: usize = 4;
@@ -46,19 +46,6 @@ pub struct Aside {
     outreached: Outreached,
     unreached: Unreached,
     slow: Slow,
-}
-
-/// How a broker's own process stands.
-#[derive(Clone, Debug, Default)]
-pub struct Own {
-    /// The latest report of each lane.
-    pub lanes: Vec<LaneStats>,
-    /// The CPU time of each lane's thread, as of that report.
-    pub cpu_times: Vec<Duration>,
-    /// Whether it is stopping, or a lane hangs.
-    pub is_unwell: bool,
-    /// Whether some client is left unread. Such a one has plainly arrived.
-    pub is_throttling: bool,
 }
 
 /// The calls of one look.

@@ -10,8 +10,7 @@ use ledger::Time;
 use ledger::gauge::{Gauge, Reference};
 use probe::Bug;
 
-use super::Own;
-use super::vantage::{LOOK_EVERY, Strain, Vantage};
+use super::vantage::{LOOK_EVERY, Own, Strain, Vantage};
 
 /// A broker is sick after it has been behind at this many looks.
 const PATIENCE_LOOKS: u32 = 4;

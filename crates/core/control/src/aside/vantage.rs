@@ -3,11 +3,25 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use lane::LaneStats;
 use ledger::NodeName;
 use serde::{Deserialize, Serialize};
 
 /// How long a look lasts at least, and how long an heir has to answer.
 pub const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// How a broker's own process stands.
+#[derive(Clone, Debug, Default)]
+pub struct Own {
+    /// The latest report of each lane.
+    pub lanes: Vec<LaneStats>,
+    /// The CPU time of each lane's thread, as of that report.
+    pub cpu_times: Vec<Duration>,
+    /// Whether it is stopping, or a lane hangs.
+    pub is_unwell: bool,
+    /// Whether some client is left unread. Such a one has plainly arrived.
+    pub is_throttling: bool,
+}
 
 /// How a broker that is ready stands.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -16,13 +16,29 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const SILENT_AFTER: Duration = Duration::from_millis(300);
 /// Among loaded peers, a node is behind only if it exceeds twice their tolerance by this much. It has all but stopped.
 const STOPPED: Duration = Duration::from_secs(1);
+const PEAK_HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// How the nodes fare in general.
+#[derive(Debug, Default)]
+pub(super) struct Peers {
+    now: Reference,
+    /// The worst of late. Where packets are lost, each link stalls in its turn, and the others are prompt in between.
+    pub lately: Reference,
+}
+
+impl Peers {
+    pub fn update(&mut self, now: Reference, elapsed: Duration) {
+        let faded = self.lately.0.mul_f64(0.5_f64.powf(elapsed.div_duration_f64(PEAK_HALF_LIFE)));
+        *self = Self { now, lately: now.max(Reference(faded)) };
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Delays {
     pub gauge: Gauge,
     /// How long its syncs take, as it last said.
     pub sync: Duration,
-    /// The longest that an append has been seen to wait for it since the last review.
+    /// For how long its oldest unanswered append had waited at the last tick.
     pub waited: Duration,
     /// The last round trips. Only the least counts, because any network loses a packet now and then.
     trips: [Duration; 2],
@@ -69,8 +85,12 @@ impl Delays {
         self.disk(now) + self.trip(now)
     }
 
-    pub fn is_behind(&self, peers: Reference, now: Time) -> bool {
-        self.total(now) > if peers.is_loaded() { 2 * peers.tolerance() + STOPPED } else { peers.tolerance() }
+    pub fn is_behind(&self, peers: &Peers, now: Time) -> bool {
+        let tolerance = peers.lately.tolerance();
+        match peers.now.is_loaded() {
+            true => self.total(now) > 2 * tolerance + STOPPED,
+            false => self.total(now) > tolerance || self.is_silent(now),
+        }
     }
 
     fn last_trip(&self) -> Duration {
@@ -93,9 +113,10 @@ pub(super) fn reference<'a>(nodes: impl Iterator<Item = (&'a Delays, bool)>, now
         (is_in_use || node.fresh_trip(now).is_some()) && !node.is_silent(now)
     };
     let mut peers: Vec<_> = nodes.filter(is_peer).collect();
-    // A node on probation is idle, so it would make the others look slow.
-    narrow(&mut peers, |(node, _)| node.gauge.is_lagging() || !node.gauge.is_sick(now));
-    let disks = Reference::of(peers.iter().map(|(node, _)| node.disk(now)))?;
+    let of_all = Reference::of(peers.iter().map(|(node, _)| node.disk(now)))?;
+    // A sick node is idle, and must not make the others look slow.
+    narrow(&mut peers, |(node, _)| !node.gauge.is_sick(now));
+    let disks = of_all.max(Reference::of(peers.iter().map(|(node, _)| node.disk(now)))?);
     // A node whose disk is far behind may leave pings unread.
     narrow(&mut peers, |(node, _)| node.disk(now) <= disks.tolerance());
     narrow(&mut peers, |&(_, is_in_use)| is_in_use);

@@ -9,7 +9,7 @@ use indexmap::IndexMap;
 use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
-use super::delays::{self, Delays};
+use super::delays::{self, Delays, Peers};
 use crate::protocol::{Class, Copy, Frame, Hold, Read, Room, Status, TailRead, Welcome};
 use crate::racks::{Rack, Racks};
 use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time};
@@ -85,6 +85,7 @@ pub struct Nodes {
     connected: usize,
     link_changes: u64,
     changed: bool,
+    peers: Peers,
     reviewed_at: Option<Time>,
     /// Counts the reviews, and so picks the idle node that is pinged.
     reviews: usize,
@@ -151,6 +152,11 @@ impl Node {
     /// An append has waited this long for its answer, so far.
     pub(super) fn note_wait(&mut self, waited: Duration) {
         self.delays.waited = self.delays.waited.max(waited);
+    }
+
+    /// For how long its oldest unanswered append had waited at the last tick.
+    pub(super) fn waited(&self) -> Duration {
+        self.delays.waited
     }
 
     fn is_in_use(&self) -> bool {
@@ -408,25 +414,29 @@ impl Nodes {
     fn judge(&mut self, now: Time) {
         // One late tick must not be a whole debt.
         let elapsed = (now - self.reviewed_at.replace(now).unwrap_or(now)).min(VERDICT_LASTS_MAX);
-        let peers = delays::reference(self.linked().map(|(_, node)| (&node.delays, node.is_in_use())), now);
-        for (name, node) in &mut self.by_name {
-            if let Some(peers) = peers.filter(|_| node.occupant.is_some()) {
-                let (was_sick, is_behind) = (node.is_sick(now), node.delays.is_behind(peers, now));
-                node.delays.gauge.judge(is_behind, elapsed, now);
-                if node.is_sick(now) && !was_sick {
-                    probe::reached("nodes: one is sick");
-                    let delay = node.delays.total(now);
-                    tracing::warn!(node = %name, ?delay, peers = ?peers.0, "avoiding a slow storage node");
-                    self.changed = true;
-                }
+        let linked = self.linked().map(|(_, node)| (&node.delays, node.is_in_use()));
+        let Some(reference) = delays::reference(linked, now) else { return };
+        self.peers.update(reference, elapsed);
+        for (name, node) in self.by_name.iter_mut().filter(|(_, node)| node.occupant.is_some()) {
+            let (was_sick, is_behind) = (node.is_sick(now), node.delays.is_behind(&self.peers, now));
+            node.delays.gauge.judge(is_behind, elapsed, now);
+            if node.is_sick(now) && !was_sick {
+                probe::reached("nodes: one is sick");
+                let (delay, peers) = (node.delays.total(now), self.peers.lately.0);
+                tracing::warn!(node = %name, ?delay, ?peers, "avoiding a slow storage node");
+                self.changed = true;
             }
-            node.delays.waited = Duration::ZERO;
         }
     }
 
     /// The round trip to the nearest node that answers. If even that is long, the fault is the lane's own.
     pub fn shortest_trip(&self, now: Time) -> Duration {
         self.linked().filter_map(|(_, node)| node.delays.fresh_trip(now)).min().unwrap_or_default()
+    }
+
+    /// Begins a new round of [`Node::note_wait`].
+    pub(super) fn forget_waits(&mut self) {
+        self.by_name.values_mut().for_each(|node| node.delays.waited = Duration::ZERO);
     }
 
     fn linked(&self) -> impl Iterator<Item = (&NodeName, &Node)> {

@@ -155,7 +155,7 @@ impl Roller {
                 let size = writer.confirmed();
                 let is_affordable = || {
                     size.bytes >= CLOSED_PER_REWRITTEN * writer.pending_bytes() as u64
-                        || writer.has_quorums_of(Health::Good, env)
+                        || has_short_queues(writer, env)
                 };
                 let is_big =
                     (size.bytes >= env.tuning.roll_bytes && is_affordable()) || size.entries >= ENTRIES_MAX;
@@ -249,4 +249,10 @@ impl Roller {
         self.last_attempt = env.now.time;
         self.next_attempt = Time::NEVER;
     }
+}
+
+fn has_short_queues(writer: &Writer, env: &Env) -> bool {
+    let nodes = writer.generation().seats.iter().flatten().filter_map(|seat| env.nodes.get(&seat.node));
+    let prompt = nodes.filter(|node| node.waited() < env.timeouts.slow());
+    prompt.count() >= env.replication.ack_quorum() && writer.has_quorums_of(Health::Good, env)
 }

@@ -58,6 +58,12 @@ impl Broker {
 
     pub fn tick(&mut self) {
         self.env.tick_streams();
+        let now = self.env.now.time;
+        for name in self.env.nodes.review(now) {
+            let node = self.env.nodes.get_mut(&name).unwrap();
+            node.pinged(now);
+            node.ponged(Default::default(), now);
+        }
         if let Phase::Serving(log) = &mut self.phase {
             log.tick(&mut self.env);
         }

@@ -156,15 +156,15 @@ fn what_a_seat_has_refused_is_not_offered_again_before_the_next_heartbeat() {
 }
 
 #[test]
-fn a_seat_is_slow_once_its_oldest_unanswered_append_has_waited_for_a_second() {
+fn a_seat_is_slow_once_its_oldest_unanswered_append_has_waited_for_half_a_second() {
     let mut cluster = Cluster::serving();
     let first = confirm_without_c(&mut cluster, "x");
-    tick_after(&mut cluster, 600);
+    tick_after(&mut cluster, 10);
     confirm_without_c(&mut cluster, "y");
     answer(&mut cluster, "c", &first, Ok(()));
-    tick_after(&mut cluster, 999);
+    (0..4).for_each(|_| tick_after(&mut cluster, 100));
     assert_eq!(health(&mut cluster, "c"), Health::Good);
-    tick_after(&mut cluster, 1);
+    tick_after(&mut cluster, 100);
     assert_eq!(health(&mut cluster, "c"), Health::Poor);
 }
 

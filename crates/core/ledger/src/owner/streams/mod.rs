@@ -180,6 +180,7 @@ impl Streams {
     /// Those are not sent again: a connection loses nothing without closing, and a repeat would only lengthen the
     /// queue of a disk that is behind.
     pub fn tick(&mut self, nodes: &mut Nodes, now: Time) {
+        nodes.forget_waits();
         let mut has_idle_frames = false;
         for frame in self.sent.values_mut() {
             let seats = &self.streams[frame.stream.0 as usize].seats;
