@@ -120,6 +120,7 @@ example: build
 
 ## Rehearse every failure three times under load, and hold it to its limits: make drills DRILLS=broker-crash.
 drills: build
+	@tests/cases/build
 	cargo run --release --locked -p drills -- $(DRILLS)
 
 ## Have the official Java client check every promise under one workload: make audit WORKLOAD=broker-crash.

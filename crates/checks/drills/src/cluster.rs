@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -36,11 +36,23 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// The same with six brokers and six storage nodes, so that the others can carry the work of a sick one.
+    pub fn up_with_six(stage: &Stage<'_>) -> Result<Self> {
+        let mut cluster = Self::lay_out(stage, 6, 6)?;
+        cluster.start_all_but(&[])?;
+        Ok(cluster)
+    }
+
     pub fn lay_out(stage: &Stage<'_>, brokers: usize, storage: usize) -> Result<Self> {
+        Self::lay_out_with(stage, brokers, storage, "")
+    }
+
+    /// `flags` are further ones of `cluster init`.
+    pub fn lay_out_with(stage: &Stage<'_>, brokers: usize, storage: usize, flags: &str) -> Result<Self> {
         let (dir, port) = (stage.dir.join("cluster"), stage.args.base_port);
         let init = stage.args.init.as_deref().unwrap_or(r#""$0" cluster init"#);
         let script = format!(
-            r#"{init} --dir "$1" --brokers {brokers} --storage {storage} --meta 3 --base-port {port}"#
+            r#"{init} --dir "$1" --brokers {brokers} --storage {storage} --meta 3 --base-port {port} {flags}"#
         );
         let program = stage.args.program.clone();
         let mut shell = Command::new("sh");
@@ -58,6 +70,24 @@ impl Cluster {
     pub fn limit_memory(&mut self, name: &str, bytes: u64) -> Result<()> {
         self.memory_limits.insert(name.to_owned(), MemoryLimit::new(name, bytes)?);
         Ok(())
+    }
+
+    /// So does this.
+    pub fn set_environment(&mut self, name: &str, paths: &[(&str, &Path)]) {
+        let settings = || paths.iter().map(|(key, path)| format!("{key}={}", path.display()));
+        for node in self.manifest.nodes.iter_mut().filter(|node| node.name == name) {
+            node.command.splice(..0, std::iter::once("env".to_owned()).chain(settings()));
+        }
+    }
+
+    /// Later loads call this.
+    pub fn set_service_url(&mut self, url: &str) -> Result<()> {
+        self.manifest.service_url = url.to_owned();
+        self.manifest.write(&self.dir)
+    }
+
+    pub fn pids(&self, role: Role) -> Vec<u32> {
+        self.names(role).iter().filter_map(|name| self.running.get(name)).map(Child::id).collect()
     }
 
     pub fn start_all_but(&mut self, spares: &[&str]) -> Result<()> {
@@ -109,6 +139,7 @@ impl Cluster {
     /// Returns the moment of death, in seconds since 1970.
     pub fn kill(&mut self, name: &str) -> Result<f64> {
         let at = self.signal(name, Signal::KILL)?;
+        self.frozen.remove(name);
         self.reap(name)?;
         Ok(at)
     }
@@ -169,9 +200,17 @@ impl Cluster {
         Ok(Some(verify.status()?.success()))
     }
 
-    fn node(&self, name: &str) -> &Node {
+    pub fn node(&self, name: &str) -> &Node {
         self.manifest.nodes.iter().find(|node| node.name == name).expect("scenes name only their own nodes")
     }
+}
+
+/// What the threads of these processes have used.
+pub fn cpu_seconds(pids: impl IntoIterator<Item = u32>) -> f64 {
+    let threads =
+        pids.into_iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task"))).flatten().flatten();
+    let times = threads.flat_map(|thread| fs::read_to_string(thread.path().join("schedstat")));
+    times.filter_map(|times| times.split(' ').next()?.parse::<f64>().ok()).sum::<f64>() / 1e9
 }
 
 impl Drop for Cluster {

@@ -7,10 +7,13 @@ mod cluster;
 mod confine;
 mod limits;
 mod load;
+mod lossy;
 mod metrics;
+mod proxy;
 mod scenes;
 mod score;
 mod stage;
+mod stock;
 
 use std::fs;
 

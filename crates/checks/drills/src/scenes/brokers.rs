@@ -1,4 +1,4 @@
-//! A broker dies or freezes.
+//! A broker dies, freezes, or starts long before the others.
 
 use anyhow::Result;
 use ledgerline::manifest::Role;
@@ -14,9 +14,15 @@ const TOPICS: &str = "ledgerline_broker_topics ";
 /// Those that only read count too.
 const ETCD_TRANSACTIONS: &str = r#"grpc_server_started_total{grpc_method="Txn""#;
 
-pub fn crash(stage: &Stage<'_>, topics_per_broker: u64, takeover_limit: f64) -> Result<Vec<Figure>> {
-    let mut cluster = Cluster::up(stage)?;
-    let traffic = Traffic { topics: 3 * topics_per_broker, ..Traffic::lasting(stage, 25) };
+pub fn crash(
+    stage: &Stage<'_>,
+    brokers: usize,
+    topics_per_broker: u64,
+    takeover_limit: f64,
+) -> Result<Vec<Figure>> {
+    let mut cluster = Cluster::lay_out(stage, brokers, 5)?;
+    cluster.start_all_but(&[])?;
+    let traffic = Traffic { topics: brokers as u64 * topics_per_broker, ..Traffic::lasting(stage, 25) };
     let load = Load::start(stage, &cluster, &traffic)?;
     load.await_event(-2.5);
     let earlier = cluster.metrics(Role::Meta);
@@ -74,7 +80,7 @@ pub fn freeze(stage: &Stage<'_>) -> Result<Vec<Figure>> {
 
     let figures = [
         stall(&report, 6.0),
-        Figure::at_most("until the last shard serves again, s", takeover(&brokers, &survivors, frozen), 3.0),
+        Figure::at_most("until the last shard serves again, s", takeover(&brokers, &survivors, frozen), 0.9),
         Figure::shown("publish p99 after it wakes, ms", report.publish_p99_ms(traffic.after(20..35))),
         Figure::at_least(
             "topics that it serves 15 s after waking",
@@ -85,8 +91,38 @@ pub fn freeze(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     Ok(with_basics(&mut cluster, &report, &traffic, figures))
 }
 
-/// The broker with the most topics, which is at least a third of them. Other systems do not say.
-fn fullest(brokers: &Metrics) -> &str {
+/// Every node is killed. One broker comes back with the rest, and five 20 s later.
+pub fn early(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    const LATE_SECONDS: f64 = 20.0;
+    let mut cluster = Cluster::up_with_six(stage)?;
+    let traffic = Traffic { topics: 50_000, ..Traffic::lasting(stage, 32) };
+    let load = Load::start(stage, &cluster, &traffic)?;
+    load.await_event(0.0);
+    let all = Role::START_ORDER.map(|role| cluster.names(role)).concat();
+    all.iter().try_for_each(|name| cluster.freeze(name).map(drop))?;
+    all.iter().try_for_each(|name| cluster.kill(name).map(drop))?;
+    let (early, late) = all.split_at(all.len() - 5);
+    early.iter().try_for_each(|name| cluster.start(name))?;
+    load.await_event(LATE_SECONDS);
+    late.iter().try_for_each(|name| cluster.start(name))?;
+    load.await_event(LATE_SECONDS + 5.0);
+    let shards =
+        Vec::from_iter(cluster.metrics(Role::Broker).by_node("ledgerline_broker_shards ").into_values());
+    let report = load.finish()?;
+    let figures = [
+        Figure::at_most(
+            "worst stall beyond the others' start, s",
+            (report.worst_stall_seconds() - LATE_SECONDS).max(0.0),
+            5.0,
+        ),
+        Figure::at_most("most shards 5 s later, over the mean", unevenness(&shards), 1.5),
+        Figure::shown("publish p99 from then on, ms", report.publish_p99_ms(traffic.after(25..32))),
+    ];
+    Ok(with_basics(&mut cluster, &report, &traffic, figures))
+}
+
+/// The broker with the most topics. Other systems do not say.
+pub fn fullest(brokers: &Metrics) -> &str {
     brokers
         .by_node(TOPICS)
         .into_iter()
@@ -96,7 +132,7 @@ fn fullest(brokers: &Metrics) -> &str {
 
 /// From the failure until the survivors had recovered and loaded their last shard. `None` unless they
 /// have by now taken all that the victim had.
-fn takeover(before: &Metrics, survivors: &Metrics, failed_at: f64) -> Option<f64> {
+pub fn takeover(before: &Metrics, survivors: &Metrics, failed_at: f64) -> Option<f64> {
     let taken = survivors.growth(before, "ledgerline_broker_takeovers_total")?;
     let last =
         survivors.by_node("ledgerline_broker_last_takeover_milliseconds").into_values().reduce(f64::max)?;

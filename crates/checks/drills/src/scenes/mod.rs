@@ -5,7 +5,11 @@ mod brokers;
 mod clients;
 mod maintenance;
 mod repair;
+mod sickness;
+mod silence;
 mod storage;
+
+use std::time::Duration;
 
 use anyhow::Result;
 
@@ -14,12 +18,32 @@ use crate::stage::Stage;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Scene {
-    /// A broker with 1,200 topics is killed
+    /// One broker of six, with 1,280 topics, is killed
     BrokerCrash,
     /// A broker with 12,000 topics is killed
     BigBrokerCrash,
     /// A broker freezes for 20 s
     BrokerFreeze,
+    /// A broker falls silent under Java's, Go's and Python's clients, which have default settings and know one address
+    SilentBroker,
+    /// The same, and it was their door
+    SilentDoor,
+    /// The same with a whole zone, and with another a minute after that is back
+    SilentZones,
+    /// One packet in twenty is lost, and no shard may move
+    PacketLoss,
+    /// What the proxy and the doors cost
+    OneAddress,
+    /// A broker is stopped for 200 ms in every 222
+    SlowBroker,
+    /// A broker runs for 10 ms in every 100, as under a CPU quota
+    StarvedBroker,
+    /// A broker pauses for 3 s in every 8
+    PausingBroker,
+    /// After a power cut, one broker starts 20 s before the others
+    EarlyBroker,
+    /// Two disks of six take 200 ms over each sync
+    TwoSlowDisks,
     /// A storage node is killed, and comes back after 10 s
     StorageCrash,
     /// A storage node freezes for 10 s
@@ -55,9 +79,19 @@ pub enum Scene {
 impl Scene {
     pub(super) fn play(self, stage: &Stage<'_>) -> Result<Vec<Figure>> {
         match self {
-            Self::BrokerCrash => brokers::crash(stage, 1200, 0.25),
-            Self::BigBrokerCrash => brokers::crash(stage, 12_000, 0.5),
+            Self::BrokerCrash => brokers::crash(stage, 6, 1280, 0.12),
+            Self::BigBrokerCrash => brokers::crash(stage, 3, 12_000, 0.5),
             Self::BrokerFreeze => brokers::freeze(stage),
+            Self::SilentBroker => silence::broker(stage, false),
+            Self::SilentDoor => silence::broker(stage, true),
+            Self::SilentZones => silence::zones(stage),
+            Self::PacketLoss => silence::packet_loss(stage),
+            Self::OneAddress => silence::price_of_one_address(stage),
+            Self::SlowBroker => sickness::starved_broker(stage, Duration::from_millis(222)),
+            Self::StarvedBroker => sickness::starved_broker(stage, Duration::from_millis(100)),
+            Self::PausingBroker => sickness::pausing_broker(stage),
+            Self::EarlyBroker => brokers::early(stage),
+            Self::TwoSlowDisks => sickness::two_slow_disks(stage),
             Self::StorageCrash => storage::trouble(stage, storage::crash),
             Self::StorageFreeze => storage::trouble(stage, storage::freeze),
             Self::StorageSlow => storage::trouble(stage, storage::slow),
