@@ -275,7 +275,7 @@ fn topics(count: usize) -> Vec<String> {
 
 /// A storage node draws these anew at each start, since an operator may change any of them.
 pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engine::Settings {
-    if matches!(scenario.drill, Some(Drill::Overload(_))) {
+    if matches!(scenario.drill, Some(Drill::Overload(_) | Drill::Sickness(_))) {
         // Tiny ones would be the bottleneck. These hold about as many seconds of the load as a real node's do.
         return storage_engine::Settings {
             journal_bytes: 2 << 20,

@@ -118,6 +118,8 @@ impl World {
         self.paused.insert(victim, Vec::new());
         self.run_for(stopped);
         self.resume(victim);
+        // A real process renews an overdue lease as soon as it runs.
+        self.announce(victim);
         self.run_for(running);
     }
 

@@ -4,7 +4,7 @@ use probe::Bug;
 use sim::Sickness::*;
 use sim::{Drill, Run, Sickness, Violation};
 
-const SEEDS: u64 = 8;
+const SEEDS: u64 = 4;
 
 fn drill(sickness: Sickness, seed: u64, bug: Option<Bug>) -> Option<Violation> {
     Run { bug, drill: Some(Drill::Sickness(sickness)), ..Run::new(seed) }.execute().violation

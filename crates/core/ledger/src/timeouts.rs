@@ -24,7 +24,7 @@ const PATIENCE_MIN: Duration = Duration::from_secs(2);
 pub struct Timeouts {
     /// How long an owner may be silent before its shards are taken over.
     pub failover_millis: NonZeroU32,
-    /// How long a storage node may take to answer a write before it counts as slow.
+    /// The measure of the waits for storage nodes. Whether one is avoided is for [the gauge](crate::gauge) to say.
     pub slow_storage_millis: NonZeroU32,
 }
 

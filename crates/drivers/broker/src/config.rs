@@ -124,7 +124,7 @@ pub struct Config {
     /// replaced at once. No promise depends on this. Give all brokers and storage nodes the same value.
     #[serde_inline_default(Timeouts::default().failover_millis)]
     failover_millis: NonZeroU32,
-    /// A storage node that takes this long over a write is avoided for a while. No promise depends on this. Give all
+    /// How long a takeover waits for a storage node before it copies to another. No promise depends on this. Give all
     /// brokers and storage nodes the same value.
     #[serde_inline_default(Timeouts::default().slow_storage_millis)]
     slow_storage_millis: NonZeroU32,
