@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::check::ensure;
+use crate::client::Client;
 use crate::drill::WARM_UP;
 use crate::host::Host;
 use crate::trace::note;
@@ -37,6 +38,7 @@ pub enum Sickness {
 impl World {
     pub(crate) fn drill_sickness(&mut self, sickness: Sickness) {
         probe::reached("fault: a slow machine, as a drill of the gauge");
+        self.clients.iter_mut().for_each(Client::wind_down);
         let steady = self.clients.len();
         let (env, scenario) = (&mut self.env, &self.scenario);
         self.clients.push(self.workload.steady_client(steady, PAYLOAD_BYTES_MAX, PENDING_MAX, env, scenario));
