@@ -75,7 +75,7 @@ impl Shards {
             (_, Pass::Shard) => prefetch::<ShardLog>(&**log),
             (_, Pass::Lists) => log.prefetch_queues(),
             (Errand::Send(handle), Pass::Topic) => log.prefetch_ledger(self.shared.ledger_of(handle)),
-            (Errand::Confirmation, Pass::Topic) => log.prefetch_ledger(None),
+            (Errand::Confirmation(_), Pass::Topic) => log.prefetch_ledger(None),
             _ => {}
         }
     }

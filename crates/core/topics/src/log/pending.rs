@@ -250,6 +250,12 @@ impl Pending {
         self.queue.iter().map(|(_, _, action)| action)
     }
 
+    /// Those that wait for the tickets before `end`.
+    #[inline]
+    pub fn actions_before(&self, end: Ticket) -> impl Iterator<Item = &Action> {
+        self.queue.iter().take_while(move |&&(ticket, ..)| ticket < end).map(|(_, _, action)| action)
+    }
+
     pub fn into_actions(self) -> impl Iterator<Item = Action> {
         self.queue.into_iter().map(|(_, _, action)| action)
     }

@@ -11,7 +11,7 @@ use super::census::Count;
 use super::{create, readers, retention, watches};
 use crate::api::Events;
 use crate::deduplication::Elapsed;
-use crate::settings::TIMER_RESOLUTION;
+use crate::settings::{TIMER_RESOLUTION, TopicTuning};
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{EntriesRecord, Record};
@@ -97,7 +97,7 @@ impl Housekeeper {
         quota: &mut usize,
         cx: &mut Context<impl Log, impl Events>,
     ) {
-        self.due_at = cx.now.time + Duration::from_millis(cx.shared.tuning.retention_interval_millis.max(1));
+        self.due_at = cx.now.time + interval_of(shard.id, &cx.shared.tuning);
         let elapsed = cx.now.time - std::mem::replace(&mut self.last_at, cx.now.time);
         shard.shrink();
         let mut count = Count::begin(shard.id, elapsed, cx.now.wall, cx.shared);
@@ -172,6 +172,14 @@ impl Housekeeper {
         }
         (cx.now.time - self.opened.1) * (64 + shard.0 % 32) / 64
     }
+}
+
+/// Up to a sixteenth shorter than is set, differently for each shard. Shards that were opened together would otherwise
+/// always be looked over in the same few turns, and hold up their lane's messages.
+fn interval_of(shard: ShardId, tuning: &TopicTuning) -> Duration {
+    let interval = Duration::from_millis(tuning.retention_interval_millis.max(1));
+    let scattered = shard.0.wrapping_mul(0x9e37_79b9) >> 24;
+    interval - interval * scattered / (16 << 8)
 }
 
 /// Lets fingerprints and producer names go, as far as the `quota` of names lasts. Returns whether the topic is done.
@@ -258,5 +266,25 @@ fn drop_lost_readers(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl 
         .filter(|each| !each.durable && each.consumers.is_empty() && each.kept_until <= cx.now.time);
     for id in lost.map(|subscription| subscription.id).collect::<Vec<_>>() {
         create::remove_subscription(shard, SubscriptionKey { ledger, id }, cx);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn a_lane_s_shards_are_looked_over_at_different_times_and_never_late() {
+        for lanes in [1, 6, 16] {
+            let shards = (0..1024).step_by(lanes);
+            let millis = shards.map(|shard| interval_of(ShardId(shard), &TopicTuning::default()).as_millis());
+            let together = millis
+                .inspect(|millis| assert!((4_680..=5_000).contains(millis)))
+                .sorted()
+                .dedup_with_count();
+            assert!(together.map(|(count, _)| count).max() <= Some(6), "{lanes} lanes");
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! [Prefetching](crate::prefetch) what a shard's next operation will need.
 
 use ledger::Time;
+use ledger::log::Ticket;
 
 use crate::api::Handle;
 use crate::log::Action;
@@ -8,8 +9,9 @@ use crate::prefetch::Pass;
 use crate::shard::Shard;
 use crate::shared::{Party, Shared};
 
-/// So many of a shard's oldest waiting actions are taken to be confirmed next.
+/// A confirmation mostly releases no more actions than the first. More than the second would not stay in the cache.
 const ACTIONS_EXPECTED: usize = 4;
+const ACTIONS_MAX: usize = 16;
 
 /// What a shard is about to be given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,8 +20,8 @@ pub enum Errand {
     Send(Handle),
     /// An ack, or a grant of permits.
     Ack(Handle),
-    /// The confirmation of its oldest appends, which it then delivers.
-    Confirmation,
+    /// The confirmation of the tickets before this one, whose entries it then delivers.
+    Confirmation(Ticket),
     /// A flush at this time.
     Flush(Time),
 }
@@ -39,12 +41,12 @@ pub fn prefetch(shard: &Shard, pass: Pass, errand: Errand, shared: &Shared) {
                 (Party::Consumer(id), _) => topic.prefetch_for_ack(pass, id),
             }
         }
-        (Errand::Confirmation, Pass::Lists) => {
+        (Errand::Confirmation(_), Pass::Lists) => {
             shard.pending.prefetch_oldest(ACTIONS_EXPECTED);
             shard.writer.prefetch_for_confirmation();
         }
-        (Errand::Confirmation, _) => {
-            for action in shard.pending.actions().take(ACTIONS_EXPECTED) {
+        (Errand::Confirmation(end), _) => {
+            for action in shard.pending.actions_before(end).take(ACTIONS_MAX) {
                 if let Action::Publish(publish) = action {
                     shard.table[publish.ledger].prefetch_for_entry(pass, publish.name);
                 }
