@@ -25,11 +25,13 @@ check: tools
 	scripts/total cargo test --quiet --locked --no-fail-fast -p structure $(patsubst crates/core/%,-p %,$(wildcard crates/core/*))
 	cargo run --quiet --profile soak --locked -p sim -- --first 0 --seeds 300 | grep -vE '^(\||never reached)'
 
+# Real clusters go last: beside the simulator, which takes every core, their nodes would rightly be judged sick.
 ## Run what CI runs: the linters, every Rust test, and the cases that guard against losses. None depends on chance.
 test: tools
 	scripts/provide java python go chromium promtool prometheus strace network haproxy linters python-linters
 	scripts/together 'make test-programs' 'tests/cases/build'
-	scripts/together 'make lint' 'make scenarios' 'make crate-tests' 'make ci-cases'
+	scripts/together 'make lint' 'make crate-tests'; status=$$?; \
+		scripts/together 'make scenarios' 'make ci-cases' && exit $$status
 
 ## Judge answers at length: every case, the promise check, and 100,000 fresh seeds. It takes half an hour on 32 cores.
 long: build
@@ -48,7 +50,7 @@ scenarios: tools
 # Cargo runs one test program at a time, so they go in four groups.
 ## Run all the other Rust tests.
 crate-tests: tools
-	scripts/together '$(TEST) --lib --bins' '$(TEST) --doc' '$(TEST) --test "*" -- planted_bug' \
+	scripts/together '$(TEST) --lib --bins' '$(TEST) --doc' 'nice $(TEST) --test "*" -- planted_bug' \
 		'$(TEST) --test "*" -- --skip planted_bug --skip scenarios::'
 
 ## Run the cases that tests/cases/ci.txt lists, on the debug build.
