@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::pin::Pin;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use ledger::ClusterSettings;
 use metadata::{Client, Endpoints, roll_call};
@@ -70,7 +70,9 @@ pub async fn monitor(
     tracing::info!(cluster = %settings.id, "serving on {}", config.listen);
     // The term that was last found to be vouched for, and when to look again all the same.
     let mut proven = None;
+    let mut written_before = None;
     loop {
+        let written = log_written_at(config);
         let mut term = None;
         match local.call(|mut etcd| async move { etcd.status().await }).await {
             Ok(status) => {
@@ -85,8 +87,15 @@ pub async fn monitor(
             // A member that is silent may be frozen, and still lead when it wakes.
             Err(_) => {}
         }
-        if proven.is_some_and(|(vouched, until)| term == Some(vouched) && Instant::now() < until) {
+        // etcd tells of a new term only after it has written that, so a write is followed by two questions.
+        let is_settled = std::mem::replace(&mut written_before, written) == written && written.is_some();
+        if let Some((_, until)) =
+            proven.filter(|&(vouched, until)| term == Some(vouched) && Instant::now() < until)
+        {
             sleep(VOUCH_EVERY).await;
+            while is_settled && Instant::now() < until && log_written_at(config) == written {
+                sleep(VOUCH_EVERY).await;
+            }
             continue;
         }
         let vouched = roll_call::vouch(local, &config.name, config.members.len()).await;
@@ -103,6 +112,12 @@ pub async fn monitor(
         };
         sleep(VOUCH_EVERY).await;
     }
+}
+
+/// Every election writes to etcd's log. A look at that costs far less than a question to an idle etcd.
+fn log_written_at(config: &Config) -> Option<SystemTime> {
+    let files = std::fs::read_dir(config.etcd_dir().join("member/wal")).ok()?;
+    files.filter_map(|file| file.ok()?.metadata().ok()?.modified().ok()).max()
 }
 
 pub fn local_url(config: &Config) -> String {
