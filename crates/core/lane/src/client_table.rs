@@ -46,6 +46,12 @@ impl<T> ClientTable<T> {
         (*occupant == client).then_some(value)
     }
 
+    /// Asks for a connection's memory before it is needed.
+    #[inline]
+    pub fn prefetch(&self, client: ClientId) {
+        ledger::prefetch::prefetch(self.slots.as_ptr().wrapping_add(slot(client)));
+    }
+
     /// Takes a connection out, if it is still there.
     pub fn remove(&mut self, client: ClientId) -> Option<T> {
         let (_, value) = self.slots.get_mut(slot(client))?.take_if(|(occupant, _)| *occupant == client)?;

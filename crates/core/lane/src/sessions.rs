@@ -32,6 +32,9 @@ pub trait Sessions {
     /// Whether this connection has a session here.
     fn has(&self, client: ClientId) -> bool;
 
+    /// Asks for the memory of a connection's session before it is needed.
+    fn prefetch(&self, _: ClientId) {}
+
     /// Whether it has one whose handshake has yet to begin.
     fn is_new(&self, client: ClientId) -> bool;
 

@@ -65,6 +65,14 @@ pub enum Step {
 }
 
 impl<A: Sessions, B: Sessions> Server<A, B> {
+    /// Asks for what is kept about a client, so that it arrives while the driver reads that client's socket.
+    #[inline]
+    pub fn prefetch(&self, client: ClientId) {
+        self.first.prefetch(client);
+        self.second.prefetch(client);
+        self.lane.prefetch_routes(client);
+    }
+
     /// Offers the first frame of what a client has sent, in whichever protocol that client speaks.
     #[inline(always)]
     pub fn read<D: Driver>(

@@ -63,6 +63,11 @@ impl Sessions for Pulsar {
         self.sessions.get(client).is_some()
     }
 
+    #[inline]
+    fn prefetch(&self, client: ClientId) {
+        self.sessions.prefetch(client);
+    }
+
     fn is_new(&self, client: ClientId) -> bool {
         self.sessions.get(client).is_some_and(|session| !session.is_connected)
     }

@@ -28,6 +28,11 @@ impl Socket {
         Self { stream, tls, place: None, unread: Vec::new() }
     }
 
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        ledger::prefetch::prefetch_boxed(&self.tls);
+    }
+
     pub(crate) fn peer_is_node(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| tls.peer_is_node())
     }

@@ -185,6 +185,13 @@ impl<T> Network<T> {
         self.connections.get_mut(id).map(|connection| &mut connection.state)
     }
 
+    /// Asks for the memory that a read or a write of this connection will need, while another is being served.
+    pub fn prefetch(&self, id: ConnectionId) {
+        if let Some(Connection { socket: Some(socket), .. }) = self.connections.get(id) {
+            socket.prefetch();
+        }
+    }
+
     pub fn peer(&self, id: ConnectionId) -> Option<SocketAddr> {
         self.connections.get(id)?.socket.as_ref()?.peer().ok()
     }
@@ -196,6 +203,9 @@ impl<T> Network<T> {
         match self.poll.poll(&mut readiness, self.shorten(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}
+        }
+        for event in &readiness {
+            self.connections.prefetch(ConnectionId(event.token().0 as u64));
         }
         for event in &readiness {
             match (event.token(), &mut self.listener) {

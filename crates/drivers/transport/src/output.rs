@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use budget::Gather;
+use ledger::prefetch::prefetch;
 
 use crate::buffers::{Output, OutputChange};
 use crate::connection::Connection;
@@ -32,6 +33,8 @@ impl<T> Network<T> {
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
         let Some(output) = self.append(id, encode) else { return };
+        // A gathering buffer is written for milliseconds, and is not in the cache by the time that its end gets there.
+        prefetch(output.buffer.as_ptr_range().end.cast::<[u8; 512]>());
         match output.gathering.add(!patience.is_zero(), output.queued()) {
             Gather::WriteNow => self.queue_write(id),
             Gather::StartTimer => self.gathering.push_back((Instant::now() + patience, id)),
@@ -114,7 +117,13 @@ impl<T> Network<T> {
     /// Like [`flush`](Self::flush), but what is gathering goes on gathering, even if its time is up.
     pub fn flush_hurried(&mut self) {
         let mut dirty = mem::take(&mut self.dirty);
-        dirty.drain(..).for_each(|id| self.flush_one(id));
+        for (index, &id) in dirty.iter().enumerate() {
+            if let Some(&next) = dirty.get(index + 1) {
+                self.prefetch(next);
+            }
+            self.flush_one(id);
+        }
+        dirty.clear();
         self.dirty = dirty;
     }
 

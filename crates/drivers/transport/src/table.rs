@@ -39,6 +39,10 @@ impl<T> Table<T> {
         (*tenant == id).then_some(value)
     }
 
+    pub fn prefetch(&self, id: ConnectionId) {
+        ledger::prefetch::prefetch(self.slots.as_ptr().wrapping_add(id.slot()));
+    }
+
     pub fn get_mut(&mut self, id: ConnectionId) -> Option<&mut T> {
         let (tenant, value) = self.slots.get_mut(id.slot())?.as_mut()?;
         (*tenant == id).then_some(value)

@@ -135,6 +135,11 @@ impl Lane {
         }
     }
 
+    #[inline]
+    pub(crate) fn prefetch_routes(&self, client: ClientId) {
+        self.shards.routes.prefetch(client);
+    }
+
     /// Whether a producer or consumer at this address is attached, or waits to be.
     pub fn has_route(&self, address: Address) -> bool {
         self.shards.routes.get(address).is_some()

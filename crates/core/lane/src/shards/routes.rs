@@ -45,6 +45,11 @@ impl Routes {
         self.0.get(address.client)?.get(address.attachment).copied()
     }
 
+    #[inline]
+    pub fn prefetch(&self, client: ClientId) {
+        self.0.prefetch(client);
+    }
+
     /// The route of an attach, which is added if it is new. `None` if the client has gone, or its id leads to
     /// another shard.
     pub fn add(&mut self, address: Address, shard: ShardId) -> Option<&mut Route> {

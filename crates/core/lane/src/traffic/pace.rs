@@ -36,7 +36,7 @@ pub struct Pacing {
 
 impl Default for Pacing {
     fn default() -> Self {
-        Self { turn_micros: 1500, delivery_micros: 8000, busy_requests_per_second: 5000 }
+        Self { turn_micros: 1500, delivery_micros: 10_000, busy_requests_per_second: 5000 }
     }
 }
 
