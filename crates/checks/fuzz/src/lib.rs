@@ -16,6 +16,8 @@ mod crossings;
 mod decoders;
 mod disk;
 #[cfg(test)]
+mod gathering;
+#[cfg(test)]
 mod holds;
 mod lane;
 #[cfg(test)]

@@ -49,6 +49,9 @@ pub struct Port {
     pub heard: Vec<Command>,
     /// All that was sent to any client, if somebody wants it.
     pub sent: Option<Vec<(ClientId, Command, Option<Body>)>>,
+    /// Only for the tests that read frames as a turn does.
+    #[cfg(test)]
+    pub traffic: Option<lane::traffic::Traffic>,
     clients_opened: u64,
     requests: VecDeque<(LinkId, Request)>,
     meta_requests: VecDeque<(MetaId, MetaRequest)>,
