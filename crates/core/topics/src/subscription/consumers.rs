@@ -29,12 +29,14 @@ impl Consumers {
         self.kind
     }
 
-    /// Asks for the first few, unless there is only the one that lies inline.
+    /// Asks for the first few, or for what the only one points to, since that lies inline.
     #[inline]
-    pub(super) fn prefetch_several(&self) {
+    pub(super) fn prefetch(&self) {
         const CONSUMERS_PREFETCHED: usize = 8;
         if self.all.spilled() {
             self.all.iter().take(CONSUMERS_PREFETCHED).for_each(|consumer| prefetch(consumer));
+        } else if let Some(only) = self.all.first() {
+            only.permits.prefetch_charges();
         }
     }
 
