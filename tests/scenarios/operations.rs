@@ -74,7 +74,7 @@ fn a_disk_of_an_unknown_format_is_refused_and_left_alone() {
     let fields = "format=999 laid out in some new way";
     let newer = format!("{:08x} {fields}\n", crc32c::crc32c(fields.as_bytes()));
     fs::write(&identity, &newer).unwrap();
-    assert_mentions(&cluster.refusal_of("storage-0", &[]), &["format 999", "reads format 2", "Run a build"]);
+    assert_mentions(&cluster.refusal_of("storage-0", &[]), &["format 999", "reads format 3", "Run a build"]);
     assert_eq!(fs::read_to_string(identity).unwrap(), newer);
 }
 

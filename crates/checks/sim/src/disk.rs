@@ -260,7 +260,9 @@ impl storage_engine::Disk for Disk {
             id
         });
         let (offset, length_before) = (offset as usize, platter.files[id].bytes.len());
-        let fitting = &bytes[..bytes.len().min((length_before + platter.free()).saturating_sub(offset))];
+        // Counting the free space visits every file, and no run fills a disk by itself.
+        let free = if platter.is_filled() { platter.free() } else { CAPACITY };
+        let fitting = &bytes[..bytes.len().min((length_before + free).saturating_sub(offset))];
         platter.written_bytes += fitting.len() as u64;
         if !fitting.is_empty() {
             let file = &mut platter.files[id];
@@ -305,8 +307,14 @@ impl storage_engine::Disk for Disk {
     fn sync_directory(&self) -> io::Result<()> {
         let mut platter = self.platter();
         platter.burn_fuse()?;
-        platter.unsynced_names.clear();
-        platter.synced_names = platter.names.clone();
+        for Relink { unlink, link } in std::mem::take(&mut platter.unsynced_names) {
+            for name in unlink.into_iter().chain(link.map(|(name, _)| name)) {
+                match platter.names.get(&name).copied() {
+                    Some(id) => platter.synced_names.insert(name, id),
+                    None => platter.synced_names.remove(&name),
+                };
+            }
+        }
         Ok(())
     }
 

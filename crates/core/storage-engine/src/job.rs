@@ -1,6 +1,7 @@
 //! Work that blocks on the disk. The node orders what must be ordered, so jobs may run on any threads,
 //! in any order, after any delay; but each must be run once, and its [`Done`] handed back.
 
+use std::fmt;
 use std::sync::Arc;
 
 use ledger::protocol::{Class, Fence, Read, ReadResult, Reply};
@@ -44,7 +45,6 @@ pub enum Queue {
 }
 
 /// Some work that blocks on the disk. It carries all that it needs, so it runs without the node.
-#[derive(Debug)]
 pub struct Job {
     pub(crate) archive: Arc<Archive>,
     pub(crate) work: Work,
@@ -82,6 +82,13 @@ pub(crate) enum Outcome {
     Measured(Free),
     Probed,
     Answered(Box<Output>),
+}
+
+/// Leaves out the archive, which every job shares.
+impl fmt::Debug for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.work.fmt(f)
+    }
 }
 
 impl Job {

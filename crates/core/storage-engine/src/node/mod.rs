@@ -22,7 +22,7 @@ use crate::job::{Outcome, Work};
 use crate::journal::{BatchNumber, Journal, SegmentId};
 use crate::maintenance::Buffered;
 use crate::space::{Free, Space};
-use crate::store::{Buffer, Store, Tidy};
+use crate::store::{Buffer, Store};
 use crate::sync_times::SyncTimes;
 use crate::watermarks::Watermarks;
 use crate::{ConnectionId, Done, Job, Key, Maintenance, MaintenanceId, MaintenanceResult, Output, Stats};
@@ -344,9 +344,9 @@ impl Node {
             self.sync_times.on_commit_begun(self.now);
             self.start(Work::Commit(commit));
         }
-        let removes_unreadable = self.forgetting.is_some() && self.store.has_gaps;
-        let step = Tidy { now: self.now, spare_bytes: self.space.spare_bytes(), removes_unreadable };
-        if self.store.start_tidying(step) {
+        if let Some(step) =
+            self.store.start_tidying(self.now, self.space.spare_bytes(), self.forgetting.is_some())
+        {
             self.start(Work::Tidy(step));
         }
         if !may_grow {

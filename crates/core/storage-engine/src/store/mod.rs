@@ -45,13 +45,15 @@ pub(crate) struct Store {
     /// The [due bytes](Flush::due_bytes) of the flush that is under way, if one is.
     flushing: Option<Arc<AtomicU64>>,
     tidying: Tidying,
+    /// When tidying last [looked again](Tidy::looks_again).
+    looked_again_at: Time,
     /// Some chunks could not be read at the start, and have not been removed.
     pub has_gaps: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Tidying {
-    IdleSince(Time),
+    Idle,
     Due,
     Running,
     /// It has found no room, and waits until the space has been measured again.
@@ -70,7 +72,8 @@ impl Store {
             written: Buffer::default(),
             freeze_at: settings.buffer_bytes - random % (settings.buffer_bytes * 3 / 4).max(1),
             flushing: None,
-            tidying: Tidying::IdleSince(Time(0)),
+            tidying: Tidying::Idle,
+            looked_again_at: Time(0),
         }
     }
 
@@ -247,31 +250,32 @@ impl Store {
     pub fn measured(&mut self, now: Time, spare_bytes: u64) {
         let dead_bytes = self.archive.dead_bytes();
         let is_due = match self.tidying {
-            Tidying::IdleSince(since) => {
-                dead_bytes > spare_bytes || (dead_bytes > 0 && now - since >= TIDY_INTERVAL)
+            Tidying::Idle => {
+                dead_bytes > spare_bytes || (dead_bytes > 0 && now - self.looked_again_at >= TIDY_INTERVAL)
             }
             other => other == Tidying::Resting,
         };
         if is_due {
             self.tidying = Tidying::Due;
+            self.looked_again_at = now;
         }
     }
 
-    /// Whether a step of tidying is due. If so, it counts as under way.
-    pub fn start_tidying(&mut self, step: Tidy) -> bool {
-        let is_due = match self.tidying {
-            Tidying::IdleSince(_) => step.removes_unreadable || self.archive.is_untidy(),
-            other => other == Tidying::Due,
+    /// A step of tidying, if one is due. It removes the unreadable chunks if the node `has_caught_up` on their loss.
+    pub fn start_tidying(&mut self, now: Time, spare_bytes: u64, has_caught_up: bool) -> Option<Tidy> {
+        let removes_unreadable = has_caught_up && self.has_gaps;
+        let looks_again = match self.tidying {
+            Tidying::Idle if removes_unreadable || self.archive.is_untidy() => false,
+            Tidying::Due => true,
+            _ => return None,
         };
-        if is_due {
-            self.tidying = Tidying::Running;
-        }
-        is_due
+        self.tidying = Tidying::Running;
+        Some(Tidy { now, spare_bytes, looks_again, removes_unreadable })
     }
 
     pub fn finish_tidying(&mut self, step: Tidy, fitted: bool) {
         assert_eq!(self.tidying, Tidying::Running);
-        self.tidying = if fitted { Tidying::IdleSince(step.now) } else { Tidying::Resting };
+        self.tidying = if fitted { Tidying::Idle } else { Tidying::Resting };
         self.has_gaps &= !step.removes_unreadable;
     }
 

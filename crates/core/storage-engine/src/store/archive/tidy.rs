@@ -32,6 +32,8 @@ pub(crate) struct Tidy {
     pub now: Time,
     /// The room that the node has beyond all that it keeps free.
     pub spare_bytes: u64,
+    /// It looks for waste even if nothing has died since the last step, because time has passed or room has run short.
+    pub looks_again: bool,
     /// Repair has replaced whatever the chunks held that could not be read at the start.
     pub removes_unreadable: bool,
 }
@@ -58,6 +60,9 @@ impl Archive {
     }
 
     fn free_space(&self, disk: &dyn Disk, step: Tidy) -> Result<(), WriteError> {
+        if !step.looks_again && !lock(&self.groups).may_be_wasteful {
+            return Ok(());
+        }
         let free_bytes = disk.free_bytes().or_fatal(DIRECTORY)?;
         let mut groups = lock(&self.groups);
         let dead = movable(&groups).filter(|(_, chunk)| chunk.live_bytes == 0);
