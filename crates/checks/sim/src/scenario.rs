@@ -287,15 +287,17 @@ pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engi
             ..storage_engine::Settings::tiny()
         };
     }
+    // A drill writes so much that with a file for every few entries, it would spend its time scrubbing ten thousand.
+    let factor = if scenario.drill.is_some() { 64 } else { 1 };
     storage_engine::Settings {
-        journal_bytes: dice.scale(4 << 10..=64 << 10),
+        journal_bytes: factor * dice.scale(4 << 10..=64 << 10),
         segment_bytes: dice.scale(512..=4 << 10),
         block_bytes: dice.pick(&[64, 64, 256]),
-        buffer_bytes: dice.scale(200..=16 << 10),
+        buffer_bytes: factor * dice.scale(200..=16 << 10),
         piece_bytes: dice.scale(100..=4 << 10),
-        group_chunks: dice.pick(&[1, 2, 4, 64]),
+        group_chunks: factor * dice.pick(&[1, 2, 4, 64]),
         run_bytes: dice.scale(20..=1 << 10),
-        index_cache_bytes: dice.scale(1..=16 << 10),
+        index_cache_bytes: factor * dice.scale(1..=16 << 10),
         sync_interval_micros: dice.pick(&[0, 1_000, 20_000]),
         ..storage_engine::Settings::tiny()
     }

@@ -11,8 +11,8 @@ use ledger::{ClusterId, Entry, Extent, Key, LedgerId};
 use super::binding::Binding;
 use super::file::{Draft, File, Pace};
 use super::groups::{Chunk, Groups, split};
+use super::shared::{Archive, lock};
 use super::slice::{RUN_ENTRIES_MAX, Run, Slice, prefix, prefix_bytes, stored_bytes};
-use super::{Archive, lock};
 use crate::error::WriteError;
 use crate::{Access, Disk, Fatal, Result};
 

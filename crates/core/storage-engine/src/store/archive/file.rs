@@ -12,7 +12,7 @@
 //! | 4 | the header's length |
 
 use bytes::Buf;
-use ledger::ClusterId;
+use ledger::{ClusterId, Key};
 use probe::Bug;
 
 use super::binding::{Binding, PREFIX_BYTES, claimed_length};
@@ -30,6 +30,11 @@ pub(super) enum File {
     /// The index of the group with this number.
     Index(u64),
     Chunk(u64),
+}
+
+/// The name of a file that a generation has [to itself](super::own_file).
+pub(super) fn own_name(key: Key) -> String {
+    format!("{key}.data")
 }
 
 impl File {

@@ -5,7 +5,7 @@ use ledger::{AppendTime, ClusterId, Entry, Extent, Key, LedgerId, Payload};
 
 use super::binding::Binding;
 use super::chunk::Share;
-use super::file::File;
+use super::file::{File, own_name};
 use super::groups::FIRST_SHARED_GROUP;
 use super::slice::{GROUP_CHUNKS, RUN_ENTRIES_MAX, Run, prefix, prefix_bytes};
 use super::{Archive, chunk, index, own_file};
@@ -89,6 +89,6 @@ fn golden_own_files() {
     );
     golden.heading("Limits that a reader relies on, and file names");
     golden.value("entries in a run", RUN_ENTRIES_MAX);
-    golden.value("files", [own_file::name(key), own_file::index_name(key)]);
+    golden.value("files", [own_name(key), own_file::index_name(key)]);
     golden.check();
 }

@@ -13,8 +13,7 @@ use litemap::LiteMap;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::file::File;
-use super::own_file;
+use super::file::{File, own_name};
 use super::reach::Reach;
 use super::slice::{GROUP_CHUNKS, Run, Slice};
 
@@ -110,7 +109,7 @@ impl View {
     /// The name of the chunk at this place in the group.
     pub fn file_name(&self, place: u8) -> String {
         match self.part.slice {
-            Place::OwnFile => own_file::name(self.key),
+            Place::OwnFile => own_name(self.key),
             _ => File::Chunk(join(self.group, place)).name(),
         }
     }

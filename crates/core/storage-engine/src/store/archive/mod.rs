@@ -19,13 +19,14 @@ mod own_file;
 mod reach;
 mod read;
 mod rewrite;
+mod shared;
 mod slice;
 mod survey;
 mod tidy;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ledger::ClusterId;
 
@@ -34,37 +35,12 @@ pub(crate) use self::chunk::Contents;
 use self::file::{DRAFT_SUFFIX, File};
 use self::groups::{FIRST_SHARED_GROUP, Groups, join, split};
 pub(crate) use self::own_file::check_format;
+pub(crate) use self::shared::Archive;
+use self::shared::{Counters, lock};
 pub(crate) use self::survey::RangeSets;
 pub(crate) use self::tidy::Tidy;
 use crate::error::{DIRECTORY, DiskResult};
 use crate::{Disk, Key, Result, Settings, Stats};
-
-#[derive(Debug)]
-pub(crate) struct Archive {
-    cluster: ClusterId,
-    settings: Settings,
-    groups: Mutex<Groups>,
-    cache: Mutex<IndexCache>,
-    /// Damage that reconciling has not been told of.
-    damaged: Mutex<BTreeSet<Key>>,
-    counters: Counters,
-    /// The files that a crash left half done.
-    litter: Vec<String>,
-}
-
-#[derive(Debug, Default)]
-struct Counters {
-    stored_bytes: AtomicU64,
-    /// As tidying last counted them.
-    dead_bytes: AtomicU64,
-    bytes_read: AtomicU64,
-    chunks_written: AtomicU64,
-    damaged_runs: AtomicU64,
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the process")
-}
 
 impl Archive {
     /// Takes stock of the directory's `listing`. It changes nothing, and fails if another build's files are there.

@@ -17,6 +17,7 @@ use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
 use super::binding::{Binding, MAGIC, PREFIX_BYTES, claimed_length};
+use super::file::own_name;
 use super::groups::{Chunk, Group, Groups, Place, View, join};
 use super::slice::{RUN_ENTRIES_MAX, Run, Slice, raise, stored_bytes};
 use crate::disk::salvage;
@@ -49,10 +50,6 @@ struct ListedRun {
     first: EntryId,
     entries: u32,
     bytes: u32,
-}
-
-pub(super) fn name(key: Key) -> String {
-    format!("{key}.data")
 }
 
 pub(super) fn index_name(key: Key) -> String {
@@ -106,13 +103,13 @@ pub(crate) fn check_format(disk: &dyn Disk, cluster: ClusterId, name: &str, leng
 /// Fails if either file has an intact header that this build cannot read. To go on would make its entries look absent.
 pub(super) fn slice(disk: &dyn Disk, cluster: ClusterId, view: &View, index_bytes: u64) -> Result<Slice> {
     // The process that wrote it may have died before its sync, and this one will call what it finds durable.
-    match disk.sync(&name(view.key)) {
+    match disk.sync(&own_name(view.key)) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
-        outcome => outcome.or_fatal(&name(view.key))?,
+        outcome => outcome.or_fatal(&own_name(view.key))?,
     }
     let (index, _) = salvage(disk, &index_name(view.key), 0, index_bytes as usize, Access::Prompt);
     let walk = Walk::new(disk, cluster, view.key, view.chunks[&0].length);
-    walk.into_slice(&index).map_err(Fatal::unreadable(&name(view.key)))
+    walk.into_slice(&index).map_err(Fatal::unreadable(&own_name(view.key)))
 }
 
 impl Header {
@@ -158,7 +155,15 @@ struct Walk<'a> {
 impl<'a> Walk<'a> {
     fn new(disk: &'a dyn Disk, cluster: ClusterId, key: Key, length: u64) -> Self {
         let binding = Binding::of_generation(cluster, key);
-        Self { disk, name: name(key), length, binding, slice: Slice::default(), end: 0, voids: Vec::new() }
+        Self {
+            disk,
+            name: own_name(key),
+            length,
+            binding,
+            slice: Slice::default(),
+            end: 0,
+            voids: Vec::new(),
+        }
     }
 
     fn into_slice(mut self, index: &[u8]) -> Result<Slice, Unreadable> {

@@ -11,8 +11,8 @@ use rangemap::RangeSet;
 
 use super::binding::Binding;
 use super::groups::{View, join};
+use super::shared::{Archive, lock};
 use super::slice::Run;
-use super::{Archive, lock};
 use crate::store::answers::{SpanRead, Tail};
 use crate::{Access, Disk, Key, Result};
 
@@ -56,6 +56,28 @@ impl Archive {
             self.verify(view, run, bytes);
         }
         answer.next() != Some(next)
+    }
+
+    /// Gives `tail` the confirmed ends that are known without a transfer.
+    pub fn raise_confirmed_ends(&self, key: Key, tail: &mut Tail) {
+        let groups = lock(&self.groups);
+        for (&ledger, &end) in groups.reaches.get(&key).into_iter().flat_map(|reach| &reach.confirmed_ends) {
+            tail.raise_confirmed_end(ledger, end);
+        }
+    }
+
+    /// Whether it is known without a transfer that [`Archive::complete_tail`] would add no entry.
+    pub fn adds_nothing_to(&self, key: Key, tail: &Tail) -> bool {
+        let groups = lock(&self.groups);
+        !groups.generations.contains_key(&key)
+            || groups.reaches.get(&key).is_some_and(|reach| reach.adds_nothing_to(tail))
+    }
+
+    /// Forgets the reaches of generations that will not be written again, unless that would mean waiting for a job.
+    pub fn retire(&self, is_superseded: impl Fn(Key) -> bool) {
+        if let Ok(mut groups) = self.groups.try_lock() {
+            groups.reaches.retain(|&key, _| !is_superseded(key));
+        }
     }
 
     /// Adds what the chunks know to `tail`.

@@ -11,10 +11,10 @@ use probe::Bug;
 use rangemap::RangeSet;
 
 use super::chunk::{Share, read_header};
-use super::file::File;
+use super::file::{File, own_name};
 use super::groups::{Groups, View, split};
+use super::shared::{Archive, lock};
 use super::slice::{Slice, raise};
-use super::{Archive, lock, own_file};
 use crate::error::{DiskResult, WriteError};
 use crate::{Access, Disk, Result};
 
@@ -156,6 +156,6 @@ impl Archive {
 
     fn name_of(&self, chunk: u64) -> String {
         let owner = lock(&self.groups).groups[&split(chunk).0].owner;
-        owner.map_or_else(|| File::Chunk(chunk).name(), own_file::name)
+        owner.map_or_else(|| File::Chunk(chunk).name(), own_name)
     }
 }

@@ -8,8 +8,8 @@ use ledger::{EntryId, Key, LedgerId};
 use rangemap::RangeSet;
 
 use super::file::File;
+use super::shared::{Archive, lock};
 use super::slice::Run;
-use super::{Archive, lock};
 use crate::{Disk, Result};
 
 pub(crate) type RangeSets = BTreeMap<LedgerId, RangeSet<EntryId>>;

@@ -16,7 +16,8 @@ use ledger::Time;
 
 use super::file::File;
 use super::groups::{Chunk, FIRST_SHARED_GROUP, Groups, split};
-use super::{Archive, lock, own_file};
+use super::own_file;
+use super::shared::{Archive, lock};
 use crate::error::{DIRECTORY, DiskResult, WriteError, fitted};
 use crate::{Access, Disk, Result};
 
