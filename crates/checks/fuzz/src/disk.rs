@@ -108,7 +108,7 @@ fn overwrite(stretch: &mut [u8], choices: &mut Choices) -> u32 {
     crc32c::crc32c(stretch) ^ crc32c::crc32c(&bytes)
 }
 
-/// Mangles one journal batch or chunk header, and makes its checksum good again.
+/// Mangles one journal batch, or one record of a chunk or an index, and makes its checksum good again.
 fn forge(file: &mut [u8], choices: &mut Choices) {
     let word = |at: usize| Some(u32::from_le_bytes(*file.get(at..)?.first_chunk()?));
     let checked = |at: usize| {

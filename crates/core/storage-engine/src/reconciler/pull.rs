@@ -3,6 +3,7 @@
 //! A pull does what it can and ends. It proves nothing: only the survey after it says what is here.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use ledger::protocol::{Read, ReadId, ReadResult, Span};
 use ledger::reconcile::Gap;
@@ -15,6 +16,9 @@ use super::tuning::PULL_TIMEOUT;
 /// However little a read brings, it counts for so much of its round, which bounds their number.
 const READ_WEIGHT_MIN: u64 = 1 << 10;
 const READ_BYTES: u64 = 128 << 10;
+/// What is stored at once becomes a file of its own, so rounds are gathered up to this size, or for this long.
+const STORE_BYTES: u64 = 8 << 20;
+const STORE_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct Pull {
@@ -24,6 +28,8 @@ pub(super) struct Pull {
     /// When the round that is under way was asked for, until its answers are in.
     asked_at: Option<Time>,
     gathered: Vec<Entry>,
+    /// When the first of those came.
+    gathering_since: Time,
     pub awaits_disk: bool,
     /// Sources that have failed to answer. This pull asks them no more.
     unresponsive: BTreeSet<NodeName>,
@@ -42,6 +48,8 @@ struct Want {
     /// How many entries to skip if every node lacks that one. It doubles, so that a long loss costs few reads. A
     /// later pull finds what was jumped over.
     stride: u64,
+    /// It is what a short answer left over, so the rate limit has counted it already.
+    is_rest: bool,
 }
 
 pub(super) enum Step<'a> {
@@ -53,7 +61,7 @@ pub(super) enum Step<'a> {
 
 impl Want {
     fn new(gap: Gap) -> Self {
-        Self { gap, denied: Vec::new(), stride: 1 }
+        Self { gap, denied: Vec::new(), stride: 1, is_rest: false }
     }
 }
 
@@ -84,13 +92,18 @@ impl Pull {
         if let Some(asked_at) = self.asked_at.take_if(|_| self.asked.is_empty()) {
             pace.on_answered(now - asked_at);
         }
+        let memory_bytes = || ledger::payload_bytes(&self.gathered) + size_of_val(&self.gathered[..]) as u64;
+        let has_enough = || {
+            self.wanted.is_empty()
+                || now - self.gathering_since >= STORE_AFTER
+                || memory_bytes() >= STORE_BYTES
+        };
         match closed {
             _ if self.awaits_disk => Step::Wait(Time::NEVER),
             None => Step::Done,
             Some(_) if !self.asked.is_empty() => Step::Wait(timeout_at),
-            Some(_) if !self.gathered.is_empty() => {
+            Some(_) if !self.gathered.is_empty() && has_enough() => {
                 self.awaits_disk = true;
-                self.gathered.sort_by_key(|entry| (entry.ledger, entry.id));
                 Step::Store(std::mem::take(&mut self.gathered))
             }
             Some(closed) if !self.wanted.is_empty() => Step::Ask(closed),
@@ -98,7 +111,7 @@ impl Pull {
         }
     }
 
-    /// A round's reads for each source, and the bytes that they should bring.
+    /// A round's reads for each source, and the bytes to count against the rate limit.
     pub fn ask(
         &mut self,
         closed: &ClosedGeneration,
@@ -108,6 +121,7 @@ impl Pull {
     ) -> (BTreeMap<NodeName, Vec<Read>>, u64) {
         let mut reads = BTreeMap::<_, Vec<_>>::new();
         let mut bytes = 0;
+        let mut counted = 0;
         self.asked_at = Some(cx.now);
         self.rounds += 1;
         while bytes < round_bytes
@@ -152,13 +166,15 @@ impl Pull {
             let read = Read { id, shard: self.key.shard, tenure: self.key.tenure, span };
             reads.entry(source.node.clone()).or_default().push(read);
             // A retry's bytes were counted against the rate limit when they were first asked for.
-            bytes += if want.denied.is_empty() && want.stride == 1 { expected } else { entry_bytes };
+            let likely = if want.denied.is_empty() && want.stride == 1 { expected } else { entry_bytes };
+            bytes += likely;
+            counted += if want.is_rest { entry_bytes } else { likely };
             self.asked.insert(id, (source.node.clone(), want));
         }
-        (reads, bytes)
+        (reads, counted)
     }
 
-    fn skip(&mut self, Want { mut gap, denied, stride }: Want) {
+    fn skip(&mut self, Want { mut gap, denied, stride, .. }: Want) {
         probe::reached("reconcile: no source had an entry");
         self.missed.get_or_insert((gap.ledger, gap.entries.start));
         let last = gap.entries.end - 1;
@@ -178,6 +194,9 @@ impl Pull {
         let Gap { ledger, entries } = want.gap.clone();
         let intact = result.payloads.into_iter().take_while(|payload| payload.is_intact());
         let before = self.gathered.len();
+        if before == 0 {
+            self.gathering_since = cx.now;
+        }
         self.gathered.extend(entries.clone().zip(intact).map(|(id, payload)| Entry { ledger, id, payload }));
         if cx.is_far(&source) {
             cx.counts.pulled_cross_rack_bytes += ledger::payload_bytes(&self.gathered[before..]);
@@ -187,7 +206,8 @@ impl Pull {
             want.denied.push(source);
             self.wanted.push_front(want);
         } else if next < entries.end {
-            self.wanted.push_front(Want::new(Gap { ledger, entries: next..entries.end }));
+            self.wanted
+                .push_front(Want { is_rest: true, ..Want::new(Gap { ledger, entries: next..entries.end }) });
         }
     }
 

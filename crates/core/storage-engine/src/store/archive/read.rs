@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use ledger::protocol::Span;
-use ledger::{Entry, Payload};
+use ledger::{Entry, LedgerId, Payload};
 use probe::Bug;
 use rangemap::RangeSet;
 
@@ -17,22 +17,23 @@ use crate::store::answers::{SpanRead, Tail};
 use crate::{Access, Disk, Key, Result};
 
 impl Archive {
-    /// The start of the span, up to an entry that is missing or damaged, or whose slice is not at hand.
+    /// The start of the span, up to an entry that is missing or damaged.
     pub fn read(&self, disk: &dyn Disk, key: Key, span: &Span, access: Access) -> Result<Vec<Payload>> {
         self.despite_rewrites(key, |views| {
             let mut answer = SpanRead::new(span);
-            let mut slices: Vec<_> = views.iter().map(|view| (view, self.slice_at_hand(view))).collect();
-            slices.sort_by_key(|(_, slice)| slice.is_none());
-            for (view, slice) in slices {
-                if slice.is_none() && !answer.payloads.is_empty() {
-                    break;
-                }
-                let slice = slice.map_or_else(|| self.slice(disk, view), Ok)?;
-                while let Some(next) = answer.next() {
-                    let mut runs = slice.covering(span.ledger, next).filter(|run| view.part.is_live(run));
-                    if !runs.any(|run| self.read_run(disk, view, run, &mut answer, access)) {
+            // Which group has the first entry is not known, so those whose slices are at hand are tried first.
+            let mut starts: Vec<_> = (0..views.len()).collect();
+            starts.sort_by_cached_key(|&start| self.slice_at_hand(&views[start]).is_none());
+            for start in starts {
+                for view in &views[start..] {
+                    if answer.next().is_none()
+                        || !self.read_part(disk, view, span.ledger, &mut answer, access)?
+                    {
                         break;
                     }
+                }
+                if !answer.payloads.is_empty() {
+                    break;
                 }
             }
             let is_found = !answer.payloads.is_empty();
@@ -41,6 +42,26 @@ impl Archive {
     }
 
     /// Returns whether the answer has grown.
+    fn read_part(
+        &self,
+        disk: &dyn Disk,
+        view: &View,
+        ledger: LedgerId,
+        answer: &mut SpanRead,
+        access: Access,
+    ) -> Result<bool> {
+        let slice = self.slice(disk, view)?;
+        let before = answer.payloads.len();
+        while let Some(next) = answer.next() {
+            let mut runs = slice.covering(ledger, next).filter(|run| view.part.is_live(run));
+            if !runs.any(|run| self.read_run(disk, view, run, answer, access)) {
+                break;
+            }
+        }
+        Ok(answer.payloads.len() > before)
+    }
+
+    /// The same for one run.
     fn read_run(
         &self,
         disk: &dyn Disk,
