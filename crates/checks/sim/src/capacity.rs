@@ -16,6 +16,8 @@ pub struct Pipe {
     pub bytes: u64,
     /// Until when each busy flow is.
     busy_until: BTreeMap<usize, Time>,
+    /// When it will have carried all that it has been given.
+    idle_at: Time,
 }
 
 impl Pipe {
@@ -26,6 +28,9 @@ impl Pipe {
         self.busy_until.retain(|_, until| *until > now);
         let start = *self.busy_until.entry(flow).or_insert(now);
         let end = start + Duration::from_secs_f64(bytes as f64 * self.busy_until.len() as f64 / rate);
+        // A flow that ends soon leaves its share to the others, so the pipe never idles while anything waits.
+        self.idle_at = self.idle_at.max(now) + Duration::from_secs_f64(bytes as f64 / rate);
+        let end = end.min(self.idle_at);
         self.busy_until.insert(flow, end);
         end - now
     }

@@ -223,6 +223,14 @@ impl Network {
         }
     }
 
+    /// Whether a packet is on its way through a full link, so that its bytes are arriving one by one.
+    pub fn is_trickling(&self, to: Socket) -> bool {
+        let (from, host) = (self.address(to.peer()).host, self.address(to).host);
+        self.links.get(&from).is_some_and(|link| link.bytes_per_second.is_some())
+            && self.peek(to).is_some()
+            && self.reaches(from, host)
+    }
+
     /// The packet that [`Self::receive`] would return next, were it due.
     pub fn peek(&self, socket: Socket) -> Option<&Packet> {
         self.ends[socket.0].incoming.front().map(|(_, packet)| packet)

@@ -12,19 +12,16 @@ fn endure(bottleneck: Bottleneck) {
 }
 
 #[test]
-#[should_panic(expected = "the cluster collapses")]
-fn known_issue_full_disks_store_what_they_can_carry() {
+fn full_disks_store_what_they_can_carry() {
     endure(Bottleneck::AllDisks);
 }
 
 #[test]
-#[should_panic(expected = "the cluster collapses")]
-fn known_issue_full_links_store_what_they_can_carry() {
+fn full_links_store_what_they_can_carry() {
     endure(Bottleneck::AllBrokersLinks);
 }
 
 #[test]
-#[should_panic(expected = "the cluster collapses")]
-fn known_issue_one_full_link_stores_what_it_can_carry() {
+fn one_full_link_stores_what_it_can_carry() {
     endure(Bottleneck::OneBrokersLink);
 }

@@ -72,6 +72,8 @@ pub struct Directory {
     unsettled: BTreeSet<ShardId>,
     /// Whether the next tick must work both sets out afresh.
     members_changed: bool,
+    /// Set whenever the [wanted witnesses](Self::wanted_witnesses) may have changed.
+    pub watch_changed: bool,
 }
 
 impl Directory {
@@ -90,6 +92,7 @@ impl Directory {
             watched: BTreeSet::new(),
             unsettled: BTreeSet::new(),
             members_changed: false,
+            watch_changed: false,
         }
     }
 
@@ -136,6 +139,7 @@ impl Directory {
     }
 
     fn review(&mut self, shard: ShardId) {
+        self.watch_changed = true;
         let Some(KnownShard { record: Versioned { value: record, .. }, .. }) = self.shard(shard) else {
             return;
         };

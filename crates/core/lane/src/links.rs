@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledger::owner::{Env, Node};
 use ledger::protocol::{Class, Hello, Reply, Request, VERSION};
-use ledger::{ClusterId, NodeName, ShardId, StorageRecord, Time};
+use ledger::{ClusterId, LEASE, NodeName, ShardId, StorageRecord, Time};
 use rustc_hash::FxHashMap;
 
 use crate::port::{LinkId, Peers};
@@ -34,6 +34,8 @@ pub struct Links {
     by_node: BTreeMap<NodeName, [Option<LinkId>; CLASSES.len()]>,
     reconnect_at: Time,
     opened: u64,
+    /// Set when a link is opened. It has been told to watch nothing yet.
+    pub has_new: bool,
     pub crossings: Crossings,
 }
 
@@ -55,12 +57,21 @@ impl Links {
             by_node: BTreeMap::new(),
             reconnect_at: Time::NEVER,
             opened: 0,
+            has_new: false,
             crossings: Crossings::default(),
         }
     }
 
     pub fn refusal(&self) -> Option<&str> {
         self.refusal.as_deref()
+    }
+
+    /// Whether a node's write link is open, and has not been silent for long. A link is closed only much later.
+    pub fn reaches(&self, name: &str, env: &Env) -> bool {
+        let link = self.by_node.get(name).and_then(|ids| self.by_id.get(&ids[Class::Write as usize]?));
+        let is_recent = |since| env.now.time - since < env.timeouts.dead();
+        env.nodes.get(name).is_some_and(|node| node.occupant().is_some())
+            && link.is_some_and(|link| link.waiting_since.is_none_or(is_recent))
     }
 
     pub fn deadline(&self) -> Time {
@@ -182,10 +193,10 @@ impl Links {
             let Some(link) = self.by_id.get_mut(&id) else { continue };
             let waited = link.waiting_since.map_or(Duration::ZERO, |since| now - since);
             if link.class != Class::Write {
-                if waited >= env.timeouts.dead_for_reads() {
+                if waited >= LEASE {
                     self.disconnect(id, env, out);
                 }
-            } else if waited >= env.timeouts.dead() {
+            } else if waited >= LEASE {
                 let node = link.node.clone();
                 self.disconnect_node(&node, env, out);
             }
@@ -262,6 +273,7 @@ impl Links {
             return id;
         }
         self.opened += 1;
+        self.has_new = true;
         let id = LinkId(self.opened);
         self.by_node.entry(name.clone()).or_default()[class as usize] = Some(id);
         self.by_id.insert(id, Link { node: name.clone(), class, waiting_since: None, watched: Vec::new() });

@@ -6,7 +6,8 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-/// How long a node's record outlives the node in the metadata store.
+/// How long a node's record outlives the node in the metadata store. A link to a storage node is given up after the same
+/// silence, and no sooner: what it carried is then sent again, and the node takes the close for the broker's death.
 pub const LEASE: Duration = Duration::from_secs(10);
 
 /// The pause before a swap in the metadata store is repeated, and between the rolls of a shard that cannot confirm.
@@ -115,14 +116,9 @@ impl Timeouts {
         Duration::from_millis(self.slow_storage_millis.get().into())
     }
 
-    /// After this long without a word, a link is dropped, and all that it carried is sent again.
+    /// A generation is closed once one of its seats has been out of reach for this long.
     pub fn dead(self) -> Duration {
         4 * self.slow()
-    }
-
-    /// A link for reads may rightly be silent for longer, behind a busy disk.
-    pub fn dead_for_reads(self) -> Duration {
-        10 * self.slow()
     }
 
     /// The shortest pause before a broken link is opened again. A node that restarts is called at once in any case.
@@ -178,7 +174,6 @@ mod tests {
             (timeouts.shun(), 12000),
             (timeouts.slow(), 1000),
             (timeouts.dead(), 4000),
-            (timeouts.dead_for_reads(), 10000),
             (timeouts.reconnect_with(1), 200),
             (timeouts.reconnect_with(50), 500),
             (timeouts.reconnect_with(1000), 3000),

@@ -94,6 +94,9 @@ pub enum Bug {
     /// A lane's heartbeats go on speaking for a shard that it has lost, or whose roll is stuck.
     #[strum(props(caught_by = "a_shard_whose_roll_is_stuck_moves_although_its_lane_is_heard"))]
     HoldNeverEnds,
+    /// A lane sends a link more than it answers, up to the lane's own bound.
+    #[strum(props(caught_by = "a_lane_is_held_back_once_its_quorum_is_late"))]
+    NoWindow,
     /// Recovery ends a ledger although as many seats admit losses as an entry had copies.
     TwoLossesOk,
     /// The balancer evens out the number of shards, whatever their traffic.

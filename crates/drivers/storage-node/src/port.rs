@@ -39,6 +39,8 @@ pub struct Peer {
 
 enum Input {
     Request(ConnectionId, Request),
+    /// Part of a request has arrived.
+    Progressed(ConnectionId),
     Closed(ConnectionId),
     /// A connection whose hello asks for another class, on its way to that class's port.
     Pass(Class, Mail),
@@ -125,6 +127,7 @@ impl Port {
             for input in self.inputs.drain(..) {
                 match input {
                     Input::Request(id, request) => core.node.handle(now, node_id(class, id), request),
+                    Input::Progressed(id) => core.node.progressed(now, node_id(class, id)),
                     Input::Closed(id) => core.node.disconnected(now, node_id(class, id)),
                     Input::Pass(class, mail) => core.mailboxes[class as usize].push(mail),
                     Input::Done(done) => core.node.complete(now, done),
@@ -220,7 +223,10 @@ fn decode(
         if decoded.is_none() && !peer.has_greeted && bytes.len() > HELLO_BYTES_MAX {
             return Err("the first frame is too long for a hello; this is a Ledgerline storage port".into());
         }
-        let Some((request, length)) = decoded else { break };
+        let Some((request, length)) = decoded else {
+            inputs.extend((consumed == 0).then_some(Input::Progressed(id)));
+            break;
+        };
         match (request, std::mem::replace(&mut peer.has_greeted, true)) {
             (Request::Hello(hello), false) if hello.class != class => {
                 let mail = network.release(id).map(|socket| Mail::Connection(socket, bytes.to_vec()));

@@ -63,6 +63,7 @@ impl Broker {
         let process = Rc::new(Process::new(&me, scenario.settings));
         for port in 0..lanes {
             let mut tuning = scenario.tuning.clone();
+            tuning.log.window_bytes_min = tuning.log.window_bytes_min.min(tuning.log.append_bytes as u64);
             if scenario.has_small_frames {
                 tuning.log.frame_bytes = 1;
             }

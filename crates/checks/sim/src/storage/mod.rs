@@ -251,7 +251,13 @@ impl Storage {
         let Some(process) = &mut self.process else { return };
         match port {
             reconciling::PORT if process.reconciling.alarm.rings(env.now()) => process.reconciling.wake(),
-            0 if process.alarm.rings(env.now()) => process.node.tick(self.clock.read(env.now()).time),
+            0 if process.alarm.rings(env.now()) => {
+                let now = self.clock.read(env.now()).time;
+                for socket in process.sockets.iter().filter(|&&socket| env.network.is_trickling(socket)) {
+                    process.node.progressed(now, ConnectionId(socket.0 as u64));
+                }
+                process.node.tick(now);
+            }
             _ => return,
         }
         self.drain(env);

@@ -200,6 +200,7 @@ impl Lane {
             self.lookups.retry(&self.shards, &self.cluster, out);
         }
         self.cluster.env.flush_streams();
+        self.shards.room.follow_windows(&mut self.cluster.env);
         self.links.flush(&mut self.cluster.env, out.peers());
         self.limits.ask(&mut self.shards, &mut self.cluster);
         for (id, waiter, request) in self.cluster.env.meta_requests.drain(..) {
@@ -336,7 +337,9 @@ impl Lane {
     fn tick(&mut self, out: &mut impl Protocol) {
         let now = self.cluster.env.now.time;
         self.next_tick = now + self.tuning.timeouts.heartbeat();
-        self.next_watch = now;
+        if mem::take(&mut self.cluster.directory.watch_changed) | mem::take(&mut self.links.has_new) {
+            self.next_watch = now;
+        }
         if mem::take(&mut self.shards.have_moved) {
             seats::recount(&self.shards.table, &mut self.cluster.env);
         }

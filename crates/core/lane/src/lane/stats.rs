@@ -35,9 +35,9 @@ pub struct LaneStats {
     pub client_heard: Option<Duration>,
     /// The brokers to which it has sent a client within [`REFERRAL_LASTS`](crate::REFERRAL_LASTS).
     pub referred_to: Vec<ledger::NodeName>,
-    /// The storage nodes that it is connected to.
+    /// The storage nodes that it reaches.
     pub storage_nodes_up: usize,
-    /// Those that it is not connected to.
+    /// Those that it does not reach.
     pub storage_nodes_down: Vec<ledger::NodeName>,
     /// Those of them without which some read cannot go on.
     pub storage_nodes_awaited: BTreeSet<ledger::NodeName>,
@@ -78,7 +78,9 @@ impl Lane {
     pub fn stats(&self) -> LaneStats {
         let shards = &self.shards;
         let out_of_room = shards.room.is_out().then(|| OUT_OF_ROOM.to_owned());
-        let down = self.cluster.env.nodes.iter().filter(|(_, node)| node.occupant().is_none());
+        let env = &self.cluster.env;
+        let names = env.nodes.iter().map(|(name, _)| name);
+        let down: Vec<_> = names.filter(|name| !self.links.reaches(name, env)).cloned().collect();
         LaneStats {
             unreported_queues: shards.shared.relayed_requests.unreported_queues(),
             owned_shards: shards.table.iter().count(),
@@ -90,8 +92,8 @@ impl Lane {
             clients: shards.routes.clients(),
             client_heard: self.client_heard_at.map(|at| self.cluster.env.now.time - at),
             referred_to: self.lookups.referred_to(shards),
-            storage_nodes_up: self.cluster.env.nodes.connected(),
-            storage_nodes_down: down.map(|(name, _)| name.clone()).collect(),
+            storage_nodes_up: env.nodes.iter().len() - down.len(),
+            storage_nodes_down: down,
             storage_nodes_awaited: shards.alerts.awaited.clone(),
             storage_nodes_sick: self
                 .cluster

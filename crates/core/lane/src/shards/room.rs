@@ -1,4 +1,4 @@
-//! Whether a lane has room for more publishes, in its memory and on the storage nodes' disks.
+//! Whether a lane has room for more publishes, in its memory, on its links and on the storage nodes' disks.
 
 use ledger::owner::{Env, unconfirmed_weight};
 
@@ -15,11 +15,21 @@ pub struct Room {
     /// The configured bound, or less when the disks are nearly full.
     unconfirmed_max: usize,
     is_out: bool,
+    /// What is left of the room that the links' windows last had, and with how little of it they are asked again.
+    on_links: u64,
+    on_links_low: u64,
 }
 
 impl Room {
     pub fn new(configured_max: usize) -> Self {
-        Self { unconfirmed_bytes: 0, configured_max, unconfirmed_max: configured_max, is_out: false }
+        Self {
+            unconfirmed_bytes: 0,
+            configured_max,
+            unconfirmed_max: configured_max,
+            is_out: false,
+            on_links: u64::MAX,
+            on_links_low: u64::MAX,
+        }
     }
 
     pub fn unconfirmed_bytes(&self) -> usize {
@@ -32,7 +42,15 @@ impl Room {
 
     /// Whether it would still do so after publishes of this weight.
     pub fn would_accept_after(&self, weight: usize) -> bool {
-        self.unconfirmed_bytes + weight < self.unconfirmed_max
+        self.unconfirmed_bytes + weight < self.unconfirmed_max && (weight as u64) < self.on_links
+    }
+
+    /// Call it once all that was admitted has been sent. It walks the streams, but in few turns unless a link is nearly full.
+    pub fn follow_windows(&mut self, env: &mut Env) {
+        if self.on_links <= self.on_links_low {
+            self.on_links = env.room_on_links();
+            self.on_links_low = self.on_links / 2;
+        }
     }
 
     /// Whether the disks are full. Producers are then turned away, so that consumers can still be served.
@@ -52,6 +70,7 @@ impl Room {
         }
         owned.unconfirmed_bytes += unconfirmed_weight(bytes);
         self.unconfirmed_bytes += unconfirmed_weight(bytes);
+        self.on_links = self.on_links.saturating_sub(unconfirmed_weight(bytes) as u64);
         true
     }
 
@@ -67,8 +86,9 @@ impl Room {
         self.unconfirmed_bytes -= owned.unconfirmed_bytes;
     }
 
-    /// Follows the storage nodes' free space.
+    /// Follows the storage nodes' free space, and has this flush look at the windows.
     pub fn review(&mut self, env: &Env) {
+        self.on_links_low = u64::MAX;
         self.unconfirmed_max = self.configured_max.min(env.room_for_unconfirmed());
         let is_out = env.is_out_of_room();
         if is_out && !self.is_out {

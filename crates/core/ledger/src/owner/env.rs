@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use smol_str::SmolStr;
 
-use super::streams::{Notice, Streams};
+use super::streams::{Notice, Pacing, Streams};
 use super::{Nodes, Rank};
 use crate::meta::{MetaId, MetaRequest};
 use crate::protocol::Appended;
@@ -24,6 +24,8 @@ pub struct LogTuning {
     pub append_bytes: usize,
     /// A frame ends with the append that takes it to this size.
     pub frame_bytes: usize,
+    /// Even a link that answers nothing may have this much on its way.
+    pub window_bytes_min: u64,
 }
 
 impl Default for LogTuning {
@@ -34,6 +36,7 @@ impl Default for LogTuning {
             announce_bytes: 256 << 10,
             append_bytes: 1 << 20,
             frame_bytes: 1 << 20,
+            window_bytes_min: 16 << 10,
         }
     }
 }
@@ -94,12 +97,34 @@ impl Env {
 
     /// Queues this turn's frames for their nodes. Call it after the shards' flushes.
     pub fn flush_streams(&mut self) {
-        self.streams.flush(&mut self.nodes, self.now.time);
+        let pacing = self.pacing();
+        self.streams.flush(&mut self.nodes, pacing);
+    }
+
+    /// How many more bytes the links' windows let the lane admit. Call it after [`Self::flush_streams`].
+    pub fn room_on_links(&mut self) -> u64 {
+        let pacing = self.pacing();
+        let room = self.streams.room(&mut self.nodes, pacing);
+        if room == 0 {
+            self.nodes.throttled_at = Some(self.now.time);
+        }
+        room
+    }
+
+    fn pacing(&self) -> Pacing {
+        Pacing {
+            ack_quorum: self.replication.ack_quorum(),
+            slack_min: self.tuning.window_bytes_min,
+            now: self.now.time,
+        }
     }
 
     /// Call it at every heartbeat.
     pub fn tick_streams(&mut self) {
         self.streams.tick(&mut self.nodes, self.now.time);
+        let windows = self.nodes.iter().filter(|(_, node)| node.seats > 0).map(|(_, node)| &node.window);
+        let widest = windows.map(|window| window.frame_bytes(self.tuning.window_bytes_min)).max();
+        self.streams.frame_bytes = widest.map_or(usize::MAX, |bytes| bytes as usize);
     }
 
     /// Acts on the write links that have opened or closed. There may be [notices](Self::take_notices) afterwards.
@@ -109,7 +134,7 @@ impl Env {
 
     /// Takes a node's answer to a frame. There may be [notices](Self::take_notices) afterwards.
     pub fn on_appended(&mut self, node: &NodeName, answer: Appended) {
-        self.streams.on_appended(node, answer, self.replication.ack_quorum());
+        self.streams.on_appended(node, answer, self.replication.ack_quorum(), &mut self.nodes, self.now.time);
     }
 
     /// Swaps what the shards have yet to be told for an empty list.

@@ -25,6 +25,7 @@ mod streams;
 mod swap;
 mod takeover;
 mod trim;
+mod window;
 mod writer;
 
 pub use copies::extra_holders;

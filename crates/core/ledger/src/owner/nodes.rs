@@ -10,10 +10,13 @@ use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
 use super::delays::{self, Delays, Peers};
+use super::window::Window;
 use crate::protocol::{Class, Copy, Frame, Hold, Read, Room, Status, TailRead, Welcome};
 use crate::racks::{Rack, Racks};
 use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time};
 
+/// A lane that is held back goes on in bursts, which are less far apart than this.
+const THROTTLE_LASTS: Duration = Duration::from_secs(5);
 const VERDICT_LASTS_MAX: Duration = Duration::from_millis(150);
 
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
@@ -64,6 +67,9 @@ pub struct Node {
     connection: u64,
     status: Status,
     delays: Delays,
+    pub(super) window: Window,
+    /// When it was last not sent a frame, because it could not keep up.
+    pub(super) left_out_at: Option<Time>,
     /// When it last said itself that its disk is behind.
     behind_at: Option<Time>,
     /// By class: when each read that it has not answered was asked, oldest first.
@@ -83,6 +89,8 @@ pub struct Nodes {
     addressed: Vec<NodeName>,
     racks: Racks,
     connected: usize,
+    /// When the windows last held the lane back.
+    pub(super) throttled_at: Option<Time>,
     link_changes: u64,
     changed: bool,
     peers: Peers,
@@ -185,6 +193,11 @@ impl Node {
             Some(_) if self.is_sick(now) => Health::Poor,
             Some(_) => Health::Good,
         }
+    }
+
+    /// Whether it has lately been left out of frames, and so would most likely miss entries of a new generation too.
+    pub(super) fn is_left_out(&self, now: Time) -> bool {
+        self.left_out_at.is_some_and(|at| now - at < crate::LEASE)
     }
 
     pub(super) fn send_frame(&mut self, frame: Frame, payload_bytes: u64) {
@@ -338,6 +351,8 @@ impl Nodes {
                     connection: 0,
                     status: Status::default(),
                     delays: Delays::default(),
+                    window: Window::default(),
+                    left_out_at: None,
                     behind_at: None,
                     reads_out: Default::default(),
                     read_ended_at: Default::default(),
@@ -368,6 +383,7 @@ impl Nodes {
         self.change(name, |node| {
             node.occupant = None;
             node.delays.on_disconnected();
+            node.window = Window::default();
             // They were addressed to that incarnation, and must not reach the next one.
             node.outgoing.frames.clear();
             node.outgoing.holds.clear();
@@ -411,15 +427,26 @@ impl Nodes {
         due.map(|(_, (name, _))| name.clone()).collect()
     }
 
+    /// Whether the lane is held back while most nodes are slow. No node can then be spared for being slower than the others.
+    pub(super) fn are_strained(&self, now: Time) -> bool {
+        self.peers.lately.is_loaded() && self.throttled_at.is_some_and(|at| now - at < THROTTLE_LASTS)
+    }
+
     fn judge(&mut self, now: Time) {
         // One late tick must not be a whole debt.
         let elapsed = (now - self.reviewed_at.replace(now).unwrap_or(now)).min(VERDICT_LASTS_MAX);
         let linked = self.linked().map(|(_, node)| (&node.delays, node.is_in_use()));
         let Some(reference) = delays::reference(linked, now) else { return };
         self.peers.update(reference, elapsed);
+        let are_strained = self.are_strained(now);
+        // Longer syncs widen the windows, which ends no shortage.
+        if are_strained && self.linked().any(|(_, node)| node.window.is_long(now)) {
+            self.throttled_at = Some(now);
+        }
         for (name, node) in self.by_name.iter_mut().filter(|(_, node)| node.occupant.is_some()) {
             let (was_sick, is_behind) = (node.is_sick(now), node.delays.is_behind(&self.peers, now));
-            node.delays.gauge.judge(is_behind, elapsed, now);
+            let is_needed = are_strained && !node.window.is_stuck(now);
+            node.delays.gauge.judge(is_behind && !is_needed, elapsed, now);
             if node.is_sick(now) && !was_sick {
                 probe::reached("nodes: one is sick");
                 let (delay, peers) = (node.delays.total(now), self.peers.lately.0);

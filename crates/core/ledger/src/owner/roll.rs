@@ -98,6 +98,11 @@ impl Roller {
         matches!(self.phase, Phase::Swapping(_))
     }
 
+    /// Whether a swap has been under way for longer than it should.
+    pub fn is_overdue(&self, env: &Env) -> bool {
+        self.is_swapping() && env.now.time - self.last_attempt >= env.timeouts.suspicion()
+    }
+
     /// Whether it has no reason to roll that a tick would have to follow up.
     pub fn is_quiet(&self) -> bool {
         matches!(self.phase, Phase::Idle) && !self.requested && self.absent_since.is_none()

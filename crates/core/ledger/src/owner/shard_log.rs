@@ -125,11 +125,11 @@ impl ShardLog {
     /// Queues everything that is due. Call it after any other method.
     pub fn flush(&mut self, env: &mut Env, events: &mut Vec<LogEvent>) {
         self.roller.flush(&self.writer, env);
-        if self.is_rolling() {
+        if !self.is_rolling() {
+            self.writer.flush(env);
+        } else if self.roller.is_overdue(env) {
             // It can confirm nothing meanwhile, and if that lasts, a successor may do better.
             self.writer.let_go(env);
-        } else {
-            self.writer.flush(env);
         }
         self.reader.flush(Generations { open: self.writer.generation(), closed: &self.closed }, env, events);
         if let Some((cause, consent)) = &mut self.impasse {
@@ -173,7 +173,7 @@ impl ShardLog {
         if self.refresh.is_none() && self.reader.take_wants_fresh_holders() {
             self.refresh = Some(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
         }
-        self.writer.tick(env) || self.impasse.is_some()
+        self.writer.tick(env) || self.impasse.is_some() || self.is_rolling()
     }
 
     /// Call it after [`Nodes::take_changed`](super::Nodes::take_changed), so that the shard can leave a sick node

@@ -225,10 +225,11 @@ impl Writer {
         let start = self.unsent;
         let mut entries = SmallVec::<[EntryRef; 4]>::new();
         let mut bytes = 0;
+        let bytes_max = env.tuning.append_bytes.min(env.streams.frame_bytes);
         let first = self.index_of(start);
         for entry in self.pending.range_mut(first..).map_while(|pending| pending.entry.as_mut()) {
             let is_elsewhere = self.replication.write_set_number(entry.ledger, entry.id) != write_set;
-            if is_elsewhere || (bytes >= env.tuning.append_bytes && !entries.is_empty()) {
+            if is_elsewhere || (bytes >= bytes_max && !entries.is_empty()) {
                 break;
             }
             entry.payload.time = self.time;
@@ -348,9 +349,15 @@ impl Writer {
     /// entries scores one less, so that a new generation on the same nodes counts as better.
     pub fn health(&self, env: &Env) -> usize {
         let of = |seat| {
-            (self.seat_health(seat, env) as usize).saturating_sub(self.with_holes.contains(seat).into())
+            (self.seat_health(seat, env) as usize).saturating_sub(self.can_be_mended(seat, env).into())
         };
         self.replication.write_sets().map(|set| set.iter().map(of).sum()).min().unwrap_or(0)
+    }
+
+    /// Whether a seat has missed entries, and would not go on missing them in a new generation.
+    fn can_be_mended(&self, seat: usize, env: &Env) -> bool {
+        let node = || env.nodes.get(&self.generation.seats[seat].as_ref()?.node);
+        self.with_holes.contains(seat) && !node().is_some_and(|node| node.is_left_out(env.now.time))
     }
 
     /// Whether the process that got some seat is out of reach or gone, so that a recovery might have to wait.

@@ -208,3 +208,57 @@ fn an_answer_about_another_generation_or_another_tenure_neither_confirms_nor_dep
     }
     assert_ne!(cluster.log("old").unconfirmed_bytes(), 0);
 }
+
+fn send_megabyte(cluster: &mut Cluster) -> [Vec<Frame>; 3] {
+    cluster.log("old").append(TOPIC, Payload::new(vec![1; 1 << 20]));
+    flush(cluster)
+}
+
+#[test]
+fn a_lane_is_held_back_once_its_quorum_is_late() {
+    let rooms = |bug| {
+        probe::plant(bug);
+        let mut cluster = Cluster::serving();
+        let has_room = |cluster: &mut Cluster| cluster.broker("old").env.room_on_links() > 0;
+        let frames = send_megabyte(&mut cluster);
+        let at_first = has_room(&mut cluster);
+        tick_after(&mut cluster, 300);
+        let when_late = has_room(&mut cluster);
+        SEATS
+            .into_iter()
+            .zip(&frames)
+            .for_each(|(seat, frames)| answer(&mut cluster, seat, &frames[0], Ok(())));
+        [at_first, when_late, has_room(&mut cluster)]
+    };
+    assert_eq!([Some(probe::Bug::NoWindow), None].map(rooms), [[true; 3], [true, false, true]]);
+}
+
+#[test]
+fn a_stream_without_a_quorum_that_answers_holds_its_lane_back_only_for_a_while() {
+    let mut cluster = Cluster::serving();
+    send_megabyte(&mut cluster);
+    tick_after(&mut cluster, 3_000);
+    assert_eq!(cluster.broker("old").env.room_on_links(), 0);
+    tick_after(&mut cluster, 3_000);
+    assert_eq!(cluster.broker("old").env.room_on_links(), u64::MAX);
+}
+
+#[test]
+fn a_seat_that_lags_holds_nobody_back_and_in_the_end_gets_only_what_needs_it() {
+    let mut cluster = Cluster::serving();
+    let mut was_sent = Vec::new();
+    for _ in 0..5 {
+        let [a, b, c] = send_megabyte(&mut cluster);
+        answer(&mut cluster, "a", &a[0], Ok(()));
+        answer(&mut cluster, "b", &b[0], Ok(()));
+        was_sent.push(!c.is_empty());
+        tick_after(&mut cluster, 500);
+        assert!(cluster.broker("old").env.room_on_links() > 0);
+    }
+    assert_eq!(was_sent, [true, true, true, false, false]);
+
+    let [a, _, c] = send_megabyte(&mut cluster);
+    answer(&mut cluster, "a", &a[0], Ok(()));
+    tick_after(&mut cluster, 0);
+    assert_eq!((entry_ids(&c), entry_ids(&flush(&mut cluster)[2])), (vec![], vec![vec![5]]));
+}

@@ -21,8 +21,7 @@ const READS_PER_JOB: usize = 4;
 impl Node {
     /// Takes one request. Until a connection's hello has been welcomed, its other requests are ignored.
     pub fn handle(&mut self, now: Time, from: ConnectionId, request: Request) {
-        self.advance(now);
-        self.witness.heard_from(from);
+        self.progressed(now, from);
         const WRITER: Option<Class> = Some(Class::Write);
         match (request, self.connections.get(&from).copied()) {
             (Request::Hello(hello), _) => self.greet(from, &hello),
@@ -43,6 +42,12 @@ impl Node {
             (Request::Watch(shards), WRITER) => self.witness.watch(from, shards),
             (_, None | Some(Class::Tail | Class::Backlog)) => {}
         }
+    }
+
+    /// Part of a request has arrived. On a thin link a whole frame may take longer than an owner may be silent.
+    pub fn progressed(&mut self, now: Time, from: ConnectionId) {
+        self.advance(now);
+        self.witness.heard_from(from);
     }
 
     fn greet(&mut self, from: ConnectionId, hello: &Hello) {

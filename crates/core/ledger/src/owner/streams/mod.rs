@@ -6,6 +6,7 @@
 //!
 //! A frame is never confirmed as a whole. A seat may refuse some generations of it, so each [run](Run) has its own count.
 
+mod pacing;
 mod sent;
 mod stream;
 
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
+pub use self::pacing::Pacing;
 use self::sent::{Run, Sent};
 use self::stream::Stream;
 pub use self::stream::{Notice, Pace, Parcel, StreamId};
@@ -39,6 +41,8 @@ pub(super) struct Streams {
     /// The frames that lack a quorum or an answer. The lane bounds the former, and a link's life the latter.
     sent: BTreeMap<FrameId, Sent>,
     next_frame: FrameId,
+    /// What the widest window allows a frame.
+    pub frame_bytes: usize,
     /// [`Nodes::link_changes`] at the last flush.
     link_changes: u64,
     /// What the shards have yet to be told.
@@ -49,7 +53,16 @@ impl Streams {
     /// The frames are numbered from a random start, so that an answer to another process counts for none of them.
     pub fn new(random: u64) -> Self {
         let (streams, open, drafts, sent, notices) = Default::default();
-        Self { streams, open, drafts, sent, next_frame: FrameId(random / 2 + 1), link_changes: 0, notices }
+        Self {
+            streams,
+            open,
+            drafts,
+            sent,
+            next_frame: FrameId(random / 2 + 1),
+            frame_bytes: usize::MAX,
+            link_changes: 0,
+            notices,
+        }
     }
 
     /// The stream for one of a generation's write sets.
@@ -65,16 +78,24 @@ impl Streams {
         let is_same = |stream: &Stream| stream.roll_call == roll_call && stream.seats == seats;
         let index = self.streams.iter().position(is_same).unwrap_or_else(|| {
             let connections = seats.iter().map(|seat| nodes.connection_to(seat)).collect();
-            let stream =
-                Stream { seats, connections, roll_call, users: 0, drafts: [None; 2], last_size: (0, 0) };
-            let Some(unused) = self.streams.iter().position(|stream| stream.users == 0) else {
+            let stream = Stream {
+                seats,
+                connections,
+                roll_call,
+                generations: 0,
+                frames: 0,
+                drafts: [None; 2],
+                last_size: (0, 0),
+            };
+            let Some(unused) = self.streams.iter().position(|stream| stream.generations + stream.frames == 0)
+            else {
                 self.streams.push(stream);
                 return self.streams.len() - 1;
             };
             self.streams[unused] = stream;
             unused
         });
-        self.streams[index].users += 1;
+        self.streams[index].generations += 1;
         StreamId(index as u32)
     }
 
@@ -82,7 +103,7 @@ impl Streams {
     pub fn leave(&mut self, key: Key, streams: &[StreamId]) {
         self.open.remove(&key);
         for stream in streams {
-            self.streams[stream.0 as usize].users -= 1;
+            self.streams[stream.0 as usize].generations -= 1;
         }
     }
 
@@ -95,7 +116,7 @@ impl Streams {
             let (bytes, runs) = stream.last_size;
             let bytes = Vec::with_capacity(bytes.next_power_of_two());
             self.drafts.push(Draft { stream: id, bytes, runs: Vec::with_capacity(runs.next_power_of_two()) });
-            stream.users += 1;
+            stream.frames += 1;
             self.drafts.len() - 1
         });
         let draft = &mut self.drafts[index];
@@ -104,7 +125,7 @@ impl Streams {
         if !parcel.tickets.is_empty() {
             draft.runs.push(Run::new(parcel, start..draft.bytes.len()));
         }
-        if draft.bytes.len() >= frame_bytes {
+        if draft.bytes.len() >= frame_bytes.min(self.frame_bytes) {
             *slot = None;
         }
     }
@@ -125,7 +146,13 @@ impl Streams {
         }
     }
 
-    pub fn flush(&mut self, nodes: &mut Nodes, now: Time) {
+    pub fn room(&self, nodes: &mut Nodes, pacing: Pacing) -> u64 {
+        let in_use = self.streams.iter().filter(|stream| stream.generations > 0);
+        in_use.map(|stream| pacing.room(stream, nodes)).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn flush(&mut self, nodes: &mut Nodes, pacing: Pacing) {
+        let now = pacing.now;
         self.review_links(nodes, now);
         let Self { streams, drafts, sent, next_frame, notices, .. } = self;
         for Draft { stream: id, bytes, runs } in drafts.drain(..) {
@@ -134,6 +161,7 @@ impl Streams {
             stream.last_size = (bytes.len(), runs.len());
             let mut frame = Sent::new(*next_frame, id, bytes.into(), runs);
             next_frame.0 += 1;
+            frame.resting = pacing.left_out(stream, nodes);
             frame.send(stream, nodes, now);
             if !frame.retire(stream, notices) {
                 sent.insert(frame.id, frame);
@@ -164,12 +192,17 @@ impl Streams {
         node: &NodeName,
         Appended { frame: id, refused }: Appended,
         ack_quorum: usize,
+        nodes: &mut Nodes,
+        now: Time,
     ) {
         let Self { streams, sent, notices, .. } = self;
         notices.extend(refused.iter().map(|&(key, refusal)| (key, Notice::Refused(node.clone(), refusal))));
         let Some(frame) = sent.get_mut(&id) else { return };
         let stream = &mut streams[frame.stream.0 as usize];
         let Some(seat) = stream.seats.iter().position(|seat| seat.node == *node) else { return };
+        if let Some(node) = nodes.get_mut(node).filter(|_| frame.awaited.contains(seat)) {
+            node.window.on_answered(frame.bytes, now);
+        }
         frame.on_answer(seat, refused, ack_quorum, notices);
         if frame.retire(stream, notices) {
             sent.remove(&id);
@@ -181,6 +214,9 @@ impl Streams {
     /// queue of a disk that is behind.
     pub fn tick(&mut self, nodes: &mut Nodes, now: Time) {
         nodes.forget_waits();
+        for (_, node) in nodes.iter_mut() {
+            node.window.tick(node.sync_time(), now);
+        }
         let mut has_idle_frames = false;
         for frame in self.sent.values_mut() {
             let seats = &self.streams[frame.stream.0 as usize].seats;

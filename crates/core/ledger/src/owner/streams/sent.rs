@@ -43,11 +43,13 @@ impl Run {
 pub(super) struct Sent {
     pub id: FrameId,
     pub stream: StreamId,
+    /// What each copy of it counts for in a window.
+    pub bytes: u64,
     /// When any seat was last sent it.
     pub sent_at: Time,
     /// The seats that have it on an open connection, and have not answered.
     pub awaited: SeatSet,
-    /// The seats that have refused some of it, and are not asked again before the next tick.
+    /// The seats that have refused some of it or were left out, and are not asked before the next tick.
     pub resting: SeatSet,
     /// Dropped once no run is needed.
     appends: Appends,
@@ -58,15 +60,34 @@ pub(super) struct Sent {
 impl Sent {
     pub fn new(id: FrameId, stream: StreamId, appends: Appends, runs: Vec<Run>) -> Self {
         let (sent_at, awaited, resting) = Default::default();
-        Self { id, stream, sent_at, awaited, resting, appends, needed: runs.len(), runs }
+        Self {
+            id,
+            stream,
+            bytes: appends.bytes() as u64,
+            sent_at,
+            awaited,
+            resting,
+            appends,
+            needed: runs.len(),
+            runs,
+        }
     }
 
-    /// Queues the whole frame for every seat that is connected.
+    /// Queues the whole frame for every seat that is connected, and is not being left out.
     pub fn send(&mut self, stream: &Stream, nodes: &mut Nodes, now: Time) {
         let payload_bytes = self.runs.iter().filter_map(|run| run.payload_bytes).sum();
         self.sent_at = now;
         for seat in (0..stream.seats.len()).filter(|&seat| stream.connections[seat].is_some()) {
-            self.queue(seat, self.appends.clone(), payload_bytes, stream, nodes);
+            let name = &stream.seats[seat].node;
+            if !self.resting.contains(seat) {
+                self.queue(seat, self.appends.clone(), payload_bytes, stream, nodes);
+            } else if let Some(node) = nodes.get_mut(name) {
+                probe::reached("stream: left a lagging seat out");
+                if !node.is_left_out(now) {
+                    tracing::warn!(node = %name, "a storage node cannot keep up, so new entries lack its copy until it can");
+                }
+                node.left_out_at = Some(now);
+            }
         }
     }
 
@@ -113,6 +134,7 @@ impl Sent {
                 Frame { id: self.id, roll_call: stream.roll_call, appends },
                 payload_bytes.into(),
             );
+            node.window.on_sent(self.bytes, self.sent_at);
             self.awaited.insert(seat);
         }
     }
@@ -163,7 +185,7 @@ impl Sent {
         for seat in 0..stream.seats.len() {
             self.report_missed(seat, stream, notices);
         }
-        stream.users -= 1;
+        stream.frames -= 1;
         true
     }
 

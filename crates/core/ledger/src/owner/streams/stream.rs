@@ -31,8 +31,10 @@ pub(super) struct Stream {
     pub connections: SmallVec<[Option<u64>; 3]>,
     /// The one under which its generations were opened.
     pub roll_call: RollCallId,
-    /// How many generations and frames need it.
-    pub users: usize,
+    /// How many open generations use it.
+    pub generations: usize,
+    /// How many of its frames have not been retired.
+    pub frames: usize,
     /// Where its unfinished frames are among the drafts, by [`Pace`].
     pub drafts: [Option<usize>; 2],
     /// The bytes and runs of its last frame. The next is likely to need as much.
