@@ -1,5 +1,6 @@
-//! A network of a drill's own, on which packets can be lost. It takes root.
+//! A network of a drill's own, on which packets can be lost or held up. It takes root.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::os::fd::AsFd;
@@ -37,4 +38,38 @@ impl OwnNetwork {
         ensure!(Command::new("nft").arg(rules).status()?.success(), "nft failed");
         Ok(())
     }
+
+    /// Sends what a process writes to the ports that it now has through a link of its own, which has no limit yet.
+    pub fn give_link(&self, pid: u32) -> Result<()> {
+        tc("qdisc add dev lo root handle 1: htb")?;
+        self.limit_link(10e9)?;
+        tc("qdisc add dev lo parent 1:1 bfifo limit 512k")?;
+        let sockets = String::from_utf8(Command::new("ss").arg("-Htanp").output()?.stdout)?;
+        let own = sockets.lines().filter(|line| line.contains(&format!("pid={pid},")));
+        let ports = own.filter_map(|line| line.split_whitespace().nth(3)?.rsplit(':').next());
+        for port in BTreeSet::from_iter(ports) {
+            tc(&format!(
+                "filter add dev lo parent 1: protocol ip prio 1 u32 match ip sport {port} 0xffff flowid 1:1"
+            ))?;
+        }
+        Ok(())
+    }
+
+    pub fn limit_link(&self, bytes_per_second: f64) -> Result<()> {
+        let rate = format!("rate {bytes_per_second:.0}bps burst 128k cburst 128k quantum 65536");
+        tc(&format!("class replace dev lo parent 1: classid 1:1 htb {rate}")).map(drop)
+    }
+
+    /// All that the link has carried.
+    pub fn link_bytes(&self) -> Result<f64> {
+        let counts = tc("-s class show dev lo")?;
+        let sent = counts.split_whitespace().skip_while(|&word| word != "Sent").nth(1);
+        Ok(sent.context("tc counts no bytes")?.parse()?)
+    }
+}
+
+fn tc(arguments: &str) -> Result<String> {
+    let output = Command::new("tc").args(arguments.split(' ')).stderr(Stdio::inherit()).output()?;
+    ensure!(output.status.success(), "`tc {arguments}` failed");
+    Ok(String::from_utf8(output.stdout)?)
 }

@@ -12,6 +12,7 @@ mod metrics;
 mod proxy;
 mod scenes;
 mod score;
+mod slow_disks;
 mod stage;
 mod stock;
 

@@ -30,6 +30,9 @@ pub struct Options {
     /// How long `repair` watches after the loss
     #[arg(long, value_name = "SECONDS", default_value_t = 110)]
     pub repair_seconds: u64,
+    /// How long `half-disks`, `slow-syncs` and `half-link` last
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    pub shortage_seconds: u64,
     /// How long `packet-loss` lasts
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub loss_seconds: u64,

@@ -5,6 +5,7 @@ mod brokers;
 mod clients;
 mod maintenance;
 mod repair;
+mod shortage;
 mod sickness;
 mod silence;
 mod storage;
@@ -44,6 +45,12 @@ pub enum Scene {
     EarlyBroker,
     /// Two disks of six take 200 ms over each sync
     TwoSlowDisks,
+    /// For two minutes, all disks carry only half of the load
+    HalfDisks,
+    /// For two minutes, every sync takes 1.2 s
+    SlowSyncs,
+    /// For two minutes, one broker's link carries only half of its load
+    HalfLink,
     /// A storage node is killed, and comes back after 10 s
     StorageCrash,
     /// A storage node freezes for 10 s
@@ -91,6 +98,9 @@ impl Scene {
             Self::StarvedBroker => sickness::starved_broker(stage, Duration::from_millis(100)),
             Self::PausingBroker => sickness::pausing_broker(stage),
             Self::EarlyBroker => brokers::early(stage),
+            Self::HalfDisks => shortage::half_disks(stage),
+            Self::SlowSyncs => shortage::slow_syncs(stage),
+            Self::HalfLink => shortage::half_link(stage),
             Self::TwoSlowDisks => sickness::two_slow_disks(stage),
             Self::StorageCrash => storage::trouble(stage, storage::crash),
             Self::StorageFreeze => storage::trouble(stage, storage::freeze),

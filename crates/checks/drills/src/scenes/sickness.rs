@@ -1,33 +1,29 @@
 //! Machines that are slow without failing, among six brokers and six storage nodes.
 
-use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use ledgerline::manifest::Role;
 
 use crate::cluster::Cluster;
 use crate::limits::{SHARDS_LOST, with_basics};
 use crate::load::{Load, Traffic};
 use crate::score::Figure;
+use crate::slow_disks::SlowDisks;
 use crate::stage::Stage;
 
 const VICTIM: &str = "broker-0";
 
 pub fn two_slow_disks(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     let (mut cluster, traffic) = (Cluster::lay_out(stage, 6, 6)?, Traffic::lasting(stage, 15));
-    let (fault, hits) = (stage.dir.join("sync-millis"), stage.dir.join("syncs-delayed"));
-    let shim = std::path::absolute("target/cases/disk.so")?;
-    for name in ["storage-0", "storage-1"] {
-        cluster.set_environment(name, &[("LD_PRELOAD", &shim), ("DISK_FAULT", &fault), ("DISK_HITS", &hits)]);
-    }
+    let disks = SlowDisks::fit(stage, &mut cluster, &["storage-0", "storage-1"])?;
     cluster.start_all_but(&[])?;
     let load = Load::start(stage, &cluster, &traffic)?;
     load.await_event(0.0);
-    fs::write(&fault, "200")?;
+    disks.delay_syncs(200)?;
     let report = load.finish()?;
-    ensure!(hits.exists(), "no sync was delayed; `tests/cases/build` makes {}", shim.display());
+    disks.check_effect()?;
     let (later, quiet) =
         (report.publish_p99_ms(traffic.after(3..15)), report.publish_p99_ms(traffic.quiet()));
     let figures = [
