@@ -19,7 +19,7 @@ The simulator's drill, on four seeds of each kind. A cell counts the seeds that 
 |---|--:|--:|--:|
 | A window whose horizon follows the pauses between answers | 1 | 1 | 3 |
 | Frames of at most a sixteenth of a window | 0 | 1 | 2 |
-| [The gauge](gauge.md) and a silence of 0.7 s; the horizon follows the node's own word for its syncs | 1 | 2 | 4 |
+| The gauge and a silence of 0.7 s; the horizon follows the node's own word for its syncs | 1 | 2 | 4 |
 | No node runs up a debt while the lane is held back and most are slow; part of a frame is a sign of life | 2 | 3 | 1 |
 | That lasts while any queue is long; a stream without a quorum holds back for 5 s; a roll lets go of its shard only when overdue; the simulated link never idles | 4 | 4 | 4 |
 
