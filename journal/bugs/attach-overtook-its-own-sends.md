@@ -63,11 +63,13 @@ The first three rows above still give none.
 
 **What remains.** A copy still costs the connection if the next sequence ID is no higher, since it may be a twin, which would take the next receipt for its own. So the cycle of closes above can still
 hold up thousands of producers whose IDs do not rise (`known_issue_a_copy_costs_go_no_connection_although_its_sequence_ids_do_not_rise`). The simulator's clients still write in order.
-The second and third parts of the fix are stalls of their own, which `known_issue_the_return_of_one_producer_of_gos_costs_the_others_no_connection` and
+The second and third parts of the fix are stalls of their own, which `known_issue_a_topic_that_moves_back_costs_go_no_connection` and
 `known_issue_a_paused_producer_of_gos_goes_on_soon_in_an_overdrawn_namespace` show. Without them, messages would be stored twice or out of order.
 
 Five unloads among a client's 60 topics made 105 producers reconnect, against 5 on Pulsar. An unload keeps the topic on its lane, so it now leaves a Go producer attached unless that has its connection to itself.
-After a refused send the connection is still closed. A second port for each lane would spare it.
+After a send that a stuck shard has refused, the producer may now return on its connection, if its first send has that one's sequence ID and checksum. Sends keep their order, so no straggler can follow it.
+Any other first send closes the connection, as does a return after a repeated attach, or after a dropped send with the same ID. A straggler that is the refused send's only twin would still pass, but closing the connection put twins under the promises' exception too.
+A second port for each lane was not built: the client looks its topic up again after one refused attach, and so comes back to the first.
 
 **Tried, and undone.** We let a paused producer go on at its first pong in an overdrawn namespace too. That ended its wait, but each return then left 64 more fingerprints in doubt, and after a few
 bursts its attach was refused for lack of memory (`a_paused_producer_goes_on_in_an_overdrawn_namespace`). So the wait became a lock-out that lasts as long as the overdraft. To let it back in all the same

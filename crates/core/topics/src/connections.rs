@@ -12,7 +12,9 @@ use siphasher::sip::SipHasher13;
 use smol_str::SmolStr;
 
 use crate::api::{Address, Attach, ClientId, ConsumerOptions, Events, Habits, PingNumber};
-use crate::quirks::{AbsentProducers, Client, ConsumerQuirks, LostProducers, Patience, WarningLookups};
+use crate::quirks::{
+    AbsentProducers, Client, ConsumerQuirks, LostProducers, Patience, SendDigest, WarningLookups,
+};
 use crate::stored::Host;
 
 const VERSION_CHARS_MAX: usize = 128;
@@ -229,9 +231,10 @@ impl Connections {
 
     /// Notes that a send has been dropped, because its producer is not attached.
     pub(crate) fn on_stray_send(&mut self, producer: Address, sequence_id: u64) {
-        if let Some(Connection { absent_producers, client, pings_answered, .. }) =
+        if let Some(Connection { lost_producers, absent_producers, client, pings_answered, .. }) =
             self.by_client.get_mut(&producer.client)
         {
+            lost_producers.on_stray_send(producer.attachment, sequence_id);
             absent_producers.on_stray_send(producer.attachment, sequence_id, *pings_answered, client);
         }
     }
@@ -242,6 +245,19 @@ impl Connections {
             connection.absent_producers.on_closed(producer.attachment);
             connection.lost_producers.on_closed(producer.attachment);
         }
+    }
+
+    /// Notes that a producer has just been detached, because there was no room for this send.
+    pub(crate) fn on_send_refused(&mut self, producer: Address, send: SendDigest) {
+        if let Some(connection) = self.by_client.get_mut(&producer.client) {
+            connection.lost_producers.on_refused(producer.attachment, send);
+        }
+    }
+
+    /// Whether its first send after its return is that one.
+    pub(crate) fn resumes(&mut self, producer: Address, send: SendDigest) -> bool {
+        let connection = self.by_client.get_mut(&producer.client);
+        connection.is_some_and(|connection| connection.lost_producers.resumes(producer.attachment, send))
     }
 
     /// The producers that a connection has lost, if it is open.

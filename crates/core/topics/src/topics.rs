@@ -2,10 +2,11 @@
 
 use ledger::log::{Log, LogEvent};
 use ledger::{LedgerId, ShardId, Time};
+use message::Body;
 use records::TopicName;
 
 use crate::api::admin::{self, RequestId, TopicReport};
-use crate::api::{Address, Attach, ClientId, Events, Handle, Request};
+use crate::api::{Address, Attach, ClientId, Events, Handle, Request, SendId};
 use crate::log::Action;
 use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
@@ -17,6 +18,7 @@ use crate::operations::{
     operator, permits, publish, relayed_requests, report, requests, retention,
 };
 use crate::prefetch::{Pass, prefetch};
+use crate::quirks::SendDigest;
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
 use crate::stored::Host;
@@ -206,8 +208,14 @@ impl Topics {
     }
 
     /// Drops a send for which there is no room, and makes its producer attach again and resend.
-    pub fn refuse_send(&mut self, address: Address, cx: &mut Context<impl Log, impl Events>) {
-        publish::refuse_send(&mut self.shard, address, cx);
+    pub fn refuse_send(
+        &mut self,
+        address: Address,
+        send: SendId,
+        body: &Body,
+        cx: &mut Context<impl Log, impl Events>,
+    ) {
+        publish::refuse_resumably(&mut self.shard, address, SendDigest::of(send, body), cx);
     }
 
     /// Ends the attachment at this address, if there is one, without a word to its client.

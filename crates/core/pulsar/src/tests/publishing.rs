@@ -54,7 +54,7 @@ fn nothing_is_stored_after_a_damaged_send_until_the_producer_attaches_again() {
 fn nothing_is_stored_after_a_send_that_was_refused_for_want_of_room() {
     let mut rig = Rig::new();
     rig.produce(A, producer("p"));
-    rig.with(|topics, cx| topics.refuse_send(Address { client: A, attachment: Attachment::Producer(0) }, cx));
+    rig.refuse_unknown_send(Address { client: A, attachment: Attachment::Producer(0) });
     assert!(matches!(rig.ask(A, send("p", 1))[..], [Command::CloseProducer(_)]));
     assert_eq!(rig.stored(), [0; 0]);
 }

@@ -104,9 +104,8 @@ impl World {
             (51, _) if self.producing => {
                 // The client has not heard yet when it sends the second.
                 self.sent += 2;
-                self.rig.with(|topics, cx| {
-                    topics.refuse_send(Address { client: PRODUCER, attachment: Attachment::Producer(0) }, cx)
-                });
+                self.rig
+                    .refuse_unknown_send(Address { client: PRODUCER, attachment: Attachment::Producer(0) });
                 self.send(self.sent - 1);
             }
             (52..56, _) => self.rig.tick(self.random.random_range(0..400)),

@@ -441,7 +441,7 @@ fn two_slow_sends() -> Rig {
 fn a_late_receipt_is_withheld_although_its_producer_has_been_sent_away_already() {
     let mut rig = two_slow_sends();
     let producer = Address { client: A, attachment: Attachment::Producer(0) };
-    rig.with(|topics, cx| topics.refuse_send(producer, cx));
+    rig.refuse_unknown_send(producer);
     rig.settle();
     let heard = rig.heard(A);
     assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
@@ -503,7 +503,7 @@ fn a_name_expires_whatever_has_happened_while_its_receipts_waited() {
         |rig| rig.disconnect(A),
         |rig| {
             let producer = Address { client: A, attachment: Attachment::Producer(0) };
-            rig.with(|topics, cx| topics.refuse_send(producer, cx));
+            rig.refuse_unknown_send(producer);
         },
         |rig| rig.tell(A, CloseProducer::default()),
         |rig| rig.take_over(|_| true),

@@ -146,6 +146,21 @@ impl Rig {
         }
     }
 
+    /// Has a send refused, as a lane does that has no room for it.
+    pub fn refuse(&mut self, client: ClientId, send: impl Into<Frame>) {
+        let Parsed::Request(address, topics::Request::Send(send, Ok(body))) = parse(client, send.into())
+        else {
+            panic!("only a send can be refused")
+        };
+        self.with(|topics, cx| topics.refuse_send(address, send, &body, cx));
+    }
+
+    /// The same for one that its client will never repeat, as if it had timed out.
+    pub fn refuse_unknown_send(&mut self, producer: Address) {
+        assert_eq!(producer.attachment, Attachment::Producer(0));
+        self.refuse(producer.client, send("timed out", 1 << 40));
+    }
+
     /// The client answers its oldest ping.
     pub fn pong(&mut self, client: ClientId) {
         if let Some(address) = self.shared.connections.on_pong(client, self.commands) {

@@ -358,7 +358,7 @@ impl World {
                 }
             }
             Command::Send(_) if self.random.random_bool(0.01) => {
-                self.rig.with(|topics, cx| topics.refuse_send(address, cx));
+                self.rig.refuse_unknown_send(address);
             }
             _ => {
                 if matches!(frame.command, Command::Producer(_)) {

@@ -96,7 +96,7 @@ fn closing_a_repeated_attach_that_has_timed_out_forgets_nothing() {
 
 #[test]
 fn a_producer_whose_sends_were_dropped_must_come_back_on_a_new_connection() {
-    let refuse: fn(&mut Rig) = |rig| rig.with(|topics, cx| topics.refuse_send(PRODUCER, cx));
+    let refuse: fn(&mut Rig) = |rig| rig.refuse_unknown_send(PRODUCER);
     let lose_and_regain_the_shard: fn(&mut Rig) = |rig| {
         rig.claim(|_| false).abandon(
             None,
@@ -122,12 +122,43 @@ fn a_producer_whose_sends_were_dropped_must_come_back_on_a_new_connection() {
 }
 
 #[test]
-#[should_panic(expected = "the connection is closed")]
-fn known_issue_the_return_of_one_producer_of_gos_costs_the_others_no_connection() {
+fn the_return_of_one_producer_of_gos_costs_the_others_no_connection() {
     let mut rig = reconnected(Rig::new());
     rig.produce(A, Producer { producer_id: 1, ..producer("q") });
-    rig.with(|topics, cx| topics.refuse_send(PRODUCER, cx));
-    rig.ask(A, attach(2));
+    write(&mut rig, [0]);
+    for epoch in [2, 3] {
+        rig.refuse(A, send("p", 1));
+        write(&mut rig, [2]);
+        rig.settle();
+        rig.ask(A, attach(epoch));
+    }
+    write(&mut rig, 1..4);
+    assert_eq!(answers(&mut rig), [1, 2, 3].map(Some));
+    assert_eq!(rig.stored(), [0, 1, 2, 3]);
+    assert!(rig.shared.hang_up.is_empty(), "the connection is closed");
+}
+
+#[test]
+fn that_return_costs_the_connection_if_a_straggler_could_pass_for_the_refused_send() {
+    for has_repeated_its_attach in [false, true] {
+        let mut rig = reconnected(Rig::new());
+        if has_repeated_its_attach {
+            rig.produce(A, attach(2));
+        }
+        rig.refuse(A, send("p", 1));
+        write(&mut rig, [if has_repeated_its_attach { 2 } else { 1 }]);
+        rig.ask(A, attach(3));
+        assert_eq!(rig.shared.hang_up, [A]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the connection is closed")]
+fn known_issue_a_topic_that_moves_back_costs_go_no_connection() {
+    let mut rig = reconnected(Rig::new());
+    rig.claim(|_| false).abandon(None, &mut Wire(&mut rig.outbox, &mut Default::default()), &mut rig.shared);
+    rig.settle();
+    rig.ask(A, attach(3));
     assert!(rig.shared.hang_up.is_empty(), "the connection is closed");
 }
 
@@ -572,7 +603,7 @@ fn repeating_an_attach_again_and_again_gains_few_fingerprints_in_an_overdrawn_na
 fn no_receipt_follows_the_close_that_sends_a_producer_away() {
     let mut rig = reconnected(Rig::new());
     write(&mut rig, [7, 7]);
-    rig.with(|topics, cx| topics.refuse_send(PRODUCER, cx));
+    rig.refuse_unknown_send(PRODUCER);
     rig.settle();
     let heard = rig.heard(A);
     assert!(

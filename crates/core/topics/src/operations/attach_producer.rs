@@ -154,7 +154,9 @@ pub fn admit_producer(
     }
     let presence = Presence::of(cx.shared.connections.client(client), request.reconnections);
     let (reconnections, is_returning) = (request.reconnections, request.exclusive_epoch.is_some());
-    Ok((ledger, Producer { name, welcomed: false, reconnections, is_returning, presence }))
+    let lost = cx.shared.connections.lost_producers(client);
+    let must_resume = reconnections > 0 && lost.is_some_and(|lost| lost.must_resume(address.attachment));
+    Ok((ledger, Producer { name, welcomed: false, reconnections, is_returning, must_resume, presence }))
 }
 
 /// The producer that is attached at this address, and its topic.

@@ -55,7 +55,7 @@ pub use self::first_deliveries::{Progress, Taken};
 pub use self::hasty_producer::{AbsentProducers, Patience};
 pub use self::kept_start::is_before_start;
 pub use self::late_receipts::may_have_timed_out;
-pub use self::overtaking_attach::LostProducers;
+pub use self::overtaking_attach::{LostProducers, SendDigest};
 pub use self::packed_start::PackedStart;
 pub use self::recounting::CountAtAttach;
 pub use self::returning_reader::{ArrivingReader, Known, Settlement};

@@ -6,11 +6,16 @@
 //!
 //! If it is still attached, those *stragglers* are watched (`deduplication/quirks/stragglers.rs`). If not, they may follow
 //! sends that were dropped, and look just like resends. Only a new connection is free of them.
+//!
+//! But a producer that was sent away for want of room has a known first send to repeat. Sends keep their order among
+//! themselves, so if that one comes first, no straggler is left. Its connection is closed only if another does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+
+use message::Body;
 
 use super::client::Client;
-use crate::api::Attachment;
+use crate::api::{Attachment, SendId};
 
 /// Once a connection has lost this many producers, any that reconnects is taken for one of them.
 const DETACHED_MAX: usize = 4096;
@@ -21,10 +26,32 @@ impl Client {
     }
 }
 
+/// Tells a send from any other but its twin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SendDigest {
+    sequence_id: u64,
+    crc: u32,
+}
+
+impl SendDigest {
+    pub fn of(send: SendId, body: &Body) -> Self {
+        Self { sequence_id: send.first, crc: body.crc }
+    }
+}
+
+/// How a producer was lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Loss {
+    /// Nothing will tell its stragglers from its resends.
+    Unmarked,
+    /// This send was refused, and it was writing each only once.
+    RefusedAt(SendDigest),
+}
+
 /// The producers that one connection has lost without closing them.
 #[derive(Debug, Default)]
 pub struct LostProducers {
-    detached: BTreeSet<Attachment>,
+    detached: BTreeMap<Attachment, Loss>,
     /// If it is about to be closed, those that must get no more receipts on it.
     muted: BTreeSet<Attachment>,
 }
@@ -32,8 +59,36 @@ pub struct LostProducers {
 impl LostProducers {
     pub fn on_detached(&mut self, producer: Attachment, client: &Client) {
         if client.overtakes_sends() && self.detached.len() < DETACHED_MAX {
-            self.detached.insert(producer);
+            self.detached.insert(producer, Loss::Unmarked);
         }
+    }
+
+    /// The producer has just been detached, because there was no room for this send.
+    pub fn on_refused(&mut self, producer: Attachment, send: SendDigest) {
+        self.detached.entry(producer).and_modify(|loss| *loss = Loss::RefusedAt(send));
+    }
+
+    /// A later send has been dropped. If it repeats the refused one's ID, so may a straggler.
+    pub fn on_stray_send(&mut self, producer: Attachment, sequence_id: u64) {
+        if let Some(loss) = self.detached.get_mut(&producer)
+            && matches!(*loss, Loss::RefusedAt(refused) if refused.sequence_id == sequence_id)
+        {
+            *loss = Loss::Unmarked;
+        }
+    }
+
+    /// Whether the producer may attach again, on the condition that it [resumes](Self::resumes).
+    pub fn must_resume(&self, producer: Attachment) -> bool {
+        matches!(self.detached.get(&producer), Some(Loss::RefusedAt(_)))
+    }
+
+    /// Whether its first send since then is the one that was refused.
+    pub fn resumes(&mut self, producer: Attachment, send: SendDigest) -> bool {
+        let resumes = self.detached.get(&producer) == Some(&Loss::RefusedAt(send));
+        if resumes {
+            self.on_closed(producer);
+        }
+        resumes
     }
 
     pub fn on_closed(&mut self, producer: Attachment) {
@@ -42,9 +97,9 @@ impl LostProducers {
         }
     }
 
-    /// Whether sends of an earlier attachment of this producer may yet arrive, even after a new attach.
+    /// Whether sends of an earlier attachment of this producer may yet arrive, even after a new attach, and go unnoticed.
     pub fn may_have_stragglers(&self, producer: Attachment) -> bool {
-        self.detached.len() == DETACHED_MAX || self.detached.contains(&producer)
+        self.detached.len() == DETACHED_MAX || self.detached.get(&producer) == Some(&Loss::Unmarked)
     }
 
     /// Sends a producer no more receipts. Its connection must be closed, which the lane does only at the end of its turn.

@@ -54,6 +54,8 @@ pub struct Producer {
     pub reconnections: u64,
     /// Whether it has repeated an epoch, and so has had the answer to an earlier attach.
     pub is_returning: bool,
+    /// Whether its next send must be the one at which it was sent away.
+    pub must_resume: bool,
     pub presence: Presence,
 }
 
@@ -61,7 +63,7 @@ impl Producer {
     /// Whether its attach has been answered, and no workaround has it in doubt.
     #[inline]
     pub fn is_steady(&self) -> bool {
-        self.welcomed && self.presence == Presence::Certain
+        self.welcomed && !self.must_resume && self.presence == Presence::Certain
     }
 }
 

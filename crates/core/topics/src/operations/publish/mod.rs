@@ -18,14 +18,14 @@ use records::TopicName;
 
 pub use self::incoming::Incoming;
 pub use self::receipts::{answer, answer_new};
-pub use self::refusals::{fail_send, refuse_send, resume};
+pub use self::refusals::{fail_send, refuse_resumably, refuse_send, resume};
 use super::{blocked_attach, detach, postponed_receipts};
 use crate::api::{Delivery, Event, Events, MessageId, RefusalKind};
 use crate::backlog::Size;
 use crate::deduplication::Verdict;
 use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
 use crate::log::{Action, Publish};
-use crate::quirks::Presence;
+use crate::quirks::{Presence, SendDigest};
 use crate::shard::Shard;
 use crate::shared::{Context, Policies};
 use crate::topic::Topic;
@@ -34,7 +34,7 @@ use crate::topic::Topic;
 #[inline]
 pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Context<impl Log, impl Events>) {
     let Incoming { address, ledger, producer, send } = incoming;
-    if !producer.is_steady() && !steady(shard, incoming, cx) {
+    if !producer.is_steady() && !steady(shard, incoming, &body, cx) {
         return;
     }
     let metadata = match inspect(&body, &shard.table[ledger].name, &cx.shared.policies) {
@@ -158,8 +158,13 @@ fn count(shard: &mut Shard, publish: &Publish, entry: &CachedEntry, cx: &mut Con
 
 /// Returns whether a producer may send although its attach is unanswered, or its application was in doubt.
 #[cold]
-fn steady(shard: &mut Shard, incoming: Incoming, cx: &mut Context<impl Log, impl Events>) -> bool {
-    let Incoming { address, producer, .. } = incoming;
+fn steady(
+    shard: &mut Shard,
+    incoming: Incoming,
+    body: &Body,
+    cx: &mut Context<impl Log, impl Events>,
+) -> bool {
+    let Incoming { address, producer, send, .. } = incoming;
     match producer.presence {
         // Its topic and its name may not be durable yet.
         _ if !producer.welcomed => detach::evict(shard, address, cx),
@@ -167,7 +172,8 @@ fn steady(shard: &mut Shard, incoming: Incoming, cx: &mut Context<impl Log, impl
         Presence::AskedAt(_) => _ = detach::detach(shard, address, cx),
         Presence::Certain | Presence::Doubtful => {
             blocked_attach::set_presence(shard, address, Presence::Certain, cx);
-            return true;
+            return !producer.must_resume
+                || refusals::check_resumption(shard, address, SendDigest::of(send, body), cx);
         }
     }
     false

@@ -7,9 +7,10 @@ use probe::Bug;
 use crate::api::{Address, Event, Events, Refusal, RefusalKind, SendId};
 use crate::log::Action;
 use crate::operations::{attach_producer, detach};
+use crate::quirks::SendDigest;
 use crate::settings::RETURN_AFTER_EVICTION;
 use crate::shard::Shard;
-use crate::shared::{Context, Producer};
+use crate::shared::{Context, Party, Producer};
 
 /// Drops a send for which there is no room, and makes its producer attach again and resend.
 pub fn refuse_send(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) {
@@ -17,6 +18,46 @@ pub fn refuse_send(shard: &mut Shard, address: Address, cx: &mut Context<impl Lo
     if !probe::planted(Bug::StoreAfterFailedSend) {
         detach::evict(shard, address, cx);
     }
+}
+
+/// The same, and notes where the producer must resume, so that it can do so on its present connection.
+pub fn refuse_resumably(
+    shard: &mut Shard,
+    address: Address,
+    send: SendDigest,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let writes_each_once =
+        attach_producer::producer_at(shard, address, cx).is_some_and(|(ledger, producer)| {
+            let name = shard.table[ledger].producers.names.get(producer.name);
+            producer.welcomed
+                && name.is_some_and(|name| !name.has_stragglers())
+                && !shard.table[ledger].producers.names.is_paused(producer.name)
+                && (!producer.must_resume || cx.shared.connections.resumes(address, send))
+        });
+    refuse_send(shard, address, cx);
+    if writes_each_once {
+        cx.shared.connections.on_send_refused(address, send);
+    }
+}
+
+/// Judges such a producer's first send after its return. Any other than the refused one may follow a gap, and costs the connection.
+pub fn check_resumption(
+    shard: &mut Shard,
+    address: Address,
+    send: SendDigest,
+    cx: &mut Context<impl Log, impl Events>,
+) -> bool {
+    if !cx.shared.connections.resumes(address, send) {
+        detach::hang_up(shard, address.client, cx);
+        return false;
+    }
+    probe::reached("publish: a producer resumes at its refused send");
+    let attached = shard.roster.get(address).and_then(|handle| cx.shared.attachments.get_mut(handle));
+    if let Some(Party::Producer(producer)) = attached.map(|attached| &mut attached.party) {
+        producer.must_resume = false;
+    }
+    true
 }
 
 /// Refuses a send, and detaches its producer so that no later send is stored ahead of it. Clients take an error to
