@@ -14,7 +14,7 @@ use crate::stage::Stage;
 const SUBSCRIPTIONS: f64 = 3.0;
 
 pub fn catch_up(stage: &Stage<'_>) -> Result<Vec<Figure>> {
-    let (mut cluster, mut traffic) = (Cluster::lay_out(stage, 3, 5)?, Traffic::lasting(stage, 40));
+    let (mut cluster, mut traffic) = (Cluster::lay_out(stage, 6, 5)?, Traffic::lasting(stage, 40));
     let (nodes, memory_mb) = (cluster.names(Role::Storage), stage.args.storage_memory);
     if !stage.args.unconfined {
         nodes.iter().try_for_each(|name| cluster.limit_memory(name, memory_mb * 1_000_000))?;
@@ -27,7 +27,7 @@ pub fn catch_up(stage: &Stage<'_>) -> Result<Vec<Figure>> {
 
 /// Its backlog is of small messages, and on most topics only a few, so it costs the brokers far more for each byte.
 pub fn short_absence(stage: &Stage<'_>) -> Result<Vec<Figure>> {
-    read_backlog(stage, Cluster::up(stage)?, Traffic::lasting(stage, 10))
+    read_backlog(stage, Cluster::up_with_six(stage)?, Traffic::lasting(stage, 10))
 }
 
 /// One subscription on every topic begins to read at the event.
