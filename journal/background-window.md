@@ -28,6 +28,8 @@ One broker, three storage nodes and 1,200 topics, with data in memory. Each is o
 - **Growing by 5% a tick** gave 1.35 times the quiet p99 in the tests' model of a full link. So the window grows by 1.5% near the size that last did harm.
 - **Equal turns** were not kept. Among 1,200 topics the busiest has 50 times the mean rate, and its reader would lose ground until the others were done.
 
+On a quiet machine, three runs of `short-absence` had 1.11, 1.09 and 1.00 times the quiet p99, and their slowest readers 2.4, 2.9 and 2.4 times the live rate.
+
 ## Wrong guesses
 
 - "No floor is needed, since a floor adds load when there is no room." What is usual is measured without the readers' deliveries, so merely keeping up looks like harm. The floor is a window too: when turns grow long, it yields less.

@@ -31,6 +31,18 @@ And with 12,000 topics the lane's turns were long with attaches, so 8 a turn sta
 0.91 s instead of 0.33. The worst topic's stall comes first, so it is 32, and the limit on the others' p99 is missed. What remains to try
 is loading on a thread of its own.
 
+## With six brokers
+
+A survivor then takes 34 shards, so one turn loads nearly all. But that is only 14 ms of its thread, of which 9 clear fresh huge pages, and the thread is never full. The commit "Load a dead broker's shards a few in each turn"
+began at three large answers a turn, with one more for each 4 ms that they had waited. It gained nothing sure, and the next commit removed it. Three runs each on a quiet machine, at 40,000 messages a second:
+
+| Answers a turn | Others' p99 in that second, over quiet | Last shard serves, s |
+|---|---|---|
+| 32 | 2.2, 3.3, 1.9 | 0.11, 0.12, 0.10 |
+| From 3 | 3.4, 1.7, 2.1 | 0.13, 0.12, 0.11 |
+
+So the loading does not go through [the background window](background-window.md). What delays the others is not known.
+
 ## The transactions
 
 The claims and openings themselves were well within the limit. The rest was housekeeping that the takeover set off, and it trickled.

@@ -2,7 +2,7 @@
 //!
 //! If a dead broker's shards all loaded at once, the lane's own would wait for tens of milliseconds, so a flush takes
 //! only a few answers. But each busy topic needs one, and a busy lane seldom flushes. So that this cannot add up to a
-//! long stall, a flush takes more the longer they have waited, and a shard that is late takes its answers in bulk.
+//! long stall, a shard that has already waited long takes its answers in bulk.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,33 +10,21 @@ use std::time::Duration;
 use ledger::protocol::ReadResult;
 use ledger::{NodeName, Time};
 
-/// So many large answers take about a millisecond.
-const ANSWERS_PER_FLUSH_MIN: usize = 3;
-const ANSWERS_PER_FLUSH_MAX: usize = 32;
-/// A flush takes one more for each such time that the oldest has waited.
-const WAIT_PER_ANSWER: Duration = Duration::from_millis(4);
+/// Fewer would spare the lane's own shards more, but a lane that is busy with attaches would take twice as long to load.
+const ANSWERS_PER_FLUSH: usize = 32;
 /// How long after its claim a shard is late.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// An answer of this size counts as a large one, and a smaller one by its size...
-const LARGE_BYTES: usize = 8 << 10;
-const LATE_LARGE_BYTES: usize = 128 << 10;
-/// ...but for no less than one of this many parts.
-const PARTS: usize = 32;
+/// A late shard's answer counts by its size, and this is what any other counts for.
+const ANSWER_BYTES: usize = 128 << 10;
+const LATE_ANSWER_BYTES_MIN: usize = 4 << 10;
 
-struct Answer {
-    claimed_at: Time,
-    came_at: Time,
-    node: NodeName,
-    result: ReadResult,
-}
-
-/// The shards bound their reads, and so this queue.
+/// The shards bound their reads, and so this queue. Each answer is kept with the time of its shard's claim.
 #[derive(Default)]
-pub struct Loads(VecDeque<Answer>);
+pub struct Loads(VecDeque<(Time, NodeName, ReadResult)>);
 
 impl Loads {
-    pub fn push(&mut self, claimed_at: Time, now: Time, node: NodeName, result: ReadResult) {
-        self.0.push_back(Answer { claimed_at, came_at: now, node, result });
+    pub fn push(&mut self, claimed_at: Time, node: NodeName, result: ReadResult) {
+        self.0.push_back((claimed_at, node, result));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -46,14 +34,12 @@ impl Loads {
     /// The oldest answers, as many as one flush has time for.
     pub fn take(&mut self, now: Time) -> Vec<(NodeName, ReadResult)> {
         let (mut taken, mut spent) = (Vec::new(), 0);
-        let waited = self.0.front().map_or(Duration::ZERO, |oldest| now - oldest.came_at);
-        let answers = ANSWERS_PER_FLUSH_MIN + waited.div_duration_f64(WAIT_PER_ANSWER) as usize;
-        while spent < answers.min(ANSWERS_PER_FLUSH_MAX) * PARTS
-            && let Some(Answer { claimed_at, node, result, .. }) = self.0.pop_front()
+        while spent < ANSWERS_PER_FLUSH * ANSWER_BYTES
+            && let Some((claimed_at, node, result)) = self.0.pop_front()
         {
-            let bytes = result.payloads.iter().map(|payload| payload.bytes.len()).sum::<usize>();
-            let large = if now - claimed_at >= PATIENCE { LATE_LARGE_BYTES } else { LARGE_BYTES };
-            spent += (bytes * PARTS / large).clamp(1, PARTS);
+            let bytes = || result.payloads.iter().map(|payload| payload.bytes.len()).sum::<usize>();
+            let is_late = now - claimed_at >= PATIENCE;
+            spent += if is_late { bytes().clamp(LATE_ANSWER_BYTES_MIN, ANSWER_BYTES) } else { ANSWER_BYTES };
             taken.push((node, result));
         }
         taken
@@ -72,7 +58,6 @@ mod tests {
         let (mut loads, payload) = (Loads::default(), Payload::new(vec![0; bytes]));
         for id in (0..answers).map(ReadId) {
             loads.push(
-                Time(0),
                 Time(0),
                 "node".into(),
                 ReadResult { id, shard: ShardId(0), payloads: vec![payload.clone()] },
@@ -94,8 +79,7 @@ mod tests {
 
     #[test]
     fn a_prompt_takeover_and_large_answers_are_taken_a_few_at_a_time() {
-        let (took, most) = load(34, 12 << 10, 2);
-        assert!(took < Duration::from_millis(20) && most <= 6, "{took:?}, {most}");
-        assert_eq!(load(3_000, 256 << 10, 65).1, ANSWERS_PER_FLUSH_MAX);
+        assert_eq!(load(3_000, 1_000, 5).1, ANSWERS_PER_FLUSH);
+        assert_eq!(load(3_000, 256 << 10, 65).1, ANSWERS_PER_FLUSH);
     }
 }
