@@ -17,7 +17,6 @@ mod handle;
 mod memory;
 mod metrics;
 mod operator;
-mod own_core;
 mod ports;
 mod protocols;
 mod relays;

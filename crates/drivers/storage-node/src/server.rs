@@ -127,6 +127,7 @@ impl Server {
 
 fn work(hub: &Hub, directory: &Directory, jobs: &Receiver<Job>) -> Result<(), Error> {
     for job in jobs {
+        transport::own_core::keep_clear_of_lanes();
         if job.queue() == Queue::Maintenance {
             directory.latency.give_way();
         }

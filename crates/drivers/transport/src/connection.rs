@@ -2,20 +2,22 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use budget::Charge;
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use crate::ConnectionId;
 use crate::buffers::Output;
+use crate::stream::{Posted, Stream};
 use crate::tls::Tls;
 
 /// A connected stream, encrypted if the process has credentials.
 #[derive(Debug)]
 pub struct Socket {
-    stream: TcpStream,
+    pub(crate) stream: Stream,
     tls: Option<Box<Tls>>,
     /// Its place among the callers that have yet to authenticate, until it is adopted.
     pub(crate) place: Option<Charge>,
@@ -25,11 +27,12 @@ pub struct Socket {
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream, tls: Option<Box<Tls>>) -> Self {
-        Self { stream, tls, place: None, unread: Vec::new() }
+        Self { stream: Stream::new(stream), tls, place: None, unread: Vec::new() }
     }
 
     #[inline]
     pub(crate) fn prefetch(&self) {
+        ledger::prefetch::prefetch(&raw const *self.stream.outbox);
         ledger::prefetch::prefetch_boxed(&self.tls);
     }
 
@@ -39,7 +42,12 @@ impl Socket {
 
     /// Whether bytes that were taken by a write, or are part of a handshake, have not reached the kernel.
     pub(crate) fn has_unsent(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
+        self.stream.posted == Posted::Stuck || self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
+    }
+
+    /// The same, or whether that is not known.
+    pub(crate) fn may_have_unsent(&self) -> bool {
+        self.stream.posted == Posted::Unknown || self.has_unsent()
     }
 
     /// Whether the last read was short although the kernel may have more.
@@ -50,11 +58,15 @@ impl Socket {
     pub(crate) fn register(&mut self, registry: &Registry, id: ConnectionId) -> io::Result<()> {
         // Frames are gathered for a whole turn, so the kernel has nothing to gain by waiting for more.
         self.stream.set_nodelay(true)?;
-        registry.register(&mut self.stream, Token(id.0 as usize), Interest::READABLE | Interest::WRITABLE)
+        registry.register(
+            &mut SourceFd(&self.stream.as_raw_fd()),
+            Token(id.0 as usize),
+            Interest::READABLE | Interest::WRITABLE,
+        )
     }
 
     pub(crate) fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut self.stream)
+        registry.deregister(&mut SourceFd(&self.stream.as_raw_fd()))
     }
 
     /// Ends the conversation in good order, before the socket is dropped.
@@ -87,8 +99,14 @@ impl Socket {
 
     /// Zero means that the kernel has no room.
     pub(crate) fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if !self.stream.send_posted()? {
+            return Ok(0);
+        }
         if let Some(tls) = &mut self.tls {
             return tls.write(&mut self.stream, bytes);
+        }
+        if bytes.is_empty() {
+            return Ok(0);
         }
         match self.stream.write(bytes) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
@@ -139,7 +157,7 @@ pub(crate) struct Reading {
 
 impl<T> Connection<T> {
     pub fn has_output(&self) -> bool {
-        self.output.queued() > 0 || self.socket.as_ref().is_some_and(Socket::has_unsent)
+        self.output.queued() > 0 || self.socket.as_ref().is_some_and(Socket::may_have_unsent)
     }
 
     pub fn new(state: T) -> Self {

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 
 use crate::buffers::Spares;
 use crate::connection::Connection;
+use crate::courier::Courier;
 use crate::listener::Listener;
 use crate::resolver::Resolver;
 use crate::strangers::{STRANGER_BYTES_MAX, Strangers};
@@ -61,6 +62,9 @@ pub struct Network<T = ()> {
     pub(crate) output_changes: VecDeque<OutputChange>,
     pub(crate) scratch: Vec<u8>,
     pub(crate) spares: Spares,
+    /// If there is one, it shares the writes while the loop `is_hard_pressed`.
+    pub(crate) courier: Option<Courier>,
+    pub(crate) is_hard_pressed: bool,
     pub(crate) resolver: Resolver,
     pub(crate) strangers: Strangers,
     pub(crate) handed_over: Option<Receiver<Socket>>,
@@ -88,6 +92,8 @@ impl<T> Network<T> {
             gathering: VecDeque::new(),
             scratch: vec![0; SCRATCH_BYTES],
             spares: Spares::default(),
+            courier: None,
+            is_hard_pressed: false,
             resolver: Resolver::new(),
             strangers: Strangers::new(),
             handed_over: None,

@@ -3,6 +3,7 @@
 //!
 //! The buffer has no bound of its own: its owner asks how full it is, and decides what to give up.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -11,10 +12,15 @@ use ledger::prefetch::prefetch;
 
 use crate::buffers::{Output, OutputChange};
 use crate::connection::Connection;
+use crate::courier::Courier;
+use crate::stream::{Outbox, Posted, Stream};
 use crate::{ConnectionId, Event, Network};
 
 /// Output that grows within a turn is reported in steps of this much, so an ordinary frame causes no report.
 const REPORT_STEP_BYTES: usize = 16 << 10;
+
+/// Fewer writes are over before a courier has woken.
+const SHARED_WRITES_MIN: usize = 24;
 
 impl<T> Network<T> {
     /// Lets `encode` append to the connection's output. Does nothing if the connection has closed.
@@ -117,14 +123,47 @@ impl<T> Network<T> {
     /// Like [`flush`](Self::flush), but what is gathering goes on gathering, even if its time is up.
     pub fn flush_hurried(&mut self) {
         let mut dirty = mem::take(&mut self.dirty);
+        let is_shared = self.is_hard_pressed && self.courier.is_some() && dirty.len() >= SHARED_WRITES_MIN;
+        let mut outboxes = Vec::new();
         for (index, &id) in dirty.iter().enumerate() {
             if let Some(&next) = dirty.get(index + 1) {
                 self.prefetch(next);
             }
-            self.flush_one(id);
+            if is_shared {
+                outboxes.extend(self.post(id));
+            } else {
+                self.flush_one(id);
+            }
+        }
+        if let Some(courier) = &self.courier {
+            courier.send(outboxes);
         }
         dirty.clear();
         self.dirty = dirty;
+    }
+
+    /// Starts a thread that can share the small writes. It may run on the cores that the caller now may.
+    pub fn hire_courier(&mut self) -> io::Result<()> {
+        self.courier = Some(Courier::spawn()?);
+        Ok(())
+    }
+
+    /// Says whether the loop is so short of time that the courier's help is worth its cost.
+    pub fn set_hard_pressed(&mut self, is_hard_pressed: bool) {
+        self.is_hard_pressed = is_hard_pressed;
+    }
+
+    /// Like [`flush_one`](Self::flush_one), but a small write is left in the outbox that this returns.
+    fn post(&mut self, id: ConnectionId) -> Option<Arc<Outbox>> {
+        self.stream(id)?.is_posting = true;
+        self.flush_one(id);
+        let stream = self.stream(id)?;
+        stream.is_posting = false;
+        (stream.posted == Posted::Unknown).then(|| Arc::clone(&stream.outbox))
+    }
+
+    fn stream(&mut self, id: ConnectionId) -> Option<&mut Stream> {
+        Some(&mut self.connections.get_mut(id)?.socket.as_mut()?.stream)
     }
 
     /// Gives a connection this turn's write now, ahead of the others.
@@ -195,7 +234,7 @@ impl<T> Connection<T> {
 
     pub fn transmit(&mut self) -> io::Result<()> {
         let (Some(socket), output) = (&mut self.socket, &mut self.output) else { return Ok(()) };
-        if output.queued() > 0 || socket.has_unsent() {
+        if output.queued() > 0 || socket.may_have_unsent() {
             output.written += socket.write(&output.buffer[output.written..])?;
             // A short write has filled the socket, which saves the write that would only say so.
             output.blocked = output.queued() > 0 || socket.has_unsent();
@@ -205,5 +244,42 @@ impl<T> Connection<T> {
             output.buffer.drain(..mem::take(&mut output.written));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn posted_bytes_that_found_no_room_leave_although_nothing_more_is_written() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut network = Network::new().unwrap();
+        let id = network.connect(&listener.local_addr().unwrap().to_string(), ());
+        let mut reader = listener.accept().unwrap().0;
+        reader.set_nonblocking(true).unwrap();
+        network.wait(None).unwrap();
+        let mut sent = 0;
+        loop {
+            while let Ok(count) = network.stream(id).unwrap().write(&[0; 1 << 16]) {
+                sent += count;
+            }
+            network.write(id, |output| output.push(1));
+            sent += 1;
+            if !network.post(id).unwrap().send().unwrap() {
+                break;
+            }
+        }
+        let (started, mut received) = (Instant::now(), Vec::new());
+        while received.len() < sent {
+            assert!(started.elapsed() < Duration::from_secs(60), "the last byte is stuck");
+            reader.read_to_end(&mut received).unwrap_err();
+            network.wait(Some(Duration::from_millis(10))).unwrap();
+            network.flush();
+        }
+        assert_eq!(received.last(), Some(&1));
     }
 }

@@ -5,12 +5,12 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::mem;
 
-use mio::net::TcpStream;
 use rustls::{ClientConnection, Connection, ServerConnection};
 
 use crate::credentials::{self, Callers};
 use crate::logins;
-use crate::tls_io::{Gathered, ReadAhead};
+use crate::read_ahead::ReadAhead;
+use crate::stream::Stream;
 
 /// What a connection may take from its socket at one go, without yielding any data. Records need not carry data, so
 /// without a bound a peer could keep a thread to itself for as long as it liked. It is more than the largest record.
@@ -61,7 +61,7 @@ impl Tls {
     /// As `TcpStream::read`. `has_ended` is set when the end of the stream follows what is returned.
     pub fn read(
         &mut self,
-        stream: &mut TcpStream,
+        stream: &mut Stream,
         buffer: &mut [u8],
         has_ended: &mut bool,
     ) -> io::Result<usize> {
@@ -105,7 +105,7 @@ impl Tls {
     }
 
     /// Returns how much of `bytes` was taken. Some of that may still be [unsent](Self::has_unsent).
-    pub fn write(&mut self, stream: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    pub fn write(&mut self, stream: &mut Stream, bytes: &[u8]) -> io::Result<usize> {
         let mut count = 0;
         while self.send(stream)? && count < bytes.len() {
             match self.connection.writer().write(&bytes[count..])? {
@@ -117,7 +117,7 @@ impl Tls {
     }
 
     /// Tells the peer that nothing was cut off, if the kernel has room for that.
-    pub fn close(&mut self, stream: &mut TcpStream) {
+    pub fn close(&mut self, stream: &mut Stream) {
         self.connection.send_close_notify();
         self.send(stream).ok();
     }
@@ -143,9 +143,9 @@ impl Tls {
     }
 
     /// Returns whether all is sent.
-    fn send(&mut self, stream: &mut TcpStream) -> io::Result<bool> {
+    fn send(&mut self, stream: &mut Stream) -> io::Result<bool> {
         while self.connection.wants_write() {
-            match self.connection.write_tls(&mut Gathered(stream)) {
+            match self.connection.write_tls(stream) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 outcome => outcome?,
             };
@@ -169,7 +169,7 @@ mod tests {
     use super::*;
 
     /// A client and a server that have finished their handshake.
-    fn pair() -> [(Box<Tls>, TcpStream); 2] {
+    fn pair() -> [(Box<Tls>, Stream); 2] {
         let always = Validity { from: WallTime(0), until: WallTime(1 << 45) };
         let authority = Authority::create(always).unwrap();
         let node = Authority::from_private_key(&authority.private)
@@ -200,7 +200,7 @@ mod tests {
         let calling = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let mut ends = [(client, calling), (server, listener.accept().unwrap().0)].map(|(tls, stream)| {
             stream.set_nonblocking(true).unwrap();
-            (tls, TcpStream::from_std(stream))
+            (tls, Stream::new(mio::net::TcpStream::from_std(stream)))
         });
         while ends.iter().any(|(tls, _)| tls.connection.is_handshaking()) {
             for (tls, stream) in &mut ends {
@@ -253,7 +253,7 @@ mod tests {
 
             calling.write_all(&half[..5]).unwrap();
             calling.shutdown(std::net::Shutdown::Write).unwrap();
-            poll(&mut [PollFd::new(&called, PollFlags::RDHUP)], None).unwrap();
+            poll(&mut [PollFd::new(&*called, PollFlags::RDHUP)], None).unwrap();
             let end = server.read(&mut called, &mut buffer[..size], &mut true).unwrap_err();
             assert_eq!(end.kind(), ErrorKind::UnexpectedEof);
         }

@@ -1,6 +1,6 @@
 //! A network talking to itself over loopback.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
@@ -151,4 +151,61 @@ fn what_an_aborted_connection_had_not_sent_is_never_delivered() {
     network.abort(id);
     let ending = std::io::copy(&mut caller, &mut std::io::sink());
     assert_eq!(ending.map_err(|error| error.kind()), Err(std::io::ErrorKind::ConnectionReset));
+}
+
+#[test]
+fn writes_that_a_courier_shares_arrive_whole_and_in_order_although_the_sockets_fill_up_or_close() {
+    let (mut network, address) = listening();
+    network.hire_courier().unwrap();
+    network.set_hard_pressed(true);
+    let mut callers = Vec::new();
+    while callers.len() < 40 {
+        let stream = TcpStream::connect(address).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        let socket = loop {
+            network.wait(None).unwrap();
+            if let Some(Event::Incoming(socket)) = network.next_event() {
+                break socket;
+            }
+        };
+        socket2::SockRef::from(&socket).set_send_buffer_size(4096).unwrap();
+        callers.push((network.adopt(socket, ()), stream, Vec::new(), Vec::new()));
+    }
+    let write = |network: &mut Network, id, sent: &mut Vec<u8>, size| {
+        let frame = Vec::from_iter((sent.len()..).map(|index| (index % 251) as u8).take(size));
+        network.write(id, |output| output.extend_from_slice(&frame));
+        sent.extend(frame);
+    };
+    // Each is written to until its kernel is full, and a frame waits behind one that is stuck in the outbox.
+    for round in 0.. {
+        let mut has_written = false;
+        for (id, _, sent, _) in &mut callers {
+            if network.queued_bytes(*id) == 0 {
+                write(&mut network, *id, sent, if round % 50 == 7 { 2000 } else { 900 });
+                has_written = true;
+            }
+        }
+        network.flush();
+        if !has_written {
+            break;
+        }
+    }
+    while callers.iter().any(|(_, _, sent, received)| received.len() < sent.len()) {
+        for (_, stream, _, received) in &mut callers {
+            stream.read_to_end(received).unwrap_err();
+        }
+        network.wait(Some(Duration::from_millis(10))).unwrap();
+        network.flush();
+    }
+    for (id, _, sent, _) in &mut callers {
+        write(&mut network, *id, sent, 30);
+    }
+    network.flush();
+    for (id, mut stream, mut sent, mut received) in callers.into_iter().rev() {
+        write(&mut network, id, &mut sent, 30);
+        network.close(id);
+        stream.set_nonblocking(false).unwrap();
+        stream.read_to_end(&mut received).unwrap();
+        assert!(received == sent);
+    }
 }

@@ -18,6 +18,8 @@ const WINDOW: Duration = Duration::from_millis(50);
 const LOAD_SMOOTHING: f64 = 0.25;
 /// Deliveries gather for their full time from this load on. Below it, a lane has little to save by waiting.
 const LOAD_FOR_GATHERING: f64 = 0.4;
+/// Above this load, turns outlast their interval, and latency begins to climb.
+const HARD_PRESSED_LOAD: f64 = 0.72;
 /// A consumer that grants permits this often in one window is held back by the round trip.
 const FREQUENT_GRANTS: u32 = 4;
 /// A consumer that grants fewer permits than this at a time would run dry while its deliveries gather.
@@ -98,6 +100,11 @@ impl Pace {
     /// How long a delivery may wait for others to share its packet.
     pub fn delivery_delay(&self) -> Duration {
         self.delivery_delay
+    }
+
+    /// Whether the lane needs any help that other cores can give.
+    pub fn is_hard_pressed(&self) -> bool {
+        self.load >= HARD_PRESSED_LOAD
     }
 
     /// What to do after the turn that `began` then. A lane that has left work over does not pause.

@@ -8,15 +8,18 @@
 //! its core, and gives up one that is contested. It is then scheduled like any thread, for longer each time. It never
 //! leaves the cores that the process is allowed. `journal/own-cores.md` has the measurements.
 
+use std::cell::Cell;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, mem};
 
 use ledger::Time;
 use rustix::process::getpid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
+/// How the names of claims begin.
+const CLAIMS: &str = "ledgerline";
 const REVIEW_INTERVAL: Duration = Duration::from_millis(400);
 /// A lane claims a core when it works this share of its time, and gives it up below half of that.
 const BUSY_SHARE: f64 = 0.15;
@@ -67,7 +70,7 @@ impl OwnCore {
     }
 
     fn take(&mut self) -> io::Result<()> {
-        self.claim = Claim::nearest("ledgerline", sched_getcpu(), &allowed_cores()?);
+        self.claim = Claim::nearest(CLAIMS, sched_getcpu(), &allowed_cores()?);
         if let Some(claim) = &self.claim {
             tracing::debug!(core = claim.core, "claimed a core");
             let mut only = CpuSet::new();
@@ -82,6 +85,34 @@ impl OwnCore {
         self.claim = None;
         Ok(sched_setaffinity(None, &allowed_cores()?)?)
     }
+}
+
+/// Keeps the calling thread off the cores that this machine's lanes have claimed. Call it before each piece of
+/// background work; it looks only now and then.
+pub fn keep_clear_of_lanes() {
+    thread_local!(static LOOKED_AT: Cell<Option<Instant>> = const { Cell::new(None) });
+    if LOOKED_AT.get().is_none_or(|at| at.elapsed() >= REVIEW_INTERVAL) {
+        LOOKED_AT.set(Some(Instant::now()));
+        let step_aside = || io::Result::Ok(sched_setaffinity(None, &spare_cores(CLAIMS, allowed_cores()?)?)?);
+        if let Err(error) = step_aside() {
+            tracing::debug!(%error, "this thread may share a lane's core");
+        }
+    }
+}
+
+/// The unclaimed cores. If those are under a quarter, they may not be enough, and any will do.
+fn spare_cores(prefix: &str, allowed: CpuSet) -> io::Result<CpuSet> {
+    let (mut spare, asker) = (allowed, UnixDatagram::unbound()?);
+    for core in (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)) {
+        if asker.connect_addr(&name_of(prefix, "cpu", core)?).is_ok() {
+            spare.unset(core);
+        }
+    }
+    Ok(if 4 * spare.count() >= allowed.count() { spare } else { allowed })
+}
+
+fn name_of(prefix: &str, kind: &str, which: impl std::fmt::Display) -> io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(format!("{prefix}/{kind}/{which}"))
 }
 
 /// Those of the process's first thread, which is never a lane.
@@ -130,14 +161,12 @@ struct Claim {
 impl Claim {
     /// The first free core from `current` on. One that shares its hardware with a claimed one comes last.
     fn nearest(prefix: &str, current: usize, allowed: &CpuSet) -> Option<Self> {
-        let hold = |name: String| {
-            UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!("{prefix}/{name}")).ok()?).ok()
-        };
-        let alone = |core| Some(Self { core, _names: vec![hold(format!("cpu/{core}"))?] });
+        let hold = |name: io::Result<SocketAddr>| UnixDatagram::bind_addr(&name.ok()?).ok();
+        let alone = |core| Some(Self { core, _names: vec![hold(name_of(prefix, "cpu", core))?] });
         let with_siblings = |core| {
             let mut claim = alone(core)?;
             let path = format!("/sys/devices/system/cpu/cpu{core}/topology/thread_siblings_list");
-            claim._names.push(hold(format!("core/{}", fs::read_to_string(path).ok()?.trim()))?);
+            claim._names.push(hold(name_of(prefix, "core", fs::read_to_string(path).ok()?.trim()))?);
             Some(claim)
         };
         let mut cores = (current..CpuSet::MAX_CPU).chain(0..current).filter(|&core| allowed.is_set(core));
@@ -159,7 +188,10 @@ mod tests {
         let (first, second) = (claim().unwrap(), claim().unwrap());
         assert_eq!((first.core, second.core), (1, 900));
         assert!(claim().is_none());
+        assert_eq!(spare_cores(&prefix, allowed).unwrap(), allowed);
         drop(first);
+        let spare = spare_cores(&prefix, allowed).unwrap();
+        assert!(spare.is_set(1) && !spare.is_set(900));
         assert_eq!(claim().unwrap().core, 1);
     }
 

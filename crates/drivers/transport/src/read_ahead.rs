@@ -1,13 +1,11 @@
-//! How TLS reaches its socket with no more system calls than a plain connection makes.
-//!
-//! By itself `rustls` reads 4 KiB at a time until it is told that nothing is left, and writes by way of the file system's
-//! layer, whose part of a socket is otherwise never in the cache.
+//! Reading for TLS with no more system calls than a plain connection makes. By itself `rustls` reads 4 KiB at a time, until
+//! it is told that nothing is left.
 
 use std::cell::Cell;
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 
-use mio::net::TcpStream;
+use crate::stream::Stream;
 
 const READ_AHEAD_BYTES: usize = 32 << 10;
 
@@ -18,7 +16,7 @@ thread_local! {
 
 /// A socket, for the length of one read.
 pub struct ReadAhead<'a> {
-    pub stream: &'a mut TcpStream,
+    pub stream: &'a mut Stream,
     /// How much is worth taking from the kernel.
     pub wanted: usize,
     buffer: Vec<u8>,
@@ -30,7 +28,7 @@ pub struct ReadAhead<'a> {
 
 impl<'a> ReadAhead<'a> {
     /// `rest` is from [`Self::into_rest`].
-    pub fn new(stream: &'a mut TcpStream, rest: Vec<u8>, has_ended: bool) -> Self {
+    pub fn new(stream: &'a mut Stream, rest: Vec<u8>, has_ended: bool) -> Self {
         let mut buffer = SPARE.take();
         buffer.resize(READ_AHEAD_BYTES, 0);
         buffer[..rest.len()].copy_from_slice(&rest);
@@ -58,25 +56,5 @@ impl Read for ReadAhead<'_> {
         let count = (&self.buffer[self.unread.clone()]).read(into)?;
         self.unread.start += count;
         Ok(count)
-    }
-}
-
-/// A socket that takes a list of records in one `send` or `sendmsg`.
-pub struct Gathered<'a>(pub &'a mut TcpStream);
-
-impl Write for Gathered<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
-    }
-
-    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
-        match records {
-            [only] => self.0.write(only),
-            _ => socket2::SockRef::from(&*self.0).send_vectored(records),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
