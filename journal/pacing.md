@@ -1,6 +1,6 @@
 # When a lane reads, and when it writes
 
-**Verdict.** A busy lane waits a little, so that more messages share each packet and sync. That saves CPU, and spends much of the gate's slack. **This stands.**
+**Verdict.** A busy lane waits a little, so that more messages share each packet and sync. **That stands, but turns that follow the load do not:** a busy lane now keeps [one beat](#one-beat) of 1.5 ms.
 
 **The problem.** On loopback, sending a packet costs a lane about 7 µs and reading one about 3. A lane that answers as fast as it can pays both for every
 message, and a frame and a sync besides. Waiting shares those costs, but the gate allows 10 ms in all, and a lone message must not wait at all.
@@ -52,3 +52,35 @@ from 40,000 to 70,000 messages a second, and [the highest rate within the gate f
 A turn that shortens when the lane's own publish latency rises is the next thing to try.
 
 How often a storage node syncs is [its own decision](sync-timing.md).
+
+## One beat
+
+The rule above put the median at 2.4 to 3.2 times the floor's, and the goal is 1.5. A message waits half a turn to be read, then for the reading, the journals and the receipts before its own.
+With the floor's 1.8 ms, that leaves room for turns of 1.5 ms. Short turns used to sleep, so their receipts waited for the next one. Now every turn is seen through, and a receipt leaves when it is confirmed.
+
+The yardstick at 100,000 messages a second on an idle EPYC, one run of 4 s each. The floor had p50 1.8, p99 2.8 and 28 to 30 µs.
+
+| Build | Turn, ms | Least time between syncs, ms | p50 | p99 | µs a message |
+|---|---|---|---|---|---|
+| Before the stream and the flat path | 1 | 1 | 3.6 | 10.1 | 60 |
+| | 1.5 | 1 | 3.7, 4.0 | 10.6, 10.5 | 54, 57 |
+| | 2 | 1 | 4.6 | 10.8 | 58 |
+| With them, and shared files | 1.5 | 1 | 3.2 | 5.3 | 41 |
+| | 1.5 | 0.5 | 2.7 | 4.8 | 45 |
+| | 1.5 | 0 | 2.5 | 4.3 | 45 |
+| | 2 | 0 | 3.1 | 5.4 | 45 |
+
+Deliveries gather for 10 ms, which puts their p99 about 10.5 ms above that of publishes.
+
+**Reading publishers before consumers was not built.** All the reading of a turn takes 0.13 to 0.16 ms at this rate, so no order could gain a tenth of a millisecond. Receipts already leave before deliveries.
+
+Smaller things between the socket and the topics, by profiles on a busy machine:
+
+| Change | Gain |
+|---|---|
+| Sends, acks, receipts and deliveries coded by hand | Encoding fell from about 0.6 µs a message to 0.25. A send still allocates its body, and an ack its list. |
+| Routes in slots, in place of a tree for each connection | None that a profile showed by itself. A connection with one producer needs no allocation, and its route can be prefetched. |
+| Prefetching the next connection's state, and the end of a gathering buffer | About 0.3 µs |
+| TLS reads once, and not 4 KiB at a time until nothing is left | One system call for each small read, and seven in eight for large ones. A broker still spends about 5 µs more with TLS, of which the cipher is 1.6. |
+| A faster CRC32C (`crc-fast`) | Not kept: 31 ns against 34 for 300 bytes, and 0.02 µs for each KB of a batch. Its time in profiles is misses of the cache. |
+| etcd is asked for its term only after its log was written | Three idle members and their supervisors fell from 0.18 of a core to 0.13. |
