@@ -63,3 +63,8 @@ runs of a whole cluster at 150,000 a second, storage took 9.2 and 8.8 µs for ea
 The goal was 1 to 1.5 µs for each entry at high load, and it is **missed**: 2.5 µs at 300,000 a second. The thread that takes appends needs 1.05.
 Writing and syncing 600 generations' files takes the other 1.4, mostly in the kernel. In a whole cluster, 96 shards in place of 1,024 took storage from 5.4 µs a message to 4.0 at
 400,000 a second, and from 8.7 to 6.3 at 200,000.
+
+## Since lanes keep one beat
+
+The interval is now 0.25 ms. A lane sends one frame in 1.5 ms, and a node hears few lanes, so the pause had little left to share. At 100,000 messages a second, 1 ms saved 3 µs a message of 45, and took the median from 1.4 times the floor's to 1.8
+([the runs](pacing.md#one-beat)). What is left bounds a very fast disk to 4,000 syncs a second.

@@ -45,7 +45,7 @@ impl Default for Settings {
             group_chunks: 64,
             run_bytes: 64 << 10,
             index_cache_bytes: 64 << 20,
-            sync_interval_micros: 1000,
+            sync_interval_micros: 250,
             timeouts: Timeouts::default(),
         }
     }
