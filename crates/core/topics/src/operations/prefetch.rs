@@ -1,4 +1,4 @@
-//! [Prefetching](crate::prefetch) what a shard's next operation will need.
+//! [Prefetching](mod@crate::prefetch) what a shard's next operation will need.
 
 use ledger::Time;
 use ledger::log::Ticket;
