@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use ledger::protocol::{AppendRef, Appended, Frame, FrameError, Refusal, Reply, Room};
-use ledger::{Entry, EntryId, EntryRef, Incarnation, Payload};
+use ledger::{EntryId, EntryRef, Incarnation};
 use probe::Bug;
 
 use super::{AfterSave, Node};
-use crate::store::Item;
+use crate::store::Framed;
 use crate::{ConnectionId, Key};
 
 impl Node {
@@ -34,9 +34,6 @@ impl Node {
                 Err(refusal) => refused.push((append.key, refusal)),
             }
         }
-        if has_entries {
-            self.store.count_memory(frame.appends.bytes());
-        }
         self.stats.appends_refused += refused.len() as u64;
         let reply = Reply::Appended(Appended { frame: frame.id, refused });
         let next = if has_entries && !probe::planted(Bug::AckBeforeFsync) {
@@ -63,30 +60,28 @@ impl Node {
         } else if self.store.is_overfull() {
             return;
         }
-        for &EntryRef { ledger, id, crc, time, bytes } in entries {
+        for &entry in entries {
             self.stats.entries_appended += 1;
-            self.stats.bytes_appended += bytes.len() as u64;
-            self.keep(
-                *key,
-                Entry { ledger, id, payload: Payload { crc, time, bytes: frame.slice_ref(bytes) } },
-            );
+            self.stats.bytes_appended += entry.bytes.len() as u64;
+            self.keep(*key, Framed { entry, frame });
         }
         for &(ledger, end) in confirmed_ends {
-            self.store.insert(*key, Item::ConfirmedEnd(ledger, end), self.journal.pin());
+            self.store.raise_confirmed_end(*key, ledger, end);
         }
     }
 
     /// Hands the store what has just been put in the journal.
-    pub(super) fn keep(&mut self, key: Key, entry: Entry) {
-        self.unsynced.push_back((self.journal.wanted(), key, (entry.ledger, entry.id)));
-        self.space.consume(cost(&entry));
-        self.store.insert(key, Item::Entry(entry), self.journal.pin());
+    #[inline]
+    pub(super) fn keep(&mut self, key: Key, framed: Framed) {
+        self.unsynced.push_back((self.journal.wanted(), key, (framed.entry.ledger, framed.entry.id)));
+        self.space.consume(cost(&framed.entry));
+        self.store.insert(key, framed, self.journal.pin());
     }
 }
 
 /// About what an entry takes in the journal or in a chunk.
-pub(super) fn cost(entry: &Entry) -> u64 {
-    entry.payload.bytes.len() as u64 + 40
+pub(super) fn cost(entry: &EntryRef) -> u64 {
+    (entry.bytes.len() + size_of::<EntryRef>()) as u64
 }
 
 /// The highest ID is refused because no half-open range could contain it.

@@ -12,7 +12,7 @@ use probe::Bug;
 use super::appends::{cost, is_sound};
 use super::{AfterSave, Node};
 use crate::job::Work;
-use crate::store::Tail;
+use crate::store::{Framed, Tail};
 use crate::{ConnectionId, Key, Output};
 
 /// Few enough that the reads of one request spread over several threads.
@@ -124,7 +124,7 @@ impl Node {
     fn copy(&mut self, from: ConnectionId, part: u64, Copy { fence, entries }: Copy) {
         self.witness.heard(from, fence.shard, fence.epoch);
         let borrowed: Vec<_> = entries.iter().map(Entry::to_ref).collect();
-        let has_room = !self.space.is_exhausted() || self.journal.has_room(entries.iter().map(cost).sum());
+        let has_room = !self.space.is_exhausted() || self.journal.has_room(borrowed.iter().map(cost).sum());
         if !has_room || !borrowed.iter().all(is_sound) {
             probe::reached("store: copy dropped");
             return;
@@ -135,8 +135,7 @@ impl Node {
             self.journal.record(fence.key(), &borrowed, &[]);
         }
         for entry in entries {
-            self.store.count_memory(entry.payload.bytes.len());
-            self.keep(fence.key(), entry);
+            self.keep(fence.key(), Framed::alone(&entry));
         }
         let reply = Reply::CopiedPart(part, Copied { fence });
         if probe::planted(Bug::CopyAckedEarly) {

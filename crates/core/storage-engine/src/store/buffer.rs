@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use ledger::{Entry, Extent, Key, LedgerId};
+use bytes::Bytes;
+use ledger::{AppendTime, Entry, EntryId, EntryRef, Extent, Key, LedgerId, Payload};
 use rustc_hash::FxHashMap;
 
 use super::archive::Contents;
@@ -20,20 +21,43 @@ pub(super) const ALL_LEDGERS: RangeInclusive<LedgerId> = LedgerId(0)..=LedgerId(
 /// What an entry or a confirmed end takes in memory, besides its frame.
 const SLOT_BYTES: u64 = (size_of::<Slot>() + size_of::<u64>()) as u64;
 
-#[derive(Clone, Debug)]
-pub(crate) enum Item {
-    Entry(Entry),
+/// How many slots before its turn a merge asks for one from memory.
+const FETCH_AHEAD: usize = 16;
+
+/// What a slot stands for.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Item<'a> {
+    Entry(Framed<'a>),
     ConfirmedEnd(LedgerId, Extent),
 }
 
-#[derive(Clone, Debug)]
+/// An entry whose bytes lie somewhere in `frame`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Framed<'a> {
+    pub entry: EntryRef<'a>,
+    pub frame: &'a Bytes,
+}
+
+/// One line of the cache.
+#[derive(Clone, Copy, Debug)]
+#[repr(align(64))]
 struct Slot {
     key: Key,
-    item: Item,
+    ledger: LedgerId,
+    kind: Kind,
+}
+
+/// An entry names its frame by number. A counted reference would cost two atomic operations, each of which waits for
+/// every write to cold memory before it.
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Entry { id: EntryId, crc: u32, time: AppendTime, frame: u16, start: u32, length: u32 },
+    ConfirmedEnd(Extent),
 }
 
 #[derive(Clone, Debug, Default)]
 struct Section {
+    frames: Vec<Bytes>,
     slots: Vec<Slot>,
     /// For each slot its [`rank`], with its index in the low bits. They are sorted when the section is closed.
     order: Vec<u64>,
@@ -57,17 +81,25 @@ fn rank(key: Key, ledger: LedgerId) -> u64 {
     (u64::from(key.shard.0) << 32 | u64::from(ledger.0)) << INDEX_BITS
 }
 
-impl Item {
-    pub fn entry(&self) -> Option<&Entry> {
+impl<'a> Item<'a> {
+    pub fn framed(self) -> Option<Framed<'a>> {
         match self {
-            Self::Entry(entry) => Some(entry),
+            Self::Entry(framed) => Some(framed),
             Self::ConfirmedEnd(..) => None,
         }
     }
+}
 
-    fn ledger(&self) -> LedgerId {
-        let (Self::Entry(Entry { ledger, .. }) | Self::ConfirmedEnd(ledger, _)) = self;
-        *ledger
+impl<'a> Framed<'a> {
+    /// An entry that has its bytes to itself.
+    pub fn alone(entry: &'a Entry) -> Self {
+        Self { entry: entry.to_ref(), frame: &entry.payload.bytes }
+    }
+
+    /// Shares the frame, and copies nothing.
+    pub(super) fn to_entry(self) -> Entry {
+        let EntryRef { ledger, id, crc, time, bytes } = self.entry;
+        Entry { ledger, id, payload: Payload { crc, time, bytes: self.frame.slice_ref(bytes) } }
     }
 }
 
@@ -75,13 +107,50 @@ impl Section {
     fn slot(&self, place: u64) -> &Slot {
         &self.slots[place as usize % SECTION_SLOTS]
     }
+
+    #[inline]
+    fn item(&self, &Slot { ledger, kind, .. }: &Slot) -> Item<'_> {
+        match kind {
+            Kind::Entry { id, crc, time, frame, start, length } => {
+                let frame = &self.frames[usize::from(frame)];
+                let bytes = &frame[start as usize..][..length as usize];
+                Item::Entry(Framed { entry: EntryRef { ledger, id, crc, time, bytes }, frame })
+            }
+            Kind::ConfirmedEnd(end) => Item::ConfirmedEnd(ledger, end),
+        }
+    }
 }
 
 impl Buffer {
+    /// The whole frame stays in memory, and counts, for as long as the buffer does.
     #[inline]
-    pub(super) fn push(&mut self, key: Key, item: Item) {
-        self.open.order.push(rank(key, item.ledger()) | self.open.slots.len() as u64);
-        self.open.slots.push(Slot { key, item });
+    pub(super) fn push_entry(&mut self, key: Key, Framed { entry, frame }: Framed) {
+        let is_same = |last: &Bytes| std::ptr::eq(&**last, &**frame);
+        if !self.open.frames.last().is_some_and(is_same) {
+            let is_counted = self.open.frames.is_empty()
+                && self.closed.last().and_then(|section| section.frames.last()).is_some_and(is_same);
+            self.bytes += if is_counted { 0 } else { (frame.len() + size_of::<Bytes>()) as u64 };
+            self.open.frames.push(frame.clone());
+        }
+        let EntryRef { ledger, id, crc, time, bytes } = entry;
+        let start = (bytes.as_ptr().addr() - frame.as_ptr().addr()) as u32;
+        let frame = (self.open.frames.len() - 1) as u16;
+        self.push(Slot {
+            key,
+            ledger,
+            kind: Kind::Entry { id, crc, time, frame, start, length: bytes.len() as u32 },
+        });
+    }
+
+    #[inline]
+    pub(super) fn push_confirmed_end(&mut self, key: Key, ledger: LedgerId, end: Extent) {
+        self.push(Slot { key, ledger, kind: Kind::ConfirmedEnd(end) });
+    }
+
+    #[inline]
+    fn push(&mut self, slot: Slot) {
+        self.open.order.push(rank(slot.key, slot.ledger) | self.open.slots.len() as u64);
+        self.open.slots.push(slot);
         self.bytes += SLOT_BYTES;
         if self.open.slots.len() == SECTION_SLOTS {
             self.close_section();
@@ -98,21 +167,27 @@ impl Buffer {
     }
 
     /// What it has of these ledgers of a generation. Each ledger's items are in the order in which they came.
-    pub(super) fn items(&self, key: Key, ledgers: RangeInclusive<LedgerId>) -> impl Iterator<Item = &Item> {
+    pub(super) fn items(
+        &self,
+        key: Key,
+        ledgers: RangeInclusive<LedgerId>,
+    ) -> impl Iterator<Item = Item<'_>> {
         let first = rank(key, *ledgers.start());
         let last = rank(key, *ledgers.end()) | (SECTION_SLOTS as u64 - 1);
         let closed = self.closed.iter().enumerate().flat_map(move |(number, section)| {
             let places = &section.order[section.order.partition_point(|&place| place < first)..];
             let places = places.iter().take_while(move |&&place| place <= last);
-            places.map(|&place| section.slot(place)).filter(move |slot| self.counts(number, slot))
+            places
+                .map(|&place| (&**section, section.slot(place)))
+                .filter(move |(_, slot)| self.counts(number, slot))
         });
         let open = self.open.order.iter().filter(move |place| (first..=last).contains(place));
-        let slots = closed.chain(open.map(|&place| self.open.slot(place)));
-        slots.filter(move |slot| slot.key == key).map(|slot| &slot.item)
+        let slots = closed.chain(open.map(|&place| (&self.open, self.open.slot(place))));
+        slots.filter(move |(_, slot)| slot.key == key).map(|(section, slot)| section.item(slot))
     }
 
-    pub(super) fn entries(&self, key: Key) -> impl Iterator<Item = &Entry> {
-        self.items(key, ALL_LEDGERS).filter_map(Item::entry)
+    pub(super) fn entries(&self, key: Key) -> impl Iterator<Item = EntryRef<'_>> {
+        self.items(key, ALL_LEDGERS).filter_map(|item| Some(item.framed()?.entry))
     }
 
     /// The generations of which it has entries. This visits every slot.
@@ -120,8 +195,10 @@ impl Buffer {
         let mut keys = BTreeSet::new();
         for (number, section) in self.closed.iter().map(|section| &**section).chain([&self.open]).enumerate()
         {
-            for slot in
-                section.slots.iter().filter(|slot| slot.item.entry().is_some() && self.counts(number, slot))
+            for slot in section
+                .slots
+                .iter()
+                .filter(|slot| matches!(slot.kind, Kind::Entry { .. }) && self.counts(number, slot))
             {
                 keys.insert(slot.key);
             }
@@ -146,20 +223,24 @@ impl Buffer {
     pub(super) fn contents(&self) -> Contents<'_> {
         let mut places = Vec::with_capacity(self.closed.iter().map(|section| section.order.len()).sum());
         for (number, section) in self.closed.iter().enumerate() {
-            let ranked = section.order.iter().map(|&place| (place >> INDEX_BITS, section.slot(place)));
-            places.extend(ranked.filter(|(_, slot)| self.counts(number, slot)));
+            places.extend(section.order.iter().map(|&place| (place, number)));
         }
-        places.sort_by_key(|&(rank, _)| rank);
+        places.sort_by_key(|&(place, _)| place >> INDEX_BITS);
+        let slot_at = |&(place, number): &(u64, usize)| self.closed[number].slot(place);
+        let mut ahead = places.iter().skip(FETCH_AHEAD);
+        let mut counted = places.iter().filter(|place| self.counts(place.1, slot_at(place))).peekable();
         let mut contents = Contents::new();
-        for of_generation in places.chunk_by(|(_, first), (_, second)| first.key == second.key) {
-            let share = contents.entry(of_generation[0].1.key).or_default();
-            share.entries.reserve(of_generation.len());
-            for (_, slot) in of_generation {
-                match &slot.item {
-                    Item::Entry(entry) => share.entries.push(entry),
+        while let Some(key) = counted.peek().map(|place| slot_at(place).key) {
+            let share = contents.entry(key).or_default();
+            while let Some(place) = counted.next_if(|place| slot_at(place).key == key) {
+                if let Some(later) = ahead.next() {
+                    branches::prefetch_read_data::<Slot, 0>(slot_at(later));
+                }
+                match self.closed[place.1].item(slot_at(place)) {
+                    Item::Entry(framed) => share.entries.push(framed.entry),
                     Item::ConfirmedEnd(ledger, end) => {
-                        let known = share.confirmed_ends.entry(*ledger).or_default();
-                        *known = (*end).max(*known);
+                        let known = share.confirmed_ends.entry(ledger).or_default();
+                        *known = end.max(*known);
                     }
                 }
             }
@@ -170,7 +251,7 @@ impl Buffer {
     #[inline]
     fn counts(&self, section: usize, slot: &Slot) -> bool {
         let is_kept = |(sections, keep): &(usize, Vec<_>)| {
-            section >= *sections || keep.binary_search(&slot.item.ledger()).is_ok()
+            section >= *sections || keep.binary_search(&slot.ledger).is_ok()
         };
         self.given_up.is_empty() || self.given_up.get(&slot.key).is_none_or(is_kept)
     }
@@ -178,7 +259,7 @@ impl Buffer {
 
 #[cfg(test)]
 mod tests {
-    use ledger::{GenerationId, Payload, ShardId};
+    use ledger::{GenerationId, ShardId};
 
     use super::*;
 
@@ -195,7 +276,7 @@ mod tests {
         let all = 0..3 * SECTION_SLOTS + 100;
         for id in all.clone() {
             let entry = Entry { ledger: ledgers[id % 3], id: id as u64, payload: Payload::new("") };
-            buffer.push(keys[id % 4], Item::Entry(entry));
+            buffer.push_entry(keys[id % 4], Framed::alone(&entry));
         }
         let mut closed = buffer.clone();
         closed.close_section();
@@ -206,7 +287,7 @@ mod tests {
             assert!(
                 buffer
                     .items(key, ledger..=ledger)
-                    .filter_map(Item::entry)
+                    .filter_map(|item| Some(item.framed()?.entry))
                     .map(|entry| entry.id)
                     .eq(expected())
             );

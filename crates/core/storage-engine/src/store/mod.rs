@@ -15,13 +15,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledger::protocol::{EntryKey, Read};
-use ledger::{Entry, LedgerId, Payload, Time};
+use ledger::{Entry, Extent, LedgerId, Payload, Time};
 
 use self::answers::SpanRead;
 pub(crate) use self::answers::Tail;
 pub(crate) use self::archive::{Archive, RangeSets, Tidy, check_format};
-use self::buffer::ALL_LEDGERS;
-pub(crate) use self::buffer::{Buffer, Item};
+use self::buffer::{ALL_LEDGERS, Item};
+pub(crate) use self::buffer::{Buffer, Framed};
 pub(crate) use self::flush::Flush;
 use crate::error::fitted;
 use crate::journal::{Record, SegmentId};
@@ -92,12 +92,11 @@ impl Store {
         for (key, entries, confirmed_ends) in records {
             for entry in entries {
                 if !filed[&key].get(&entry.ledger).is_some_and(|ids| ids.contains(&entry.id)) {
-                    self.count_memory(entry.payload.bytes.len());
-                    self.insert(key, Item::Entry(entry), segment);
+                    self.insert(key, Framed::alone(&entry), segment);
                 }
             }
             for (ledger, end) in confirmed_ends {
-                self.insert(key, Item::ConfirmedEnd(ledger, end), segment);
+                self.raise_confirmed_end(key, ledger, end);
             }
         }
         Ok(())
@@ -112,18 +111,16 @@ impl Store {
         Ok(fitted)
     }
 
-    /// Takes what is journaled in `segment` or later. An entry's bytes must be [counted](Self::count_memory) too.
+    /// Takes an entry that is journaled in `segment` or later.
     #[inline]
-    pub fn insert(&mut self, key: Key, item: Item, segment: SegmentId) {
-        if item.entry().is_some() {
-            self.filling.pin.get_or_insert(segment);
-        }
-        self.filling.push(key, item);
+    pub fn insert(&mut self, key: Key, entry: Framed, segment: SegmentId) {
+        self.filling.pin.get_or_insert(segment);
+        self.filling.push_entry(key, entry);
     }
 
-    /// The entries just inserted keep so many bytes in memory: their own, or all of their frame's.
-    pub fn count_memory(&mut self, bytes: usize) {
-        self.filling.bytes += bytes as u64;
+    #[inline]
+    pub fn raise_confirmed_end(&mut self, key: Key, ledger: LedgerId, end: Extent) {
+        self.filling.push_confirmed_end(key, ledger, end);
     }
 
     /// The start of the span, if that is in memory.
@@ -131,9 +128,9 @@ impl Store {
         let ledger = read.span.ledger;
         let mut answer = SpanRead::new(&read.span);
         let items = self.buffers().flat_map(|buffer| buffer.items(read.key(), ledger..=ledger));
-        for entry in items.filter_map(Item::entry) {
+        for framed in items.filter_map(Item::framed) {
             match answer.next() {
-                Some(next) if next == entry.id => answer.extend(std::iter::once(entry.clone())),
+                Some(next) if next == framed.entry.id => answer.extend(std::iter::once(framed.to_entry())),
                 Some(_) => {}
                 None => break,
             }
@@ -151,11 +148,11 @@ impl Store {
                 tail.raise_confirmed_end(*ledger, *end);
             }
         }
-        for entry in items.into_iter().filter_map(Item::entry) {
+        for framed @ Framed { entry, .. } in items.into_iter().filter_map(Item::framed) {
             if let Some(copies @ 1..) = left_out.get_mut(&(entry.ledger, entry.id)) {
                 *copies -= 1;
             } else if tail.lacks(entry.ledger, entry.id) {
-                tail.insert(entry.clone());
+                tail.insert(framed.to_entry());
             }
         }
         self.archive.adds_nothing_to(key, tail)

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use formats::CHUNK;
-use ledger::{ClusterId, Entry, Extent, Key, LedgerId};
+use ledger::{ClusterId, EntryRef, Extent, Key, LedgerId};
 
 use super::binding::Binding;
 use super::file::{Draft, File, Pace};
@@ -28,7 +28,7 @@ pub(crate) type Contents<'a> = BTreeMap<Key, Share<'a>>;
 #[derive(Debug, Default)]
 pub(crate) struct Share<'a> {
     /// In any order, and perhaps more than once.
-    pub entries: Vec<&'a Entry>,
+    pub entries: Vec<EntryRef<'a>>,
     pub confirmed_ends: BTreeMap<LedgerId, Extent>,
 }
 
@@ -43,7 +43,7 @@ impl Archive {
     }
 
     /// The same for entries that repair has pulled, which has a pace of its own.
-    pub fn add_pulled(&self, disk: &dyn Disk, key: Key, entries: Vec<&Entry>) -> Result<(), WriteError> {
+    pub fn add_pulled(&self, disk: &dyn Disk, key: Key, entries: Vec<EntryRef>) -> Result<(), WriteError> {
         let contents = [(key, Share { entries, ..Share::default() })].into();
         self.add(disk, contents, &|_| Access::Prompt, |_, _, _| {})
     }
@@ -135,10 +135,10 @@ impl Archive {
                 let binding = Binding::of_generation(self.cluster, key);
                 for entry in &share.entries {
                     if let Some(later) = ahead.next() {
-                        prefetch(&later.payload.bytes);
+                        prefetch(later.bytes);
                     }
-                    draft.put(&prefix(binding, entry)[..prefix_bytes(&entry.payload)])?;
-                    draft.put(&entry.payload.bytes)?;
+                    draft.put(&prefix(binding, entry)[..prefix_bytes(entry)])?;
+                    draft.put(entry.bytes)?;
                 }
             }
             Ok(())
@@ -154,10 +154,10 @@ fn prefetch(bytes: &[u8]) {
     }
 }
 
-fn list_runs(sorted: &[&Entry], offset: &mut u64, run_bytes: u64) -> Vec<Run> {
+fn list_runs(sorted: &[EntryRef], offset: &mut u64, run_bytes: u64) -> Vec<Run> {
     let mut runs: Vec<Run> = Vec::new();
-    for &&Entry { ledger, id, ref payload } in sorted {
-        let bytes = stored_bytes(payload);
+    for entry @ &EntryRef { ledger, id, .. } in sorted {
+        let bytes = stored_bytes(entry);
         let continues = |run: &&mut Run| {
             let has_room = u64::from(run.bytes) < run_bytes && run.entries < RUN_ENTRIES_MAX;
             has_room && run.ledger == ledger && run.ids().end == id

@@ -21,7 +21,7 @@ fn an_entry_keeps_its_time_or_its_lack_of_one_and_no_flipped_bit_changes_that() 
     let entries =
         [entry(1, 0, "a", 1_800_000_000_000), entry(1, 1, "old", 0), entry(1, 2, "a", 1_800_000_000_000)];
     let encode = |entry: &Entry| {
-        [&prefix(binding, entry)[..prefix_bytes(&entry.payload)], &entry.payload.bytes].concat()
+        [&prefix(binding, &entry.to_ref())[..prefix_bytes(&entry.to_ref())], &entry.payload.bytes].concat()
     };
     let bytes: Vec<_> = entries.iter().flat_map(encode).collect();
     let run =
@@ -63,7 +63,8 @@ fn golden_shared_files() {
     ));
     let entries = [entry(2, 7, "c", 1_800_000_000_000), entry(1, 0, "a", 0), entry(1, 1, "bb", 0)];
     let confirmed_ends = [(LedgerId(1), Extent { entries: 1, bytes: 1 })].into();
-    let contents = [(key, Share { entries: entries.iter().collect(), confirmed_ends })].into();
+    let contents =
+        [(key, Share { entries: entries.iter().map(Entry::to_ref).collect(), confirmed_ends })].into();
     let disk = MemoryDisk::default();
     let archive = Archive::load(&disk, ClusterId(1), Settings::tiny(), &[]).unwrap();
     archive.add_flushed(&disk, contents, &|_| Access::Prompt).unwrap();

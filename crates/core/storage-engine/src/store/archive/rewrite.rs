@@ -101,7 +101,13 @@ impl Archive {
         }
         probe::reached("store: chunks rewritten");
         let contents = gathered.generations.iter().map(|(&key, (entries, confirmed_ends))| {
-            (key, Share { entries: entries.iter().collect(), confirmed_ends: confirmed_ends.clone() })
+            (
+                key,
+                Share {
+                    entries: entries.iter().map(Entry::to_ref).collect(),
+                    confirmed_ends: confirmed_ends.clone(),
+                },
+            )
         });
         // What has died meanwhile must not come back to life in the new chunk.
         let admit = |groups: &mut Groups, key, slice: &mut Slice| {

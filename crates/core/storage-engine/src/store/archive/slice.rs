@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use formats::{CHUNK, Unreadable};
-use ledger::{AppendTime, Entry, EntryId, Extent, LedgerId, Payload};
+use ledger::{AppendTime, Entry, EntryId, EntryRef, Extent, LedgerId, Payload};
 use serde::{Deserialize, Serialize};
 
 use super::binding::Binding;
@@ -85,20 +85,21 @@ pub(super) fn raise(known: &mut BTreeMap<LedgerId, Extent>, other: &BTreeMap<Led
 }
 
 /// How many bytes come before an entry's payload.
-pub(super) fn prefix_bytes(payload: &Payload) -> usize {
-    if payload.time.get().is_some() { 16 } else { 8 }
+pub(super) fn prefix_bytes(entry: &EntryRef) -> usize {
+    if entry.time.get().is_some() { 16 } else { 8 }
 }
 
 /// What an entry takes in a run.
-pub(super) fn stored_bytes(payload: &Payload) -> u32 {
-    (prefix_bytes(payload) + payload.bytes.len()) as u32
+pub(super) fn stored_bytes(entry: &EntryRef) -> u32 {
+    (prefix_bytes(entry) + entry.bytes.len()) as u32
 }
 
 /// The first [`prefix_bytes`] of these come before the entry's payload.
-pub(super) fn prefix(binding: Binding, Entry { ledger, id, payload }: &Entry) -> [u8; 16] {
-    let length = payload.bytes.len() as u32 | if payload.time.get().is_some() { HAS_TIME } else { 0 };
-    let crc = payload.crc ^ binding.of_entry(*ledger, *id, payload.time);
-    (u128::from(length) | u128::from(crc) << 32 | u128::from(payload.time.0) << 64).to_le_bytes()
+#[inline]
+pub(super) fn prefix(binding: Binding, entry: &EntryRef) -> [u8; 16] {
+    let length = entry.bytes.len() as u32 | if entry.time.get().is_some() { HAS_TIME } else { 0 };
+    let crc = entry.crc ^ binding.of_entry(entry.ledger, entry.id, entry.time);
+    (u128::from(length) | u128::from(crc) << 32 | u128::from(entry.time.0) << 64).to_le_bytes()
 }
 
 impl Run {
@@ -123,7 +124,7 @@ impl Run {
     /// How far into the run an entry starts.
     pub fn offset_of(&self, binding: Binding, bytes: Bytes, id: EntryId) -> u64 {
         let earlier = self.unchecked(binding, bytes).take_while(|entry| entry.id < id);
-        earlier.map(|entry| u64::from(stored_bytes(&entry.payload))).sum()
+        earlier.map(|entry| u64::from(stored_bytes(&entry.to_ref()))).sum()
     }
 
     fn unchecked(&self, binding: Binding, mut bytes: Bytes) -> impl Iterator<Item = Entry> + use<> {
