@@ -1,6 +1,6 @@
 # Giving space back
 
-**Verdict.** Rolls follow the retention's age, and a shared file is rewritten once a third of it is dead. An age limit also [moves a topic's start inside a ledger](#a-quiet-shard-kept-an-hour). **This stands.**
+**Verdict.** Rolls follow the retention's age, and a shared file is rewritten once a third of it is dead. An age limit also [moves a topic's start inside a ledger](#a-quiet-shard-kept-an-hour). **This stands**, but [shared chunks](shared-chunks.md) have rules of their own for rewriting.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # How a storage node lays out its disk
 
-**Verdict.** A node has one reused journal, and one self-describing file for each generation, sorted by ledger. **This stands.**
+**Verdict.** A node has one reused journal, and one self-describing file for each generation, sorted by ledger. **The journal stands.** [Shared chunks](shared-chunks.md) have replaced the files.
 
 ## The problem
 
