@@ -18,7 +18,7 @@ The rest is the kernel's work for each sync, which the floor pays too. Bytes are
 
 ## What each change gained
 
-A quiet EPYC, with five nodes on one ext4 disk, at 140,000 a second. Three alternated rounds of 4 s. The last five rows each change the row of unspaced syncs, through the switches of the commit *Trial: switches for the second write's pace*.
+A quiet EPYC, with five nodes on one ext4 disk, at 140,000 a second. Three alternated rounds of 4 s. The last five rows each change the row of unspaced syncs, through the switches of `810ff8db`, on the branch `wip-store-trial`.
 
 | | Publish p50, ms | p99, ms | Storage, µs a message |
 |---|---|---|---|
@@ -33,7 +33,7 @@ A quiet EPYC, with five nodes on one ext4 disk, at 140,000 a second. Three alter
 | Data in memory | 2.2, 2.3, 2.2 | 3.9, 4.1, 3.9 | 8.1, 8.0, 7.9 |
 
 The three changes of the second row were not timed apart. **Spacing the syncs is a real trade:** 1 ms saves 2 µs on the nodes and 1 on the brokers, and adds 0.5 ms to the median.
-We chose 0.3 ms, because the median then meets its target, and the CPU meets its own with neither.
+We chose 0.25 ms, because the median then meets its target, and the CPU meets its own with neither.
 
 ## The design
 
@@ -51,6 +51,18 @@ We chose 0.3 ms, because the median then meets its target, and the CPU meets its
 | A rewrite removes its sources last, and only if it could read all that is live. | `SourcesRemovedFirst`, `RewriteDropsDamage` |
 | Whoever misses something while chunks are removed looks again. | `RewriteRace` |
 | A fence knows what has left memory. | `FenceSkipsArchive` |
+
+## A node that holds 3 TB
+
+It has 120,000 chunks and 1,875 indexes, with entries of one byte, three ledgers in each generation, and a full journal. One run each, with the files' pages dropped and their inodes cached, on a busy machine.
+The memory includes what filling the directory left in the same process. A start makes a sync and a read for each index in turn, so a disk that takes 1 ms for each would add about 3 s.
+
+| Open generations | Start | Fencing them all | Surveying everything | Memory, at the start and after that |
+|---|---|---|---|---|
+| 38, as in a large cluster | 2.2 s | 0.04 s | 3.9 s | 143 MB, 145 MB |
+| 614, as on five nodes | 2.9 s | 0.10 s | 27 s | 223 MB, 270 MB |
+
+Memory still grows with the data: about 65 bytes for each generation in each group, and 100 for each chunk.
 
 ## What got worse
 

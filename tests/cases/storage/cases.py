@@ -116,9 +116,9 @@ def filled_by_another(folder):
 
 
 def full_inodes(folder):
-    """Many small generations use up the file system's inodes before its bytes."""
-    options = "size=160m" if CONTROL else "size=2g,nr_inodes=12000"
-    settings = *EIGHTH, "broker:tuning.log.roll_bytes=2000"
+    """The small files of nodes with little memory use up the file system's inodes before its bytes."""
+    options = "size=160m" if CONTROL else "size=2g,nr_inodes=600"
+    settings = *EIGHTH[:2], f"storage:memory_bytes={MIB}", "broker:tuning.log.roll_bytes=2000"
     with on_small_disks(folder, options, *settings, shards=64) as cluster:
         size = 30_000 if CONTROL else 3000
         fill(cluster, ("--rate", 300, "--message-bytes", size, "--topics", 200))
