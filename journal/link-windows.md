@@ -25,6 +25,19 @@ The simulator's drill, on four seeds of each kind. A cell counts the seeds that 
 
 Of eight seeds of each kind, 23 pass. In the other, a shard rolls over a full link, its new seats hear of it only after 0.7 s, and they accuse the owner.
 
+## Real processes
+
+Six brokers and six nodes at 28,800 messages a second, for two minutes. One run each, with every message verified.
+
+| Drill | Delivered, of what can be carried | Rolls | Shards moved |
+|---|--:|--:|--:|
+| `half-disks` | 1.21 | 0 | 0 |
+| `slow-syncs` | 1.14 | 0 | 0 |
+| `half-link` | 1.08 | 0 | 149, as many as that broker had |
+
+The capacity is reckoned from the quiet load's bytes for a message. Under a shortage the state ledger's commits merge, so the first two exceed 1.
+With syncs of 1.2 s it is only a sixth of the load, because a journal writes at most 1 MiB at once. The drill caps the journal's writes, and not the second write.
+
 ## What failed, and wrong guesses
 
 - **Measuring a sync by the pause between answers.** On a thin link that pause is one frame. A longer horizon made larger frames, and those a longer horizon.

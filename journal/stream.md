@@ -46,6 +46,28 @@ For each message at 100,000 a second, on all five nodes together. One run each, 
 | Streams | 3.7 | 1,105 | 5.1 |
 | One set of seats | 3.7 | 1,120 | 1.2 |
 
+## What was timed
+
+**These runs shared a machine with many builds, and none was repeated on an idle one.** The yardstick's layout at 100,000 a second, with data in memory, in three alternating rounds.
+
+| Build | Servers, µs a message | Publish p50, ms |
+|---|---|---|
+| Before (`dc25a1b2`) | 35.7, 35.1, 32.9 | 4.8, 5.9, 12.1 |
+| Streams (`c6584a4e`) | 35.2, 37.4, 27.8 | 4.7, 5.2, 8.4 |
+| The same with one set of seats | 31.8, 36.6, 27.2 | 7.1, 4.6, 6.0 |
+
+So the streams' own gain is within the noise, and far from the prototype's 13 µs. One set of seats saved 0.6 to 3.4 µs in each round.
+
+With the flat path and the shared files as well (`67ea1048`), and the shards dealt evenly to the brokers by a patch:
+
+| Shards | Servers, µs a message | Publish p50, ms |
+|---|---|---|
+| 1,024 | 37.1, 45.5, 35.5 | 2.7, 3.2, 2.6 |
+| One for each lane | 36.0, 43.9, 37.9 | 2.1, 2.4, 2.1 |
+
+That is within 4% in each round. In a profile the same share is left in confirming, flushing and sorting.
+The median differs by more. The likely cause is that a journal then paused for 1 ms after a commit of four appends or more, which one shard for each lane seldom makes. If so, its extra syncs flatter the 4%.
+
 ## The state ledger's commits
 
 We had thought that a message causes several appends. It causes 1.23: its own, and 0.23 of a commit. Commits take about 2.5% of the servers' CPU in the lanes.
@@ -56,5 +78,6 @@ Only a state ledger for the whole lane would remove them, and that is the [rival
 
 ## Wrong guesses
 
+- **That the prototype's gain was mostly the lane's.** After the change all of `ledger` is about 3% of the servers' CPU, and it had been about 4%.
 - **That the old writer must stay as a fallback.** Without it the change is smaller, and the first 3,000 seeds passed.
 - **That a node's connection numbers rise.** They reuse slots. The witness numbers its holders itself, so that what is left on an old connection cannot undo a new hold.
