@@ -45,6 +45,8 @@ pub enum Scene {
     EarlyBroker,
     /// Two disks of six take 200 ms over each sync
     TwoSlowDisks,
+    /// All six do, and no shard may roll for it
+    AllSlowDisks,
     /// For two minutes, all disks carry only half of the load
     HalfDisks,
     /// For two minutes, every sync takes 1.2 s
@@ -101,7 +103,8 @@ impl Scene {
             Self::HalfDisks => shortage::half_disks(stage),
             Self::SlowSyncs => shortage::slow_syncs(stage),
             Self::HalfLink => shortage::half_link(stage),
-            Self::TwoSlowDisks => sickness::two_slow_disks(stage),
+            Self::TwoSlowDisks => sickness::slow_disks(stage, 2),
+            Self::AllSlowDisks => sickness::slow_disks(stage, 6),
             Self::StorageCrash => storage::trouble(stage, storage::crash),
             Self::StorageFreeze => storage::trouble(stage, storage::freeze),
             Self::StorageSlow => storage::trouble(stage, storage::slow),

@@ -15,20 +15,33 @@ use crate::stage::Stage;
 
 const VICTIM: &str = "broker-0";
 
-pub fn two_slow_disks(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+/// So many of the six disks take 200 ms over each sync.
+pub fn slow_disks(stage: &Stage<'_>, count: usize) -> Result<Vec<Figure>> {
     let (mut cluster, traffic) = (Cluster::lay_out(stage, 6, 6)?, Traffic::lasting(stage, 15));
-    let disks = SlowDisks::fit(stage, &mut cluster, &["storage-0", "storage-1"])?;
+    let names = cluster.names(Role::Storage);
+    let disks =
+        SlowDisks::fit(stage, &mut cluster, &Vec::from_iter(names[..count].iter().map(String::as_str)))?;
     cluster.start_all_but(&[])?;
     let load = Load::start(stage, &cluster, &traffic)?;
+    load.await_event(-0.3);
+    let before = cluster.metrics(Role::Broker);
     load.await_event(0.0);
     disks.delay_syncs(200)?;
     let report = load.finish()?;
     disks.check_effect()?;
     let (later, quiet) =
         (report.publish_p99_ms(traffic.after(3..15)), report.publish_p99_ms(traffic.quiet()));
+    let rolls = cluster.metrics(Role::Broker).growth(&before, "ledgerline_broker_rolls_total");
+    let shards: f64 = before.by_node("ledgerline_broker_shards ").values().sum();
     let figures = [
         Figure::shown("worst stall, s", report.worst_stall_seconds()),
-        Figure::near_quiet("publish p99 after 3 s, ms", later, quiet, 2.0),
+        Figure::at_most(
+            "rolls for each shard",
+            rolls.map(|rolls| rolls / shards),
+            if count == 6 { 0.2 } else { 2.0 },
+        ),
+        // With nowhere better to go, a publish waits for two syncs.
+        Figure::near_quiet("publish p99 after 3 s, ms", later, if count == 6 { 250.0 } else { quiet }, 2.0),
     ];
     Ok(with_basics(&mut cluster, &report, &traffic, figures))
 }
