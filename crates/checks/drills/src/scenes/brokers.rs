@@ -115,7 +115,7 @@ pub fn early(stage: &Stage<'_>) -> Result<Vec<Figure>> {
             (report.worst_stall_seconds() - LATE_SECONDS).max(0.0),
             5.0,
         ),
-        Figure::at_most("most shards 5 s later, over the mean", unevenness(&shards), 1.5),
+        Figure::at_most("its part of the shards 5 s later", shards[0] / shards.iter().sum::<f64>(), 0.25),
         Figure::shown("publish p99 from then on, ms", report.publish_p99_ms(traffic.after(25..32))),
     ];
     Ok(with_basics(&mut cluster, &report, &traffic, figures))

@@ -19,6 +19,8 @@ use crate::directory::{Directory, KnownShard};
 
 /// Planned moves are spread over this many heartbeats, so that their clients do not all reconnect at once.
 const PLANNED_HEARTBEATS: u32 = 25;
+/// A plan that moves most shards relieves a broker which had nearly all, and whose clients wait already.
+const RESCUE_HEARTBEATS: u32 = 6;
 /// A planned move begins this long after it is announced. Its owner stops some deliveries meanwhile, because a client
 /// that is still sorting messages into its queue when it is sent on can lose their order.
 const NOTICE: Duration = Duration::from_millis(400);
@@ -91,7 +93,10 @@ impl Failover {
         now: Time,
     ) -> Vec<(ShardId, Reason)> {
         let share = directory.shards().count() / directory.available().count().max(1);
-        let mut planned_left = share.div_ceil(PLANNED_HEARTBEATS as usize).max(1);
+        let is_rescue = 2 * directory.moves.len() > directory.shards().count()
+            && now - directory.moves_since < PLANNED_HEARTBEATS * self.timeouts.heartbeat();
+        let heartbeats = if is_rescue { RESCUE_HEARTBEATS } else { PLANNED_HEARTBEATS };
+        let mut planned_left = share.div_ceil(heartbeats as usize).max(1);
         let mut claims = Vec::new();
         for shard in directory.claimable().into_iter().filter(|&shard| can_claim(shard)) {
             let Some(reason) = self.reason_in_records(shard, directory, now) else { continue };
