@@ -46,25 +46,6 @@ impl Reference {
     }
 }
 
-/// The rival reference: a machine's own usual delay, which follows a lasting change within minutes.
-#[derive(Debug)]
-pub struct Past(Duration);
-
-impl Default for Past {
-    fn default() -> Self {
-        Self(Duration::from_millis(2))
-    }
-}
-
-impl Past {
-    /// Takes the delay of the time that has `elapsed`, and returns whether the machine is behind.
-    pub fn is_exceeded_by(&mut self, delay: Duration, elapsed: Duration) -> bool {
-        let weight = elapsed.as_secs_f64() / 30.0;
-        self.0 = self.0.mul_f64(1.0 - weight) + delay.min(2 * self.0).mul_f64(weight);
-        delay > Reference(self.0).tolerance()
-    }
-}
-
 /// One machine's debt, and its sickness.
 #[derive(Debug)]
 pub struct Gauge {

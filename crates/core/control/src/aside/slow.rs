@@ -30,7 +30,6 @@ pub struct Slow {
     pub strain: Strain,
     pub is_aside: bool,
     gauge: Gauge,
-    past: ledger::gauge::Past,
     /// Each lane's totals at the last look, with its CPU time.
     totals: Vec<(Promptness, Duration)>,
     looked_at: Time,
@@ -48,7 +47,6 @@ impl Default for Slow {
             strain,
             is_aside,
             gauge,
-            past: Default::default(),
             totals,
             looked_at,
             looks_since_pause: u32::MAX,
@@ -79,8 +77,10 @@ impl Slow {
         now: Time,
     ) -> Option<&'a Vantage> {
         self.measure(own, now);
-        let peers = Reference::of(heirs.iter().map(|heir| heir.strain.delay));
-        let is_behind = self.past.is_exceeded_by(self.strain.delay, LOOK_EVERY) && !self.is_loaded(heirs);
+        let peers =
+            Reference::of(heirs.iter().map(|heir| heir.strain.delay)).filter(|peers| !peers.is_loaded());
+        let is_behind =
+            peers.is_some_and(|peers| self.strain.delay > peers.tolerance()) && !self.is_loaded(heirs);
         self.gauge.judge(is_behind, LOOK_EVERY, now);
         // Its clients have had their stall. They must not be brought back for another.
         let has_shards = own.lanes.iter().any(|lane| lane.owned_shards > 0);

@@ -4,8 +4,6 @@
 //! were pinged of late, so that a few sick seats are not the measure. Round trips are compared only among the nodes in
 //! use, so that a lane whose own link is full accuses nobody.
 
-#![allow(dead_code)]
-
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -38,7 +36,6 @@ impl Peers {
 #[derive(Debug)]
 pub(super) struct Delays {
     pub gauge: Gauge,
-    pub past: crate::gauge::Past,
     /// How long its syncs take, as it last said.
     pub sync: Duration,
     /// For how long its oldest unanswered append had waited at the last tick.
@@ -54,16 +51,7 @@ pub(super) struct Delays {
 impl Default for Delays {
     fn default() -> Self {
         let (sync, waited, trips, pings, answered_at, heard_at) = Default::default();
-        Self {
-            gauge: Gauge::new(PATIENCE),
-            past: Default::default(),
-            sync,
-            waited,
-            trips,
-            pings,
-            answered_at,
-            heard_at,
-        }
+        Self { gauge: Gauge::new(PATIENCE), sync, waited, trips, pings, answered_at, heard_at }
     }
 }
 

@@ -438,21 +438,17 @@ impl Nodes {
         let linked = self.linked().map(|(_, node)| (&node.delays, node.is_in_use()));
         let Some(reference) = delays::reference(linked, now) else { return };
         self.peers.update(reference, elapsed);
-        let mut sick = self.linked().filter(|(_, node)| node.is_sick(now)).count();
         let are_strained = self.are_strained(now);
         // Longer syncs widen the windows, which ends no shortage.
         if are_strained && self.linked().any(|(_, node)| node.window.is_long(now)) {
             self.throttled_at = Some(now);
         }
         for (name, node) in self.by_name.iter_mut().filter(|(_, node)| node.occupant.is_some()) {
-            let (was_sick, delay) = (node.is_sick(now), node.delays.total(now));
-            let is_behind =
-                node.delays.past.is_exceeded_by(delay, elapsed) && (was_sick || sick < self.connected / 3);
+            let (was_sick, is_behind) = (node.is_sick(now), node.delays.is_behind(&self.peers, now));
             let is_needed = are_strained && !node.window.is_stuck(now);
             node.delays.gauge.judge(is_behind && !is_needed, elapsed, now);
             if node.is_sick(now) && !was_sick {
                 probe::reached("nodes: one is sick");
-                sick += 1;
                 let (delay, peers) = (node.delays.total(now), self.peers.lately.0);
                 tracing::warn!(node = %name, ?delay, ?peers, "avoiding a slow storage node");
                 self.changed = true;
