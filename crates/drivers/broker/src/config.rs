@@ -101,7 +101,7 @@ pub struct Config {
     /// How long a broker that is told to stop waits for others to take its shards.
     #[serde_inline_default(10)]
     pub handover_seconds: u64,
-    /// Whether shards are moved between brokers to even out their load.
+    /// Whether shards are moved to even out the brokers' load, and off a slow one.
     #[serde_inline_default(Tuning::default().balance)]
     balance: bool,
     /// Whether a busy thread waits a few milliseconds so that more messages share each packet and each sync.

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use control::aside::{Aside, Own};
-use lane::LaneStats;
+use lane::{LaneStats, Tuning};
 use ledger::{ClusterSettings, Owner};
 use records::Change;
 use transport::status::axum::http::StatusCode;
@@ -18,6 +18,7 @@ pub const VANTAGE_PATH: &str = "/vantage";
 pub struct Overview {
     /// A lane that stands still for this long loses its shards. A load balancer should then send its clients elsewhere.
     silence: Duration,
+    is_pinned: bool,
     state: Mutex<State>,
 }
 
@@ -31,8 +32,8 @@ struct State {
 }
 
 impl Overview {
-    pub fn new(silence: Duration) -> Self {
-        Self { silence, state: Mutex::default() }
+    pub fn new(tuning: &Tuning) -> Self {
+        Self { silence: tuning.timeouts.silence(), is_pinned: !tuning.balance, state: Mutex::default() }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -64,6 +65,7 @@ impl Overview {
         let (reports, has_hung_lane) = (self.reports(), self.has_hung_lane());
         let mut state = self.state();
         let own = Own {
+            is_pinned: self.is_pinned,
             is_unwell: state.leaving || has_hung_lane,
             is_throttling: reports.iter().any(|report| report.sockets.throttled_clients > 0),
             cpu_times: reports.iter().map(|report| report.cpu_time).collect(),

@@ -120,6 +120,7 @@ impl Broker {
         Own {
             lanes: self.threads.iter().map(|thread| thread.server.lane.stats()).collect(),
             cpu_times: vec![self.cpu_time; self.threads.len()],
+            is_pinned: false,
             is_unwell: self.record.as_ref().is_none_or(|record| record.leaving),
             is_throttling: self.threads.iter().any(|thread| thread.wiring.traffic.throttled_clients() > 0),
         }

@@ -166,7 +166,7 @@ impl Aside {
         let vantage = self.vantage(own);
         let could_serve = self.cut_off.judge(self.is_cut_off(own), &findings.heirs);
         let could_read = self.outreached.judge(&own.lanes, vantage.as_ref(), &findings.heirs);
-        let can_be_spared = self.brokers.can_spare_me(self.slow.is_aside);
+        let can_be_spared = !own.is_pinned && self.brokers.can_spare_me(self.slow.is_aside);
         let is_prompt = self.slow.judge(own, &findings.heirs, can_be_spared, now);
         self.witness = could_serve.or(could_read).or(is_prompt).map(|heir| heir.name.clone());
         let pings_clients = self.unreached.judge(vantage.as_ref(), findings, &self.brokers, now);

@@ -180,3 +180,39 @@ fn a_broker_can_be_spared_only_while_half_of_all_take_shards() {
     assert_eq!(hear("z", Some(false)), [false, false]);
     assert_eq!(hear("a", None), [true, true]);
 }
+
+/// The seconds at which a broker that is always 200 ms late stands aside and returns. Its heir is so late, or silent.
+fn changes_of_a_slow_broker(is_pinned: bool, heir_millis: fn(u64) -> Option<u64>) -> Vec<u64> {
+    let mut aside = Aside::new(me(), 0);
+    aside.observe(&broker("heir", Some(false)));
+    let mut changes = Vec::new();
+    for second in 1..=30 {
+        let delays = Duration::from_millis(200 * second);
+        let lane = LaneStats {
+            promptness: lane::Promptness { samples: second, delays, pauses: 0 },
+            ..LaneStats::default()
+        };
+        let own = Own { lanes: vec![lane], cpu_times: vec![Duration::ZERO], is_pinned, ..Own::default() };
+        let strain =
+            heir_millis(second).map(|millis| Strain { delay: Duration::from_millis(millis), effort: 0.0 });
+        let heirs = Vec::from_iter(strain.map(|strain| Vantage { strain, ..Vantage::default() }));
+        let concluded =
+            aside.conclude(&own, &Findings { heirs, reaches_itself: None }, Time(second * 1_000_000));
+        if concluded.reason.is_some() == changes.len().is_multiple_of(2) {
+            changes.push(second);
+        }
+    }
+    changes
+}
+
+#[test]
+fn a_slow_broker_returns_when_its_heir_falls_silent_or_cannot_carry_the_load() {
+    assert_eq!(changes_of_a_slow_broker(false, |_| Some(1)), [5]);
+    assert_eq!(changes_of_a_slow_broker(false, |second| (second < 10).then_some(1)), [5, 10]);
+    assert_eq!(changes_of_a_slow_broker(false, |second| Some(if second < 10 { 1 } else { 40 })), [5, 14]);
+}
+
+#[test]
+fn a_slow_broker_keeps_its_shards_if_balancing_is_off() {
+    assert!(changes_of_a_slow_broker(true, |_| Some(1)).is_empty());
+}

@@ -17,6 +17,8 @@ pub struct Own {
     pub lanes: Vec<LaneStats>,
     /// The CPU time of each lane's thread, as of that report.
     pub cpu_times: Vec<Duration>,
+    /// Whether its settings forbid moves that no failure forces.
+    pub is_pinned: bool,
     /// Whether it is stopping, or a lane hangs.
     pub is_unwell: bool,
     /// Whether some client is left unread. Such a one has plainly arrived.
