@@ -15,7 +15,7 @@ dies too. The target from kill to new generation is 250 ms.
 | Heartbeats between brokers | Not built. They miss a hung thread, and an owner that can reach its peers but not its storage. |
 | **Ask the seats** | Chosen. They see the one thing that matters: whether the owner's appends arrive. |
 
-A killed process closes its sockets, so the seats know within a millisecond. A frozen one is claimed after 2 s of silence.
+A killed process closes its sockets, so the seats know within a millisecond. A frozen one was claimed after 2 s of silence, [and now after 0.7](gauge.md#silence).
 
 How the successors hear of it:
 
