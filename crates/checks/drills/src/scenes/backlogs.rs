@@ -14,8 +14,13 @@ use crate::stage::Stage;
 const SUBSCRIPTIONS: f64 = 3.0;
 
 pub fn catch_up(stage: &Stage<'_>) -> Result<Vec<Figure>> {
-    let (mut cluster, mut traffic) = (Cluster::lay_out(stage, 6, 5)?, Traffic::lasting(stage, 40));
-    let (nodes, memory_mb) = (cluster.names(Role::Storage), stage.args.storage_memory);
+    let memory_mb = stage.args.storage_memory;
+    // A node that is sized for more than it may use is killed.
+    let sizing = format!("--set storage:memory_bytes={}", memory_mb * 1_000_000);
+    let flags = if stage.args.init.is_none() && !stage.args.unconfined { sizing.as_str() } else { "" };
+    let (mut cluster, mut traffic) =
+        (Cluster::lay_out_with(stage, 6, 5, flags)?, Traffic::lasting(stage, 40));
+    let nodes = cluster.names(Role::Storage);
     if !stage.args.unconfined {
         nodes.iter().try_for_each(|name| cluster.limit_memory(name, memory_mb * 1_000_000))?;
     }

@@ -42,7 +42,9 @@ pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     let report = load.finish()?;
 
     let (from, until, bytes) = repair.unwrap_or((0.0, watched as f64, 0.0));
-    let survivors = cluster.names(Role::Storage).len() as f64 - 1.0;
+    // A lane keeps to one set of seats, so some survivors have all that the lost node had.
+    let receivers = pulled.iter().filter(|&&own| own > bytes / 100.0).count();
+    let receivers = if receivers > 0 { receivers } else { cluster.names(Role::Storage).len() - 1 } as f64;
     let (meanwhile, quiet) = (
         report.publish_p99_ms(traffic.after(from as u64..until.ceil() as u64)),
         report.publish_p99_ms(traffic.quiet()),
@@ -51,10 +53,11 @@ pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
         Figure::shown("repair began after, s", from),
         Figure::shown("and copied, MB", bytes / 1e6),
         Figure::at_least(
-            "at MB/s for each survivor",
-            bytes / 1e6 / (until - from) / survivors,
+            "at MB/s for each receiver",
+            bytes / 1e6 / (until - from) / receivers,
             MB_PER_SECOND_MIN,
         ),
+        Figure::shown("nodes that received", receivers),
         Figure::shown("most that one copied, over the mean", unevenness(&pulled)),
         Figure::near_quiet("publish p99 meanwhile, ms", meanwhile, quiet, 1.5),
         Figure::at_least("three intact copies of all afterwards", whole.map(f64::from), 1.0),
