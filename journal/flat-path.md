@@ -1,6 +1,6 @@
 # The flat path: one set of structures, fetched for a batch at a time
 
-**Verdict: an ordinary message takes short cuts over the real structures, and the lane asks for the memory of up to 32 pieces of work at once, in passes. There is no second set of flat records. It stands.**
+**Verdict: an ordinary message takes short cuts over the real structures, and the lane asks for the memory of up to 32 pieces of work at once, in passes. There is no second set of flat records. It stands, but on a quiet machine it gained 3.5 µs a message where 15 were hoped for, and the short cuts by themselves gained nothing that the clock could show.**
 
     cargo run --profile soak -p sim -- --seeds 3000 --compare-paths
 
@@ -42,7 +42,18 @@ A new kind of entry, such as one of a transaction, stays off the short cuts by o
 
 ## What each step gained
 
-One profile of the brokers for each build, at 100,000 messages a second with data in memory, without LTO. The machine's load was 20 to 120, so the kernel's column shows the noise. In µs a message. "Own" is `topics`, `lane`
+On an idle 32-core EPYC with a disk, by `scripts/bench run 100000 --duration 6`, in three alternated rounds. The flat path is that of `e91153f7`, before the log was prefetched and acks were spared their flush.
+
+| Build | Brokers, µs a message | All servers | Publish p99, ms |
+|---|---|---|---|
+| Without any of this | 38.1, 36.2, 36.6 | 55.9, 55.2, 56.0 | 11.4, 7.5, 8.5 |
+| All of it | 34.6, 32.6, 33.3 | 55.0, 51.4, 52.5 | 8.3, 6.5, 7.7 |
+| All but the batches and their prefetching | 36.3, 36.5, 33.1 | 54.6, 54.8, 52.3 | 7.4, 7.6, 6.6 |
+| All but the short cuts | 32.4, 34.1, 31.9 | 50.0, 53.3, 50.1 | 6.8, 8.4, 7.1 |
+
+So the share of messages that take the short cuts says little about speed. If a count of instructions shows no gain either, they should go, and the comparison with them.
+
+The profiles show twice that gain, probably because a busy machine has colder caches. There is one of the brokers for each build, at 100,000 messages a second with data in memory, without LTO. The machine's load was 20 to 120, so the kernel's column shows the noise. In µs a message. "Own" is `topics`, `lane`
 and the generic code that they call.
 
 | Build | Own | `ledger` | Allocator | Kernel |
@@ -81,4 +92,5 @@ The batches cannot be compared so: a request that waits is answered some microse
 
 - **That what a send prefetches is still there at its confirmation**, a few milliseconds later. On a busy machine it was not.
 - **That whatever is rare belongs in a box.** The cost of a consumer's batches is not rare for a client that batches, and its box was one more trip. It is inline again.
+- **That a busy machine's profile says what a quiet one gains.** It said 7 µs.
 - **That the number of lines is the cost.** It is the number of trips.
