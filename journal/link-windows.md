@@ -23,7 +23,7 @@ The simulator's drill, on four seeds of each kind. A cell counts the seeds that 
 | No node runs up a debt while the lane is held back and most are slow; part of a frame is a sign of life | 2 | 3 | 1 |
 | That lasts while any queue is long; a stream without a quorum holds back for 5 s; a roll lets go of its shard only when overdue; the simulated link never idles | 4 | 4 | 4 |
 
-Of eight seeds of each kind, 23 pass. In the other, a shard rolls over a full link, its new seats hear of it only after 0.7 s, and they accuse the owner.
+Twelve seeds of each kind pass. One cause of a false takeover that was seen on the way remains: if a shard rolls over a full link, its new seats may hear of it only after 0.7 s.
 
 ## Real processes
 
@@ -42,6 +42,7 @@ With syncs of 1.2 s it is only a sixth of the load, because a journal writes at 
 
 - **Measuring a sync by the pause between answers.** On a thin link that pause is one frame. A longer horizon made larger frames, and those a longer horizon.
 - **Letting a stuck stream go after a second.** A node that is far behind stops reading, and looks stuck. The lane then sent it all that it had, and waits grew to 10 s.
+- **Taking a node for stopped after 2 s without an answer.** Under a shortage it may not read for longer, and the lanes rolled away from it. One that still says anything now has 6 s.
 - **That a loaded cluster always looks loaded.** A window holds the lane to its slowest seats, so the others drain, and the slowest then look sick.
 - **That one full link passed.** It did so by false takeovers, which moved the load away. Without them it stored 0.8, because the simulated link charged a frame for flows that ended at once, and so idled for a fifth of the time.
 - **A disk that is short of bandwidth cannot be told from one with slow syncs.** Its syncs grow with the queue, so the horizon does too, up to its bound of 4 s. A real journal writes at most 1 MiB at once, which ends that sooner.

@@ -17,6 +17,9 @@ use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time};
 
 /// A lane that is held back goes on in bursts, which are less far apart than this.
 const THROTTLE_LASTS: Duration = Duration::from_secs(5);
+/// A node that answers no frames is taken to be only behind for this long after any word from it, up to a limit.
+const EXCUSE_LASTS: Duration = Duration::from_secs(2);
+const EXCUSED_MAX: Duration = Duration::from_secs(6);
 const VERDICT_LASTS_MAX: Duration = Duration::from_millis(150);
 
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
@@ -193,6 +196,13 @@ impl Node {
             Some(_) if self.is_sick(now) => Health::Poor,
             Some(_) => Health::Good,
         }
+    }
+
+    /// Whether it answers no frames. One that is far behind stops reading for some seconds, but goes on saying so.
+    pub(super) fn has_stopped(&self, now: Time) -> bool {
+        let is_excused =
+            now - self.delays.heard_at < EXCUSE_LASTS && self.window.stalled_for(now) < EXCUSED_MAX;
+        self.window.is_stuck(now) && !is_excused
     }
 
     /// Whether it has lately been left out of frames, and so would most likely miss entries of a new generation too.
@@ -445,7 +455,7 @@ impl Nodes {
         }
         for (name, node) in self.by_name.iter_mut().filter(|(_, node)| node.occupant.is_some()) {
             let (was_sick, is_behind) = (node.is_sick(now), node.delays.is_behind(&self.peers, now));
-            let is_needed = are_strained && !node.window.is_stuck(now);
+            let is_needed = are_strained && !node.has_stopped(now);
             node.delays.gauge.judge(is_behind && !is_needed, elapsed, now);
             if node.is_sick(now) && !was_sick {
                 probe::reached("nodes: one is sick");

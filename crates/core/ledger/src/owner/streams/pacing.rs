@@ -77,9 +77,9 @@ impl Pacing {
     fn links(self, stream: &Stream, nodes: &mut Nodes) -> SmallVec<[Link; 3]> {
         let mut links = SmallVec::<[Link; 3]>::new();
         for seat in (0..stream.seats.len()).filter(|&seat| stream.connections[seat].is_some()) {
-            let Some(window) = nodes.get_mut(&stream.seats[seat].node).map(|node| &mut node.window) else {
-                continue;
-            };
+            let Some(node) = nodes.get_mut(&stream.seats[seat].node) else { continue };
+            let is_stuck = node.has_stopped(self.now);
+            let window = &mut node.window;
             let (age, patience) = (window.age(self.now), window.horizon() + PATIENCE);
             let room = window.room(self.slack_min, self.now);
             links.push(Link {
@@ -87,7 +87,7 @@ impl Pacing {
                 age,
                 room,
                 is_overdue: age > patience,
-                is_stuck: window.is_stuck(self.now),
+                is_stuck,
                 stalled_for: window.stalled_for(self.now),
             });
         }
