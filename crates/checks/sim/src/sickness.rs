@@ -33,6 +33,8 @@ pub enum Sickness {
     BusyBroker,
     /// A broker pauses for 3 s in every 8. It may lose its shards only once.
     PausingBroker,
+    /// All brokers pause in turn, ever longer, as on one crowded machine. None may be deposed.
+    CrowdedBrokers,
 }
 
 impl World {
@@ -54,6 +56,7 @@ impl World {
             Sickness::AllDisks => self.slow_all_disks(),
             Sickness::StarvedBroker => self.delay_broker(owner, false),
             Sickness::BusyBroker => self.delay_broker(owner, true),
+            Sickness::CrowdedBrokers => self.pause_each_in_turn(),
             Sickness::PausingBroker => self.pause_again_and_again(owner),
         }
         self.clients[steady].wind_down();
@@ -113,6 +116,19 @@ impl World {
                 Detection,
                 "{victim} would take shards between its pauses"
             );
+        }
+    }
+
+    fn pause_each_in_turn(&mut self) {
+        let before = self.records();
+        for millis in [550, 1000] {
+            for broker in 0..self.brokers.len() {
+                self.stutter(Host::Broker(broker), Duration::from_millis(millis), Duration::from_millis(200));
+            }
+        }
+        for (shard, old) in before {
+            let is_kept = self.metadata.shard(shard).is_some_and(|record| record.epoch == old.epoch);
+            ensure!(is_kept, Detection, "shard {shard} is claimed although all brokers pause alike");
         }
     }
 

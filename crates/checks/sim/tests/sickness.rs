@@ -13,7 +13,7 @@ fn drill(sickness: Sickness, seed: u64, bug: Option<Bug>) -> Option<Violation> {
 #[test]
 fn work_leaves_a_machine_that_is_slower_than_its_peers_and_no_other() {
     std::thread::scope(|scope| {
-        for sickness in [TwoDisks, AllDisks, StarvedBroker, BusyBroker, PausingBroker] {
+        for sickness in [TwoDisks, AllDisks, StarvedBroker, BusyBroker, PausingBroker, CrowdedBrokers] {
             let check =
                 move |seed| assert_eq!(drill(sickness, seed, None), None, "{sickness:?}, seed {seed}");
             scope.spawn(move || (0..SEEDS).for_each(check));
@@ -28,6 +28,7 @@ fn a_wrong_verdict_on_a_machine_is_caught() {
         (Bug::NeverProbeDisk, TwoDisks, "still avoided"),
         (Bug::ForgetPauses, PausingBroker, "between its pauses"),
         (Bug::LoadIsSickness, BusyBroker, "only busy"),
+        (Bug::HastyWhenLate, CrowdedBrokers, "pause alike"),
     ] {
         let is_caught =
             |seed| drill(sickness, seed, Some(bug)).is_some_and(|it| it.evidence.contains(evidence));

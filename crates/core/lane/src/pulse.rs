@@ -34,14 +34,16 @@ impl Pulse {
         Self { due: now + GAP_MAX, promptness: Promptness::default() }
     }
 
-    pub fn take_if_due(&mut self, now: Time, env: &mut Env) {
+    /// Returns how late the lane is.
+    pub fn take_if_due(&mut self, now: Time, env: &mut Env) -> Option<Duration> {
         if now < self.due {
-            return;
+            return None;
         }
         let lateness = now - self.due;
         self.promptness.samples += 1;
         self.promptness.delays += lateness + env.nodes.shortest_trip(env.now.time);
         self.promptness.pauses += u64::from(lateness >= env.timeouts.suspicion());
         self.due = now + GAP_MAX.mul_f64(env.rng.random_range(0.01..1.0));
+        Some(lateness)
     }
 }

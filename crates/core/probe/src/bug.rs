@@ -186,6 +186,9 @@ pub enum Bug {
     /// A broker stands aside although it is slow only because it does more than the others.
     #[strum(props(caught_by = "a_wrong_verdict_on_a_machine_is_caught"))]
     LoadIsSickness,
+    /// A broker that has just paused itself deposes another as soon as ever.
+    #[strum(props(caught_by = "a_wrong_verdict_on_a_machine_is_caught"))]
+    HastyWhenLate,
     /// A broker that has no clients stands aside although none was sent to it.
     #[strum(props(caught_by = "a_broker_that_stands_aside_needlessly_is_caught"))]
     IdleIsUnreached,

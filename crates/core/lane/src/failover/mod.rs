@@ -52,11 +52,25 @@ pub struct Failover {
     /// When each node last reported, and what it said, sorted by shard.
     reports: BTreeMap<NodeName, (Time, Vec<Suspicion>)>,
     pub slowness: Slowness,
+    own_pauses: Slowness,
 }
 
 impl Failover {
     pub fn new(timeouts: Timeouts, replication: Replication) -> Self {
-        Self { timeouts, replication, reports: BTreeMap::new(), slowness: Slowness::new(timeouts) }
+        Self {
+            timeouts,
+            replication,
+            reports: BTreeMap::new(),
+            slowness: Slowness::new(timeouts),
+            own_pauses: Slowness::new(timeouts),
+        }
+    }
+
+    /// A lane that has been held up itself waits longer for others. The cause may be common, and takeovers would add to it.
+    pub fn on_own_lateness(&mut self, lateness: Duration, now: Time) {
+        if lateness > self.timeouts.heartbeat() && !probe::planted(probe::Bug::HastyWhenLate) {
+            self.own_pauses.note(lateness, now);
+        }
     }
 
     /// Keeps a node's report in place of its last one, and returns the shards that it names.
@@ -186,7 +200,7 @@ impl Failover {
     /// Whether the seats have missed the owner's heartbeats, perhaps not yet for long enough to replace it. Lookups
     /// then wait, so that a client whose keep-alive has just failed is not sent back to the same broker.
     fn is_suspected(&self, shard: ShardId, known: &KnownShard, now: Time) -> bool {
-        let suspicion = self.silence(known) / 2;
+        let suspicion = self.silence(known, now) / 2;
         let misses = |report: Suspicion| Duration::from_millis(report.millis.into()) >= suspicion;
         now - known.since >= suspicion && self.enough_say(shard, known, now, misses)
     }
@@ -231,11 +245,16 @@ impl Failover {
         if report.closed && report.epoch == known.record.value.epoch && is_recent {
             Some(reported)
         } else {
-            reported.min(record_age.saturating_sub(allowance)).checked_sub(self.silence(known))
+            reported.min(record_age.saturating_sub(allowance)).checked_sub(self.silence(known, now))
         }
     }
 
-    fn silence(&self, known: &KnownShard) -> Duration {
-        if known.is_recovering { self.timeouts.patience() } else { self.timeouts.silence() }
+    fn silence(&self, known: &KnownShard, now: Time) -> Duration {
+        let patience = self.timeouts.patience();
+        if known.is_recovering {
+            patience
+        } else {
+            patience.min(self.timeouts.silence() + self.own_pauses.allowance(now))
+        }
     }
 }

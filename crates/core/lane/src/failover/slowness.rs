@@ -1,4 +1,4 @@
-//! How slow the metadata store has been of late.
+//! How slow the metadata store, or the lane itself, has been of late.
 //!
 //! A broker cannot speak to a shard's seats until it hears that its swap has applied. If the store is slower
 //! than the successors are patient, they depose one live claimer after another, and their claims keep it slow.
@@ -32,7 +32,11 @@ impl Slowness {
     }
 
     pub fn answered(&mut self, asked: Time, now: Time) {
-        self.slowest = self.faded(now).max((now - asked).min(self.answer_max));
+        self.note(now - asked, now);
+    }
+
+    pub fn note(&mut self, delay: Duration, now: Time) {
+        self.slowest = self.faded(now).max(delay.min(self.answer_max));
         self.at = now;
     }
 

@@ -161,7 +161,9 @@ impl Lane {
         self.run_gathered(out);
         let now = self.cluster.env.now.time;
         self.cluster.env.review_links();
-        self.pulse.take_if_due(self.clock.to_driver(now), &mut self.cluster.env);
+        if let Some(lateness) = self.pulse.take_if_due(self.clock.to_driver(now), &mut self.cluster.env) {
+            self.failover.on_own_lateness(lateness, now);
+        }
         if self.next_tick <= now {
             self.tick(out);
         }
