@@ -35,11 +35,29 @@ Three brokers of two lanes behind `deploy/haproxy.cfg`, with TLS, tokens and a `
 | It is stopped | 1.8 | 0.5 | 0.2 |
 | etcd freezes, so that the proxy resets every connection | 0.5 | 0.6 | 0.5 |
 
-The goal of 1.5 s needs a shorter `failover_millis`; with 700, the first version met it, as shown below.
 A door that stops, and a proxy that resets, break connections without the quiet that precedes a planned move. Java's consumers that are at risk are then held as after a crash.
 
 On the same cluster without TLS or the proxy, `ledgerline bench` at 20,000 messages a second went through one door and directly, three times in turn. The door's threads took 8, 13 and 11 µs a message
 beside the lanes' 29, 39 and 29. Directly they took none, and the lanes 29, 37 and 26. The machine had four times more work than cores, which makes batches large, so the first version's figures are the better guide.
+
+## With a silence of 0.7 s
+
+That is now [the default](gauge.md#silence). One run each, on a machine with two to five times more work than cores. The clients send every 0.2 s, which a stall includes.
+
+| Case or drill | Java | Go | Python |
+|---|---|---|---|
+| `proxy/frozen-broker` | 1.1 | 1.2 | 1.1 |
+| `proxy/silent-broker` | 1.5 | 1.5 | **1.6** |
+| `silent-door`: six brokers, 28,800 messages a second | 1.23 | 1.22 | 1.09 |
+| `silent-zones` at 3,000: the first zone, with etcd's leader | 1.74 | 1.88 | 1.40 |
+| The second zone | **19.8** | **20.3** | **19.7** |
+| Another run, at 10,000: the first zone | **3.3** | **3.6** | **3.1** |
+| The second zone | **5.7** | **5.8** | **5.9** |
+
+Before the stall of 20 s, the cluster was so starved that its p99 was 7 s. In the last run its quiet p99 was 322 ms. A sample of a third run found all its nodes getting one core, while 12 to 49 of their threads waited for one.
+So the zones' limit of 3 s has not been shown to hold, and wants an idle machine.
+
+There `one-address` sent 28,800 messages a second directly, and then through HAProxy and six doors. The proxy took 12 µs a message, and the brokers 26 and then 24. Starved processes work in large batches, so the figures below remain the better guide.
 
 The rest is the record of the first version.
 

@@ -12,3 +12,6 @@ which is [a known issue](../../docs/reference/known-issues.md#sick-machines) of 
 **The relief is quicker now.** The balancer waited 2 to 4 s before it planned for newcomers, waited for a plan that was under way, and sat out disks that had been behind, as they are after a power cut.
 When most brokers have no shard, it now plans half a second after the last has joined. With six brokers, 30,000 topics and a lead of 20 s, the first move came 1.3 s after the others' start and not 2.9,
 and the last at 3.6 s and not 5.8 (one run each, on a busy machine). In both runs the early broker was serving every topic before the others started, as it was with 50,000 topics and 129,000 producers. One that cannot was not measured.
+
+A plan that moves over half of the shards now runs in 0.6 s, and not in 2.5. Before that, the drill `early-broker` saw the last move 4 s after the others' start, and the last delivery after 7 s, where 5 are allowed.
+The one run since took 18 s, on a machine so crowded that the quiet p99 was 1.2 s. So what the change gains is not known.
