@@ -178,6 +178,12 @@ impl Journal {
         self.finished.len().checked_sub(kept + 1).map(|index| self.finished[index])
     }
 
+    /// The entries that pin this segment or an earlier one should be flushed now, so that a slow flush ends before the
+    /// journal runs short.
+    pub fn due(&self) -> Option<SegmentId> {
+        self.finished.len().checked_sub(self.segments_max() / 4).map(|index| self.finished[index])
+    }
+
     /// Whether this segment and all before it have been durably renamed, so that no start will replay them.
     pub fn has_recycled(&self, segment: SegmentId) -> bool {
         !self.is_preparing && self.finished.front().is_none_or(|&oldest| oldest > segment)

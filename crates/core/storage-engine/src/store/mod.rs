@@ -212,7 +212,7 @@ impl Store {
     }
 
     /// Sets the pace of the flush that is under way, or else starts one if it is due. It is due at once if entries pin
-    /// `overdue` or an earlier segment, or if somebody `is_waiting` for it.
+    /// `overdue` or an earlier segment, or if the journal or a scrub `is_waiting` for it.
     pub fn start_flush(&mut self, overdue: Option<SegmentId>, is_waiting: bool) -> Option<Flush> {
         let is_overdue = self.oldest_pin().is_some_and(|pin| Some(pin) <= overdue);
         if let Some(due_bytes) = &self.flushing {

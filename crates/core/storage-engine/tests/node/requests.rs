@@ -77,6 +77,19 @@ fn a_node_is_hung_from_twenty_seconds_into_a_commit_until_that_ends() {
 }
 
 #[test]
+fn a_flush_begins_while_half_of_a_small_journal_is_still_free() {
+    let settings = Settings { buffer_bytes: 1 << 20, ..Settings::tiny() };
+    let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
+    let mut id = 0;
+    while rig.jobs.iter().all(|job| job.queue() != Queue::Flush) {
+        rig.send_append(KEY, entries(KEY, 1, id..id + 1), vec![], 0);
+        rig.settle_but(&[Queue::Flush]);
+        id += 1;
+    }
+    assert!(rig.node.stats().journal_bytes_written < settings.journal_bytes / 2);
+}
+
+#[test]
 fn a_stuck_flush_stops_the_intake() {
     let mut rig = Rig::new();
     let stopped = (0..200).any(|id| {
