@@ -29,6 +29,7 @@ One broker, three storage nodes and 1,200 topics, with data in memory. Each is o
 - **Equal turns** were not kept. Among 1,200 topics the busiest has 50 times the mean rate, and its reader would lose ground until the others were done.
 
 On a quiet machine, three runs of `short-absence` had 1.11, 1.09 and 1.00 times the quiet p99, and their slowest readers 2.4, 2.9 and 2.4 times the live rate.
+One run of `drain`, on a busy machine and with an earlier sizing, used 83% of the spare capacity.
 
 ## Wrong guesses
 

@@ -82,6 +82,8 @@ on a machine that was several times oversubscribed, in MB/s for each receiver, w
 The median second's publish p99 during repair was 1.0 to 1.1 times quiet in five of six runs of the new code with a steady baseline, and 1.8 times in one. The machine was too busy to tell whose that was.
 Real disks and links were not tried.
 
+Since a lane keeps to one set of seats, only two of the drill's four survivors receive anything, so it now divides by those. Two runs on a machine that was four times oversubscribed gave 28 and 31 MB/s for each, which misses the 42. No quiet machine was tried.
+
 ## Wrong guesses
 
 - "The first present holder plans." A node that has just been forgotten is still present until its lease ends, so a third of its generations

@@ -15,7 +15,7 @@ A subscription parks at most 10,000 entries. One hung consumer of two filled tha
 | A read position for each consumer | Keys move between consumers, and the reads would share one budget. It is the better design if consumers often lag by hours. |
 | Skip by consumer instead of by slot | A slot that is lent to the hung consumer can belong to a newcomer. Its entries would fill the parking again, and an ack could let a later one overtake. |
 | One set of forgotten slots, and going back to one offset | Built, and replaced after `29021daa`. When the consumer came to life, the others waited until it had caught up: 12.8 s after a hang of 30 s, on a busy machine. |
-| **An offset for each forgotten slot, and a second read position** | Chosen. A slot stays forgotten until the second position has reached the first. Several consumers have it in turns of a second. |
+| **An offset for each forgotten slot, and a second read position** | Chosen. A slot stays forgotten until the second position has reached the first. Several consumers have it in turns of a second. The same drill's worst stall is 1.0 s. |
 
 ## What it costs
 

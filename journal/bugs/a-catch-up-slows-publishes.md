@@ -15,6 +15,6 @@ on another machine. `e6206ed` passed all six of its runs, though the earlier `5a
 **Likely cause, not proven.** [A backlog's pace](../backlog-pace.md) rises until the mean time of publishes suffers, and only then falls. So it finds a lane's limit by passing it, and a lane that does more for each message is there sooner.
 That rule has not changed, and no single fix was found to be at fault.
 
-**No fix was tried.** A lower ceiling on the pace would slow every recovery from an outage, and would be fitted to one machine.
+**Since then** [the background window](../background-window.md) has replaced that pace. A short backlog now keeps the limit. One that is larger than memory has not been measured on a quiet machine.
 
 **Test.** `hangs/catch-up-beside-publishes` is expected to fail by chance. It runs the drill `catch-up`, which is shorter than the auditor's workload. Its limit of 1.2 times the quiet p99 is stricter, and the first version missed it too.
