@@ -69,6 +69,8 @@ The yardstick at 100,000 messages a second on an idle EPYC, one run of 4 s each.
 | | 1.5 | 0.5 | 2.7 | 4.8 | 45 |
 | | 1.5 | 0 | 2.5 | 4.3 | 45 |
 | | 2 | 0 | 3.1 | 5.4 | 45 |
+| With windows too, on another such machine | 1.5 | 0.25 | 2.7 | 4.9 | 47 |
+| ...and all lanes turning together, to share syncs; not kept | 1.6 | 0.25 | 2.7 | 5.2 | 47 |
 
 Deliveries gather for 10 ms, which puts their p99 about 10.5 ms above that of publishes.
 

@@ -65,6 +65,10 @@ async fn serve(config: &Config) -> Result<(), Error> {
     };
     tracing::info!(name = %config.name, listen = %config.listen, lanes = config.threads(), "the broker has joined");
 
+    let has_hung_lane = || {
+        overview.unbind_still_lanes();
+        overview.has_hung_lane()
+    };
     let until_handed_over = async {
         signals.next().await;
         let patience = Duration::from_secs(config.handover_seconds);
@@ -77,7 +81,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
         fatal = client.fatal() => return Err(fatal.into()),
         fatal = catalogue.client().fatal() => return Err(fatal.into()),
         Some(error) = failure.recv() => return Err(error),
-        () = watchdog::until_a_lane_is_lost(|| overview.has_hung_lane()) => return Err(Error::HungLane),
+        () = watchdog::until_a_lane_is_lost(has_hung_lane) => return Err(Error::HungLane),
         never = aside::look_for_ever(config, &overview, &membership) => match never {},
         () = until_handed_over => {}
     }

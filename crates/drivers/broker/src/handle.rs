@@ -11,6 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 use topics::admin::{Outcome, Request, RequestId};
 use transport::Waker;
+use transport::own_core::Binding;
 use web_console::Timelines;
 
 /// A lane that lets this much pile up is beyond recovery, and the process ends.
@@ -63,13 +64,24 @@ struct Shared {
     report: Mutex<(Instant, Report)>,
     askers: Mutex<BTreeMap<RequestId, oneshot::Sender<Outcome>>>,
     timelines: Timelines,
+    binding: Binding,
 }
 
 impl LaneHandle {
     pub fn new(waker: Arc<Waker>, timelines: Timelines) -> (Self, Receiver<Batch>) {
         let (inbox, receiver) = mpsc::sync_channel(INBOX_BATCHES);
         let report = Mutex::new((Instant::now(), Report::default()));
-        (Self(Arc::new(Shared { inbox, waker, report, askers: Mutex::default(), timelines })), receiver)
+        (
+            Self(Arc::new(Shared {
+                inbox,
+                waker,
+                report,
+                askers: Mutex::default(),
+                timelines,
+                binding: Binding::default(),
+            })),
+            receiver,
+        )
     }
 
     pub fn send(&self, inputs: Vec<Input>) {
@@ -107,6 +119,19 @@ impl LaneHandle {
 
     pub fn report(&self) -> Report {
         self.0.report.lock().expect("a panic ends the process").1.clone()
+    }
+
+    pub fn binding(&self) -> Binding {
+        self.0.binding.clone()
+    }
+
+    /// A lane that has missed a report may be waiting for its core.
+    pub fn unbind_if_still(&self) {
+        if self.still_for() > 2 * REPORT_INTERVAL
+            && let Err(error) = self.0.binding.release()
+        {
+            tracing::warn!(%error, "cannot free a lane that stands still from its core");
+        }
     }
 
     pub fn is_hung(&self) -> bool {

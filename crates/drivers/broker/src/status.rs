@@ -92,6 +92,10 @@ impl Overview {
         transport::status::router(self.clone()).route(VANTAGE_PATH, get(answer))
     }
 
+    pub fn unbind_still_lanes(&self) {
+        self.state().lanes.iter().for_each(LaneHandle::unbind_if_still);
+    }
+
     pub fn has_hung_lane(&self) -> bool {
         self.state().lanes.iter().any(LaneHandle::is_hung)
     }

@@ -11,12 +11,14 @@
 use std::cell::Cell;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io, mem};
 
 use ledger::Time;
-use rustix::process::getpid;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use rustix::process::{Pid, getpid};
+use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 /// How the names of claims begin.
 const CLAIMS: &str = "ledgerline";
@@ -27,10 +29,43 @@ const BUSY_SHARE: f64 = 0.15;
 const CONTESTED_SHARE: f64 = 0.4;
 const ABSTAIN_MAX: Duration = Duration::from_secs(30);
 
+/// Lets another thread free a lane from its core. A real-time program can take a core whole, and the lane then cannot.
+#[derive(Clone, Default)]
+pub struct Binding {
+    /// The thread's ID while it is bound, and otherwise zero.
+    thread: Arc<AtomicI32>,
+}
+
+impl Binding {
+    /// Lets the lane run on any of the process's cores, if it is bound to one.
+    pub fn release(&self) -> io::Result<()> {
+        match Pid::from_raw(self.thread.swap(0, Relaxed)) {
+            Some(thread) => Ok(sched_setaffinity(Some(thread), &allowed_cores()?)?),
+            None => Ok(()),
+        }
+    }
+
+    fn bind(&self, core: usize) -> io::Result<()> {
+        // First, since the move itself may be the last thing that this thread gets to do.
+        self.thread.store(gettid().as_raw_pid(), Relaxed);
+        let mut only = CpuSet::new();
+        only.set(core);
+        sched_setaffinity(None, &only)?;
+        // And again, since a release may have come just before the move.
+        self.thread.store(gettid().as_raw_pid(), Relaxed);
+        Ok(())
+    }
+
+    fn is_bound(&self) -> bool {
+        self.thread.load(Relaxed) != 0
+    }
+}
+
 /// The core to which the calling thread is bound, if any.
 #[derive(Default)]
 pub struct OwnCore {
     claim: Option<Claim>,
+    binding: Binding,
     last: Totals,
     policy: Policy,
     /// The system does not tell how long a thread waits, or does not let it choose.
@@ -47,6 +82,10 @@ struct Totals {
 }
 
 impl OwnCore {
+    pub fn new(binding: Binding) -> Self {
+        Self { binding, ..Self::default() }
+    }
+
     /// Claims a core or gives one up, if that is due. `worked` is the lane's total so far.
     pub fn review(&mut self, now: Time, worked: Duration) {
         if self.is_unsupported || now - self.last.at < REVIEW_INTERVAL {
@@ -65,6 +104,7 @@ impl OwnCore {
         match (self.claim.is_some(), self.policy.wants_core(self.claim.is_some(), before, self.last)) {
             (false, true) => self.take(),
             (true, false) => self.give_up(),
+            (true, true) if !self.binding.is_bound() => self.give_up(),
             (false, false) | (true, true) => Ok(()),
         }
     }
@@ -73,9 +113,7 @@ impl OwnCore {
         self.claim = Claim::nearest(CLAIMS, sched_getcpu(), &allowed_cores()?);
         if let Some(claim) = &self.claim {
             tracing::debug!(core = claim.core, "claimed a core");
-            let mut only = CpuSet::new();
-            only.set(claim.core);
-            sched_setaffinity(None, &only)?;
+            self.binding.bind(claim.core)?;
             self.last.waited = time_in_run_queue()?;
         }
         Ok(())
@@ -83,7 +121,7 @@ impl OwnCore {
 
     fn give_up(&mut self) -> io::Result<()> {
         self.claim = None;
-        Ok(sched_setaffinity(None, &allowed_cores()?)?)
+        self.binding.release()
     }
 }
 
@@ -193,6 +231,24 @@ mod tests {
         let spare = spare_cores(&prefix, allowed).unwrap();
         assert!(spare.is_set(1) && !spare.is_set(900));
         assert_eq!(claim().unwrap().core, 1);
+    }
+
+    #[test]
+    fn another_thread_can_free_a_lane_from_its_core() {
+        let (binding, step) = (Binding::default(), std::sync::Barrier::new(2));
+        std::thread::scope(|scope| {
+            let lane = scope.spawn(|| {
+                binding.bind(sched_getcpu()).unwrap();
+                let bound = sched_getaffinity(None).unwrap();
+                step.wait();
+                step.wait();
+                (bound.count(), sched_getaffinity(None).unwrap())
+            });
+            step.wait();
+            binding.release().unwrap();
+            step.wait();
+            assert_eq!(lane.join().unwrap(), (1, allowed_cores().unwrap()));
+        });
     }
 
     /// The share of ten minutes for which a lane has a core, if it waits for that as given. Both are in percent.

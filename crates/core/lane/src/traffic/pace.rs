@@ -19,7 +19,7 @@ const LOAD_SMOOTHING: f64 = 0.25;
 /// Deliveries gather for their full time from this load on. Below it, a lane has little to save by waiting.
 const LOAD_FOR_GATHERING: f64 = 0.4;
 /// Above this load, turns outlast their interval, and latency begins to climb.
-const HARD_PRESSED_LOAD: f64 = 0.72;
+const HARD_PRESSED_LOAD: f64 = 0.85;
 /// A consumer that grants permits this often in one window is held back by the round trip.
 const FREQUENT_GRANTS: u32 = 4;
 /// A consumer that grants fewer permits than this at a time would run dry while its deliveries gather.
