@@ -15,7 +15,7 @@ from deployment import Deployment, Wrong, call, eventually, expect
 SECONDS = 600
 FIXTURES = Path(__file__).resolve().parents[2] / "fixtures"
 # The folders whose clusters need an upgrade, and those that open as they are.
-EARLIER, PRESENT = ["e6206ed", "dafac1f"], ["format-3"]
+EARLIER, PRESENT = ["e6206ed", "dafac1f"], ["format-3", "shared-chunks"]
 
 
 def unpack(folder, fixture):
