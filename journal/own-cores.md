@@ -40,5 +40,5 @@ The yardstick's layout on an idle 32-core EPYC; publish p99 in ms. Each figure i
 ## Wrong guesses
 
 - **That a lane on its own core hardly waits.** Journals wake there while it sleeps. With a limit of a quarter of its working time, lanes kept giving up good cores, and changed cores 200 to 900 times in 3 s. The limit is now two fifths.
-- **That a lane can always let go by itself.** Under a real-time program on its core it does not run at all. The control thread now frees a lane that has missed a report.
+- **That a lane can always let go by itself.** Under a real-time program on its core it does not run at all. The control thread now frees a lane that has missed a report. With a real-time spinner on one lane's core for 2 s, the run's p99 fell from 406 ms to 9, and its p99.9 from 913 to 210 (one run each).
 - **That huge pages should go.** A first touch of one stalled a lane for up to 27 ms, but only with the data in memory, where the host had yet to back those pages. Without them p99 at 200,000 fell from 37 ms to 13 there, and on a disk stayed at 21. They stay, and those stalls with them.
