@@ -66,7 +66,7 @@ Memory still grows with the data: about 65 bytes for each generation in each gro
 
 ## What got worse
 
-- **A deletion is only in memory** until its chunk is tidied or its index written. A restart brings it back, and the reconciler repeats it.
+- **A deletion is only in memory** until its chunk is tidied or its index written. A restart brings it back, and the reconciler repeats it. Holes in an old file can then pass for damage, so the reconciler gives trimmed ledgers up before it scrubs, if it may delete by then.
 - **A deleted message can stay on the disk** as long as its neighbours do, if less than a third of its chunk and a quarter of its node are dead.
 - **A chunk with a damaged live entry is never rewritten**, even after repair has stored that entry again. It goes when the entry dies.
 - **A generation is scattered**: on five nodes it has 40 KB in each chunk, so a scrub or a repair makes more and smaller reads.
@@ -76,3 +76,4 @@ Memory still grows with the data: about 65 bytes for each generation in each gro
 - *A piece should go in the gap after a sync.* It gained nothing, perhaps because five nodes shared the disk.
 - *The fix for crawling repairs could follow later.* Seed 34607600000501 crawled again within 6,000. The cause was mended this time too: a read now goes on into the next group, and a pull gathers 8 MiB before it stores.
 - *The simulator's tiny buffers would do as before.* With a file for each entry, a long drill scrubbed ten thousand and timed out. Drills now draw buffers 64 times as large.
+- *A flush can wait until the buffer is full or the journal runs short.* With a small journal that left it no time. It now begins at a quarter of the journal. We changed that for a failure of `storage/slow-disks-and-small-generations`, which turned out to have come with a later commit.
