@@ -52,3 +52,8 @@ A window of fixed bytes was the rival in `b622f9e`, and was not measured again.
 ## What it costs
 
 A seat that lags far behind its quorum holds nobody back, and after more than a second it is left out. Entries then have two copies until it has kept up for 10 s and the shard has rolled. The broker logs a warning.
+
+## The least slack follows the horizon
+
+At first a late link had 64 KiB of slack, whatever its horizon. With syncs of 1.2 s and frequent rolls, the slowest publish of `storage/slow-disks-and-small-generations` then took 32 to 43 s, against 4 without windows.
+With 64 KiB for each 250 ms of the horizon it took 7 s, in one run. The simulated overloads still pass; the drills were not repeated.

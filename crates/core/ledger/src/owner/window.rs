@@ -104,7 +104,10 @@ impl Window {
         self.horizon = (HORIZON_MIN + HORIZON_SYNCS * sync).min(HORIZON_MAX);
         self.forget(now);
         let is_prompt = self.age(now) < HORIZON_MIN / 2;
-        self.slack_factor = if is_prompt { (2 * self.slack_factor).min(PROMPT_SLACK_FACTOR) } else { 1 };
+        // The least slack is for the least horizon. With syncs of a second, it would take half a minute to grow a window from that.
+        let least = self.horizon.div_duration_f64(HORIZON_MIN) as u64;
+        self.slack_factor =
+            if is_prompt { (2 * self.slack_factor).clamp(least, PROMPT_SLACK_FACTOR) } else { least };
     }
 
     /// How much more may be sent now.
