@@ -188,7 +188,7 @@ fn five_questions(topics: usize) {
     page.click("#services a.name");
     page.sees("#subscriptions", &["billing"]);
     page.picture("console-topic");
-    page.click("#subscriptions a");
+    page.click("#subscriptions a[href$=billing]");
     page.sees("#message-0 pre", &[]);
 
     // When will repair end?
