@@ -174,6 +174,13 @@ impl RollCallId {
 impl LedgerId {
     /// The ledger that holds a shard's topic names, cursors and deduplication state.
     pub const STATE: Self = Self(0);
+    /// The ledger in which a generation [describes its shard](crate::contents).
+    pub const CONTENTS: Self = Self(u32::MAX);
+
+    /// Whether it holds messages.
+    pub fn is_topic(self) -> bool {
+        self != Self::STATE && self != Self::CONTENTS
+    }
 }
 
 impl Revision {

@@ -5,6 +5,7 @@
 
 #![warn(missing_docs)]
 
+pub mod contents;
 mod entry;
 pub mod gauge;
 #[cfg(test)]

@@ -215,7 +215,7 @@ impl Checker {
         if has_strayed {
             return;
         }
-        for entry in append.entries.iter().filter(|entry| entry.ledger != LedgerId::STATE) {
+        for entry in append.entries.iter().filter(|entry| entry.ledger.is_topic()) {
             let chain = (append.shard, entry.ledger);
             let Some(Label { topic: index, .. }) = Label::of(&entry.payload.bytes) else {
                 violated!(RightAnswer, "{:?} is written, but no producer sent it", entry.payload)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledger::meta::{Swap, Trim};
-use ledger::{ClosedGeneration, GenerationId, Key, LedgerId, NodeName, Position, Seat, ShardId};
+use ledger::{ClosedGeneration, GenerationId, Key, NodeName, Position, Seat, ShardId};
 use records::Retention;
 use storage_engine::Maintenance;
 
@@ -180,9 +180,8 @@ impl Checker {
                 .last()
                 .is_some_and(|last| last.position.generation == self.ledgers.open_generation(topic.shard))
         };
-        let has_messages = |(_, closed): &(_, &ClosedGeneration)| {
-            closed.ledgers.keys().any(|&ledger| ledger != LedgerId::STATE)
-        };
+        let has_messages =
+            |(_, closed): &(_, &ClosedGeneration)| closed.ledgers.keys().any(|ledger| ledger.is_topic());
         let closed = self.closed.iter().find(has_messages).map(|(key, _)| key.to_string());
         let keeper = closed.or_else(|| Some(self.topics.iter().find(is_open)?.name.clone()))?;
         Some(format!("{keeper} keeps messages that retention should have deleted"))

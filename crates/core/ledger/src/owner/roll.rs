@@ -18,7 +18,7 @@ use super::writer::Writer;
 use super::{Env, Health, Loss};
 use crate::meta::{MetaId, MetaReply, MetaRequest};
 use crate::timeouts::RETRY_SWAP;
-use crate::{ClosedGeneration, ShardId, ShardRecord, Time, Versioned};
+use crate::{ClosedGeneration, RollCallId, ShardId, ShardRecord, Time, Versioned};
 
 /// A generation rolls at this many entries. Clients pack an entry's number into 28 bits, and the numbers rise in steps of
 /// four. Half of what fits leaves room for a roll that has to wait.
@@ -55,7 +55,8 @@ pub(super) struct Roller {
 
 pub(super) enum Rolled {
     NotYet,
-    Done(Option<ClosedGeneration>),
+    /// The record names the next generation, which was opened under this roll call.
+    Done(Option<ClosedGeneration>, RollCallId),
     /// Not yet, but these are the closed generations after an operator's notice.
     Reread(Vec<ClosedGeneration>),
 }
@@ -192,7 +193,7 @@ impl Roller {
         }
     }
 
-    pub fn on_reply(&mut self, reply: MetaReply, writer: &mut Writer, env: &mut Env) -> Result<Rolled, Loss> {
+    pub fn on_reply(&mut self, reply: MetaReply, writer: &Writer, env: &mut Env) -> Result<Rolled, Loss> {
         if let (Phase::Rereading(_, notice), MetaReply::Closed(closed)) = (&self.phase, &reply) {
             self.record = (**notice).clone();
             self.rest(env);
@@ -204,9 +205,8 @@ impl Roller {
         };
         match swap.on_reply(reply, env) {
             Outcome::Applied { record, closed, roll_call } => {
-                writer.roll_to(record.value.open.clone().expect("a roll opens a generation"), roll_call, env);
                 *self = Self::new(self.shard, record, env);
-                Ok(Rolled::Done(closed))
+                Ok(Rolled::Done(closed, roll_call))
             }
             // The swap has not applied, and now it never can.
             Outcome::Lost(Loss::Superseded(Some(found))) if self.take_notice(&found) => {

@@ -10,6 +10,7 @@ use super::roll::{Rolled, Roller};
 use super::trim::Trimmer;
 use super::writer::Writer;
 use super::{Env, Loss, Notice};
+use crate::contents::{self, Contents};
 use crate::log::{Log, LogEvent, Ticket};
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Class, ReadId, ReadResult, Refusal, Span};
@@ -46,7 +47,7 @@ impl ShardLog {
         env: &mut Env,
     ) -> Self {
         let open = record.value.open.clone().expect("a takeover opens a generation");
-        Self {
+        let mut log = Self {
             shard,
             writer: Writer::new(shard, record.value.epoch, open, roll_call, env),
             reader: Reader::new(shard, record.value.epoch),
@@ -57,7 +58,20 @@ impl ShardLog {
             closed,
             refresh: None,
             waiting: None,
-        }
+        };
+        log.writer.append(LedgerId::CONTENTS, log.contents(roll_call, env));
+        log
+    }
+
+    /// The first entry of the generation that the record names.
+    fn contents(&self, roll_call: RollCallId, env: &Env) -> Payload {
+        contents::encode(&Contents {
+            roll_call,
+            first_free_number: env.roll_call.first_free_number,
+            record: self.record().value.clone(),
+            closed: self.closed.clone(),
+            trims: self.trimmer.noted(),
+        })
     }
 
     /// The shard's record, as this owner last wrote it.
@@ -169,11 +183,12 @@ impl ShardLog {
             self.waiting = self.writer.oldest_pending().map(|ticket| (ticket, now));
         }
         self.roller.consider(&self.writer, env);
+        let has_noted = self.trimmer.note(&mut self.writer, &self.closed);
         self.trimmer.tick(self.open().key(self.shard), self.roller.record().value.epoch, &self.closed, env);
         if self.refresh.is_none() && self.reader.take_wants_fresh_holders() {
             self.refresh = Some(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
         }
-        self.writer.tick(env) || self.impasse.is_some() || self.is_rolling()
+        self.writer.tick(env) || has_noted || self.impasse.is_some() || self.is_rolling()
     }
 
     /// Call it after [`Nodes::take_changed`](super::Nodes::take_changed), so that the shard can leave a sick node
@@ -231,18 +246,22 @@ impl ShardLog {
         events: &mut Vec<LogEvent>,
     ) -> Result<(), Loss> {
         if self.roller.awaits(id) {
-            match self.roller.on_reply(reply, &mut self.writer, env)? {
-                Rolled::Done(Some(closed)) => {
-                    assert!(closed.id < self.open().id, "a closed generation takes no more entries");
-                    self.closed.push(closed);
-                    events.push(LogEvent::Rolled);
+            match self.roller.on_reply(reply, &self.writer, env)? {
+                Rolled::Done(closed, roll_call) => {
+                    let open = self.record().value.open.clone().expect("a roll opens a generation");
+                    if let Some(closed) = closed {
+                        assert!(closed.id < open.id, "a closed generation takes no more entries");
+                        self.closed.push(closed);
+                        events.push(LogEvent::Rolled);
+                    }
+                    self.writer.roll_to(open, roll_call, self.contents(roll_call, env), env);
                 }
                 Rolled::Reread(fresh) => {
                     // Its answer could be the older one.
                     self.refresh = None;
                     self.adopt_holders(fresh, events);
                 }
-                Rolled::Done(None) => {}
+
                 // Acks may have come during a swap that a notice has thwarted.
                 Rolled::NotYet => self.confirm(events),
             }

@@ -206,7 +206,12 @@ impl Takeover {
             &mut self.phase
             && reply.fence == recovery.fence()
         {
-            if reply.watermark == reply.fence.key() || Fork::covers(Some(&claim.value), reply.watermark) {
+            // A rebuild gives up the generations after the one that it leaves open.
+            let is_given_up = reply.watermark.generation < claim.value.given_up_below;
+            if reply.watermark == reply.fence.key()
+                || is_given_up
+                || Fork::covers(Some(&claim.value), reply.watermark)
+            {
                 recovery.on_fenced(responder, part);
             } else {
                 challenge.raise(&responder.node, reply.watermark);

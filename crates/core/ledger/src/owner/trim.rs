@@ -1,10 +1,12 @@
 //! Taking trimmed ledgers out of the closed generations' records.
 //!
-//! Each request is conditional on the owner's epoch, so a deposed owner can delete nothing.
-
-use std::collections::BTreeMap;
+//! Each request is conditional on the owner's epoch, so a deposed owner can delete nothing. None is made before the
+//! generation's [contents](crate::contents) have it.
 
 use super::Env;
+use super::writer::Writer;
+use crate::contents::{self, Trims};
+use crate::log::Ticket;
 use crate::meta::{MetaId, MetaReply, MetaRequest, Trim};
 use crate::{ClosedGeneration, Epoch, GenerationId, Key, LedgerId};
 
@@ -14,33 +16,64 @@ const PERIOD_MICROS: u64 = 1_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Trimmer {
-    /// For each chain with ledgers still to go, its first generation that stays.
-    keep_from: BTreeMap<LedgerId, GenerationId>,
+    /// Each trim goes from here to `noting`, and once that entry is confirmed, to `noted`.
+    requested: Trims,
+    noting: Option<(Ticket, Trims)>,
+    noted: Trims,
     in_flight: Vec<(MetaId, Trim)>,
     period: u64,
+    /// The last generation whose contents were seen to be confirmed.
+    described: GenerationId,
 }
 
 impl Trimmer {
     pub fn request(&mut self, ledger: LedgerId, keep_from: GenerationId) {
-        let wanted = self.keep_from.entry(ledger).or_default();
-        *wanted = keep_from.max(*wanted);
+        self.requested.add(ledger, keep_from);
+    }
+
+    /// The trims that the store may be asked for without another note.
+    pub fn noted(&self) -> Trims {
+        let mut all = self.noted.clone();
+        if let Some((_, noting)) = &self.noting {
+            all.merge(noting);
+        }
+        all
+    }
+
+    /// Writes the requested trims into the contents. Earlier generations' contents go once the open one's are confirmed.
+    /// Returns whether it has written any.
+    pub fn note(&mut self, writer: &mut Writer, closed: &[ClosedGeneration]) -> bool {
+        let is_confirmed = |ticket| writer.oldest_pending().is_none_or(|oldest| ticket < oldest);
+        if let Some((_, trims)) = self.noting.take_if(|(ticket, _)| is_confirmed(*ticket)) {
+            self.noted.merge(&trims);
+        }
+        let open = writer.generation().id;
+        if writer.is_described() && std::mem::replace(&mut self.described, open) != open && !closed.is_empty()
+        {
+            self.request(LedgerId::CONTENTS, open);
+        }
+        let is_due = self.noting.is_none() && !self.requested.is_empty();
+        if is_due {
+            let trims = std::mem::take(&mut self.requested);
+            self.noting = Some((writer.append(LedgerId::CONTENTS, contents::encode(&trims)), trims));
+        }
+        is_due
     }
 
     pub fn is_quiet(&self) -> bool {
-        self.keep_from.is_empty()
+        self.requested.is_empty() && self.noting.is_none() && self.noted.is_empty()
     }
 
     pub fn tick(&mut self, open: Key, epoch: Epoch, closed: &[ClosedGeneration], env: &mut Env) {
         let period = env.now.time.0 / PERIOD_MICROS;
         if std::mem::replace(&mut self.period, period) == period
-            || self.keep_from.is_empty()
+            || self.noted.is_empty()
             || !self.in_flight.is_empty()
         {
             return;
         }
         for generation in closed {
-            let is_trimmed =
-                |ledger: &LedgerId| self.keep_from.get(ledger).is_some_and(|&keep| generation.id < keep);
+            let is_trimmed = |&ledger: &LedgerId| self.noted.covers(ledger, generation.id);
             let ledgers: Vec<_> = generation.ledgers.keys().copied().filter(is_trimmed).collect();
             if !ledgers.is_empty() && self.in_flight.len() < IN_FLIGHT_MAX {
                 let trim = Trim { shard: open.shard, epoch, open, generation: generation.id, ledgers };
@@ -48,7 +81,7 @@ impl Trimmer {
             }
         }
         if self.in_flight.is_empty() {
-            self.keep_from.clear();
+            self.noted = Trims::default();
         }
     }
 

@@ -76,6 +76,8 @@ pub(super) struct Writer {
     ledgers: Vec<Ledger>,
     unannounced: Vec<LedgerId>,
     confirmed: Extent,
+    /// The part of that which is the generation's own [contents](crate::contents). The topics hear nothing of it.
+    contents: Extent,
     announced_bytes: u64,
     /// When a tick first found confirmed ends that are still unannounced.
     unannounced_since: Option<Time>,
@@ -101,14 +103,28 @@ impl Writer {
     }
 
     /// Moves to the next generation, where what is unconfirmed keeps its tickets but is written afresh.
-    pub fn roll_to(&mut self, generation: OpenGeneration, roll_call: RollCallId, env: &mut Env) {
+    pub fn roll_to(
+        &mut self,
+        generation: OpenGeneration,
+        roll_call: RollCallId,
+        contents: Payload,
+        env: &mut Env,
+    ) {
         assert!(generation.id > self.generation.id, "a roll opens a later generation");
         self.leave(env);
-        let old = std::mem::replace(self, Self::new(self.key.shard, self.epoch, generation, roll_call, env));
+        let mut old =
+            std::mem::replace(self, Self::new(self.key.shard, self.epoch, generation, roll_call, env));
+        // The new contents go first. They take the ticket of the old ones, or else the last that was confirmed.
+        if old.is_described() {
+            old.first_pending.0 -= 1;
+        } else {
+            old.pending.pop_front();
+        }
         self.first_pending = old.first_pending;
         self.unsent = old.first_pending;
         self.never_sent = old.never_sent;
         self.time = old.time;
+        self.append(LedgerId::CONTENTS, contents);
         for pending in old.pending {
             probe::reached("roll: rewrote an unconfirmed ticket");
             match pending.entry {
@@ -126,10 +142,10 @@ impl Writer {
 
     #[inline]
     pub fn append(&mut self, ledger: LedgerId, payload: Payload) -> Ticket {
-        if self.ledgers.len() <= ledger.0 as usize {
-            self.ledgers.resize_with(ledger.0 as usize + 1, Ledger::default);
+        if self.ledgers.len() <= slot(ledger) {
+            self.ledgers.resize_with(slot(ledger) + 1, Ledger::default);
         }
-        let next_entry = &mut self.ledgers[ledger.0 as usize].next_entry;
+        let next_entry = &mut self.ledgers[slot(ledger)].next_entry;
         let id = std::mem::replace(next_entry, *next_entry + 1);
         self.pending_bytes += unconfirmed_weight(payload.bytes.len());
         self.push(Some(Entry { ledger, id, payload }))
@@ -137,7 +153,9 @@ impl Writer {
 
     pub fn barrier(&mut self) -> Ticket {
         let end = self.end();
-        if self.never_sent < end && !self.pending.is_empty() {
+        let is_reported =
+            |last: &Pending| last.entry.as_ref().is_none_or(|entry| entry.ledger != LedgerId::CONTENTS);
+        if self.never_sent < end && self.pending.back().is_some_and(is_reported) {
             return Ticket(end.0 - 1);
         }
         self.push(None)
@@ -267,7 +285,7 @@ impl Writer {
         self.unannounced_since = None;
         self.announced_bytes = self.confirmed.bytes;
         let end_of = |id: LedgerId| {
-            let ledger = &mut self.ledgers[id.0 as usize];
+            let ledger = &mut self.ledgers[slot(id)];
             ledger.is_unannounced = false;
             (id, ledger.confirmed_end)
         };
@@ -307,7 +325,7 @@ impl Writer {
                 events.push(LogEvent::Passed(ticket));
                 continue;
             };
-            let state = &mut self.ledgers[ledger.0 as usize];
+            let state = &mut self.ledgers[slot(ledger)];
             assert_eq!(state.confirmed_end.entries, id, "entries are confirmed in order");
             state.confirmed_end.push(&payload);
             if !std::mem::replace(&mut state.is_unannounced, true) {
@@ -316,7 +334,11 @@ impl Writer {
             self.confirmed.push(&payload);
             self.pending_bytes -= unconfirmed_weight(payload.bytes.len());
             let position = Position { generation: self.generation.id, entry: id };
-            events.push(LogEvent::Confirmed { ticket, ledger, position, payload });
+            if ledger == LedgerId::CONTENTS {
+                self.contents.push(&payload);
+            } else {
+                events.push(LogEvent::Confirmed { ticket, ledger, position, payload });
+            }
         }
         rewind_if_empty(&mut self.pending);
     }
@@ -376,7 +398,7 @@ impl Writer {
     /// Where each ledger ends if the generation is closed now.
     pub fn confirmed_ends(&self) -> BTreeMap<LedgerId, Extent> {
         let written = (0..).zip(&self.ledgers).filter(|(_, ledger)| ledger.confirmed_end.entries > 0);
-        written.map(|(id, ledger)| (LedgerId(id), ledger.confirmed_end)).collect()
+        written.map(|(slot, ledger)| (LedgerId(u32::wrapping_sub(slot, 1)), ledger.confirmed_end)).collect()
     }
 
     #[inline]
@@ -390,8 +412,7 @@ impl Writer {
 
     #[inline]
     pub fn prefetch_ledger(&self, ledger: Option<LedgerId>) {
-        let prefetch_ledger =
-            |ledger: LedgerId| prefetch(self.ledgers.as_ptr().wrapping_add(ledger.0 as usize));
+        let prefetch_ledger = |ledger: LedgerId| prefetch(self.ledgers.as_ptr().wrapping_add(slot(ledger)));
         if let Some(ledger) = ledger {
             return prefetch_ledger(ledger);
         }
@@ -410,9 +431,17 @@ impl Writer {
         &self.generation
     }
 
-    /// All the ledgers together.
+    /// All the ledgers together, but for the contents, which alone are no reason to roll.
     pub fn confirmed(&self) -> Extent {
-        self.confirmed
+        Extent {
+            entries: self.confirmed.entries - self.contents.entries,
+            bytes: self.confirmed.bytes - self.contents.bytes,
+        }
+    }
+
+    /// Whether the generation's first ticket, which is its contents, is confirmed.
+    pub fn is_described(&self) -> bool {
+        self.contents.entries > 0
     }
 
     pub fn pending_bytes(&self) -> usize {
@@ -452,4 +481,10 @@ impl Writer {
     fn index_of(&self, ticket: Ticket) -> usize {
         ticket.0.saturating_sub(self.first_pending.0).min(self.pending.len() as u64) as usize
     }
+}
+
+/// A ledger's place in [`Writer::ledgers`]. The contents, which have the highest ID, go first.
+#[inline]
+fn slot(ledger: LedgerId) -> usize {
+    ledger.0.wrapping_add(1) as usize
 }

@@ -41,6 +41,8 @@ pub enum Message {
 
 type Kind = fn(&Message) -> bool;
 
+/// The entry with which each generation begins.
+pub const CONTENTS: u64 = 1;
 pub const COPIES: Kind = |message| matches!(message, Message::Request(Request::CopyPart(..)));
 pub const LATER_COPIES: Kind = |message| matches!(message, Message::Request(Request::CopyPart(1.., _)));
 pub const LATER_PARTS: Kind =
@@ -50,6 +52,7 @@ pub const INQUIRIES: Kind = |message| matches!(message, Message::MetaRequest(_, 
 pub const IMPASSES: Kind =
     |message| matches!(message, Message::MetaRequest(_, MetaRequest::ReportImpasse(..)));
 pub const REPORTS: Kind = |message| matches!(message, Message::MetaRequest(_, MetaRequest::ReportFork(_)));
+pub const TOPIC_TRIMS: Kind = |message| matches!(message, Message::MetaRequest(_, MetaRequest::Trim(trim)) if trim.ledgers.contains(&TOPIC));
 pub const SWAPS: Kind = |message| matches!(message, Message::MetaRequest(_, MetaRequest::Swap(_)));
 pub const SWAP_REPLIES: Kind = |message| matches!(message, Message::MetaReply(_, MetaReply::Swapped(_)));
 
@@ -379,6 +382,14 @@ impl Cluster {
             unreachable!("memory answers")
         };
         closed
+    }
+
+    /// Those that have more than their contents.
+    pub fn closed_with_messages(&self) -> Vec<ClosedGeneration> {
+        self.closed()
+            .into_iter()
+            .filter(|closed| closed.ledgers.keys().any(|&ledger| ledger != LedgerId::CONTENTS))
+            .collect()
     }
 
     pub fn open_generation(&self) -> u64 {

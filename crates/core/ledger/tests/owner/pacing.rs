@@ -7,7 +7,7 @@ use ledger::owner::Loss;
 use ledger::{GenerationId, Revision, StorageState, Time};
 
 use crate::broker::Phase;
-use crate::cluster::{Cluster, META, SWAPS, TOPIC};
+use crate::cluster::{CONTENTS, Cluster, META, SWAPS, TOPIC};
 
 fn with_closed_generations(count: u64) -> Cluster {
     let mut cluster = Cluster::serving();
@@ -62,7 +62,7 @@ fn a_roll_for_size_waits_while_it_would_write_much_again() {
     cluster.wait(1_500);
     cluster.broker("old").env.tuning.roll_bytes = 1;
     cluster.wait(500);
-    assert_eq!(cluster.stats("a").entries_appended, 11);
+    assert_eq!(cluster.stats("a").entries_appended, CONTENTS + 11);
 
     ["a", "b", "c"].iter().for_each(|node| cluster.release(node, &["old"]));
     cluster.wait(500);
@@ -189,8 +189,9 @@ fn an_owner_does_not_roll_to_seats_that_are_no_better() {
 
 #[test]
 fn a_generation_in_which_nothing_was_confirmed_leaves_no_record() {
-    let mut cluster = Cluster::serving();
+    let mut cluster = Cluster::new(3, &["a", "b", "c"]);
     cluster.hold("old", &["a", "b", "c"]);
+    cluster.claim("old");
     cluster.append("old", "x");
     cluster.roll("old");
     assert!(cluster.open_generation() > 1);

@@ -24,7 +24,7 @@ fn failure_01_a_seat_that_denied_an_entry_never_takes_it_later() {
     let mut cluster = with_x_on(&["a"]);
     cluster.hold("new", &["a"]);
     cluster.claim("new");
-    assert!(cluster.is_serving("new") && cluster.closed().is_empty());
+    assert!(cluster.is_serving("new") && cluster.closed_with_messages().is_empty());
 
     cluster.release("old", &["b", "c"]);
     assert_eq!(cluster.loss("old"), Some(&Loss::Fenced));
@@ -40,7 +40,7 @@ fn failure_03_recovering_an_empty_generation_leaves_the_one_before_it_alone() {
 
     cluster.claim("new");
     assert_eq!(cluster.open_generation(), 3);
-    assert_eq!(cluster.closed(), before);
+    assert_eq!(cluster.closed_with_messages(), before);
     assert_eq!(cluster.history("new"), ["x"]);
 }
 
@@ -83,7 +83,7 @@ fn failure_05_a_recoverer_shows_nothing_that_its_rival_drops() {
 
     cluster.release("first", &["a", "b", "c"]);
     assert!(matches!(cluster.loss("first"), Some(Loss::Superseded(_))));
-    assert!(cluster.closed().is_empty());
+    assert!(cluster.closed_with_messages().is_empty());
 }
 
 #[test]

@@ -5,7 +5,7 @@ use ledger::owner::Loss;
 use metadata::{at_once, roll_call};
 use storage_engine::MemoryDisk;
 
-use crate::cluster::{Cluster, META, Name, SWAPS};
+use crate::cluster::{CONTENTS, Cluster, META, Name, SWAPS};
 
 const FIRST: [Name; 3] = ["a", "b", "c"];
 const LATER: [Name; 3] = ["d", "e", "f"];
@@ -136,7 +136,7 @@ fn rolled_in_a_new_term() -> Cluster {
     cluster.release("old", &[META]);
     cluster.append("old", "x");
     cluster.wait(1_000);
-    assert_eq!((cluster.open_generation(), cluster.stats("a").entries_appended), (2, 0));
+    assert_eq!((cluster.open_generation(), cluster.stats("a").entries_appended), (2, CONTENTS));
     cluster
 }
 
@@ -155,7 +155,10 @@ fn a_roll_that_applies_before_the_roll_call_has_begun_sends_nothing() {
     let mut cluster = rolled_in_a_new_term();
     restart(&mut cluster);
     cluster.wait(100);
-    assert_eq!((cluster.loss("old"), cluster.stats("a").entries_appended), (Some(&Loss::StoreRestarted), 0));
+    assert_eq!(
+        (cluster.loss("old"), cluster.stats("a").entries_appended),
+        (Some(&Loss::StoreRestarted), CONTENTS)
+    );
 }
 
 #[test]

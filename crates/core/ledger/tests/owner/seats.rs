@@ -71,6 +71,8 @@ fn health(cluster: &mut Cluster, node: Name) -> Health {
 #[test]
 fn each_new_end_is_announced_once_and_an_idle_shard_then_sends_nothing() {
     let mut cluster = Cluster::serving();
+    // The end of the contents is announced first.
+    cluster.wait(1_000);
     let announced_later = |cluster: &mut Cluster| {
         tick_after(cluster, 0);
         tick_after(cluster, 400);
@@ -90,6 +92,8 @@ fn each_new_end_is_announced_once_and_an_idle_shard_then_sends_nothing() {
 #[test]
 fn an_end_that_has_waited_a_while_leaves_with_the_next_entry() {
     let mut cluster = Cluster::serving();
+    // The end of the contents is announced first.
+    cluster.wait(1_000);
     confirm_without_c(&mut cluster, "x");
     tick_after(&mut cluster, 0);
     tick_after(&mut cluster, 200);

@@ -4,7 +4,7 @@ use ledger::log::{Log, LogEvent};
 use ledger::owner::Loss;
 use ledger::{GenerationId, LedgerId, Payload};
 
-use crate::cluster::{Cluster, META, SWAP_REPLIES, SWAPS, TOPIC};
+use crate::cluster::{CONTENTS, Cluster, META, SWAP_REPLIES, SWAPS, TOPIC, TOPIC_TRIMS};
 
 #[test]
 fn failure_08_a_new_seat_gets_nothing_before_the_record_names_it() {
@@ -19,7 +19,7 @@ fn failure_08_a_new_seat_gets_nothing_before_the_record_names_it() {
     assert!(cluster.confirmed("old").is_empty());
 
     cluster.release("old", &[META]);
-    assert_eq!(cluster.stats("d").entries_appended, 1);
+    assert_eq!(cluster.stats("d").entries_appended, CONTENTS + 1);
     assert_eq!(cluster.confirmed("old"), ["2:0 x"]);
 }
 
@@ -49,7 +49,7 @@ fn failure_10_a_seat_that_missed_entries_gets_a_closed_record_to_repair_from() {
     cluster.broker("old").env.nodes.disconnected("c");
     cluster.append("old", "x");
     cluster.connect("old", "c");
-    assert_eq!(cluster.stats("c").entries_appended, 0);
+    assert_eq!(cluster.stats("c").entries_appended, CONTENTS);
 
     cluster.wait(1500);
     let closed = &cluster.closed()[0];
@@ -94,7 +94,7 @@ fn failure_21_nothing_is_written_again_until_the_close_has_committed() {
     ["a", "b", "c"].into_iter().for_each(|seat| cluster.release(seat, &["old"]));
     cluster.wait(1000);
     assert!(cluster.confirmed("old").is_empty(), "the roll could still apply, and cut the entry off");
-    assert_eq!(cluster.stats("a").entries_appended, 1);
+    assert_eq!(cluster.stats("a").entries_appended, CONTENTS + 1);
 
     // The roll loses to a claim, whose recovery revives the original. There is no second copy.
     cluster.claim("new");
@@ -109,15 +109,18 @@ fn failure_22_only_the_owner_unlists_a_ledger() {
     let mut cluster = Cluster::serving();
     cluster.append("old", "x");
     cluster.roll("old");
+    cluster.hold("old", &[META]);
+    cluster.log("old").trim(TOPIC, GenerationId(2));
+    cluster.wait(2_000);
+    assert_eq!(cluster.held(TOPIC_TRIMS), [META]);
     cluster.hold("old", &["a", "b", "c"]);
     cluster.claim("new");
 
-    cluster.log("old").trim(TOPIC, GenerationId(2));
-    cluster.wait(500);
-    assert_eq!(cluster.closed().len(), 1);
+    cluster.release("old", &[META]);
+    assert_eq!(cluster.closed_with_messages().len(), 1);
 
     cluster.log("new").trim(TOPIC, GenerationId(2));
-    cluster.wait(500);
+    cluster.wait(2_000);
     assert!(cluster.closed().is_empty() && cluster.log("new").closed().is_empty());
 }
 
@@ -209,5 +212,19 @@ fn a_slow_seat_is_sent_nothing_twice() {
     cluster.hold("b", &["old"]);
     cluster.append("old", "x");
     cluster.wait(9_000);
-    assert_eq!(cluster.stats("a").entries_appended, 1);
+    assert_eq!(cluster.stats("a").entries_appended, CONTENTS + 1);
+}
+
+#[test]
+fn nothing_is_unlisted_before_the_seats_have_a_note_of_that() {
+    let mut cluster = Cluster::serving();
+    cluster.append("old", "x");
+    cluster.roll("old");
+    cluster.hold("old", &["a", "b"]);
+    cluster.log("old").trim(TOPIC, GenerationId(2));
+    cluster.wait(3_000);
+    assert_eq!(cluster.closed_with_messages().len(), 1);
+    cluster.release("old", &["a", "b"]);
+    cluster.wait(3_000);
+    assert_eq!(cluster.closed_with_messages(), []);
 }

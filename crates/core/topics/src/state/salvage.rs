@@ -269,8 +269,7 @@ impl Remains {
 /// Gives each topic its closed ledgers, and rewinds those whose state is not whole or does not fit them.
 pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTopicNamer, is_whole: bool) {
     for generation in closed {
-        for (&ledger, &extent) in generation.ledgers.iter().filter(|(ledger, _)| **ledger != LedgerId::STATE)
-        {
+        for (&ledger, &extent) in generation.ledgers.iter().filter(|(ledger, _)| ledger.is_topic()) {
             fill_up_to(table, ledger, namer);
             table[ledger].entries.chain.add_closed(generation, extent);
         }

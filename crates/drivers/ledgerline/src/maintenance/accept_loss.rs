@@ -172,6 +172,9 @@ impl Hole {
             let (first, last) = (ranges[0].start, ranges[ranges.len() - 1].end - 1);
             let (what, effect) = match ledger {
                 LedgerId::STATE => ("its state ledger".to_owned(), "The shard will say if it needs them"),
+                LedgerId::CONTENTS => {
+                    ("a copy of its records".to_owned(), "Its next generation has a newer one")
+                }
                 _ => (format!("the topic with ledger {ledger}"), "Subscriptions and readers will skip them"),
             };
             writeln!(

@@ -137,6 +137,8 @@ fn describe_risk(name: &str, Key { shard, generation, .. }: Key, reliance: &Reli
         let last = ranges[ranges.len() - 1].end - 1;
         let what = if ledger == LedgerId::STATE {
             "its state ledger (topic names, subscriptions and acks)".to_owned()
+        } else if ledger == LedgerId::CONTENTS {
+            "a copy of its records".to_owned()
         } else {
             format!("the topic with ledger {ledger}")
         };
