@@ -32,6 +32,7 @@ mod scenarios {
     mod overload;
     mod package;
     mod placement;
+    mod rebuild;
     mod repair;
     mod retention;
     mod slow_links;

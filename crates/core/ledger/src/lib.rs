@@ -5,6 +5,7 @@
 
 #![warn(missing_docs)]
 
+pub mod catalogue_copy;
 pub mod contents;
 mod entry;
 pub mod gauge;
@@ -19,6 +20,7 @@ pub mod owner;
 pub mod prefetch;
 pub mod protocol;
 pub mod racks;
+pub mod rebuild;
 pub mod reconcile;
 mod record;
 pub mod replica;

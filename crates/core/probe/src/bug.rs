@@ -252,6 +252,29 @@ pub enum Bug {
     DropCutShortGeneration,
     /// A node drops a generation whose record has never released it.
     DropUnreleased,
+    /// A change of the catalogue is reported as done once one storage node has saved it.
+    #[strum(props(caught_by = "a_change_is_saved_once_two_disks_in_two_racks_have_it"))]
+    OneCopyOfCatalogue,
+    /// A storage node replaces its copy of the catalogue with that of a restored store.
+    #[strum(props(caught_by = "a_restored_store_is_told_from_one_that_has_only_restarted"))]
+    CopyRestoredStore,
+    /// A rebuilt store goes on numbering generations where the newest contents left off.
+    #[strum(props(caught_by = "a_rebuilt_store_numbers_above_every_generation_that_a_node_knows"))]
+    RebuildWithoutLeap,
+    /// A rebuild takes a closed generation's holders from the contents, although repair may have moved it.
+    #[strum(props(caught_by = "catches_a_rebuild_that_believes_the_listed_holders"))]
+    BelieveListedHolders,
+    /// A rebuild leaves the newest generation with its own seats, although it may have been closed and moved.
+    #[strum(props(caught_by = "catches_a_rebuild_that_asks_only_the_seats"))]
+    AskOnlySeats,
+    /// A rebuild passes over contents that only one node has.
+    #[strum(props(caught_by = "catches_a_rebuild_that_wants_two_copies_of_the_contents"))]
+    ContentsOnTwoNodes,
+    /// A rebuild lists ledgers that have been trimmed since the contents were written.
+    RebuildForgetsTrims,
+    /// A rebuild counts although a node has served since it was surveyed.
+    #[strum(props(caught_by = "a_rebuild_does_not_count_if_a_node_has_restarted_meanwhile"))]
+    SurveyWithoutFence,
     /// While a rack is away, its seat goes to a second node of another rack.
     HealthBeforeRacks,
     /// A recovery counts a copy in the rack that has the other.

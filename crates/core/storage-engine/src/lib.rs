@@ -12,6 +12,7 @@
 #![warn(missing_docs)]
 
 mod aligned;
+pub mod catalogue_file;
 mod disk;
 mod error;
 pub mod identity;
@@ -27,6 +28,7 @@ mod settings;
 mod space;
 mod stats;
 mod store;
+mod surveyed;
 mod sync_times;
 mod watermarks;
 
@@ -41,3 +43,4 @@ pub use memory::MemoryDisk;
 pub use node::{Node, Setup};
 pub use settings::Settings;
 pub use stats::Stats;
+pub use surveyed::Surveyed;

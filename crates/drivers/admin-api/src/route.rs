@@ -155,6 +155,8 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
     if parts.method != Method::GET && matches!(work, Work::Request) {
         api.check_caller().await?;
     }
+    let may_change = parts.method != Method::GET || work == Work::Lookup;
+    let (store, patience) = (api.store.clone(), broker.patience());
     parts.extensions.insert(api);
     if T::body().is_none() {
         let request = Request::new(std::mem::take(&mut body));
@@ -166,6 +168,10 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
     let response = handler.call(Request::from_parts(parts, body), broker);
     let (response, pass) =
         tokio::spawn(async move { (response.await, pass) }).await.expect("a panic ends the process");
+    if may_change && !response.status().is_server_error() {
+        let saved = tokio::time::timeout(patience, store.saved()).await;
+        saved.map_err(|_| Failure::unavailable(metadata::Copies::NOT_SAVED))?;
+    }
     let (head, body) = response.into_parts();
     if body.size_hint().exact().is_none() {
         // A listing is written as it is read, and keeps the pass until it ends.

@@ -9,7 +9,8 @@ use std::pin::Pin;
 use std::time::{Duration, Instant, SystemTime};
 
 use ledger::ClusterSettings;
-use metadata::{Client, Endpoints, roll_call};
+use metadata::kv::Store;
+use metadata::{Client, Endpoints, key, roll_call};
 use tokio::time::sleep;
 
 use crate::state::State;
@@ -48,11 +49,8 @@ pub async fn monitor(
         tracing::warn!("the cluster was created with {settings:?}; different settings here have no effect");
     }
     let config = &state.config;
-    if let Err(error) = origin::note_cluster(config, settings.id) {
-        tracing::warn!(
-            "cannot note the cluster's ID, so after its next start this member may rejoin: {error}"
-        );
-    }
+    note_cluster(config, settings.id);
+    let mut noted = Some(settings.id);
     while !state.facts().is_unbroken {
         // Only the answer to a write is sure to name the present term.
         let is_begun = local.can_write().await
@@ -98,6 +96,12 @@ pub async fn monitor(
             }
             continue;
         }
+        // A rebuild replaces the cluster that the members made when they started empty.
+        if let Ok(Some(settings)) = local.get::<ClusterSettings>(key::CLUSTER.into()).await
+            && noted.replace(settings.value.id) != Some(settings.value.id)
+        {
+            note_cluster(config, settings.value.id);
+        }
         let vouched = roll_call::vouch(local, &config.name, config.members.len()).await;
         proven = term
             .filter(|_| matches!(vouched, Ok(true)))
@@ -126,5 +130,13 @@ pub fn local_url(config: &Config) -> String {
         ip if ip.is_unspecified() => format!("http://127.0.0.1:{}", config.listen.port()),
         ip if ip == Ipv4Addr::LOCALHOST => format!("http://{}", config.listen),
         _ => config.advertised(config.listen),
+    }
+}
+
+fn note_cluster(config: &Config, id: ledger::ClusterId) {
+    if let Err(error) = origin::note_cluster(config, id) {
+        tracing::warn!(
+            "cannot note the cluster's ID, so after its next start this member may rejoin: {error}"
+        );
     }
 }

@@ -30,6 +30,10 @@ pub struct Args {
     /// Nodes that may fail together share a rack.
     #[arg(long)]
     rack: Option<String>,
+    /// If etcd does not hold this node's cluster, wait for `cluster rebuild-metadata`, and then serve as usual.
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    await_rebuild: bool,
 }
 
 #[derive(clap::Subcommand)]

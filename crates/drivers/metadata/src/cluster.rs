@@ -11,7 +11,8 @@ use crate::{Error, checksum, in_force, key, limits, roll_call};
 /// Writes a new cluster's settings, unless it has some. Returns those in force.
 pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
     let formats = in_force::raise();
-    let own = [formats, Op::put(key::CLUSTER.into(), &settings), Op::Get(key::CLUSTER.into())];
+    let never_rebuilt = Op::put(key::REBUILT.into(), &ledger::RollCallId::NONE);
+    let own = [formats, never_rebuilt, Op::put(key::CLUSTER.into(), &settings), Op::Get(key::CLUSTER.into())];
     let txn = Txn::of(roll_call::first_records().into_iter().chain(own))
         .guarded(key::CLUSTER.into(), Revision::ABSENT)
         .or_else(Op::Get(key::CLUSTER.into()));

@@ -28,12 +28,14 @@ pub enum Fatal {
     Endpoints(String),
     #[error(
         "the metadata store is empty, but this node belongs to cluster {ours}; \
-         check the `etcd` setting, or bring back the etcd members that have the data"
+         check the `etcd` setting, or bring back the etcd members that have the data. If they are lost, \
+         see `ledgerline cluster rebuild-metadata`"
     )]
     Empty { ours: ClusterId },
     #[error(
         "the metadata store belongs to cluster {theirs}, but this node belongs to {ours}; \
-         check the `etcd` setting, or bring back the etcd members that have the data"
+         check the `etcd` setting, or bring back the etcd members that have the data. If they are lost, \
+         see `ledgerline cluster rebuild-metadata`"
     )]
     Foreign { ours: ClusterId, theirs: ClusterId },
     #[error(

@@ -13,7 +13,7 @@ use crate::{Error, key};
 pub(crate) struct Record {
     shard: ShardId,
     impasse: Impasse,
-    is_accepted: bool,
+    pub is_accepted: bool,
 }
 
 /// A loss that waits for an operator to accept it.

@@ -2,6 +2,8 @@
 
 use ledger::{DiskId, GenerationId, Key, ShardId, Tenure};
 
+/// Every key begins with this.
+pub const ROOT: &str = "/ledgerline/";
 /// The cluster's settings.
 pub const CLUSTER: &str = "/ledgerline/cluster";
 /// The versions of the formats that the cluster uses.
@@ -53,7 +55,7 @@ pub const SKIPS: &str = "/ledgerline/skip/";
 pub const GRANTS: &str = "/ledgerline/grants/";
 pub const GRANTS_CHANGED: &str = "/ledgerline/grants-changed";
 const NOTES: &str = "/ledgerline/notes/";
-const SCHEMAS: &str = "/ledgerline/schema/";
+pub const SCHEMAS: &str = "/ledgerline/schema/";
 pub const SCHEMA_INDEXES: &str = "/ledgerline/schema-index/";
 const QUOTAS: &str = "/ledgerline/quota/";
 pub const USAGE: &str = "/ledgerline/usage/";
@@ -71,6 +73,39 @@ const SEATS: &str = "/ledgerline/seat/";
 pub const VACANCIES: &str = "/ledgerline/vacant/";
 /// For each shard and closed generation, the checksum of its record.
 const CHECKSUMS: &str = "/ledgerline/checksum/";
+
+/// For each storage node that copies the catalogue, how far it has saved that.
+pub const CATALOGUE_SAVED: &str = "/ledgerline/catalogue-saved/";
+/// Written with a deletion from the catalogue, so that the copies advance even if there was nothing to delete.
+pub const CATALOGUE_TOUCHED: &str = "/ledgerline/catalogue-touched";
+/// The roll call with which the store was last rebuilt, or none. It is absent if the cluster is older than contents.
+pub const REBUILT: &str = "/ledgerline/rebuilt";
+
+/// What clients and administrators change. Storage nodes copy it, and a rebuild writes it back as it was.
+pub(crate) const CATALOGUE: &[&str] = &[
+    RETENTION,
+    UNCONFIRMED,
+    RETENTION_CHECKSUMS,
+    NAMESPACES,
+    PARTITIONED,
+    GROWING,
+    TENANTS,
+    TOPICS,
+    DELETIONS,
+    GROWTHS,
+    SKIPS,
+    GRANTS,
+    GRANTS_CHANGED,
+    NOTES,
+    SCHEMAS,
+    SCHEMA_INDEXES,
+    QUOTAS,
+    USAGE,
+    CATALOGUE_TOUCHED,
+];
+/// What else they copy, for a rebuild to decide by.
+pub(crate) const COPIED_BESIDES: &[&str] =
+    &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, IMPASSES];
 
 /// Whether a list under this prefix can be long. The others are one namespace's usage or watchers, a number for each
 /// storage node, or the checksums that come with a long list.

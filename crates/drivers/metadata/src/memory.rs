@@ -196,7 +196,7 @@ pub fn if_known<T>(request: impl Future<Output = Result<T, Error>>) -> Option<T>
 }
 
 /// Runs a request on a store that is in this process.
-pub(crate) fn without_waiting<T>(request: impl Future<Output = T>) -> T {
+pub fn without_waiting<T>(request: impl Future<Output = T>) -> T {
     match pin!(request).poll(&mut Context::from_waker(Waker::noop())) {
         Poll::Ready(result) => result,
         Poll::Pending => unreachable!("memory never waits"),

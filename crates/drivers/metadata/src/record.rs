@@ -65,4 +65,6 @@ records! {
     "growth" => records::intents::Growth,
     "vacant" => Vec<ledger::NodeName>,
     "checksum" => crate::checksum::Checksum,
+    "catalogue-saved" => ledger::catalogue_copy::Saved,
+    "rebuilt" => ledger::RollCallId,
 }

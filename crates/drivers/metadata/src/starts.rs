@@ -11,6 +11,8 @@ use crate::kv::Op;
 
 /// A shard that sleeps through more roll calls than this is believed.
 const KEPT_MAX: usize = 1024;
+/// Later than any limit that was set under a roll call from before a rebuild.
+const ABSORBED: Revision = Revision(u64::MAX);
 /// The beginning of 2026, in seconds since 1970.
 const EPOCH: u64 = 1_767_225_600;
 /// A clock counts for no more than this many seconds in all, and [`LEAP_MAX`] at one start. So a wrong one can use up
@@ -38,6 +40,18 @@ impl Starts {
         }
     }
 
+    /// Whether this roll call has given way to another.
+    pub fn has_left(&self, roll_call: RollCallId) -> bool {
+        self.limits.contains_key(&roll_call)
+    }
+
+    /// Notes that a rebuilt store has every limit that was set under these roll calls.
+    pub fn absorb(&mut self, roll_calls: impl Iterator<Item = RollCallId>) {
+        for roll_call in roll_calls {
+            self.leave(LimitsVersion { roll_call, changed: ABSORBED });
+        }
+    }
+
     /// By how much the generations' numbers leap at a cold start: one for each second since the last. A restore does not
     /// take the clock back, so even one that nobody notices gives no lost generation's number out again.
     pub fn leap(&mut self, now: WallTime, random: u32) -> u64 {
@@ -53,6 +67,8 @@ impl Starts {
         match self.limits.get(&seen.roll_call) {
             _ if seen.roll_call == now.roll_call => seen.changed <= now.changed,
             Some(&last) => seen.changed <= last,
+            // A rebuild may not have known of every roll call before those that it absorbed.
+            None if self.limits.range(seen.roll_call..).any(|(_, last)| *last == ABSORBED) => true,
             None => self.limits.len() == KEPT_MAX && self.limits.range(..seen.roll_call).next().is_none(),
         }
     }

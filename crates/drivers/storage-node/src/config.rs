@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use ledger::{NodeName, Timeouts};
+use ledger::{ClusterId, DiskId, Incarnation, NodeName, Timeouts};
 use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_inline_default::serde_inline_default;
-use storage_engine::Settings;
 use storage_engine::reconciler::Tuning;
+use storage_engine::{Settings, Setup};
 
 /// The engine states its sizes for a node with this much memory.
 const MEMORY_BYTES_DEFAULT: u64 = 512 << 20;
@@ -74,9 +74,26 @@ pub struct Config {
     /// This is the brokers' setting of the same name, and should have the same value.
     #[serde_inline_default(Timeouts::default().slow_storage_millis)]
     slow_storage_millis: NonZeroU32,
+    // It lets etcd be rebuilt from this disk. It is off by default because a node that meets another cluster's etcd has
+    // most likely been given the wrong one, and should say so by stopping. Turn it on when etcd is lost. See
+    // journal/rebuild.md.
+    /// Whether to wait for `cluster rebuild-metadata`, and not to stop, if etcd does not hold this node's cluster.
+    #[serde(default)]
+    pub await_rebuild: bool,
 }
 
 impl Config {
+    /// For a new run of the node.
+    pub(crate) fn setup(&self, cluster: ClusterId) -> Setup {
+        Setup {
+            cluster,
+            name: self.name.clone(),
+            incarnation: Incarnation(rand::random()),
+            fresh_disk: DiskId(rand::random()),
+            settings: self.engine(),
+        }
+    }
+
     pub(crate) fn engine(&self) -> Settings {
         let usual = Settings::default();
         let scaled = |bytes: u64| self.memory_bytes / (MEMORY_BYTES_DEFAULT / bytes);

@@ -6,10 +6,13 @@
 //! | `tail`, `backlog` | the sockets of the two classes of reads |
 //! | `flush`, `tidy`, `upkeep`, `read`, `catch-up`, `maintenance` | one [`storage_engine::Queue`] of disk jobs each |
 //! | `reconcile` | comparing what is held with the records, and pulling from other nodes |
+//! | `catalogue` | this node's copy of etcd's catalogue |
 //! | main | etcd, HTTP and signals |
 //!
 //! They meet at the node's lock, which is never held across a system call.
 
+mod awaiting;
+mod catalogue_keeper;
 mod config;
 mod directory;
 mod error;
@@ -34,12 +37,12 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{DiskId, Incarnation, Standing, StorageRecord, StorageState};
-use storage_engine::Setup;
+use ledger::{Standing, StorageRecord, StorageState};
 use storage_engine::identity::Identity;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 
+pub use crate::awaiting::{REPLAYING, SURVEY_PATH};
 pub use crate::config::Config;
 pub use crate::directory::{Directory, sync_names};
 pub use crate::error::Error;
@@ -99,15 +102,13 @@ async fn serve(
     let refused = |source| Error::Refused { path: config.data_dir.clone(), source };
     let metadata_failed = |source| Error::Metadata { path: config.data_dir.clone(), source };
     let belongs_to = Identity::read(&*directory).map_err(refused)?.map(|identity| identity.cluster);
+    if config.await_rebuild {
+        status.waiting_for("`ledgerline cluster rebuild-metadata`");
+        status.desk.await_rebuild(config, directory.clone(), belongs_to).await?;
+    }
     let etcd = config.etcd.connect(belongs_to).await.map_err(metadata_failed)?;
 
-    let setup = Setup {
-        cluster: etcd.settings().id,
-        name: config.name.clone(),
-        incarnation: Incarnation(rand::random()),
-        fresh_disk: DiskId(rand::random()),
-        settings: config.engine(),
-    };
+    let setup = config.setup(etcd.settings().id);
     status.waiting_for("the journal's replay");
     let opening = tokio::task::spawn_blocking(move || Server::open(directory, setup));
     let mut server = opening.await.expect("a panic ends the process")?;
@@ -128,6 +129,9 @@ async fn serve(
     };
     let record = etcd.register_storage(&config.name, record).await.map_err(metadata_failed)?;
     server.start(listener)?;
+    if etcd.is_copied() {
+        catalogue_keeper::start(&server, &etcd)?;
+    }
     let reconciling = reconcile::start(&server, &etcd, config)?;
     let first = reconciling.presence();
     let current = reconciling.clone();

@@ -9,9 +9,10 @@ use storage_engine::{Inventory, Maintenance, MaintenanceResult};
 use transport::status::axum::extract::{Path, State};
 use transport::status::axum::http::{StatusCode, Uri};
 use transport::status::axum::response::IntoResponse;
-use transport::status::axum::routing::get;
+use transport::status::axum::routing::{get, post};
 use transport::status::{Metrics, Router, Status};
 
+use crate::awaiting::{Desk, SURVEY_PATH};
 use crate::hub::Hub;
 use crate::limits_keeper::SharedWord;
 use crate::reconcile::Reconciling;
@@ -19,13 +20,19 @@ use crate::{Directory, Server};
 
 pub struct NodeStatus {
     pub word: SharedWord,
+    pub desk: Desk,
     waiting_for: Mutex<&'static str>,
     serving: OnceLock<(Arc<Hub>, Arc<Directory>, Arc<Reconciling>)>,
 }
 
 impl Default for NodeStatus {
     fn default() -> Self {
-        Self { word: SharedWord::default(), waiting_for: Mutex::new("etcd"), serving: OnceLock::new() }
+        Self {
+            word: SharedWord::default(),
+            desk: Desk::default(),
+            waiting_for: Mutex::new("etcd"),
+            serving: OnceLock::new(),
+        }
     }
 }
 
@@ -43,7 +50,9 @@ impl NodeStatus {
     }
 
     pub fn router(self: &Arc<Self>) -> Router {
+        let desk = self.desk.clone();
         let own = Router::new()
+            .route(SURVEY_PATH, post(move |question| desk.answer(question)))
             .route("/caught-up", get(caught_up))
             .route("/limits/{changed}", get(limits))
             .route("/holdings/{key}", get(holdings))

@@ -4,6 +4,7 @@ pub mod daemon;
 mod down;
 mod init;
 mod layout;
+mod rebuild;
 mod selection;
 mod status;
 mod up;
@@ -31,6 +32,8 @@ pub enum Command {
     Verify(maintenance::Access),
     /// After etcd has restarted: go on without the storage nodes that its roll call waits for.
     SkipAbsent(maintenance::skip_absent::Args),
+    /// After etcd is lost, or only an old backup is left: rebuild it from the storage nodes.
+    RebuildMetadata(rebuild::Args),
     /// After etcd has gone backwards: take the stopped shards' records from another copy of it.
     ImportShards(maintenance::import_shards::Args),
     /// After more was lost, of disks or of etcd, than the cluster can survive: give up what is gone, and go on.
@@ -46,6 +49,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Upgrade(args) => upgrade::run(&args),
         Command::Verify(access) => maintenance::verify::run(&access),
         Command::SkipAbsent(args) => maintenance::skip_absent::run(&args),
+        Command::RebuildMetadata(args) => rebuild::run(&args),
         Command::ImportShards(args) => maintenance::import_shards::run(&args),
         Command::AcceptLoss(args) => maintenance::accept_loss::run(&args),
     }

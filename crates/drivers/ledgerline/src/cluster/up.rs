@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 
 use super::daemon::Daemon;
 use super::selection::Selection;
-use crate::manifest::{Manifest, Role};
+use crate::manifest::{Manifest, Node, Role};
 use crate::waiting::Waiting;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -35,12 +35,17 @@ enum Binary {
 pub fn run(Args { selection, binary }: &Args) -> Result<()> {
     let mut manifest = Manifest::read(&selection.dir)?;
     choose_binary(&mut manifest, selection, *binary)?;
-    let nodes = selection.nodes(&manifest)?;
+    start(&selection.dir, &selection.nodes(&manifest)?)?;
+    println!("Service URL: {}", manifest.service_url);
+    Ok(())
+}
+
+pub fn start(dir: &Path, nodes: &[&Node]) -> Result<()> {
     for role in Role::START_ORDER {
         // No etcd member is ready before a majority runs, so start all before waiting for any.
         let mut starting = Vec::new();
         for node in nodes.iter().filter(|node| node.role == role) {
-            let daemon = Daemon::new(&selection.dir, node);
+            let daemon = Daemon::new(dir, node);
             let child = daemon.pid().is_none().then(|| daemon.start()).transpose()?;
             starting.push((daemon, child));
         }
@@ -56,7 +61,7 @@ pub fn run(Args { selection, binary }: &Args) -> Result<()> {
             }
         }
     }
-    println!("Service URL: {}", manifest.service_url);
+
     Ok(())
 }
 

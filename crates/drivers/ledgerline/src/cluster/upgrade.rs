@@ -92,6 +92,20 @@ fn ensure_local_and_stopped(dir: &Path, manifest: &Manifest) -> Result<()> {
         "this cluster has several machines. Stop every node, and install this build everywhere. Start each member with \
          `--upgrade` after its usual command, and the other nodes once the members are ready"
     );
+    ensure_unmoved(dir, manifest)?;
+    for node in &manifest.nodes {
+        ensure!(
+            Daemon::new(dir, node).pid().is_none() && is_released(node),
+            "{} is running. Nothing was changed; first stop the cluster, with `ledgerline cluster down --dir {}`",
+            node.name,
+            dir.display()
+        );
+    }
+    Ok(())
+}
+
+/// Fails for a copy of a cluster whose manifest still names the original's data.
+pub fn ensure_unmoved(dir: &Path, manifest: &Manifest) -> Result<()> {
     for node in &manifest.nodes {
         let own = dir.join(&node.name).join("data").canonicalize().ok();
         if let Some(named) =
@@ -104,18 +118,12 @@ fn ensure_local_and_stopped(dir: &Path, manifest: &Manifest) -> Result<()> {
                 named.display()
             );
         }
-        ensure!(
-            Daemon::new(dir, node).pid().is_none() && is_released(node),
-            "{} is running. Nothing was changed; first stop the cluster, with `ledgerline cluster down --dir {}`",
-            node.name,
-            dir.display()
-        );
     }
     Ok(())
 }
 
 /// Whether no process holds the node's data directory. One that was started by hand has no pid file.
-fn is_released(node: &Node) -> bool {
+pub fn is_released(node: &Node) -> bool {
     let Some(folder) = node.data_dir.as_ref().and_then(|dir| File::open(dir).ok()) else { return true };
     let deadline = Instant::now() + DYING;
     while folder.try_lock().is_err() {

@@ -7,6 +7,7 @@ pub mod drain;
 mod embedded;
 pub mod forget;
 pub mod import_shards;
+mod rebuildable;
 mod reliance;
 pub mod retention;
 pub mod skip_absent;
@@ -17,8 +18,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
-use ledger::StorageRecord;
-use metadata::Client;
+use ledger::{Revision, StorageRecord};
+use metadata::{Client, Copies};
 use transport::call;
 use transport::pool::Pool;
 
@@ -62,11 +63,19 @@ impl Access {
             };
             let etcd =
                 etcd.with_context(|| format!("no cluster answers at {}; is it up?", urls.join(", ")))??;
-            audit::reporting(&etcd, command(etcd.clone())).await
+            audit::reporting(&etcd, command(etcd.clone())).await?;
+            if etcd.catalogue_written() != Revision::ABSENT {
+                let copies = Copies::follow(&etcd);
+                tokio::time::timeout(CONNECT_PATIENCE, copies.cover(etcd.catalogue_written()))
+                    .await
+                    .ok()
+                    .context(Copies::NOT_SAVED)?;
+            }
+            Ok(())
         })
     }
 
-    fn urls(&self) -> Result<Vec<String>> {
+    pub fn urls(&self) -> Result<Vec<String>> {
         let Context { dir, etcd, .. } = context::reach(self.flags())?;
         if !etcd.is_empty() {
             return Ok(etcd);

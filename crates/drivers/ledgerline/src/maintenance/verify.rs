@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use indicatif::HumanCount;
 use ledger::reconcile::Gap;
-use ledger::{ClosedGeneration, Holder, Key, Replication, ShardId, StorageState};
+use ledger::{ClosedGeneration, Holder, Key, LedgerId, Replication, ShardId, StorageState};
 use metadata::{Client, cluster, impasse, seats};
 
 use super::copies::{self, Held, Nodes, Scrubbed};
@@ -32,6 +32,8 @@ struct Findings {
     /// How many entries an operator has given up.
     given_up: u64,
     seated: Vec<Seated>,
+    /// The most copies that any of its generations' contents have.
+    contents_copies: usize,
 }
 
 pub fn run(access: &Access) -> Result<()> {
@@ -65,7 +67,9 @@ pub fn run(access: &Access) -> Result<()> {
             println!("{given_up} entries were given up with `cluster accept-loss`, and are not counted.");
         }
         let replication = etcd.settings().replication;
-        let layout = Layout::new(&all, replication);
+        let is_undescribed = |shard: &&Findings| !shard.seated.is_empty() && shard.contents_copies < replication.ack_quorum();
+super::rebuildable::report(&etcd, shards.iter().filter(is_undescribed).count()).await?;
+let layout = Layout::new(&all, replication);
         let spread = layout.verify(&shards.iter_mut().flat_map(|it| it.seated.drain(..)).collect::<Vec<_>>());
         let closed = closed.into_iter().map(|(key, counts)| (key, (counts, replication.write_quorum())));
         let open = open.into_iter().map(|(key, counts)| (key, (counts, layout.copies_while_open())));
@@ -113,6 +117,7 @@ async fn count_shard(etcd: Client, nodes: Arc<Nodes>, shard: ShardId) -> Result<
         findings.seated.retain(|seated| seated.key != key);
         let nodes = record.value.seats.iter().map(|seat| Some(seat.as_ref()?.node.clone())).collect();
         findings.seated.push(Seated { key, is_open: false, nodes });
+        findings.contents_copies = findings.contents_copies.max(contents_copies(&held));
         findings.closed.push((key, count(&record.value, &held, replication)));
         findings.given_up +=
             record.value.lost.values().flatten().map(|lost| lost.end - lost.start).sum::<u64>();
@@ -128,6 +133,7 @@ async fn count_open(etcd: &Client, nodes: &Nodes, shard: ShardId) -> Result<Find
     findings.seated.push(Seated { key, is_open: true, nodes: seats.collect() });
     let names = || open.seats.iter().flatten().map(|seat| &seat.node).collect();
     let held = copies::scrub(key, names(), nodes).await;
+    findings.contents_copies = contents_copies(&held);
     let unseen = copies::unseen_seats(shard, &open, &held, nodes).await;
     findings.unverified = (!copies::blind_spots(&open, replication, unseen).is_empty()).then_some(key);
     if let Some(so_far) = copies::as_if_closed(&open, &held) {
@@ -140,6 +146,13 @@ async fn count_open(etcd: &Client, nodes: &Nodes, shard: ShardId) -> Result<Find
     }
     let is_still_open = seats::open_generation(etcd, shard).await? == Some(open);
     Ok(if is_still_open { findings } else { Findings::default() })
+}
+
+fn contents_copies(held: &Held) -> usize {
+    held.values()
+        .filter_map(|held| held.get(&LedgerId::CONTENTS)?.first())
+        .filter(|entries| entries.start == 0)
+        .count()
 }
 
 /// Counts only the copies that a reader would find: on a seat of the write set, or on an extra holder.

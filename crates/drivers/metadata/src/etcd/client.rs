@@ -48,6 +48,8 @@ pub(super) struct Shared {
     fatal: watch::Sender<Option<Fatal>>,
     transactions: AtomicU64,
     has_written: AtomicBool,
+    /// The revision of its latest write to the catalogue.
+    catalogue_written: AtomicU64,
 }
 
 impl Client {
@@ -84,6 +86,7 @@ impl Client {
             fatal,
             transactions: 0.into(),
             has_written: AtomicBool::new(false),
+            catalogue_written: 0.into(),
         });
         let [reads, lists, writes] = [Size::Small, Size::Bulky, Size::Small].map(|size| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
@@ -96,6 +99,16 @@ impl Client {
     /// Whether it has sent any write, whatever became of that.
     pub fn has_written(&self) -> bool {
         self.shared.has_written.load(Ordering::Relaxed)
+    }
+
+    /// The revision that the [copies](super::Copies) must cover for all of its writes to the catalogue to be saved.
+    pub fn catalogue_written(&self) -> Revision {
+        Revision(self.shared.catalogue_written.load(Ordering::Relaxed))
+    }
+
+    /// The store's present revision.
+    pub async fn revision(&self) -> Result<Revision, Error> {
+        Ok(self.transact(Txn::default()).await?.revision)
     }
 
     pub fn settings(&self) -> ClusterSettings {
@@ -161,7 +174,8 @@ impl Client {
 }
 
 impl Store for Client {
-    async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
+    async fn transact(&self, mut txn: Txn) -> Result<Outcome, Error> {
+        let changes_catalogue = crate::copy::make_noticeable(&mut txn);
         let stopped = || Error::Unknown("this process is stopping".into());
         let is_long = |op: &Op| match op {
             Op::List(prefix) => key::grows_with_the_cluster(prefix),
@@ -178,7 +192,11 @@ impl Store for Client {
         };
         let (answer, answered) = oneshot::channel();
         queue.send((txn, answer)).await.map_err(|_| stopped())?;
-        answered.await.map_err(|_| stopped())?
+        let outcome = answered.await.map_err(|_| stopped())??;
+        if changes_catalogue && outcome.guards_held {
+            self.shared.catalogue_written.fetch_max(outcome.revision.0, Ordering::Relaxed);
+        }
+        Ok(outcome)
     }
 }
 

@@ -3,6 +3,7 @@
 mod adviser;
 mod batch;
 mod client;
+mod copies;
 mod endpoints;
 mod listing;
 mod membership;
@@ -12,6 +13,7 @@ mod wire;
 
 pub use adviser::Adviser;
 pub use client::Client;
+pub use copies::Copies;
 pub use endpoints::Endpoints;
 pub use listing::Listing;
 pub use membership::Membership;

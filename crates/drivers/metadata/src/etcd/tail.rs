@@ -20,6 +20,11 @@ pub(crate) struct Tail {
 }
 
 impl Client {
+    /// Follows etcd from an earlier revision.
+    pub(super) fn tail_from(&self, position: Revision) -> Tail {
+        Tail { client: self.clone(), position, commits: None }
+    }
+
     /// Notes the store's present revision, to follow it from there.
     pub(crate) async fn tail(&self) -> Result<Tail, Error> {
         let (position, commits) = match &self.shared.backend {
@@ -57,6 +62,13 @@ impl Tail {
                 () = endpoints.given_up(attempt) => {}
             }
             tokio::time::sleep(watch::RETRY).await;
+            // This read shows that the store is still the one that we knew.
+            while let Err(error) = self.client.transact(Txn::default()).await {
+                if let Error::Fatal(_) = error {
+                    return Err(error);
+                }
+                tokio::time::sleep(watch::RETRY).await;
+            }
         }
     }
 }

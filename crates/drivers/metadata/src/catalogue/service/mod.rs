@@ -12,7 +12,9 @@ mod gate;
 mod limits;
 mod resources;
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use ledger::{ClusterSettings, Revision};
 use records::catalogue::{Answer, Question, Selection};
@@ -29,7 +31,10 @@ use super::listing::is_long;
 use super::usage::Change;
 use super::{CatalogueStore, Failure};
 use crate::kv::{Outcome, Store, Txn};
-use crate::{Client, Error, Membership};
+use crate::{Client, Copies, Error, Membership, copy};
+
+/// How long an answer to a lane waits for the storage nodes' copies. The lane then takes it as unanswered.
+const SAVING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A handle on a broker's catalogue, which any thread may use.
 #[derive(Clone)]
@@ -37,6 +42,7 @@ pub struct Service {
     resources: Arc<Resources>,
     committers: Committers,
     feeds: Feeds,
+    copies: Copies,
 }
 
 /// The catalogue's store as one namespace may use it.
@@ -46,6 +52,8 @@ pub struct Share {
     namespace: SmolStr,
     /// Where the pass for a list is kept, if it must outlast the gathering.
     kept: Option<Arc<OnceLock<Arc<Pass>>>>,
+    /// The newest write to the catalogue that it has made or read.
+    rests_on: Arc<AtomicU64>,
     /// Asked before each write.
     is_abandoned: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
@@ -59,9 +67,10 @@ pub struct Room {
 impl Service {
     /// Serves on the present runtime, which should have no other work, as `client` should have no other user.
     pub fn new(client: Client, limits: Limits) -> Self {
+        let copies = Copies::follow(&client);
         let resources = Arc::new(Resources::new(client, limits));
         tokio::spawn(Arc::clone(&resources).measure_store());
-        Self { resources, committers: Committers::default(), feeds: Feeds::default() }
+        Self { resources, committers: Committers::default(), feeds: Feeds::default(), copies }
     }
 
     /// Says which broker this is, so that the owners of new topics can learn of its watchers.
@@ -71,7 +80,13 @@ impl Service {
 
     /// The store for work on behalf of a namespace. Work for the whole cluster may use any name that is none.
     pub fn share(&self, namespace: &str) -> Share {
-        Share { service: self.clone(), namespace: namespace.into(), kept: None, is_abandoned: None }
+        Share {
+            service: self.clone(),
+            namespace: namespace.into(),
+            kept: None,
+            rests_on: Arc::default(),
+            is_abandoned: None,
+        }
     }
 
     /// Calls `reply` exactly once, with `None` if the store did not answer.
@@ -82,10 +97,14 @@ impl Service {
         self.resources.runtime.spawn(async move {
             // A watcher waits for news first, so a list takes its pass only when it is gathered.
             let is_list = matches!(question, Question::Topics(_) | Question::Changes { .. });
-            let _pass = if is_list { None } else { Some(share.enter(Work::Question).await) };
+            let pass = if is_list { None } else { Some(share.enter(Work::Question).await) };
             // The future takes kilobytes, so it is not made for a question that still waits.
             let answer = Box::pin(super::answer(&share, question)).await;
-            let answer = answer.inspect_err(|error| share.service.client().report(error)).ok();
+            let mut answer = answer.inspect_err(|error| share.service.client().report(error)).ok();
+            drop(pass);
+            if !is_list && tokio::time::timeout(SAVING_PATIENCE, share.saved()).await.is_err() {
+                answer = None;
+            }
             let room = Room { _pass: kept.get().filter(|_| answer.as_ref().is_some_and(is_long)).cloned() };
             reply(answer, room);
         });
@@ -113,6 +132,15 @@ impl Share {
         Self { is_abandoned: Some(Arc::new(is_abandoned)), ..self.clone() }
     }
 
+    /// Returns once all that it has read or written of the catalogue would outlive etcd. Call it before answering.
+    pub async fn saved(&self) {
+        self.service.copies.cover(Revision(self.rests_on.load(Ordering::Relaxed))).await;
+    }
+
+    fn rest_on(&self, revision: Revision) {
+        self.rests_on.fetch_max(revision.0, Ordering::Relaxed);
+    }
+
     fn check_wanted(&self) -> Result<(), Error> {
         if self.is_abandoned.as_ref().is_some_and(|is_abandoned| is_abandoned()) {
             return Err(Error::Unknown("not in time, so the request may be out of date; try again".into()));
@@ -123,10 +151,19 @@ impl Share {
 
 impl Store for Share {
     async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
-        if txn.writes() {
+        // Members that have lost their disks make a blank cluster, which would deny every topic of the real one.
+        if self.service.resources.broker.get().is_some() && !self.service.copies.has_nodes().await {
+            return Err(Error::Unknown("its cluster has no storage node yet".into()));
+        }
+        let (client, writes) = (self.service.client(), txn.writes());
+        if writes {
             self.check_wanted()?;
         }
-        self.service.client().transact(txn).await
+        let outcome = client.transact(txn).await?;
+        let read = outcome.reads.iter().flatten().filter(|item| copy::is_catalogue(&item.key));
+        let written = writes.then(|| client.catalogue_written());
+        self.rest_on(read.map(|item| item.revision).chain(written).max().unwrap_or_default());
+        Ok(outcome)
     }
 }
 
@@ -146,7 +183,9 @@ impl CatalogueStore for Share {
 
     async fn commit(&self, namespace: &str, change: Change) -> Result<bool, Failure> {
         self.check_wanted()?;
-        self.service.committers.commit(&self.service.resources, namespace, change).await
+        let verdict = self.service.committers.commit(&self.service.resources, namespace, change).await;
+        self.rest_on(self.service.client().catalogue_written());
+        verdict
     }
 
     async fn recent(&self, selection: &Selection, after: Option<Revision>) -> Result<Recent, Failure> {

@@ -1,0 +1,19 @@
+//! Why a rebuild may stop.
+
+use crate::{Key, NodeName, ShardId};
+
+/// Something that a rebuild cannot decide, because more is lost than the cluster promises to survive.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Doubt {
+    #[error("{} are lost, empty or damaged, and together may have had the only copies of something", .0.join(", "))]
+    TooManyGone(Vec<NodeName>),
+    #[error("shard {0} has entries, but no node has a copy of its records")]
+    Undescribed(ShardId),
+    #[error("{0} may have been served, but no node has its copy of the shard's records")]
+    LostContents(Key),
+    #[error("no node has some entries of {0}")]
+    Missing(Key),
+    #[error("the entries of {0} are on more nodes than it has seats")]
+    Scattered(Key),
+}

@@ -1,0 +1,175 @@
+//! One shard's records, from the newest contents that any node has.
+
+use std::collections::BTreeMap;
+
+use formats::Unreadable;
+use probe::Bug;
+
+use super::{Doubt, Holdings, reseat_closed, reseat_open};
+use crate::contents::{self, Contents};
+use crate::{
+    ClosedGeneration, Epoch, GenerationId, Holder, Key, LedgerId, NodeName, Owner, Replication, SeatSet,
+    ShardId, ShardRecord, Tenure,
+};
+
+/// More claims than can have followed the newest contents.
+const EPOCHS_SKIPPED: u64 = 1 << 16;
+
+/// What the nodes have of one shard. Fill in [what is wanted](Self::wanted) until that is nothing, and then
+/// [decide](Self::decide).
+#[derive(Clone, Debug, Default)]
+pub struct ShardSurvey {
+    /// Some node that has heard of the shard.
+    pub known_to: NodeName,
+    /// The disks that have anything of each generation.
+    pub holders: BTreeMap<Key, Vec<Holder>>,
+    /// What each of them has, for the generations that have been asked about.
+    pub holdings: BTreeMap<Key, Holdings>,
+}
+
+/// What the new store is to hold of a shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RebuiltShard {
+    /// Its owner is nobody, so a broker soon takes it over.
+    pub record: ShardRecord,
+    /// Oldest first.
+    pub closed: Vec<ClosedGeneration>,
+    /// The last generation of each tenure that has ended, as far as any node still has one.
+    pub lineage: BTreeMap<Tenure, GenerationId>,
+    /// Generations on some disk that are not known to be part of this history. Nobody will read or delete them.
+    pub left_aside: Vec<Key>,
+    /// Unless there are none, these records may lack something that was confirmed.
+    pub doubts: Vec<Doubt>,
+}
+
+impl ShardSurvey {
+    /// The generations to ask their holders about next. One that is where its record says is never asked about, so the
+    /// cost of a rebuild does not follow the shard's age.
+    pub fn wanted(&self, shard: ShardId, replication: Replication) -> Result<Vec<Key>, Unreadable> {
+        let mut wanted = Vec::new();
+        match self.newest()? {
+            Some((_, contents)) => {
+                let moved =
+                    contents.closed.iter().filter(|closed| !self.is_in_place(shard, closed, replication));
+                wanted.extend(
+                    moved.map(|closed| closed.key(shard)).filter(|key| self.holders.contains_key(key)),
+                );
+            }
+            None => wanted.extend(self.holders.keys().rev().take(2 * self.holdings.len() + 2)),
+        }
+        wanted.retain(|key| !self.holdings.contains_key(key));
+        Ok(wanted)
+    }
+
+    /// The shard's records. Every number below `first_free` that they do not account for is given up. `gone` is how
+    /// many disks could not be surveyed. Unless the cluster has `always_described` its generations, some have no contents
+    /// and yet were served.
+    pub fn decide(
+        &self,
+        shard: ShardId,
+        replication: Replication,
+        first_free: GenerationId,
+        gone: usize,
+        always_described: bool,
+    ) -> Result<RebuiltShard, Unreadable> {
+        // No broker has this incarnation. As for a fork, a storage node's name stands in where no owner is known.
+        let nobody = Owner { name: self.known_to.clone(), incarnation: Default::default() };
+        let mut rebuilt = RebuiltShard {
+            record: ShardRecord {
+                given_up_below: first_free,
+                epoch: Epoch(EPOCHS_SKIPPED),
+                ..ShardRecord::unused(nobody)
+            },
+            closed: Vec::new(),
+            lineage: BTreeMap::new(),
+            left_aside: self.holders.keys().copied().collect(),
+            doubts: Vec::new(),
+        };
+        let newest = self.newest()?;
+        let is_later =
+            |key: &Key| newest.as_ref().is_none_or(|(newest, _)| key.generation > newest.generation);
+        for (&key, held) in self.holdings.iter().filter(|(key, _)| is_later(key)) {
+            let damaged = held.iter().filter(|(_, holding)| holding.admits_loss).count();
+            if damaged > 0 && damaged + gone >= replication.ack_quorum() {
+                rebuilt.doubts.push(Doubt::LostContents(key));
+            }
+        }
+        let Some((key, contents)) = newest else {
+            if !always_described && !self.holders.is_empty() {
+                rebuilt.doubts.push(Doubt::Undescribed(shard));
+            }
+            return Ok(rebuilt);
+        };
+        rebuilt.trace_lineage(key, &contents);
+        rebuilt.record.epoch.0 += contents.record.epoch.0;
+        rebuilt.record.owner.name = contents.record.owner.name;
+        rebuilt.record.open = contents.record.open;
+        if let Some(open) = &mut rebuilt.record.open
+            && !reseat_open(open, &self.holdings[&key], replication)
+        {
+            rebuilt.doubts.push(Doubt::Scattered(key));
+        }
+        for mut closed in contents.closed {
+            let key = closed.key(shard);
+            if !self.is_in_place(shard, &closed, replication)
+                && !reseat_closed(&mut closed, self.holdings.get(&key).unwrap_or(&Vec::new()), replication)
+                && closed.ledgers.keys().any(|&ledger| ledger != LedgerId::CONTENTS)
+            {
+                rebuilt.doubts.push(Doubt::Missing(key));
+            }
+            rebuilt.closed.push(closed);
+        }
+        Ok(rebuilt)
+    }
+
+    /// The newest contents on any node, with every trim made that is noted after them, and every repair called off. One
+    /// copy is enough, since the others may be on the nodes that are gone.
+    fn newest(&self) -> Result<Option<(Key, Contents)>, Unreadable> {
+        let mut found = Vec::new();
+        for (&key, held) in &self.holdings {
+            let mut copies = held.iter().filter_map(|(_, holding)| holding.contents.get(&0));
+            if let Some(entry) = copies.nth(probe::planted(Bug::ContentsOnTwoNodes).into()) {
+                found.push((key, contents::decode::<Contents>(entry)?));
+            }
+        }
+        let newest = found.into_iter().max_by_key(|(key, contents)| (contents.roll_call, key.generation));
+        let Some((key, mut contents)) = newest else { return Ok(None) };
+        for (_, entry) in self.holdings[&key].iter().flat_map(|(_, holding)| holding.contents.range(1..)) {
+            if !probe::planted(Bug::RebuildForgetsTrims) {
+                contents.trims.merge(&contents::decode(entry)?);
+            }
+        }
+        contents.closed.retain_mut(|closed| {
+            closed.ledgers.retain(|&ledger, _| !contents.trims.covers(ledger, closed.id));
+            closed.extra_holders.clear();
+            closed.repairs.clear();
+            closed.released.clear();
+            closed.vouched = SeatSet::EMPTY;
+            !closed.ledgers.is_empty()
+        });
+        Ok(Some((key, contents)))
+    }
+
+    /// Whether the generation's seats, and no other nodes, have some of it. Seats of a striped one may have traded shares.
+    fn is_in_place(&self, shard: ShardId, closed: &ClosedGeneration, replication: Replication) -> bool {
+        let is_seated = |holder: &Holder| closed.seats.iter().flatten().any(|seated| seated == holder);
+        closed.seats.len() == replication.write_quorum()
+            && self.holders.get(&closed.key(shard)).is_some_and(|holders| holders.iter().all(is_seated))
+    }
+}
+
+impl RebuiltShard {
+    /// Takes into the lineage each generation on a disk that this history is known to have opened, so that the nodes
+    /// delete those that have been trimmed.
+    fn trace_lineage(&mut self, open: Key, contents: &Contents) {
+        let listed = contents.closed.iter().map(|closed| (closed.tenure, closed.id));
+        self.lineage = listed.chain([(open.tenure, open.generation)]).collect();
+        let own_numbers = contents.first_free_number.max(contents.record.given_up_below)..open.generation;
+        for key in self.left_aside.iter().filter(|key| own_numbers.contains(&key.generation)) {
+            let last = self.lineage.entry(key.tenure).or_default();
+            *last = key.generation.max(*last);
+        }
+        self.left_aside.retain(|key| self.lineage.get(&key.tenure).is_none_or(|&last| key.generation > last));
+        self.lineage.remove(&open.tenure);
+    }
+}

@@ -1,0 +1,20 @@
+//! Whether etcd could be rebuilt from the storage nodes now, which `cluster verify` says. After an upgrade it cannot
+//! until every shard has been taken over, and the nodes have copied the catalogue.
+
+use anyhow::Result;
+use ledger::Revision;
+use metadata::Client;
+
+/// `undescribed` is how many shards have a generation, and contents on too few disks.
+pub async fn report(etcd: &Client, undescribed: usize) -> Result<()> {
+    if metadata::copy::saved(etcd, etcd.settings().replication).await? == Revision::ABSENT {
+        println!("etcd could NOT be rebuilt yet: too few storage nodes have a copy of its catalogue.");
+    } else if undescribed > 0 {
+        println!(
+            "etcd could NOT be rebuilt yet: too few running storage nodes have the records of {undescribed} shards."
+        );
+    } else {
+        println!("If etcd were lost, it could be rebuilt from the storage nodes.");
+    }
+    Ok(())
+}

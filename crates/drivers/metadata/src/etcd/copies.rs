@@ -1,0 +1,140 @@
+//! Following the store for the [copies of the catalogue](crate::copy): its writes, for the nodes that keep them, and
+//! what those nodes have saved, for whoever must wait for that.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+
+use ledger::catalogue_copy::{Saved, Version, Write, saved_up_to};
+use ledger::roll_call::RollCall;
+use ledger::{NodeName, Revision, RollCallId, StorageRecord};
+use tokio::sync::watch;
+
+use super::Client;
+use super::client::Backend;
+use crate::feed::Event;
+use crate::{Error, Record, copy, key};
+
+/// How far the storage nodes have saved the catalogue.
+#[derive(Clone)]
+pub struct Copies(watch::Receiver<Option<Reach>>);
+
+#[derive(Clone, Copy)]
+struct Reach {
+    saved: Revision,
+    has_nodes: bool,
+}
+
+/// Each part is `None` until its watch has begun.
+#[derive(Default)]
+struct Known {
+    nodes: Option<BTreeMap<NodeName, StorageRecord>>,
+    saved: Option<BTreeMap<NodeName, Saved>>,
+}
+
+impl Copies {
+    /// What to tell the caller if [`Self::cover`] takes too long.
+    pub const NOT_SAVED: &str = "the change is made, but too few storage nodes have saved it for it to outlive etcd; \
+        repeat this once they run and have room";
+
+    /// Follows the store from now on.
+    pub fn follow(client: &Client) -> Self {
+        let (sender, receiver) = watch::channel(
+            (!client.is_copied()).then_some(Reach { saved: Revision(u64::MAX), has_nodes: true }),
+        );
+        let (known, replication) = (Arc::new(Mutex::new(Known::default())), client.settings().replication);
+        for prefix in [key::STORAGE, key::CATALOGUE_SAVED].into_iter().filter(|_| client.is_copied()) {
+            let (sender, known) = (sender.clone(), Arc::clone(&known));
+            client.watch_events(prefix, move |events| {
+                let mut known = known.lock().expect("a panic ends the process");
+                match prefix {
+                    key::STORAGE => apply(known.nodes.get_or_insert_default(), prefix, events)?,
+                    _ => apply(known.saved.get_or_insert_default(), prefix, events)?,
+                }
+                if let Known { nodes: Some(nodes), saved: Some(saved) } = &*known {
+                    sender.send_replace(Some(Reach {
+                        saved: saved_up_to(nodes, saved, replication),
+                        has_nodes: !nodes.is_empty(),
+                    }));
+                }
+                Ok(())
+            });
+        }
+        Self(receiver)
+    }
+
+    /// Returns once the write at this revision would outlive etcd.
+    pub async fn cover(&self, revision: Revision) {
+        self.until(|reach| reach.saved >= revision).await;
+    }
+
+    /// Whether any storage node has ever registered.
+    pub async fn has_nodes(&self) -> bool {
+        self.until(|_| true).await;
+        self.0.borrow().is_some_and(|reach| reach.has_nodes)
+    }
+
+    async fn until(&self, holds: impl Fn(Reach) -> bool) {
+        if self.0.clone().wait_for(|reach| reach.is_some_and(&holds)).await.is_err() {
+            // The watches have met a fatal error, which is ending the process.
+            std::future::pending().await
+        }
+    }
+}
+
+fn apply<T: Record>(
+    records: &mut BTreeMap<NodeName, T>,
+    prefix: &str,
+    events: Vec<Event>,
+) -> Result<(), Error> {
+    for event in events {
+        match event {
+            Event::Put(item) => records.insert(item.key[prefix.len()..].into(), item.decode()?),
+            Event::Deleted(key) => records.remove(&key[prefix.len()..]),
+        };
+    }
+    Ok(())
+}
+
+impl Client {
+    /// Whether storage nodes copy this store. An embedded one is on its only node's disk already.
+    pub fn is_copied(&self) -> bool {
+        matches!(self.shared.backend, Backend::Etcd(_))
+    }
+
+    /// Whether the store is known to have held something else under this key at the time of this write.
+    pub async fn contradicts(&self, key: String, write: &Write) -> Result<bool, Error> {
+        let Backend::Etcd(endpoints) = &self.shared.backend else { return Ok(false) };
+        Ok(match endpoints.read_as_of(key, write.revision).await? {
+            Some(Event::Put(item)) => write.value.is_none() || item.revision != write.revision,
+            Some(Event::Deleted(_)) => write.value.is_some(),
+            None => false,
+        })
+    }
+
+    /// Delivers the writes after `from` that are copied, each time with the version that they lead to. It does so after
+    /// any write, even if there are none. It fails once the store has forgotten what comes next.
+    pub async fn follow_copied(
+        &self,
+        from: Version,
+        mut deliver: impl FnMut(Vec<(String, Write)>, Version) -> Result<(), Error>,
+    ) -> Result<Infallible, Error> {
+        let mut roll_call: RollCallId = from.roll_call;
+        let translate = |revision, events: Vec<Event>| {
+            let mut writes = Vec::new();
+            for event in events.into_iter().filter(|event| copy::is_copied(event.key())) {
+                writes.push(match event {
+                    Event::Put(item) => {
+                        if item.key == key::ROLL_CALL {
+                            roll_call = item.decode::<RollCall>()?.id;
+                        }
+                        copy::write_of(item)?
+                    }
+                    Event::Deleted(key) => (key, Write { revision, value: None }),
+                });
+            }
+            deliver(writes, Version { roll_call, revision })
+        };
+        self.tail_from(from.revision).follow(key::ROOT, translate).await
+    }
+}

@@ -1,0 +1,229 @@
+//! Asking the storage nodes for all that the new store is to hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::catalogue_copy::{Catalogue, Summary, Write};
+use ledger::rebuild::{Attendance, Doubt, Finding, Overview, RebuiltShard, ShardSurvey, Survey};
+use ledger::roll_call::RollCall;
+use ledger::{ClusterSettings, NodeName, Replication, Revision, RollCallId, ShardId, StorageRecord};
+
+use super::{Failure, Surveyor};
+use crate::{copy, key};
+
+/// The most generations in one question.
+const KEYS_MAX: usize = 512;
+/// A restored store's members write about this often before its roll call begins, so the backup is that much older.
+const STARTING_WRITES_MAX: u64 = 8;
+
+/// All that a rebuild will write.
+pub struct Plan {
+    pub settings: ClusterSettings,
+    pub attendance: Attendance,
+    pub roll_call: RollCall,
+    pub shards: BTreeMap<ShardId, RebuiltShard>,
+    /// The nodes had run with a restored store, so the catalogue is made of what they had before and after that.
+    pub is_merged: bool,
+    /// The records whose changes since that restore are left out.
+    pub undone: Vec<String>,
+    pub(super) catalogue: Catalogue,
+    pub(super) overviews: Vec<Overview>,
+}
+
+/// Plans a rebuild from the nodes with these `overviews`, by whose places the surveyor numbers them. `lost` names nodes
+/// or racks.
+pub async fn plan(
+    surveyor: &impl Surveyor,
+    overviews: Vec<Overview>,
+    lost: &[NodeName],
+    random: u32,
+) -> Result<Plan, Failure> {
+    check_names(&overviews)?;
+    let (catalogue, undone) = newest_catalogue(surveyor, &overviews).await?;
+    let (is_merged, undone) = (undone.is_some(), undone.unwrap_or_default());
+    let settings: ClusterSettings = copy::record(&catalogue, key::CLUSTER)?.ok_or(Failure::NoCatalogue)?;
+    let attendance = take_attendance(&catalogue, &overviews, lost, settings.replication)?;
+    let mut last_call: RollCall = copy::record(&catalogue, key::ROLL_CALL)?.unwrap_or_default();
+    let copies =
+        overviews.iter().flat_map(|overview| [overview.catalogue.version, overview.set_aside.version]);
+    last_call.id = copies.flatten().map(|version| version.roll_call).fold(last_call.id, Ord::max);
+    let roll_call = Attendance::roll_call(&last_call, &overviews, random).ok_or(Failure::NoRoomToSkip)?;
+    let always_described = copy::record::<RollCallId>(&catalogue, key::REBUILT)?.is_some();
+    let (first_free, gone) = (roll_call.first_free_number, attendance.gone.len());
+    let mut shards = BTreeMap::new();
+    for (shard, survey) in survey_shards(surveyor, &overviews, settings.replication).await? {
+        shards.insert(shard, survey.decide(shard, settings.replication, first_free, gone, always_described)?);
+    }
+    Ok(Plan { settings, attendance, roll_call, shards, is_merged, undone, catalogue, overviews })
+}
+
+impl Plan {
+    /// What cannot be decided. Unless there is nothing, the rebuilt cluster may lack something that was acknowledged.
+    pub fn doubts(&self) -> impl Iterator<Item = &Doubt> {
+        self.attendance.doubt.iter().chain(self.shards.values().flat_map(|shard| &shard.doubts))
+    }
+
+    /// How many namespaces, topics and versions of schemas it has.
+    pub fn counts(&self) -> [usize; 3] {
+        [key::NAMESPACES, key::TOPICS, key::SCHEMAS]
+            .map(|prefix| copy::items(&self.catalogue, prefix).count())
+    }
+}
+
+fn check_names(overviews: &[Overview]) -> Result<(), Failure> {
+    for (place, one) in overviews.iter().enumerate() {
+        for other in &overviews[..place] {
+            if one.cluster.zip(other.cluster).is_some_and(|(one, other)| one != other) {
+                return Err(Failure::TwoClusters(other.node.clone(), one.node.clone()));
+            } else if one.node == other.node {
+                return Err(Failure::Twice(one.node.clone()));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn take_attendance(
+    catalogue: &Catalogue,
+    overviews: &[Overview],
+    lost: &[NodeName],
+    replication: Replication,
+) -> Result<Attendance, Failure> {
+    let mut nodes = BTreeMap::<NodeName, StorageRecord>::new();
+    for item in copy::items(catalogue, key::STORAGE) {
+        nodes.insert(item.key[key::STORAGE.len()..].into(), item.decode()?);
+    }
+    let mut lost_nodes = BTreeSet::new();
+    for name in lost {
+        let known = nodes.keys().chain(overviews.iter().flat_map(|overview| overview.notes.nodes.keys()));
+        let is_meant = |node: &&NodeName| {
+            *node == name || nodes.get(*node).is_some_and(|node| node.rack.as_ref() == Some(name))
+        };
+        let meant: Vec<_> = known.filter(is_meant).cloned().collect();
+        if meant.is_empty() {
+            return Err(Failure::NoSuchNode(name.clone()));
+        }
+        lost_nodes.extend(meant);
+    }
+    let attendance = Attendance::take(nodes, overviews, &lost_nodes, replication);
+    if attendance.unheard.is_empty() { Ok(attendance) } else { Err(Failure::Unheard(attendance.unheard)) }
+}
+
+/// If it is [made of two copies](merge), also returns what that has undone.
+async fn newest_catalogue(
+    surveyor: &impl Surveyor,
+    overviews: &[Overview],
+) -> Result<(Catalogue, Option<Vec<String>>), Failure> {
+    let fetch = async |(node, is_set_aside, _): (usize, bool, Summary)| match surveyor
+        .ask(vec![(node, Survey::Catalogue { is_set_aside })])
+        .await?
+        .pop()
+    {
+        Some(Finding::Catalogue(catalogue)) => Ok(catalogue),
+        _ => Err(wrong_answer(&overviews[node])),
+    };
+    let newest = |is_wanted: &dyn Fn(bool, RollCallId) -> bool| {
+        let all = overviews
+            .iter()
+            .enumerate()
+            .flat_map(|(node, has)| [(node, false, has.catalogue), (node, true, has.set_aside)]);
+        all.filter(|(_, is_set_aside, copy)| {
+            copy.version.is_some_and(|version| is_wanted(*is_set_aside, version.roll_call))
+        })
+        .max_by_key(|(.., copy)| copy.version)
+    };
+    let set_aside = newest(&|is_set_aside, _| is_set_aside);
+    let current =
+        fetch(newest(&|is_set_aside, _| !is_set_aside).or(set_aside).ok_or(Failure::NoCatalogue)?).await?;
+    let Some((.., summary @ Summary { version: Some(version), restored_at: Some(restored_at), .. })) =
+        set_aside
+    else {
+        return Ok((current, None));
+    };
+    if copy::is_superseded(summary, &current)? {
+        return Ok((current, None));
+    }
+    // A node that never met the restored store may have more of the same history.
+    let lost_history =
+        newest(&|_, roll_call| roll_call == version.roll_call).expect("one has been set aside");
+    let (merged, undone) = merge(fetch(lost_history).await?, current, restored_at);
+    Ok((merged, Some(undone)))
+}
+
+/// Adds to the catalogue from `before` a restore what was changed `after` it. A record that was changed in both stays as
+/// it was before, since the later change was made to an outdated one, and is returned by name. So a topic keeps the
+/// partitions and the schemas under which its messages were stored, although a returning client may have made it afresh.
+fn merge(mut before: Catalogue, after: Catalogue, restored_at: Revision) -> (Catalogue, Vec<String>) {
+    let has = |key: &str| before.get(key).is_some_and(|write| write.value.is_some());
+    let is_settled = |key: &str| match key.strip_prefix(key::PARTITIONED) {
+        Some(path) => has(&key::topic(path)),
+        None if [key::TOPICS, key::SCHEMAS, key::SCHEMA_INDEXES].iter().any(|kind| key.starts_with(kind)) => {
+            has(key)
+        }
+        None => {
+            copy::is_catalogue(key)
+                && has(key)
+                && before[key].revision.0 + STARTING_WRITES_MAX >= restored_at.0
+        }
+    };
+    let changes = after.into_iter().filter(|(_, write)| write.revision >= restored_at);
+    let (undone, kept): (Vec<_>, Vec<_>) = changes.partition(|(key, _)| is_settled(key));
+    let matters = |(key, write): &(String, Write)| {
+        let is_bookkeeping = [key::USAGE, key::RETENTION_CHECKSUMS].iter().any(|kind| key.starts_with(kind));
+        !is_bookkeeping && before.get(key).and_then(|kept| kept.value.as_ref()) != write.value.as_ref()
+    };
+    let undone =
+        undone.into_iter().filter(matters).map(|(key, _)| key[key::ROOT.len()..].to_owned()).collect();
+    before.extend(kept);
+    (before, undone)
+}
+
+async fn survey_shards(
+    surveyor: &impl Surveyor,
+    overviews: &[Overview],
+    replication: Replication,
+) -> Result<BTreeMap<ShardId, ShardSurvey>, Failure> {
+    let mut shards = BTreeMap::<ShardId, ShardSurvey>::new();
+    for overview in overviews {
+        for watermark in &overview.watermarks {
+            shards.entry(watermark.shard).or_default().known_to = overview.node.clone();
+        }
+        for &key in &overview.generations {
+            shards.entry(key.shard).or_default().holders.entry(key).or_default().push(overview.holder());
+        }
+    }
+    loop {
+        let mut wanted = BTreeSet::new();
+        for (&shard, survey) in &shards {
+            wanted.extend(survey.wanted(shard, replication)?);
+        }
+        if wanted.is_empty() {
+            return Ok(shards);
+        }
+        let mut asked = Vec::new();
+        for (node, overview) in overviews.iter().enumerate() {
+            let keys: Vec<_> =
+                overview.generations.iter().copied().filter(|key| wanted.contains(key)).collect();
+            asked.extend(keys.chunks(KEYS_MAX).map(|keys| (node, keys.to_vec())));
+        }
+        let questions = asked.iter().map(|(node, keys)| (*node, Survey::Generations(keys.clone()))).collect();
+        for ((node, keys), finding) in asked.into_iter().zip(surveyor.ask(questions).await?) {
+            let holdings = match finding {
+                Finding::Holdings(holdings) if holdings.len() == keys.len() => holdings,
+                _ => return Err(wrong_answer(&overviews[node])),
+            };
+            for (key, holding) in keys.into_iter().zip(holdings) {
+                shards
+                    .entry(key.shard)
+                    .or_default()
+                    .holdings
+                    .entry(key)
+                    .or_default()
+                    .push((overviews[node].holder(), holding));
+            }
+        }
+    }
+}
+
+fn wrong_answer(overview: &Overview) -> Failure {
+    Failure::Node(format!("{} has answered another question than it was asked", overview.node))
+}

@@ -1,0 +1,183 @@
+//! A rebuild's reads and writes, with storage nodes that hold only a catalogue. The simulator gives them generations.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use ledger::catalogue_copy::{Catalogue, Saved, Summary, Version, saved_up_to};
+use ledger::rebuild::{Finding, Overview, Survey};
+use ledger::roll_call::Notes;
+use ledger::{
+    ClusterId, ClusterSettings, DiskId, GenerationId, Incarnation, Key, Revision, Standing, StorageRecord,
+    StorageState,
+};
+use metadata::kv::{Outcome, Store, Txn};
+use metadata::rebuild::{self, Failure, Plan, Surveyor};
+use metadata::{Error, MemoryStore, at_once, copy, roll_call, without_waiting};
+use probe::Bug;
+use records::Retention;
+
+const NAMES: [&str; 3] = ["a", "b", "c"];
+const NEWEST: GenerationId = GenerationId(70);
+
+fn new_store(id: u64) -> MemoryStore {
+    MemoryStore::new(ClusterSettings { id: ClusterId(id), shards: 1, replication: Default::default() })
+}
+
+fn member(rack: &str) -> StorageRecord {
+    let standing = Standing { joined_with: Some(DiskId(1)), is_member: true, ..Standing::default() };
+    let (disk, incarnation, state) = (DiskId(1), Incarnation(1), StorageState::Active);
+    StorageRecord {
+        address: "".into(),
+        http_port: 0,
+        disk,
+        incarnation,
+        rack: Some(rack.into()),
+        state,
+        standing,
+    }
+}
+
+fn version_of(store: &MemoryStore) -> Version {
+    Version { roll_call: at_once(roll_call::read(store)).call.id, revision: store.revision() }
+}
+
+fn copy_of(store: &MemoryStore) -> Catalogue {
+    let mut snapshot = copy::Snapshot::default();
+    std::iter::from_fn(|| at_once(snapshot.next(store))).flatten().collect()
+}
+
+fn set_limit(store: &MemoryStore, scope: &str) {
+    store.set_retention(scope, Some(Retention { age_seconds: Some(9), ..Retention::default() }));
+}
+
+/// Runs `holds` as the code ships, and again with the bug.
+fn assert_needs(bug: Bug, holds: impl Fn() -> bool) {
+    assert!(holds());
+    probe::plant(Some(bug));
+    assert!(!holds(), "{bug} escaped");
+    probe::plant(None);
+}
+
+struct Nodes {
+    lost_store: MemoryStore,
+    run: Cell<u64>,
+}
+
+impl Nodes {
+    fn new() -> Self {
+        let lost_store = new_store(1);
+        NAMES.iter().for_each(|name| drop(lost_store.register_storage(name, member(name))));
+        (0..200).for_each(|number| set_limit(&lost_store, &format!("fleet/{number}")));
+        Self { lost_store, run: Cell::new(1) }
+    }
+
+    fn overview(&self, node: usize) -> Overview {
+        let version = version_of(&self.lost_store);
+        Overview {
+            node: NAMES[node].into(),
+            incarnation: Incarnation(self.run.get()),
+            cluster: Some(ClusterId(1)),
+            disk: DiskId(1),
+            notes: Notes { signed: version.roll_call, ..Notes::default() },
+            watermarks: vec![Key { generation: NEWEST, ..Key::default() }],
+            catalogue: Summary { version: Some(version), ..Summary::default() },
+            ..Overview::default()
+        }
+    }
+
+    fn plan(&self) -> Plan {
+        without_waiting(rebuild::plan(self, (0..3).map(|node| self.overview(node)).collect(), &[], 7))
+            .unwrap()
+    }
+}
+
+impl Surveyor for Nodes {
+    async fn ask(&self, questions: Vec<(usize, Survey)>) -> Result<Vec<Finding>, Failure> {
+        let answer = |(node, survey)| match survey {
+            Survey::Overview => Finding::Overview(self.overview(node).into()),
+            _ => Finding::Catalogue(copy_of(&self.lost_store)),
+        };
+        Ok(questions.into_iter().map(answer).collect())
+    }
+}
+
+/// A store that answers only so many more requests.
+struct Failing<'a>(&'a MemoryStore, Cell<usize>);
+
+impl Store for Failing<'_> {
+    async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
+        self.1.set(self.1.get().checked_sub(1).ok_or(Error::Unknown("interrupted".into()))?);
+        self.0.transact(txn).await
+    }
+}
+
+#[test]
+fn a_rebuild_that_is_interrupted_at_any_request_lets_no_node_in_and_can_be_repeated() {
+    let nodes = Nodes::new();
+    let values = |store| {
+        Vec::from_iter(
+            copy_of(store)
+                .into_iter()
+                .filter(|(key, _)| copy::is_catalogue(key))
+                .map(|(key, write)| (key, write.value)),
+        )
+    };
+    let expected = values(&nodes.lost_store);
+    let stores: Vec<_> = (0..20).map(|_| new_store(2)).collect();
+    for (requests, store) in stores.iter().enumerate() {
+        set_limit(store, "made/meanwhile");
+        if without_waiting(nodes.plan().write(&Failing(store, requests.into()), &nodes)).is_ok() {
+            assert!(matches!(without_waiting(nodes.plan().write(store, &nodes)), Err(Failure::InUse(_))));
+            return assert!(requests > 8);
+        }
+        assert!(
+            !at_once(rebuild::is_over(store, Some(ClusterId(1)))) && !at_once(rebuild::is_over(store, None))
+        );
+        without_waiting(nodes.plan().write(store, &nodes)).unwrap();
+        assert!(at_once(rebuild::is_over(store, Some(ClusterId(1)))));
+        assert_eq!(values(store), expected);
+    }
+    panic!("the rebuild never ends");
+}
+
+#[test]
+fn a_rebuild_does_not_count_if_a_node_has_restarted_meanwhile() {
+    assert_needs(Bug::SurveyWithoutFence, || {
+        let nodes = Nodes::new();
+        let plan = nodes.plan();
+        nodes.run.set(2);
+        without_waiting(plan.write(&new_store(2), &nodes)).is_err()
+    });
+}
+
+#[test]
+fn a_rebuilt_store_numbers_above_every_generation_that_a_node_knows() {
+    assert_needs(Bug::RebuildWithoutLeap, || Nodes::new().plan().roll_call.first_free_number > NEWEST);
+}
+
+#[test]
+fn a_restored_store_is_told_from_one_that_has_only_restarted() {
+    let store = new_store(1);
+    let backup = store.clone();
+    (0..5).for_each(|_| set_limit(&store, "fleet/eu"));
+    let copied = Some(version_of(&store));
+    for started in [&store, &backup] {
+        started.raise_term();
+        at_once(roll_call::begin(started, 1, 0, true, Default::default()));
+        (0..9).for_each(|_| set_limit(started, "fleet/us"));
+    }
+    assert!(!at_once(copy::compare(&store, copied)).is_restored);
+    assert_needs(Bug::CopyRestoredStore, || at_once(copy::compare(&backup, copied)).is_restored);
+}
+
+#[test]
+fn a_change_is_saved_once_two_disks_in_two_racks_have_it() {
+    let reached = |racks: [&str; 4]| {
+        let names = || ["a", "b", "c", "d"].into_iter().map(Into::into);
+        let saved = [9, 8, 7, 6].map(|revision| Saved { disk: DiskId(1), revision: Revision(revision) });
+        let nodes: BTreeMap<_, _> = names().zip(racks.map(member)).collect();
+        saved_up_to(&nodes, &names().zip(saved).collect(), Default::default()).0
+    };
+    assert_eq!(reached(["x", "x", "y", "z"]), 7);
+    assert_needs(Bug::OneCopyOfCatalogue, || reached(["x"; 4]) == 8);
+}

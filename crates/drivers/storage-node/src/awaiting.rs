@@ -1,0 +1,109 @@
+//! Awaiting a [rebuild](ledger::rebuild) of etcd. The node answers surveys over HTTP, and nothing else, until etcd holds
+//! its cluster.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use ledger::rebuild::{Finding, Overview, Survey};
+use ledger::{ClusterId, Incarnation};
+use metadata::{Endpoints, Location};
+use storage_engine::Surveyed;
+use transport::status::axum::http::StatusCode;
+
+use crate::{Config, Directory, Error};
+
+/// Where a [`Survey`] is posted, as JSON. The [`Finding`] comes back as [`ledger::contents::encode`] lays it out.
+pub const SURVEY_PATH: &str = "/survey";
+/// The answer to a survey that has come too early.
+pub const REPLAYING: &str = "it is replaying its journal";
+const POLL: Duration = Duration::from_millis(100);
+
+/// What answers surveys.
+#[derive(Clone, Default)]
+pub struct Desk(Arc<Mutex<Stage>>);
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    NotAwaiting,
+    Replaying,
+    Empty(Box<Overview>),
+    Open(Box<Surveyed>, Arc<Directory>),
+}
+
+impl Desk {
+    /// Returns once etcd holds the cluster that the directory `belongs_to`.
+    pub async fn await_rebuild(
+        &self,
+        config: &Config,
+        directory: Arc<Directory>,
+        belongs_to: Option<ClusterId>,
+    ) -> Result<(), Error> {
+        let Location::Etcd(urls) = &config.etcd else { return Ok(()) };
+        self.enter(Stage::Replaying);
+        let path = config.data_dir.clone();
+        let etcd =
+            Endpoints::new(urls).await.map_err(|source| Error::Metadata { path: path.clone(), source })?;
+        self.enter(match belongs_to.map(|cluster| config.setup(cluster)) {
+            Some(setup) => {
+                let open = move || {
+                    Surveyed::open(&*directory, setup).map(|node| Stage::Open(node.into(), directory))
+                };
+                let opened = tokio::task::spawn_blocking(open).await.expect("a panic ends the process");
+                opened.map_err(|source| Error::Refused { path, source })?
+            }
+            None => {
+                let incarnation = Incarnation(rand::random());
+                Stage::Empty(
+                    Overview { node: config.name.clone(), incarnation, ..Overview::default() }.into(),
+                )
+            }
+        });
+        tracing::info!(
+            "waiting for `ledgerline cluster rebuild-metadata`, unless etcd holds this node's cluster"
+        );
+        while metadata::rebuild::is_over(&etcd, belongs_to).await != Ok(true) {
+            tokio::time::sleep(POLL).await;
+        }
+        self.enter(Stage::NotAwaiting);
+        Ok(())
+    }
+
+    fn enter(&self, stage: Stage) {
+        *self.0.lock().expect("a panic ends the process") = stage;
+    }
+
+    pub async fn answer(self, question: String) -> Result<Vec<u8>, (StatusCode, String)> {
+        let survey: Survey = transport::json::decode(question)
+            .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+        let answer = move || match &mut *self.0.lock().expect("a panic ends the process") {
+            Stage::NotAwaiting => {
+                Err((StatusCode::CONFLICT, "it awaits no rebuild; restart it with --await-rebuild".into()))
+            }
+            Stage::Replaying => Err((StatusCode::SERVICE_UNAVAILABLE, REPLAYING.into())),
+            Stage::Empty(overview) => Ok(Finding::Overview(overview.clone())),
+            Stage::Open(node, directory) => node
+                .answer(&**directory, survey)
+                .map_err(|error| (StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
+        };
+        let finding = tokio::task::spawn_blocking(answer).await.expect("a panic ends the process")?;
+        Ok(ledger::contents::encode(&finding).bytes.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::contents::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn golden_survey() {
+        let mut golden = golden::Golden::new(formats::NODE_API, "survey");
+        golden.heading("A question to a storage node that awaits a rebuild");
+        golden.json::<Survey>(transport::json::encode, |json| transport::json::decode(json).unwrap());
+        golden.heading("Its answer");
+        golden.binary::<Finding>(|finding| encode(finding).bytes.into(), |bytes| decode(bytes).unwrap());
+        golden.check();
+    }
+}

@@ -1,0 +1,43 @@
+# Rebuilding etcd from the storage nodes
+
+**Verdict.** Every generation begins with its shard's records, and storage nodes copy the rest of etcd to a file. A rebuild only reads the nodes, and leaves each shard's newest generation open for an ordinary takeover. **This stands.**
+
+**The problem.** Messages had three copies, but without etcd none could be read, and a backup was out of date at the next roll.
+
+## The options
+
+All but the chosen ones were rejected by reasoning, and not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A shard's records | Its generation's first ticket. Tickets are confirmed in order, so no new wait is needed. | Nodes that mirror all of etcd: each takeover would wait for their watches. Contents only before the first message: an idle shard's last end could then grow at a rebuild, by an entry that was refused days before. |
+| Trims | A note in the same ledger, confirmed before etcd is asked. A rebuilt record is then exact, so a missing copy can be named, and a freed ledger ID needs no rule of its own. | Holding ledger IDs until contents omit them. |
+| The catalogue | Up to five nodes of a rack follow etcd into a file. An answer waits until two disks, in two racks, have what it wrote or read. | Shard 0's owner copies it into a ledger: no creation is answered while that shard is down, and commands that write etcd need a broker. A watch for each prefix: their order is not defined. |
+| Fencing | A node is surveyed only in a run without etcd, which takes no append and has no reconciler. Before its last write the rebuild checks that no node has restarted. | A survey of serving nodes, which needs a durable pause and a way to end it. |
+| The newest generation | It stays open, on the nodes that have it now. | The command fences, decides and copies: a second copy of recovery. |
+| The lineage | What the contents list, and any number since the last leap. All else on a disk is given up, and so kept. | All tenures in the contents: a takeover would read a list that grows for ever. |
+| A restored etcd | The node sets its copy aside and begins another. A rebuild merges the two. | Refusing all changes, which would end the way through `accept-loss`. |
+
+A rebuild reads a generation's index only if its holders are not its listed seats, or it is striped. So its time follows the number of records, and not the bytes.
+
+## Figures
+
+FIGURES
+
+## What went wrong
+
+- **A roll lost a trim.** New contents listed the trims whose notes the owner had seen confirmed at its last tick. One that was confirmed between that tick and the roll was in neither generation's contents, and a rebuild listed deleted
+  ledgers. The simulator found it in 1,000 seeds, before it landed. The model has no ticks, and could not.
+- The contents have the highest ledger ID, and the writer had just begun to index a vector by it: 137 GB for each shard.
+- The model was written after the rules that it calls, and not before. It found nothing in them.
+
+## What is left
+
+- A rebuild also makes a trim whose note is on one disk. If that disk and etcd are both lost again before any takeover, the ledger is listed once more. The next owner trims it, but the command may first stop over its missing entries.
+- Disks' marks are not copied, so an old copy of a disk beside a lost node goes unnoticed.
+- A node takes a new snapshot of the catalogue at every start, and changes wait for two such snapshots after a power cut.
+- A trimmed generation from before the last cold start, which some disk still has, is kept for good.
+- Each rebuild uses one of about 240 skips of the generations' numbers.
+- A refusal that rests on an unsaved deletion, such as a 404 to a repeated request, does not wait.
+- The simulator's nodes copy the catalogue whole. The watch, the wait before an answer and the merge after a restore are tested on real processes only.
+- `import-shards` stays, since programs may call it.

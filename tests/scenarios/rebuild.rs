@@ -1,0 +1,164 @@
+//! All of etcd is lost under load, and is rebuilt from the storage nodes.
+
+use crate::harness::{Cluster, Load, assert_mentions, eventually, ledgerline};
+
+const SCHEMA: &str = r#"{"type": "STRING", "schema": "", "properties": {}}"#;
+/// Each is made with this request and body, and read back at this path.
+const RECORDS: [(&str, &str, &str); 6] = [
+    ("PUT tenants/fleet", r#"{"adminRoles": ["boss"]}"#, "tenants/fleet"),
+    ("PUT namespaces/fleet/eu", "", "namespaces/fleet"),
+    ("PUT persistent/fleet/eu/trucks/partitions", "3", "persistent/fleet/eu/trucks/partitions"),
+    ("POST namespaces/fleet/eu/messageTTL", "86400", "namespaces/fleet/eu/messageTTL"),
+    ("POST namespaces/fleet/eu/permissions/driver", r#"["produce"]"#, "namespaces/fleet/eu/permissions"),
+    ("POST schemas/fleet/eu/trucks/schema", SCHEMA, "schemas/fleet/eu/trucks/schema"),
+];
+
+fn fill_catalogue(cluster: &Cluster) -> Vec<String> {
+    for (request, body, _) in RECORDS {
+        let answer = cluster.admin(request, body);
+        assert!(answer.status < 300, "{request}: {}", answer.body);
+    }
+    read_catalogue(cluster)
+}
+
+fn read_catalogue(cluster: &Cluster) -> Vec<String> {
+    let read = |(.., path): (&str, &str, &str)| {
+        let answer = cluster.admin(&format!("GET {path}"), "");
+        assert_eq!(answer.status, 200, "{path}: {}", answer.body);
+        answer.body
+    };
+    RECORDS.map(read).into()
+}
+
+/// The manual's steps for separate machines, up to the command. The brokers stop by themselves.
+fn replace_etcd(cluster: &mut Cluster, left: &[&str]) {
+    cluster.kill("meta");
+    cluster.nodes("meta").iter().for_each(|member| cluster.wipe(&member.name));
+    cluster.kill("storage");
+    for node in &mut cluster.manifest.nodes {
+        if left.contains(&node.name.as_str()) && node.command.last().unwrap() != "--await-rebuild" {
+            node.command.push("--await-rebuild".into());
+        }
+    }
+    cluster.launch("meta");
+    for refusal in cluster.await_refusal("broker") {
+        assert_mentions(&refusal, &["cluster rebuild-metadata"]);
+    }
+    for node in left {
+        cluster.launch(node);
+        eventually("it awaits the rebuild", || {
+            cluster.node(node).obstacle().is_some_and(|why| why.contains("rebuild"))
+        });
+    }
+}
+
+fn rebuild(cluster: &Cluster, flags: &str) -> (bool, String) {
+    let urls: Vec<_> =
+        cluster.nodes("storage").iter().map(|node| node.ready_url.replace("/ready", "")).collect();
+    cluster.operate(format!("cluster rebuild-metadata --storage {} {flags}", urls.join(",")).trim_end())
+}
+
+#[track_caller]
+fn assert_says((passed, printed): (bool, String), should_pass: bool, parts: &[&str]) {
+    assert_eq!(passed, should_pass, "{printed}");
+    assert_mentions(&printed, parts);
+}
+
+#[test]
+fn etcd_is_lost_under_load_and_then_again_with_a_whole_rack() {
+    let mut cluster = Cluster::up("--meta 3 --storage 6 --racks 3 --brokers 2 --shards 8");
+    let mut load = Load::start(&cluster);
+    load.advance();
+    let catalogue = fill_catalogue(&cluster);
+
+    let all = ["storage-0", "storage-1", "storage-2", "storage-3", "storage-4", "storage-5"];
+    replace_etcd(&mut cluster, &all);
+    assert_says(rebuild(&cluster, ""), false, &["1 schemas", "nothing was changed"]);
+    assert_says(rebuild(&cluster, "--yes"), true, &["is rebuilt"]);
+    assert_says(rebuild(&cluster, "--yes"), true, &["rebuilt already"]);
+    cluster.await_ready("storage");
+    cluster.start("broker");
+    load.advance();
+    assert_eq!(read_catalogue(&cluster), catalogue);
+
+    replace_etcd(&mut cluster, &["storage-1", "storage-2", "storage-4", "storage-5"]);
+    assert_says(rebuild(&cluster, "--yes"), false, &["also has storage-0, storage-3"]);
+    assert_says(rebuild(&cluster, "--yes --lost storage-0,storage-3"), true, &["without storage-3"]);
+    cluster.start("broker");
+    load.advance();
+    assert_eq!(read_catalogue(&cluster), catalogue);
+    assert!(cluster.with_etcd(async |etcd| metadata::limits::unconfirmed(etcd).await.unwrap().is_empty()));
+    load.finish(&mut cluster);
+}
+
+#[test]
+fn nothing_is_lost_by_first_running_on_an_old_backup() {
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    cluster.produce("topic", &["a"]);
+    cluster.kill_all();
+    let backup = cluster.snapshot("meta-0");
+    cluster.start_all();
+    cluster.produce("topic", &["b", "c"]);
+    assert_eq!(cluster.consume("topic -s billing -n 2"), ["a", "b"]);
+    let catalogue = fill_catalogue(&cluster);
+    cluster.kill_all();
+    cluster.roll_back(&backup);
+    cluster.start_all();
+    assert_eq!(cluster.admin("PUT tenants/later", "{}").status, 204);
+    assert_eq!(cluster.admin("PUT tenants/fleet", "{}").status, 204);
+
+    replace_etcd(&mut cluster, &["storage-0", "storage-1", "storage-2"]);
+    assert_says(
+        rebuild(&cluster, "--yes"),
+        true,
+        &["restored etcd", "tenant/fleet goes back", "until they are confirmed"],
+    );
+    cluster.await_ready("storage");
+    cluster.start("broker");
+    assert_eq!(cluster.consume("topic -s billing -n 1"), ["c"]);
+    assert_eq!(read_catalogue(&cluster), catalogue);
+    assert_eq!(cluster.admin("GET tenants/later", "").status, 200);
+}
+
+#[test]
+fn a_rebuild_without_two_of_three_nodes_names_them_and_stops() {
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    cluster.produce("topic", &["a"]);
+    replace_etcd(&mut cluster, &["storage-2"]);
+    // As a service manager would start it, on the blank cluster.
+    cluster.launch("broker");
+    eventually("it has joined", || cluster.log("broker-0").matches("has joined").count() == 2);
+    assert_eq!(cluster.admin("GET persistent/public/default/topic/partitions", "").status, 503);
+    assert_eq!(cluster.admin("PUT tenants/meanwhile", "{}").status, 503);
+    let outcome = rebuild(&cluster, "--yes --lost storage-0,storage-1");
+    assert_says(outcome, false, &["CANNOT DECIDE: storage-0, storage-1", "nothing was changed"]);
+}
+
+/// Stops the nodes that the command has started, even if the test fails.
+struct Started(std::path::PathBuf);
+
+impl Drop for Started {
+    fn drop(&mut self) {
+        ledgerline().args(["cluster", "down", "--dir"]).arg(&self.0).output().unwrap();
+    }
+}
+
+#[test]
+fn one_command_rebuilds_a_local_cluster_that_has_lost_a_node_too() {
+    let mut cluster = Cluster::up("--meta 3 --storage 3 --brokers 1 --shards 4");
+    cluster.produce("topic", &["a", "b"]);
+    assert_eq!(cluster.consume("topic -s billing -n 1"), ["a"]);
+    assert_mentions(&cluster.operate("cluster verify").1, &["it could be rebuilt"]);
+    assert_says(cluster.operate("cluster rebuild-metadata --yes"), false, &["etcd is running"]);
+    cluster.kill_all();
+    ["meta-0", "meta-1", "meta-2", "storage-1"].iter().for_each(|node| cluster.wipe(node));
+
+    let _started = Started(cluster.dir.clone());
+    assert_says(
+        cluster.operate("cluster rebuild-metadata --yes"),
+        true,
+        &["without storage-1", "is rebuilt"],
+    );
+    cluster.produce("topic", &["c"]);
+    assert_eq!(cluster.consume("topic -s billing -n 2"), ["b", "c"]);
+}
