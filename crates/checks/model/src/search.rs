@@ -72,3 +72,31 @@ impl fmt::Display for Counterexample {
         write!(f, "and now {}", self.violation)
     }
 }
+
+/// Counts the states that can be reached from `start`, or tells a shortest way to one with a `violation`.
+pub(crate) fn shortest_trace<S: Copy + Eq + std::hash::Hash>(
+    start: S,
+    steps: impl Fn(&S, &mut dyn FnMut(S, fmt::Arguments)),
+    violation: impl Fn(&S) -> Option<&'static str>,
+) -> Result<usize, Vec<String>> {
+    let mut reached = IndexMap::<_, usize, FxBuildHasher>::from_iter([(start, 0)]);
+    let mut index = 0;
+    while let Some((&now, _)) = reached.get_index(index) {
+        if let Some(violation) = violation(&now) {
+            let mut trace = vec![format!("and now {violation}")];
+            while index > 0 {
+                let (after, parent) = (reached.keys()[index], reached[index]);
+                let mut found = None;
+                steps(&reached.keys()[parent], &mut |next, words| {
+                    found = found.take().or_else(|| (next == after).then(|| words.to_string()));
+                });
+                trace.insert(0, found.expect("the search took this step"));
+                index = parent;
+            }
+            return Err(trace);
+        }
+        steps(&now, &mut |next, _| _ = reached.entry(next).or_insert(index));
+        index += 1;
+    }
+    Ok(reached.len())
+}

@@ -66,6 +66,11 @@ impl World {
         }
     }
 
+    /// A rebuilt store has none.
+    pub fn forget_leases(&mut self) {
+        self.leases = Leases::default();
+    }
+
     pub fn retire(&mut self, broker: usize) -> Option<()> {
         self.brokers[broker].record.as_mut()?.leaving = true;
         self.announce(Host::Broker(broker));
@@ -93,6 +98,9 @@ impl World {
                 _ if is_awake && is_in_touch => self.announce(host),
                 Some((renewed, _)) if now - *renewed > self.scenario.lease => self.expire_lease(host),
                 _ => {}
+            }
+            if let (Host::Storage(node), true) = (host, is_awake && is_in_touch) {
+                self.keep_catalogue(node);
             }
             if is_awake && is_in_touch && self.has_finished_leaving(host) {
                 self.crash(host, false);

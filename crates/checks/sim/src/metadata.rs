@@ -50,6 +50,8 @@ pub struct Question {
     is_awaited: bool,
     was_sent_before_restore: bool,
     was_held_up_before_restore: bool,
+    /// How often the store had been rebuilt when it was sent.
+    rebuilds: usize,
 }
 
 impl Question {
@@ -104,6 +106,7 @@ pub fn ask(env: &mut Env, caller: Caller, inquiry: Inquiry) {
         is_awaited: true,
         was_sent_before_restore: !env.checker.has_restored(),
         was_held_up_before_restore: false,
+        rebuilds: env.checker.rebuilds(),
     };
     env.agenda.after(latency, Event::Question(Box::new(question)));
 }
@@ -140,6 +143,9 @@ impl Metadata {
 
     pub fn on_question(&mut self, env: &mut Env, mut question: Box<Question>) -> Option<Rewritten> {
         let (caller, host) = (question.caller, question.caller.address.host);
+        if question.rebuilds < env.checker.rebuilds() || env.checker.predates_rebuild(caller.incarnation) {
+            return None;
+        }
         let is_rewrite = matches!(question.inquiry, Inquiry::Storage(reconcile::Question::Rewrite { .. }));
         if is_rewrite && question.is_ended_by_restore(env) {
             return None;

@@ -102,6 +102,8 @@ impl Run {
             // Alone it would have nothing to lose, so it keeps the seed's other faults.
             scenario = Scenario::draw_restored(&mut dice.fork());
             scenario.script = self.script.or(scenario.script);
+        } else if self.faults == Some(&[Fault::LoseMetadata]) {
+            scenario = Scenario::draw_rebuilt(&mut dice.fork());
         } else if let Some(faults) = self.faults {
             // A time to live can be checked only by true clocks.
             scenario.retention.take_if(|_| faults.contains(&Fault::JumpClock));

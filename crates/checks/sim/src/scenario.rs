@@ -76,6 +76,10 @@ impl Scenario {
         Self::draw_checkable(dice).into_restored(dice)
     }
 
+    pub fn draw_rebuilt(dice: &mut Dice) -> Self {
+        Self::draw_checkable(dice).into_rebuilt()
+    }
+
     fn draw_checkable(dice: &mut Dice) -> Self {
         let mut usual = Self::draw_usual(dice);
         // Only then can the checker tell what has expired.
@@ -93,6 +97,7 @@ impl Scenario {
             3..7 => usual.into_doomed(),
             7..11 => usual.into_turnover(dice),
             11..19 => usual.into_restored(dice),
+            19..27 => usual.into_rebuilt(),
             _ => usual,
         };
         scenario.is_crowded = scenario.drill.is_none() && dice.chance(0.07);
@@ -206,6 +211,19 @@ impl Scenario {
         }
     }
 
+    pub fn loses_metadata(&self) -> bool {
+        self.faults.contains(&Fault::LoseMetadata)
+    }
+
+    fn into_rebuilt(mut self) -> Self {
+        // These reach the store without a process that the rebuild would end.
+        self.faults
+            .retain(|fault| !matches!(fault, Fault::CopyMetadata | Fault::ChangeLimits | Fault::ChangeTopic));
+        self.faults.extend([Fault::DrainStorage, Fault::KillBroker]);
+        self.faults.extend(vec![Fault::LoseMetadata; self.faults.len() / 6 + 1]);
+        Self { strikes: self.strikes.max(6), ..self }
+    }
+
     fn into_doomed(mut self) -> Self {
         self.faults.retain(|fault| !fault.destroys_data());
         Self { is_doomed: true, retention: None, ..self }
@@ -257,7 +275,10 @@ impl Scenario {
             duration: if is_long { dice.millis(8_000..=40_000) } else { dice.millis(500..=6_000) },
             strikes: dice.scale(if is_long { 8..=60 } else { 2..=16 }) as u32,
             faults: Fault::iter()
-                .filter(|&fault| fault != Fault::RestoreMetadata && dice.chance(share_of_faults))
+                .filter(|&fault| {
+                    !matches!(fault, Fault::RestoreMetadata | Fault::LoseMetadata)
+                        && dice.chance(share_of_faults)
+                })
                 .collect(),
             drill: None,
             script: None,

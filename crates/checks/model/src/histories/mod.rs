@@ -10,11 +10,10 @@ mod rules;
 mod state;
 mod steps;
 
-use indexmap::IndexMap;
 use probe::Bug;
-use rustc_hash::FxBuildHasher;
 
 use self::steps::World;
+use crate::search::shortest_trace;
 
 /// The size of a check, and what may happen in it.
 #[derive(Clone, Copy, Debug)]
@@ -75,30 +74,12 @@ impl Shape {
 /// Visits every reachable state, breadth first, and counts them. An error is a shortest trace that breaks the rule.
 pub fn check(shape: Shape, bug: Option<Bug>) -> Result<usize, Vec<String>> {
     probe::plant(bug);
-    let outcome = search(&World::new(shape));
+    let world = World::new(shape);
+    let outcome = shortest_trace(
+        world.start(),
+        |now, visit| world.steps(now, &mut |next, words| visit(next, words)),
+        |now| now.violation(),
+    );
     probe::plant(None);
     outcome
-}
-
-fn search(world: &World) -> Result<usize, Vec<String>> {
-    let mut reached = IndexMap::<_, usize, FxBuildHasher>::from_iter([(world.start(), 0)]);
-    let mut index = 0;
-    while let Some((&now, _)) = reached.get_index(index) {
-        if let Some(violation) = now.violation() {
-            let mut trace = vec![format!("and now {violation}")];
-            while index > 0 {
-                let (after, parent) = (reached.keys()[index], reached[index]);
-                let mut found = None;
-                world.steps(&reached.keys()[parent], &mut |next, words| {
-                    found = found.take().or_else(|| (next == after).then(|| words.to_string()));
-                });
-                trace.insert(0, found.expect("the search took this step"));
-                index = parent;
-            }
-            return Err(trace);
-        }
-        world.steps(&now, &mut |next, _| _ = reached.entry(next).or_insert(index));
-        index += 1;
-    }
-    Ok(reached.len())
 }

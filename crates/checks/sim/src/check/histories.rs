@@ -61,7 +61,7 @@ struct Opening {
 
 impl Histories {
     pub fn new(scenario: &Scenario) -> Self {
-        Self { is_needed: scenario.restores_metadata(), ..Self::default() }
+        Self { is_needed: scenario.restores_metadata() || scenario.loses_metadata(), ..Self::default() }
     }
 
     pub fn has_strayed(&self, shard: ShardId) -> bool {
@@ -130,6 +130,15 @@ impl Checker {
                 self.forget_topic(topic);
             } else {
                 probe::reached("restore: a topic has lost no generation");
+            }
+        }
+    }
+
+    pub(super) fn stray(&mut self, shard: ShardId) {
+        self.histories.strayed.insert(shard);
+        for topic in 0..self.topics.len() {
+            if self.topics[topic].shard == shard {
+                self.forget_topic(topic);
             }
         }
     }
@@ -236,7 +245,7 @@ impl Checker {
     }
 
     pub fn is_cut_short(&self, key: Key) -> bool {
-        self.histories.cut_short.contains(&key)
+        self.histories.cut_short.contains(&key) || self.rebuilds.left_aside.contains(&key)
     }
 
     pub(super) fn note_opening(&mut self, swap: &Swap) {

@@ -97,6 +97,13 @@ impl Ledgers {
         self.reigns = reigns;
     }
 
+    /// A rebuilt store has the shard's generations up to `open`, which this returns.
+    pub fn cut_back(&mut self, shard: ShardId, open: Option<Key>) -> Vec<Key> {
+        let reigns = self.reigns.entry(shard).or_default();
+        reigns.retain(|reign| open.is_some_and(|open| reign.generation <= open.generation));
+        reigns.iter().map(|reign| Key { shard, generation: reign.generation, tenure: reign.tenure }).collect()
+    }
+
     /// Whether the generation is part of the history that the store now has.
     pub fn has_opened(&self, key: Key) -> bool {
         self.reign(key.shard, key.generation).is_some_and(|reign| reign.tenure == key.tenure)

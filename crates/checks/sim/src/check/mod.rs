@@ -12,6 +12,7 @@ mod histories;
 mod ids;
 mod label;
 mod ledgers;
+mod rebuilds;
 mod records;
 mod requests;
 mod rivals;
@@ -94,6 +95,7 @@ pub struct Checker {
     has_true_clocks: bool,
     ledgers: Ledgers,
     histories: Histories,
+    rebuilds: rebuilds::Rebuilds,
     topics: Vec<Topic>,
     subscriptions: BTreeMap<(usize, String), Subscription>,
     asked: BTreeMap<(Socket, u64), (Step, Asked)>,
@@ -139,6 +141,7 @@ impl Checker {
             limits_hold_from: 0,
             has_true_clocks: scenario.has_true_clocks(),
             histories: Histories::new(scenario),
+            rebuilds: Default::default(),
             rivals: Rivals::default(),
             named: FxHashMap::default(),
             fences: BTreeMap::new(),

@@ -9,6 +9,7 @@ mod bad_disk;
 mod drain;
 mod plot;
 mod racks;
+mod rebuild;
 mod restore;
 mod supervisor;
 
@@ -75,6 +76,8 @@ pub enum Fault {
     CopyMetadata,
     /// The store is backed up, and when the other faults end the backup is put in its place.
     RestoreMetadata,
+    /// The store is lost for good, perhaps with a storage node, and is rebuilt a little later.
+    LoseMetadata,
     JumpClock,
     /// An operator unloads, inspects, limits or terminates a topic, or moves a cursor.
     Meddle,
@@ -113,6 +116,7 @@ pub enum Act {
     /// etcd's supervisors begin a roll call, or vouch for its new term.
     Supervise,
     BackUpMetadata,
+    RebuildMetadata,
     /// The nodes that are to miss the history which a restore will lose go down.
     Sleep,
     EndRehearsal,
@@ -142,6 +146,7 @@ pub struct Nemesis {
     /// So many more disks go bad, each as soon as the budget allows.
     spoil_in_turn: u32,
     backup: Option<restore::Backup>,
+    rebuilding: rebuild::Rebuilding,
     /// The storage nodes that do not start until the backup has been taken.
     pub unbuilt: Vec<Host>,
     /// The metadata has been restored, and the operator has not looked at the alerts yet.
@@ -178,6 +183,7 @@ impl Nemesis {
             spoiled: Vec::new(),
             spoil_in_turn: 0,
             backup: None,
+            rebuilding: Default::default(),
             unbuilt: Vec::new(),
             is_restoring: false,
         }
@@ -304,6 +310,7 @@ impl World {
             Fault::CopyMetadata => self.rehearse(broker)?,
             Fault::RestoreMetadata if self.scenario.script.is_some() => return None,
             Fault::RestoreMetadata => self.back_up_metadata(),
+            Fault::LoseMetadata => self.lose_metadata(node)?,
             Fault::SpoilDisksInTurn => self.spoil_in_turn(node)?,
             Fault::ChangeLimits => self.change_limits()?,
             Fault::ChangeTopic => self.change_topic(broker)?,
@@ -340,6 +347,8 @@ impl World {
             Act::CutOff(host) => self.env.network.cut(Cut { from: vec![host], to: vec![Host::Metadata] }),
             Act::Resume(host) => self.resume(host),
             Act::Mend(cut) => self.env.network.mend(&mut self.env.agenda, &cut),
+            Act::RebuildMetadata => self.rebuild_metadata(),
+            Act::MetadataReturns | Act::Supervise if self.nemesis.rebuilding.saved.is_some() => {}
             Act::MetadataReturns => self.env.network.plug_in(&mut self.env.agenda, Host::Metadata),
             Act::Supervise => self.supervise(),
             Act::Sleep => self.send_to_sleep(),

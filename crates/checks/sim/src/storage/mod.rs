@@ -14,6 +14,7 @@ use ledger::{ClusterId, DiskId, Incarnation, Key, Presence, Ranges, Seat, Storag
 use storage_engine::reconciler::{Input, Progress};
 use storage_engine::{
     ConnectionId, Done, Job, Maintenance, MaintenanceId, MaintenanceResult, Node, OpenError, Output, Setup,
+    catalogue_file,
 };
 
 pub use self::inspection::Inspection;
@@ -181,6 +182,18 @@ impl Storage {
             self.disk.platter().lose_power(&mut self.dice);
             self.report_synced(env);
         }
+    }
+
+    /// Writes a new copy of the catalogue. Returns false if the disk has no room.
+    pub fn save_catalogue(
+        &mut self,
+        env: &mut Env,
+        whole: &ledger::catalogue_copy::Addition,
+    ) -> Result<bool, DiskFailed> {
+        let disk = &self.disk;
+        let saved = catalogue_file::Writer::begin(disk)
+            .and_then(|mut writer| Ok(writer.add(disk, whole)? && writer.save(disk)?));
+        self.after_disk_work(env, saved)
     }
 
     pub fn back_up(&mut self) {

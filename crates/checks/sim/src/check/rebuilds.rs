@@ -1,0 +1,105 @@
+//! The checks on a rebuilt metadata store. Every other check then goes on as if the store had never been lost.
+//!
+//! The exception is a shard whose newest generations had shown nothing, and are given up. Its end is decided again, and
+//! may take in entries that were never confirmed, so it counts as [strayed](super::histories).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::meta::Trim;
+use ledger::rebuild::RebuiltShard;
+use ledger::{Extent, Incarnation, Key, LedgerId, ShardId};
+
+use super::{Checker, ensure};
+
+#[derive(Default)]
+pub(super) struct Rebuilds {
+    count: usize,
+    old_brokers: BTreeSet<Incarnation>,
+    /// Generations that a rebuilt lineage leaves out. A node that has one keeps it.
+    pub left_aside: BTreeSet<Key>,
+    /// What a rebuild has trimmed by a note that may not have been confirmed, under the open generation that had it. If
+    /// that note's disk goes too, a second rebuild before any takeover lists the ledger again, and the next owner trims it.
+    trimmed_early: BTreeMap<(Key, Key, LedgerId), Extent>,
+}
+
+impl Checker {
+    pub fn rebuilds(&self) -> usize {
+        self.rebuilds.count
+    }
+
+    /// Whether the process has known a store that is lost. Its client would refuse the rebuilt one.
+    pub fn predates_rebuild(&self, process: Incarnation) -> bool {
+        self.rebuilds.old_brokers.contains(&process)
+    }
+
+    pub fn on_rebuild(
+        &mut self,
+        shards: &BTreeMap<ShardId, RebuiltShard>,
+        old_brokers: impl Iterator<Item = Incarnation>,
+    ) {
+        self.rebuilds.count += 1;
+        self.rebuilds.old_brokers.extend(old_brokers);
+        for shard in Vec::from_iter(self.ledgers.reigns().keys().copied()) {
+            let rebuilt = shards.get(&shard);
+            let open = rebuilt.and_then(|rebuilt| Some(rebuilt.record.open.as_ref()?.key(shard)));
+            let closed = rebuilt.iter().flat_map(|rebuilt| &rebuilt.closed);
+            let closed: BTreeMap<_, _> = closed.map(|closed| (closed.key(shard), closed.clone())).collect();
+            if open == Some(self.open_generation(shard)) {
+                probe::reached("rebuild: a shard has all its generations");
+                self.check_rebuilt_ends(shard, &closed);
+            } else {
+                probe::reached("rebuild: a shard's newest generation is given up");
+                self.stray(shard);
+            }
+            for key in self.ledgers.cut_back(shard, open) {
+                let last = rebuilt.and_then(|rebuilt| rebuilt.lineage.get(&key.tenure));
+                if open.is_none_or(|open| open.tenure != key.tenure)
+                    && last.is_none_or(|&last| last < key.generation)
+                {
+                    self.rebuilds.left_aside.insert(key);
+                } else {
+                    self.rebuilds.left_aside.remove(&key);
+                }
+            }
+            let missed = self.missed_generation(shard);
+            ensure!(
+                missed.is_none(),
+                NeverLost,
+                "the rebuild gives up {missed:?}, of which clients were told"
+            );
+            self.closed.retain(|key, _| key.shard != shard);
+            self.closed.extend(closed);
+        }
+    }
+
+    /// The records are the lost ones, less any trims that were about to be made.
+    fn check_rebuilt_ends(&mut self, shard: ShardId, rebuilt: &BTreeMap<Key, ledger::ClosedGeneration>) {
+        let open = self.open_generation(shard);
+        for (key, closed) in rebuilt {
+            for (ledger, extent) in &closed.ledgers {
+                let before = self.closed.get(key).and_then(|closed| closed.ledgers.get(ledger));
+                let before = before.or(self.rebuilds.trimmed_early.get(&(open, *key, *ledger)));
+                ensure!(
+                    before == Some(extent),
+                    RightAnswer,
+                    "ledger {ledger} of {key} was {before:?}, and is rebuilt as {extent:?}"
+                );
+            }
+        }
+        for (key, closed) in self.closed.clone().into_iter().filter(|(key, _)| key.shard == shard) {
+            let is_gone =
+                |ledger: &_| rebuilt.get(&key).is_none_or(|closed| !closed.ledgers.contains_key(ledger));
+            let ledgers: Vec<_> = closed.ledgers.keys().copied().filter(is_gone).collect();
+            self.rebuilds
+                .trimmed_early
+                .extend(ledgers.iter().map(|&ledger| ((open, key, ledger), closed.ledgers[&ledger])));
+            self.on_trim(&Trim {
+                shard,
+                epoch: Default::default(),
+                open,
+                generation: key.generation,
+                ledgers,
+            });
+        }
+    }
+}
