@@ -134,6 +134,21 @@ fn a_rebuild_without_two_of_three_nodes_names_them_and_stops() {
     assert_says(outcome, false, &["CANNOT DECIDE: storage-0, storage-1", "nothing was changed"]);
 }
 
+#[test]
+#[should_panic(expected = "the blank cluster is served")]
+fn known_issue_a_restarted_broker_does_not_serve_a_blank_cluster_in_the_place_of_its_own() {
+    let mut cluster = Cluster::up("--meta 1 --storage 6 --racks 3 --brokers 1 --shards 1");
+    cluster.produce("topic", &["a"]);
+    cluster.kill_all();
+    for node in ["meta-0", "storage-0", "storage-3"] {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    cluster.start("broker");
+    cluster.produce("topic", &["b"]);
+    assert_eq!(cluster.consume("topic -n 1"), ["a"], "the blank cluster is served");
+}
+
 /// Stops the nodes that the command has started, even if the test fails.
 struct Started(std::path::PathBuf);
 
