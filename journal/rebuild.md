@@ -30,15 +30,16 @@ FIGURES
   ledgers. The simulator found it in 1,000 seeds, before it landed. The model has no ticks, and could not.
 - The simulator also found a lost node without a record, for which recoveries waited for ever; a copy that was left unseated because one seat had everything; and limits that were suspended for a roll call that no copy knew.
 - Its budget of one bad disk at first ended when that disk's node had caught up. After a rebuild other nodes may have its seats, and five seeds in 20,000 spoiled a second disk before they had copied them. The budget, and the manual, now wait for all nodes.
-- Merging after a restore at first let the later change win. A tester showed a revoked right come back with another grant, which had been added to the backup's record. The earlier record now wins, and is named.
+- Members on empty directories make a blank cluster, and a broker forgot its own when it was restarted. With two empty nodes a tester got 15 receipts from that cluster, one under an ID of the real one. A broker now notes in the
+  blank store which cluster it has lost, before it stops, and nobody joins past that note. It answers nothing without a storage node, either.
+- Merging after a restore at first let the later change win. A tester showed a revoked right come back with another grant, which had been added to the backup's record. Nodes now keep the store as they found it restored too, so the merge is three-way. Where both sides changed a record the earlier wins, and is named. Its fields are not merged.
 - The contents have the highest ledger ID, and the writer had just begun to index a vector by it: 137 GB for each shard.
 - The model was written after the rules that it calls, and not before. It found nothing in them.
 
 ## What is left
 
 - A rebuild also makes a trim whose note is on one disk. If that disk and etcd are both lost again before any takeover, the ledger is listed once more. The next owner trims it, but the command may first stop over its missing entries.
-- Members on empty directories make a blank cluster, and a broker forgets its own when it restarts. It answers no question while there is no storage node. But two empty nodes make that cluster work: a tester got 15 receipts from it, one under an
-  ID of the real cluster. The manual's order avoids this. A broker should be told its cluster's ID, or keep running until that cluster is back.
+- If no broker runs when the members start empty, nobody leaves that note, and two empty storage nodes still make the blank cluster work. Only a cluster's ID in the brokers' settings could tell it from a new one.
 - A rebuild gives a lost node's seat to any node that has a part of it. With a further bad disk, a recovery may then miss a loss that it would have named.
 - Disks' marks are not copied, so an old copy of a disk beside a lost node goes unnoticed.
 - A node takes a new snapshot of the catalogue at every start, and changes wait for two such snapshots after a power cut.

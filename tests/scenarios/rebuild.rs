@@ -94,6 +94,7 @@ fn etcd_is_lost_under_load_and_then_again_with_a_whole_rack() {
 #[test]
 fn nothing_is_lost_by_first_running_on_an_old_backup() {
     let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    assert_eq!(cluster.admin("PUT tenants/earlier", "{}").status, 204);
     cluster.produce("topic", &["a"]);
     cluster.kill_all();
     let backup = cluster.snapshot("meta-0");
@@ -106,6 +107,9 @@ fn nothing_is_lost_by_first_running_on_an_old_backup() {
     cluster.start_all();
     assert_eq!(cluster.admin("PUT tenants/later", "{}").status, 204);
     assert_eq!(cluster.admin("PUT tenants/fleet", "{}").status, 204);
+    assert_eq!(cluster.admin("DELETE tenants/earlier", "").status, 204);
+    cluster.restart("storage");
+    assert_eq!(cluster.admin("PUT tenants/last", "{}").status, 204);
 
     replace_etcd(&mut cluster, &["storage-0", "storage-1", "storage-2"]);
     assert_says(
@@ -118,6 +122,7 @@ fn nothing_is_lost_by_first_running_on_an_old_backup() {
     assert_eq!(cluster.consume("topic -s billing -n 1"), ["c"]);
     assert_eq!(read_catalogue(&cluster), catalogue);
     assert_eq!(cluster.admin("GET tenants/later", "").status, 200);
+    assert_eq!(cluster.admin("GET tenants/earlier", "").status, 404);
 }
 
 #[test]
@@ -125,15 +130,39 @@ fn a_rebuild_without_two_of_three_nodes_names_them_and_stops() {
     let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
     cluster.produce("topic", &["a"]);
     replace_etcd(&mut cluster, &["storage-2"]);
-    // As a service manager would start it, on the blank cluster.
-    cluster.launch("broker");
-    eventually("it has joined", || cluster.log("broker-0").matches("has joined").count() == 2);
-    assert_eq!(cluster.admin("GET persistent/public/default/topic/partitions", "").status, 503);
-    assert_eq!(cluster.admin("PUT tenants/meanwhile", "{}").status, 503);
     let outcome = rebuild(&cluster, "--yes --lost storage-0,storage-1");
     assert_says(outcome, false, &["CANNOT DECIDE: storage-0, storage-1", "nothing was changed"]);
 }
 
+#[test]
+fn a_broker_and_empty_nodes_that_are_restarted_too_early_wait_for_the_rebuild() {
+    let mut cluster = Cluster::up("--meta 1 --storage 6 --racks 3 --brokers 1 --shards 1");
+    cluster.produce("topic", &["a"]);
+    replace_etcd(&mut cluster, &["storage-1", "storage-2", "storage-4", "storage-5"]);
+    cluster.wipe("storage-0");
+    cluster.wipe("storage-3");
+    for node in ["storage-0", "storage-3", "broker-0"] {
+        cluster.launch(node);
+        cluster.await_log(node, &["it has lost cluster"]);
+    }
+    assert_says(rebuild(&cluster, "--yes --lost storage-0,storage-3"), true, &["is rebuilt"]);
+    cluster.await_ready("storage");
+    cluster.await_ready("broker");
+    cluster.produce("topic", &["b"]);
+    assert_eq!(cluster.consume("topic -n 2"), ["a", "b"]);
+}
+
+#[test]
+fn a_cluster_without_a_storage_node_denies_no_topic_and_takes_no_change() {
+    let mut cluster = Cluster::init("--meta 1 --storage 3 --brokers 1 --shards 1");
+    cluster.start("meta");
+    cluster.launch("broker");
+    cluster.await_log("broker-0", &["has joined"]);
+    assert_eq!(cluster.admin("GET persistent/public/default/topic/partitions", "").status, 503);
+    assert_eq!(cluster.admin("PUT tenants/meanwhile", "{}").status, 503);
+}
+
+/// No process that knew the lost cluster runs when etcd comes back, so none can leave a note.
 #[test]
 #[should_panic(expected = "the blank cluster is served")]
 fn known_issue_a_restarted_broker_does_not_serve_a_blank_cluster_in_the_place_of_its_own() {

@@ -23,6 +23,8 @@ use crate::{Access, Disk, Fatal, Result};
 pub const CURRENT: &str = "catalogue";
 /// The copy that was current when the store was found to have been restored.
 pub const SET_ASIDE: &str = "catalogue.before-restore";
+/// The restored store as it was first found, by which a rebuild tells what was changed before and after.
+pub const AS_RESTORED: &str = "catalogue.as-restored";
 const DRAFT: &str = "catalogue.new";
 const HEADER_BYTES: usize = 12;
 
@@ -58,7 +60,8 @@ impl Writer {
         self.save_as(disk, CURRENT)
     }
 
-    fn save_as(&mut self, disk: &dyn Disk, file: &'static str) -> Result<bool> {
+    /// The same, under any of the names.
+    pub fn save_as(&mut self, disk: &dyn Disk, file: &'static str) -> Result<bool> {
         disk.sync(self.file).or_fatal(self.file)?;
         if self.file != file {
             if !fitted(disk.rename(self.file, file).or_full(file))? {
@@ -190,7 +193,9 @@ mod tests {
     #[test]
     fn golden_catalogue_copy() {
         let mut golden = golden::Golden::new(formats::METADATA, "catalogue-copy");
-        golden.heading(&format!("A frame of a storage node's files `{CURRENT}` and `{SET_ASIDE}`"));
+        golden.heading(&format!(
+            "A frame of a storage node's files `{CURRENT}`, `{SET_ASIDE}` and `{AS_RESTORED}`"
+        ));
         golden.binary::<Addition>(encode, |frame| contents::decode(&frame[HEADER_BYTES..]).unwrap());
         golden.check();
     }

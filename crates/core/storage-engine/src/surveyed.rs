@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 
 use ledger::protocol::{Class, Hello, Read, ReadId, Reply, Request, Span, VERSION};
-use ledger::rebuild::{Finding, Holding, Overview, Survey};
+use ledger::rebuild::{Edition, Finding, Holding, Overview, Survey};
 use ledger::{Key, LedgerId, Time};
 
-use crate::catalogue_file::{self, CURRENT, SET_ASIDE};
+use crate::catalogue_file::{self, AS_RESTORED, CURRENT, SET_ASIDE};
 use crate::{
     ConnectionId, Disk, Maintenance, MaintenanceId, MaintenanceResult, Node, OpenError, Output, Result, Setup,
 };
@@ -54,10 +54,14 @@ impl Surveyed {
     pub fn answer(&mut self, disk: &dyn Disk, survey: Survey) -> Result<Finding> {
         Ok(match survey {
             Survey::Overview => Finding::Overview(self.overview.clone().into()),
-            Survey::Catalogue { is_set_aside } => Finding::Catalogue(catalogue_file::read(
-                disk,
-                if is_set_aside { SET_ASIDE } else { CURRENT },
-            )?),
+            Survey::Catalogue(edition) => {
+                let file = match edition {
+                    Edition::Current => CURRENT,
+                    Edition::SetAside => SET_ASIDE,
+                    Edition::AsRestored => AS_RESTORED,
+                };
+                Finding::Catalogue(catalogue_file::read(disk, file)?)
+            }
             Survey::Generations(keys) => {
                 Finding::Holdings(keys.into_iter().map(|key| self.holding(disk, key)).collect::<Result<_>>()?)
             }

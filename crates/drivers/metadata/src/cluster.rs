@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{BrokerRecord, ClusterSettings, DiskId, NodeName, Revision, StorageRecord, StorageState};
+use ledger::{
+    BrokerRecord, ClusterId, ClusterSettings, DiskId, NodeName, Revision, StorageRecord, StorageState,
+};
 use records::Retention;
 
 use crate::kv::{Op, Store, Txn, revision_of};
-use crate::{Error, checksum, in_force, key, limits, roll_call};
+use crate::{Error, checksum, in_force, key, limits, lineage, roll_call};
 
 /// Writes a new cluster's settings, unless it has some. Returns those in force.
 pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
@@ -20,6 +22,27 @@ pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<Clu
     let found = outcome.record(outcome.reads.len() - 1)?;
     in_force::check(store).await?;
     Ok(found.expect("written now or before").value)
+}
+
+/// Notes that the store has lost the cluster `ours`, unless another is in use there. Members on empty directories make a
+/// blank cluster, which a restarted broker would otherwise serve to the clients of the lost one.
+pub(crate) async fn note_predecessor(store: &impl Store, ours: ClusterId) -> Result<(), Error> {
+    if lineage::newest(store).await?.is_empty() {
+        store.transact(Txn::of([Op::put(key::PREDECESSOR.into(), &ours)])).await?;
+    }
+    Ok(())
+}
+
+/// Has no answer while the cluster `found` only stands in for one that is to be rebuilt.
+pub(crate) async fn check_predecessor(store: &impl Store, found: ClusterId) -> Result<(), Error> {
+    match store.get::<ClusterId>(key::PREDECESSOR.into()).await? {
+        Some(lost) if lost.value != found => Err(Error::Unknown(format!(
+            "it has lost cluster {}; see `ledgerline cluster rebuild-metadata`, or to begin a new cluster, stop every \
+             node and empty the members' directories again",
+            lost.value
+        ))),
+        Some(_) | None => Ok(()),
+    }
 }
 
 /// Announces a started storage node, and returns its record, of which [part](StorageRecord::restarted_as) is not the

@@ -81,6 +81,9 @@ pub const CATALOGUE_TOUCHED: &str = "/ledgerline/catalogue-touched";
 /// The roll call with which the store was last rebuilt, or none. It is absent if the cluster is older than contents.
 pub const REBUILT: &str = "/ledgerline/rebuilt";
 
+/// The cluster that this etcd held before it was emptied, as a process that ran at the time has noted.
+pub const PREDECESSOR: &str = "/ledgerline/predecessor";
+
 /// What clients and administrators change. Storage nodes copy it, and a rebuild writes it back as it was.
 pub(crate) const CATALOGUE: &[&str] = &[
     RETENTION,

@@ -67,4 +67,5 @@ records! {
     "checksum" => crate::checksum::Checksum,
     "catalogue-saved" => ledger::catalogue_copy::Saved,
     "rebuilt" => ledger::RollCallId,
+    "predecessor" => ledger::ClusterId,
 }

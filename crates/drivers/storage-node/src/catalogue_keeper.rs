@@ -11,7 +11,7 @@ use ledger::catalogue_copy::{Addition, Saved, Version, Write, is_keeper};
 use ledger::{Holder, Revision};
 use metadata::copy::{self, Snapshot};
 use metadata::{Client, roll_call};
-use storage_engine::catalogue_file::{self, CURRENT, SET_ASIDE, Writer};
+use storage_engine::catalogue_file::{self, AS_RESTORED, CURRENT, SET_ASIDE, Writer};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
@@ -87,11 +87,7 @@ impl Keeper {
     async fn keep_one_copy(&self) -> Result<Infallible, Break> {
         let revision = self.etcd.revision().await?;
         let start = Version { roll_call: self.check_store().await?, revision };
-        let mut writer = Writer::begin(&*self.directory)?;
-        let mut snapshot = Snapshot::default();
-        while let Some(page) = snapshot.next(&self.etcd).await? {
-            fits(writer.add(&*self.directory, &Addition::Page(page))?)?;
-        }
+        let writer = self.write_snapshot().await?;
         let whole_at = self.etcd.revision().await?;
         let (sender, queue) = mpsc::channel(QUEUE_MAX);
         let mut is_whole = false;
@@ -113,6 +109,15 @@ impl Keeper {
         }
     }
 
+    async fn write_snapshot(&self) -> Result<Writer, Break> {
+        let mut writer = Writer::begin(&*self.directory)?;
+        let mut snapshot = Snapshot::default();
+        while let Some(page) = snapshot.next(&self.etcd).await? {
+            fits(writer.add(&*self.directory, &Addition::Page(page))?)?;
+        }
+        Ok(writer)
+    }
+
     /// Sets the last copy aside if the store has lost some of it. Returns the store's roll call.
     async fn check_store(&self) -> Result<ledger::RollCallId, Break> {
         let disk = &*self.directory;
@@ -127,6 +132,7 @@ impl Keeper {
             tracing::error!(
                 "etcd has lost writes that this node has a copy of; see `ledgerline cluster rebuild-metadata`"
             );
+            fits(self.write_snapshot().await?.save_as(disk, AS_RESTORED)?)?;
             let earlier = catalogue_file::summary(disk, SET_ASIDE)?;
             let revision_of = |version: Option<Version>| version.map(|version| version.revision);
             if revision_of(earlier.version) < revision_of(summary.version)

@@ -15,12 +15,20 @@ pub enum Survey {
     /// Answered with [`Finding::Overview`].
     Overview,
     /// Answered with [`Finding::Catalogue`].
-    Catalogue {
-        /// Asks for the copy that the node set aside when it met a restored store.
-        is_set_aside: bool,
-    },
+    Catalogue(Edition),
     /// Answered with [`Finding::Holdings`], one for each.
     Generations(Vec<Key>),
+}
+
+/// One of a node's copies of the catalogue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edition {
+    /// The one that it has kept up to date.
+    Current,
+    /// The one that it set aside when it met a restored store.
+    SetAside,
+    /// That store, as it was then.
+    AsRestored,
 }
 
 /// The answer to a [`Survey`].

@@ -3,6 +3,7 @@
 //! [`plan()`] only asks, and [`Plan::write`] only writes. The cluster's record goes last, so no node uses a store that
 //! is half written, and a rebuild that was interrupted is simply made again.
 
+mod catalogue;
 mod plan;
 mod surveyor;
 mod write;

@@ -2,18 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::catalogue_copy::{Catalogue, Summary, Write};
+use ledger::catalogue_copy::Catalogue;
 use ledger::rebuild::{Attendance, Doubt, Finding, Overview, RebuiltShard, ShardSurvey, Survey};
 use ledger::roll_call::RollCall;
-use ledger::{ClusterSettings, NodeName, Replication, Revision, RollCallId, ShardId, StorageRecord};
+use ledger::{ClusterSettings, NodeName, Replication, RollCallId, ShardId, StorageRecord};
 
-use super::{Failure, Surveyor};
+use super::catalogue;
+use super::surveyor::{Failure, Surveyor, wrong_answer};
 use crate::{copy, key};
 
 /// The most generations in one question.
 const KEYS_MAX: usize = 512;
-/// A restored store's members write about this often before its roll call begins, so the backup is that much older.
-const STARTING_WRITES_MAX: u64 = 8;
 
 /// All that a rebuild will write.
 pub struct Plan {
@@ -38,7 +37,7 @@ pub async fn plan(
     random: u32,
 ) -> Result<Plan, Failure> {
     check_names(&overviews)?;
-    let (catalogue, undone) = newest_catalogue(surveyor, &overviews).await?;
+    let (catalogue, undone) = catalogue::newest(surveyor, &overviews).await?;
     let (is_merged, undone) = (undone.is_some(), undone.unwrap_or_default());
     let settings: ClusterSettings = copy::record(&catalogue, key::CLUSTER)?.ok_or(Failure::NoCatalogue)?;
     let attendance = take_attendance(&catalogue, &overviews, lost, settings.replication)?;
@@ -108,75 +107,6 @@ fn take_attendance(
     if attendance.unheard.is_empty() { Ok(attendance) } else { Err(Failure::Unheard(attendance.unheard)) }
 }
 
-/// If it is [made of two copies](merge), also returns what that has undone.
-async fn newest_catalogue(
-    surveyor: &impl Surveyor,
-    overviews: &[Overview],
-) -> Result<(Catalogue, Option<Vec<String>>), Failure> {
-    let fetch = async |(node, is_set_aside, _): (usize, bool, Summary)| match surveyor
-        .ask(vec![(node, Survey::Catalogue { is_set_aside })])
-        .await?
-        .pop()
-    {
-        Some(Finding::Catalogue(catalogue)) => Ok(catalogue),
-        _ => Err(wrong_answer(&overviews[node])),
-    };
-    let newest = |is_wanted: &dyn Fn(bool, RollCallId) -> bool| {
-        let all = overviews
-            .iter()
-            .enumerate()
-            .flat_map(|(node, has)| [(node, false, has.catalogue), (node, true, has.set_aside)]);
-        all.filter(|(_, is_set_aside, copy)| {
-            copy.version.is_some_and(|version| is_wanted(*is_set_aside, version.roll_call))
-        })
-        .max_by_key(|(.., copy)| copy.version)
-    };
-    let set_aside = newest(&|is_set_aside, _| is_set_aside);
-    let current =
-        fetch(newest(&|is_set_aside, _| !is_set_aside).or(set_aside).ok_or(Failure::NoCatalogue)?).await?;
-    let Some((.., summary @ Summary { version: Some(version), restored_at: Some(restored_at), .. })) =
-        set_aside
-    else {
-        return Ok((current, None));
-    };
-    if copy::is_superseded(summary, &current)? {
-        return Ok((current, None));
-    }
-    // A node that never met the restored store may have more of the same history.
-    let lost_history =
-        newest(&|_, roll_call| roll_call == version.roll_call).expect("one has been set aside");
-    let (merged, undone) = merge(fetch(lost_history).await?, current, restored_at);
-    Ok((merged, Some(undone)))
-}
-
-/// Adds to the catalogue from `before` a restore what was changed `after` it. A record that was changed in both stays as
-/// it was before, since the later change was made to an outdated one, and is returned by name. So a topic keeps the
-/// partitions and the schemas under which its messages were stored, although a returning client may have made it afresh.
-fn merge(mut before: Catalogue, after: Catalogue, restored_at: Revision) -> (Catalogue, Vec<String>) {
-    let has = |key: &str| before.get(key).is_some_and(|write| write.value.is_some());
-    let is_settled = |key: &str| match key.strip_prefix(key::PARTITIONED) {
-        Some(path) => has(&key::topic(path)),
-        None if [key::TOPICS, key::SCHEMAS, key::SCHEMA_INDEXES].iter().any(|kind| key.starts_with(kind)) => {
-            has(key)
-        }
-        None => {
-            copy::is_catalogue(key)
-                && has(key)
-                && before[key].revision.0 + STARTING_WRITES_MAX >= restored_at.0
-        }
-    };
-    let changes = after.into_iter().filter(|(_, write)| write.revision >= restored_at);
-    let (undone, kept): (Vec<_>, Vec<_>) = changes.partition(|(key, _)| is_settled(key));
-    let matters = |(key, write): &(String, Write)| {
-        let is_bookkeeping = [key::USAGE, key::RETENTION_CHECKSUMS].iter().any(|kind| key.starts_with(kind));
-        !is_bookkeeping && before.get(key).and_then(|kept| kept.value.as_ref()) != write.value.as_ref()
-    };
-    let undone =
-        undone.into_iter().filter(matters).map(|(key, _)| key[key::ROOT.len()..].to_owned()).collect();
-    before.extend(kept);
-    (before, undone)
-}
-
 async fn survey_shards(
     surveyor: &impl Surveyor,
     overviews: &[Overview],
@@ -222,8 +152,4 @@ async fn survey_shards(
             }
         }
     }
-}
-
-fn wrong_answer(overview: &Overview) -> Failure {
-    Failure::Node(format!("{} has answered another question than it was asked", overview.node))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use formats::Unreadable;
-use ledger::rebuild::{Finding, Survey};
+use ledger::rebuild::{Finding, Overview, Survey};
 use ledger::{ClusterId, NodeName};
 
 use crate::Error;
@@ -44,4 +44,8 @@ pub enum Failure {
     InUse(ClusterId),
     #[error("etcd was changed meanwhile, by a member's start or by another rebuild; run this again")]
     Overtaken,
+}
+
+pub(super) fn wrong_answer(overview: &Overview) -> Failure {
+    Failure::Node(format!("{} has answered another question than it was asked", overview.node))
 }

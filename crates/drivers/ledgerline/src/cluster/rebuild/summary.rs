@@ -25,7 +25,7 @@ pub fn print(plan: &Plan) {
     }
     if plan.is_merged {
         println!(
-            "The nodes have run with a restored etcd. What it had lost comes back, and so may what was deleted since."
+            "The nodes have run with a restored etcd. What it had lost comes back, and changes since then stay unless they are named here."
         );
     }
     for record in &plan.undone {
