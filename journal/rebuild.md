@@ -22,7 +22,19 @@ A rebuild reads a generation's index only if its holders are not its listed seat
 
 ## Figures
 
-FIGURES
+Three brokers and three storage nodes in memory, 1,024 shards, on a machine with a load of about 100. The builds alternated, and all three runs are given. They are rough.
+
+| | Before | After |
+|---|--:|--:|
+| Publish p50 at 10,000 a second, ms | 1.6, 1.1, 1.2 | 1.0, 2.1, 0.7 |
+| The slowest of 370 takeovers, ms | 307, 341, 329 | 301, 492, 315 |
+| 10,000 producers make their topics, s | 1.9, 1.8, 1.6 | 1.7, 3.5, 1.7 |
+| One topic made through the admin API, ms | 18.6, 18.4, 19.0 | 21.6, 22.4, 21.6 |
+| The same by 16 callers, a second | 535, 423, 516 | 355, 353, 421 |
+
+The admin API's creations are slower, because each node tells etcd what it has saved and the broker hears that from a watch. Asking the nodes directly would save that write.
+
+A local rebuild, with the cluster's restart, took 3.7 s for 10,700 topics. It took 4.4 s for 50,000 that `dafac1f` had stored, without one of four nodes, after four kills of the command. No old or large history was timed.
 
 ## What went wrong
 
@@ -34,16 +46,16 @@ FIGURES
   blank store which cluster it has lost, before it stops, and nobody joins past that note. It answers nothing without a storage node, either.
 - Merging after a restore at first let the later change win. A tester showed a revoked right come back with another grant, which had been added to the backup's record. Nodes now keep the store as they found it restored too, so the merge is three-way. Where both sides changed a record the earlier wins, and is named. Its fields are not merged.
 - The contents have the highest ledger ID, and the writer had just begun to index a vector by it: 137 GB for each shard.
-- The model was written after the rules that it calls, and not before. It found nothing in them.
+- The model was written after the rules that it calls, and not before. It found nothing in them: they hold in 6.2 million states with two swaps, and 2.2 million with two rebuilds.
 
 ## What is left
 
 - A rebuild also makes a trim whose note is on one disk. If that disk and etcd are both lost again before any takeover, the ledger is listed once more. The next owner trims it, but the command may first stop over its missing entries.
-- If no broker runs when the members start empty, nobody leaves that note, and two empty storage nodes still make the blank cluster work. Only a cluster's ID in the brokers' settings could tell it from a new one.
+- If no broker runs when the members start empty, nobody leaves that note, and one that was waiting for etcd can join before it is left. Then two empty storage nodes still make the blank cluster work. Only a cluster's ID in the brokers' settings could tell it from a new one.
 - A rebuild gives a lost node's seat to any node that has a part of it. With a further bad disk, a recovery may then miss a loss that it would have named.
 - Disks' marks are not copied, so an old copy of a disk beside a lost node goes unnoticed.
 - A node takes a new snapshot of the catalogue at every start, and changes wait for two such snapshots after a power cut.
-- A trimmed generation from before the last cold start, which some disk still has, is kept for good.
+- A trimmed generation from before the last cold start, which some disk still has, is kept for good, and counted as foreign. Shared files bring such generations back at a restart: a tester saw 7 to 14 at each rebuild after the first.
 - Each rebuild uses one of about 240 skips of the generations' numbers.
 - A refusal that rests on an unsaved deletion, such as a 404 to a repeated request, does not wait.
 - The simulator's nodes copy the catalogue whole. The watch, the wait before an answer and the merge after a restore are tested on real processes only.

@@ -162,6 +162,25 @@ fn a_cluster_without_a_storage_node_denies_no_topic_and_takes_no_change() {
     assert_eq!(cluster.admin("PUT tenants/meanwhile", "{}").status, 503);
 }
 
+#[test]
+fn a_broker_that_has_joined_the_blank_cluster_is_stopped_and_keeps_nobody_out() {
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    cluster.produce("topic", &["a"]);
+    cluster.kill_all();
+    cluster.wipe("meta-0");
+    cluster.configure("storage", "await_rebuild = true");
+    cluster.start("meta");
+    cluster.launch("storage");
+    cluster.launch("broker");
+    eventually("the broker has joined", || cluster.log("broker-0").matches("has joined").count() == 2);
+    cluster.nodes("storage").iter().for_each(|node| cluster.await_log(&node.name, &["rebuild-metadata"]));
+    assert_says(rebuild(&cluster, "--yes"), true, &["is rebuilt"]);
+    cluster.await_refusal("broker");
+    cluster.await_ready("storage");
+    cluster.start("broker");
+    assert_eq!(cluster.consume("topic -n 1"), ["a"]);
+}
+
 /// No process that knew the lost cluster runs when etcd comes back, so none can leave a note.
 #[test]
 #[should_panic(expected = "the blank cluster is served")]

@@ -252,6 +252,8 @@ pub enum Bug {
     DropCutShortGeneration,
     /// A node drops a generation whose record has never released it.
     DropUnreleased,
+    /// An owner has the store trim a ledger without noting that in the contents.
+    TrimWithoutNote,
     /// A change of the catalogue is reported as done once one storage node has saved it.
     #[strum(props(caught_by = "a_change_is_saved_once_two_disks_in_two_racks_have_it"))]
     OneCopyOfCatalogue,

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{
-    BrokerRecord, ClusterId, ClusterSettings, DiskId, NodeName, Revision, StorageRecord, StorageState,
+    BrokerRecord, ClusterId, ClusterSettings, DiskId, NodeName, Revision, RollCallId, StorageRecord,
+    StorageState,
 };
 use records::Retention;
 
@@ -13,7 +14,7 @@ use crate::{Error, checksum, in_force, key, limits, lineage, roll_call};
 /// Writes a new cluster's settings, unless it has some. Returns those in force.
 pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
     let formats = in_force::raise();
-    let never_rebuilt = Op::put(key::REBUILT.into(), &ledger::RollCallId::NONE);
+    let never_rebuilt = Op::put(key::REBUILT.into(), &RollCallId::NONE);
     let own = [formats, never_rebuilt, Op::put(key::CLUSTER.into(), &settings), Op::Get(key::CLUSTER.into())];
     let txn = Txn::of(roll_call::first_records().into_iter().chain(own))
         .guarded(key::CLUSTER.into(), Revision::ABSENT)
@@ -35,8 +36,14 @@ pub(crate) async fn note_predecessor(store: &impl Store, ours: ClusterId) -> Res
 
 /// Has no answer while the cluster `found` only stands in for one that is to be rebuilt.
 pub(crate) async fn check_predecessor(store: &impl Store, found: ClusterId) -> Result<(), Error> {
-    match store.get::<ClusterId>(key::PREDECESSOR.into()).await? {
-        Some(lost) if lost.value != found => Err(Error::Unknown(format!(
+    let read = store
+        .transact(Txn::of([key::CLUSTER, key::REBUILT, key::PREDECESSOR].map(|key| Op::Get(key.into()))))
+        .await?;
+    // A rebuild stops whoever had joined the blank cluster, and they leave notes too.
+    let is_rebuilt = read.record::<ClusterSettings>(0)?.is_some_and(|now| now.value.id == found)
+        && read.record::<RollCallId>(1)?.is_some_and(|call| call.value != RollCallId::NONE);
+    match read.record::<ClusterId>(2)? {
+        Some(lost) if !is_rebuilt && lost.value != found => Err(Error::Unknown(format!(
             "it has lost cluster {}; see `ledgerline cluster rebuild-metadata`, or to begin a new cluster, stop every \
              node and empty the members' directories again",
             lost.value

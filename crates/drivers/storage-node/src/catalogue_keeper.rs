@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledger::catalogue_copy::{Addition, Saved, Version, Write, is_keeper};
@@ -30,6 +31,8 @@ struct Keeper {
     directory: Arc<Directory>,
     etcd: Client,
     me: Holder,
+    /// Until it is set the node has not caught up, since its disk may have had one of the two copies.
+    is_done: Arc<AtomicBool>,
 }
 
 /// Why a copy has ended.
@@ -46,9 +49,13 @@ enum Break {
 }
 
 /// Starts the keeper on a thread of its own, which blocks on the disk.
-pub fn start(server: &Server, etcd: &Client) -> Result<(), Error> {
-    let keeper =
-        Keeper { directory: server.directory.clone(), etcd: etcd.clone(), me: server.seat().holder() };
+pub fn start(server: &Server, etcd: &Client, is_done: Arc<AtomicBool>) -> Result<(), Error> {
+    let keeper = Keeper {
+        directory: server.directory.clone(),
+        etcd: etcd.clone(),
+        me: server.seat().holder(),
+        is_done,
+    };
     server.spawn("catalogue", move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(keeper.run())
     })
@@ -79,7 +86,10 @@ impl Keeper {
             match roll_call::read(&self.etcd).await {
                 Ok(roll) if is_keeper(&roll, &self.me.node) == wanted => return,
                 Err(_) if wanted => sleep(RETRY).await,
-                Ok(_) | Err(_) => sleep(LOOK_EVERY).await,
+                Ok(_) | Err(_) => {
+                    self.is_done.fetch_or(wanted, Relaxed);
+                    sleep(LOOK_EVERY).await;
+                }
             }
         }
     }
@@ -162,6 +172,7 @@ impl Keeper {
             if version.revision >= whole_at {
                 fits(writer.save(&*self.directory)?)?;
                 saved.send_replace(version.revision);
+                self.is_done.store(true, Relaxed);
             }
         }
         Err(Break::Outgrown)

@@ -129,10 +129,11 @@ async fn serve(
     };
     let record = etcd.register_storage(&config.name, record).await.map_err(metadata_failed)?;
     server.start(listener)?;
-    if etcd.is_copied() {
-        catalogue_keeper::start(&server, &etcd)?;
-    }
+
     let reconciling = reconcile::start(&server, &etcd, config)?;
+    if etcd.is_copied() {
+        catalogue_keeper::start(&server, &etcd, reconciling.has_catalogue.clone())?;
+    }
     let first = reconciling.presence();
     let current = reconciling.clone();
     let current = move || current.is_healthy().then(|| current.presence());

@@ -68,8 +68,7 @@ async fn caught_up(State(status): State<Arc<NodeStatus>>) -> impl IntoResponse {
     if reconciling.is_some_and(|reconciling| reconciling.is_caught_up()) {
         return (StatusCode::OK, "caught up\n".to_owned());
     }
-    let reason =
-        "or some still name an earlier disk or incarnation of this node, or have an empty seat for it";
+    let reason = "or some still name an earlier disk or incarnation of this node, or have an empty seat for it, or it has yet to copy the catalogue";
     let text = format!("not caught up: {} generations are behind, {reason}\n", progress.behind);
     (StatusCode::SERVICE_UNAVAILABLE, text)
 }

@@ -52,6 +52,9 @@ impl Trimmer {
         {
             self.request(LedgerId::CONTENTS, open);
         }
+        if probe::planted(probe::Bug::TrimWithoutNote) {
+            self.noted.merge(&std::mem::take(&mut self.requested));
+        }
         let is_due = self.noting.is_none() && !self.requested.is_empty();
         if is_due {
             let trims = std::mem::take(&mut self.requested);

@@ -41,6 +41,8 @@ pub struct Reconciling {
     report: Mutex<Report>,
     /// Since it was reconciled, the node has found no empty seat that it could fill.
     has_filled_vacancies: AtomicBool,
+    /// It has saved a copy of the catalogue since its start, or is not to wait for one.
+    pub has_catalogue: Arc<AtomicBool>,
 }
 
 struct Report {
@@ -68,6 +70,7 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
         incarnation: seat.incarnation,
         tuning: config.reconciler(),
         has_filled_vacancies: false.into(),
+        has_catalogue: Arc::new((!etcd.is_copied()).into()),
         report: Mutex::new(Report {
             progress: Progress { is_joining: true, ..Progress::default() },
             last_task: Instant::now(),
@@ -243,7 +246,9 @@ impl Reconciling {
 
     /// Whether no generation lacks a copy because this node was away, so that another may be taken down.
     pub fn is_caught_up(&self) -> bool {
-        self.progress().caught_up && self.has_filled_vacancies.load(Relaxed)
+        self.progress().caught_up
+            && self.has_filled_vacancies.load(Relaxed)
+            && self.has_catalogue.load(Relaxed)
     }
 
     /// False if the disk has hung. The node then lets its lease end, so that others plan and repair in its place.
