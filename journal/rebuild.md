@@ -41,7 +41,8 @@ A local rebuild, with the cluster's restart, took 3.7 s for 10,700 topics. It to
 - **A roll lost a trim.** New contents listed the trims whose notes the owner had seen confirmed at its last tick. One that was confirmed between that tick and the roll was in neither generation's contents, and a rebuild listed deleted
   ledgers. The simulator found it in 1,000 seeds, before it landed. The model has no ticks, and could not.
 - The simulator also found a lost node without a record, for which recoveries waited for ever; a copy that was left unseated because one seat had everything; and limits that were suspended for a roll call that no copy knew.
-- Its budget of one bad disk at first ended when that disk's node had caught up. After a rebuild other nodes may have its seats, and five seeds in 20,000 spoiled a second disk before they had copied them. The budget, and the manual, now wait for all nodes.
+- Its budget of one bad disk at first ended when that disk's node had caught up. After a rebuild other nodes may have its seats, and five seeds in 20,000 spoiled a second disk before they had copied them. In each, the rebuild had given the
+  bad node's seat in the open generation to another, and the node counted as recovered within 40 ms of that. The budget, and the manual, now wait for all nodes.
 - Members on empty directories make a blank cluster, and a broker forgot its own when it was restarted. With two empty nodes a tester got 15 receipts from that cluster, one under an ID of the real one. A broker now notes in the
   blank store which cluster it has lost, before it stops, and nobody joins past that note. It answers nothing without a storage node, either.
 - Merging after a restore at first let the later change win. A tester showed a revoked right come back with another grant, which had been added to the backup's record. Nodes now keep the store as they found it restored too, so the merge is three-way. Where both sides changed a record the earlier wins, and is named. Its fields are not merged.
@@ -58,5 +59,6 @@ A local rebuild, with the cluster's restart, took 3.7 s for 10,700 topics. It to
 - A trimmed generation from before the last cold start, which some disk still has, is kept for good, and counted as foreign. Shared files bring such generations back at a restart: a tester saw 7 to 14 at each rebuild after the first.
 - Each rebuild uses one of about 240 skips of the generations' numbers.
 - A refusal that rests on an unsaved deletion, such as a 404 to a repeated request, does not wait.
+- The simulator drops its checks of topics for a shard whose newest generation is given up, which only the model covers. It excuses whatever a rebuild leaves aside.
 - The simulator's nodes copy the catalogue whole. The watch, the wait before an answer and the merge after a restore are tested on real processes only.
 - `import-shards` stays, since programs may call it.

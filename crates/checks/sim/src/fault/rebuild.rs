@@ -166,6 +166,12 @@ impl World {
             );
             at_once(limits::confirm(&store, &scope, &record));
         }
+        // A node that was found empty is forgotten. As after any such word, its earlier disk is not put back.
+        for (name, _) in
+            plan.attendance.nodes.iter().filter(|(_, node)| node.state == ledger::StorageState::Lost)
+        {
+            self.storage[Host::named(name).number()].backup = None;
+        }
         self.nemesis.rebuilding.copied.clear();
         self.nemesis.rebuilding.is_catching_up = true;
 
