@@ -9,6 +9,9 @@ use crate::racks::Racks;
 use crate::roll_call::RollCall;
 use crate::{DiskId, NodeName, Replication, RollCallId, Standing, StorageRecord, StorageState};
 
+/// More than the lost store can have begun without any node hearing of them.
+const ROLL_CALLS_SKIPPED: u32 = 256;
+
 /// The nodes that have answered a survey, set against those that the cluster had.
 #[derive(Debug)]
 pub struct Attendance {
@@ -78,7 +81,8 @@ impl Attendance {
         let known = overviews.iter().flat_map(|overview| &overview.watermarks).map(|key| key.generation);
         let highest = known.fold(last.first_free_number, Ord::max);
         let ended = last.ended(Some(highest).filter(|_| !probe::planted(Bug::RebuildWithoutLeap)));
-        highest.may_skip().then(|| RollCall { id: signed.fold(last.id, Ord::max).next(random), ..ended })
+        let id = (0..ROLL_CALLS_SKIPPED).fold(signed.fold(last.id, Ord::max), |id, _| id.next(random));
+        highest.may_skip().then_some(RollCall { id, ..ended })
     }
 }
 

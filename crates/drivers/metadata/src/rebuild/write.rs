@@ -81,6 +81,8 @@ impl Plan {
                 .flat_map(|node| [Some(node.notes.signed), node.catalogue.version.map(|at| at.roll_call)])
                 .flatten(),
         );
+        // This stands for any that only a broker has heard of.
+        starts.absorb([RollCallId(self.roll_call.id.0 - 1)].into_iter());
         let last = vec![
             Op::put(key::STARTS.into(), &starts),
             Op::put(key::ROLL_CALL.into(), &self.roll_call),
