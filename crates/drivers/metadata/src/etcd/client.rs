@@ -48,6 +48,8 @@ pub(super) struct Shared {
     fatal: watch::Sender<Option<Fatal>>,
     transactions: AtomicU64,
     has_written: AtomicBool,
+    /// The revision of its latest write to the catalogue.
+    catalogue_written: AtomicU64,
 }
 
 impl Client {
@@ -84,6 +86,7 @@ impl Client {
             fatal,
             transactions: 0.into(),
             has_written: AtomicBool::new(false),
+            catalogue_written: 0.into(),
         });
         let [reads, lists, writes] = [Size::Small, Size::Bulky, Size::Small].map(|size| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
@@ -96,6 +99,16 @@ impl Client {
     /// Whether it has sent any write, whatever became of that.
     pub fn has_written(&self) -> bool {
         self.shared.has_written.load(Ordering::Relaxed)
+    }
+
+    /// The revision that the [copies](super::Copies) must cover for all of its writes to the catalogue to be saved.
+    pub fn catalogue_written(&self) -> Revision {
+        Revision(self.shared.catalogue_written.load(Ordering::Relaxed))
+    }
+
+    /// The store's present revision.
+    pub async fn revision(&self) -> Result<Revision, Error> {
+        Ok(self.transact(Txn::default()).await?.revision)
     }
 
     pub fn settings(&self) -> ClusterSettings {
@@ -124,6 +137,14 @@ impl Client {
         if let (Fatal::Backwards { .. }, Backend::Etcd(endpoints)) = (&found, &self.shared.backend) {
             let demand = persist("beginning a roll call", || roll_call::demand(endpoints, rand::random()));
             _ = demand.await;
+        }
+        if let (Fatal::Empty { ours } | Fatal::Foreign { ours, .. }, Backend::Etcd(endpoints)) =
+            (&found, &self.shared.backend)
+        {
+            _ = persist("noting the cluster that it has lost", || {
+                cluster::note_predecessor(endpoints, *ours)
+            })
+            .await;
         }
         found
     }
@@ -161,7 +182,8 @@ impl Client {
 }
 
 impl Store for Client {
-    async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
+    async fn transact(&self, mut txn: Txn) -> Result<Outcome, Error> {
+        let changes_catalogue = crate::copy::make_noticeable(&mut txn);
         let stopped = || Error::Unknown("this process is stopping".into());
         let is_long = |op: &Op| match op {
             Op::List(prefix) => key::grows_with_the_cluster(prefix),
@@ -178,7 +200,11 @@ impl Store for Client {
         };
         let (answer, answered) = oneshot::channel();
         queue.send((txn, answer)).await.map_err(|_| stopped())?;
-        answered.await.map_err(|_| stopped())?
+        let outcome = answered.await.map_err(|_| stopped())??;
+        if changes_catalogue && outcome.guards_held {
+            self.shared.catalogue_written.fetch_max(outcome.revision.0, Ordering::Relaxed);
+        }
+        Ok(outcome)
     }
 }
 
@@ -188,7 +214,10 @@ async fn read_settings(store: &impl Store, belongs_to: Option<ClusterId>) -> Res
             (Some(found), Some(ours)) if found.value.id != ours => {
                 Err(Fatal::Foreign { ours, theirs: found.value.id }.into())
             }
-            (Some(found), _) => crate::in_force::check(store).await.map(|()| found.value),
+            (Some(found), _) => {
+                crate::in_force::check(store).await?;
+                cluster::check_predecessor(store, found.value.id).await.map(|()| found.value)
+            }
             (None, Some(ours)) => Err(Fatal::Empty { ours }.into()),
             (None, None) => Err(Error::Unknown("it holds no cluster; `ledgerline meta` creates one".into())),
         }
