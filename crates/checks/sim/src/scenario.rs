@@ -146,10 +146,6 @@ impl Scenario {
             self.settings.shards = 16;
             self.topics = topics(6 + STEADY_PRODUCERS.len());
         }
-        if matches!(drill, Drill::Overload(_)) {
-            // It leaves megabytes in a generation. At the slowest pace, moving two seats alone would outlast the run.
-            self.reconcile.repair_bytes_per_second = self.reconcile.repair_bytes_per_second.max(200_000);
-        }
         let hits_rack = matches!(drill, Drill::Failure(Fault::PowerOffRack, _));
         if hits_rack {
             (self.layout.racks, self.settings.shards, self.topics) = (3, 16, topics(6));
