@@ -58,6 +58,10 @@ fn rebuild(cluster: &Cluster, flags: &str) -> (bool, String) {
     cluster.operate(format!("cluster rebuild-metadata --storage {} {flags}", urls.join(",")).trim_end())
 }
 
+fn await_obstacle(cluster: &Cluster, part: &str) {
+    eventually(part, || cluster.node("broker-0").obstacle().is_some_and(|why| why.contains(part)));
+}
+
 #[track_caller]
 fn assert_says((passed, printed): (bool, String), should_pass: bool, parts: &[&str]) {
     assert_eq!(passed, should_pass, "{printed}");
@@ -157,44 +161,58 @@ fn a_cluster_without_a_storage_node_denies_no_topic_and_takes_no_change() {
     let mut cluster = Cluster::init("--meta 1 --storage 3 --brokers 1 --shards 1");
     cluster.start("meta");
     cluster.launch("broker");
-    cluster.await_log("broker-0", &["has joined"]);
+    await_obstacle(&cluster, "first 2 storage nodes");
     assert_eq!(cluster.admin("GET persistent/public/default/topic/partitions", "").status, 503);
     assert_eq!(cluster.admin("PUT tenants/meanwhile", "{}").status, 503);
 }
 
-#[test]
-fn a_broker_that_has_joined_the_blank_cluster_is_stopped_and_keeps_nobody_out() {
-    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+/// After a power cut, so that no running process knows the lost cluster. The emptied machines come back first.
+fn lose_etcd_and_a_rack(cluster: &mut Cluster, rack: &[&str]) {
     cluster.produce("topic", &["a"]);
     cluster.kill_all();
-    cluster.wipe("meta-0");
-    cluster.configure("storage", "await_rebuild = true");
-    cluster.start("meta");
-    cluster.launch("storage");
-    cluster.launch("broker");
-    eventually("the broker has joined", || cluster.log("broker-0").matches("has joined").count() == 2);
-    cluster.nodes("storage").iter().for_each(|node| cluster.await_log(&node.name, &["rebuild-metadata"]));
-    assert_says(rebuild(&cluster, "--yes"), true, &["is rebuilt"]);
-    cluster.await_refusal("broker");
-    cluster.await_ready("storage");
-    cluster.start("broker");
-    assert_eq!(cluster.consume("topic -n 1"), ["a"]);
-}
-
-/// No process that knew the lost cluster runs when etcd comes back, so none can leave a note.
-#[test]
-#[should_panic(expected = "the blank cluster is served")]
-fn known_issue_a_restarted_broker_does_not_serve_a_blank_cluster_in_the_place_of_its_own() {
-    let mut cluster = Cluster::up("--meta 1 --storage 6 --racks 3 --brokers 1 --shards 1");
-    cluster.produce("topic", &["a"]);
-    cluster.kill_all();
-    for node in ["meta-0", "storage-0", "storage-3"] {
+    for node in ["meta-0"].iter().chain(rack) {
         cluster.wipe(node);
         cluster.start(node);
     }
-    cluster.start("broker");
+}
+
+#[test]
+fn a_restarted_broker_does_not_serve_a_blank_cluster_in_the_place_of_its_own() {
+    let mut cluster = Cluster::up("--meta 1 --storage 9 --racks 3 --brokers 1 --shards 1");
+    lose_etcd_and_a_rack(&mut cluster, &["storage-0", "storage-3", "storage-6"]);
+    cluster.launch("broker");
+    await_obstacle(&cluster, "storage nodes in a second rack");
+    assert_eq!(cluster.admin("PUT tenants/meanwhile", "{}").status, 503);
+
+    cluster.kill("storage");
+    cluster.configure("storage", "await_rebuild = true");
+    cluster.launch("storage");
+    cluster.nodes("storage").iter().for_each(|node| cluster.await_log(&node.name, &["rebuild-metadata"]));
+    assert_says(rebuild(&cluster, "--yes"), true, &["storage-3 has joined a blank cluster", "is rebuilt"]);
+    cluster.await_ready("broker");
     cluster.produce("topic", &["b"]);
-    assert_eq!(cluster.consume("topic -n 1"), ["a"], "the blank cluster is served");
+    assert_eq!(cluster.consume("topic -n 2"), ["a", "b"]);
+}
+
+#[test]
+fn a_refused_storage_node_keeps_brokers_from_a_blank_cluster_until_it_is_emptied_too() {
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    lose_etcd_and_a_rack(&mut cluster, &["storage-0", "storage-1"]);
+    cluster.launch("storage-2");
+    cluster.await_refusal("storage-2");
+    cluster.launch("broker");
+    await_obstacle(&cluster, "storage-2 has the data of cluster");
+
+    cluster.wipe("storage-2");
+    cluster.start("storage-2");
+    cluster.await_ready("broker");
+}
+
+#[test]
+fn a_new_cluster_may_have_only_one_rack() {
+    let cluster = Cluster::up("--meta 1 --storage 3 --racks 1 --brokers 1 --shards 1");
+    cluster.produce("topic", &["a"]);
+    assert_eq!(cluster.consume("topic -n 1"), ["a"]);
 }
 
 /// Stops the nodes that the command has started, even if the test fails.

@@ -98,7 +98,9 @@ async fn start(
     console: Arc<Console>,
     failures: mpsc::Sender<Error>,
 ) -> Result<(Client, Service, Membership), Error> {
-    let client = config.etcd.connect(None).await?;
+    let rack = ledger::racks::named(config.rack.as_deref());
+    let client = config.etcd.connect_broker(rack.is_some(), |what| overview.waiting_for(what)).await?;
+    overview.waiting_for("etcd");
     if matches!(config.etcd, Location::Embedded(_)) {
         await_roll_call(&client).await;
     }
@@ -121,7 +123,7 @@ async fn start(
         http_port,
         leaving: false,
         build: transport::build::commit().into(),
-        rack: ledger::racks::named(config.rack.as_deref()),
+        rack,
     };
     let watched = Arc::clone(overview);
     let membership = client.join(config.name.clone(), record, move || !watched.has_hung_lane()).await?;

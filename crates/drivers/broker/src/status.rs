@@ -28,6 +28,8 @@ struct State {
     lanes: Vec<LaneHandle>,
     /// `None` until then.
     aside: Option<Aside>,
+    /// What keeps it from starting, if that is more than etcd's answer.
+    waiting_for: Option<String>,
     leaving: bool,
 }
 
@@ -44,6 +46,10 @@ impl Overview {
         let mut state = self.state();
         state.lanes = lanes;
         state.aside = Some(Aside::new(me, settings.replication.ack_quorum()));
+    }
+
+    pub fn waiting_for(&self, what: &str) {
+        self.state().waiting_for = Some(what.into());
     }
 
     pub fn observe(&self, changes: &[Change]) {
@@ -131,7 +137,8 @@ impl Status for Overview {
             return Err("much slower than the other brokers".into());
         }
         let obstacle = self.with_aside(|aside, own| aside.obstacle(&own.lanes));
-        obstacle.ok_or("waiting for etcd")?.map_or(Ok(()), Err)
+        let unstarted = || format!("waiting for {}", self.state().waiting_for.as_deref().unwrap_or("etcd"));
+        obstacle.ok_or_else(unstarted)?.map_or(Ok(()), Err)
     }
 
     fn metrics(&self, metrics: &mut Metrics) {

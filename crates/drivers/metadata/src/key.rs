@@ -83,6 +83,8 @@ pub const REBUILT: &str = "/ledgerline/rebuilt";
 
 /// The cluster that this etcd held before it was emptied, as a process that ran at the time has noted.
 pub const PREDECESSOR: &str = "/ledgerline/predecessor";
+/// For each storage node that an unused store has refused, the cluster to which it belongs.
+pub const STRANGERS: &str = "/ledgerline/strangers/";
 
 /// What clients and administrators change. Storage nodes copy it, and a rebuild writes it back as it was.
 pub(crate) const CATALOGUE: &[&str] = &[

@@ -13,6 +13,7 @@ pub mod encoding;
 mod error;
 mod etcd;
 mod feed;
+mod founding;
 pub mod impasse;
 pub mod import;
 pub mod in_force;

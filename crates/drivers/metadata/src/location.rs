@@ -16,6 +16,27 @@ pub enum Location {
 }
 
 impl Location {
+    /// Connects a broker, once the cluster cannot be a blank one in a lost one's place. Until then it tells what it is
+    /// `waiting_for`.
+    pub async fn connect_broker(
+        &self,
+        names_rack: bool,
+        waiting_for: impl Fn(&str),
+    ) -> Result<Client, Fatal> {
+        match self {
+            Self::Etcd(urls) => Client::connect_broker(urls, names_rack, waiting_for).await,
+            Self::Embedded(_) => self.connect(None).await,
+        }
+    }
+
+    /// Connects a storage node. If an unused store refuses it, no broker will serve that store.
+    pub async fn connect_storage(&self, name: &str, belongs_to: Option<ClusterId>) -> Result<Client, Fatal> {
+        match self {
+            Self::Etcd(urls) => Client::connect_storage(urls, name, belongs_to).await,
+            Self::Embedded(_) => self.connect(belongs_to).await,
+        }
+    }
+
     /// As [`Client::connect`].
     pub async fn connect(&self, belongs_to: Option<ClusterId>) -> Result<Client, Fatal> {
         match self {

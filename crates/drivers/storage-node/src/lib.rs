@@ -106,7 +106,7 @@ async fn serve(
         status.waiting_for("`ledgerline cluster rebuild-metadata`");
         status.desk.await_rebuild(config, directory.clone(), belongs_to).await?;
     }
-    let etcd = config.etcd.connect(belongs_to).await.map_err(metadata_failed)?;
+    let etcd = config.etcd.connect_storage(&config.name, belongs_to).await.map_err(metadata_failed)?;
 
     let setup = config.setup(etcd.settings().id);
     status.waiting_for("the journal's replay");

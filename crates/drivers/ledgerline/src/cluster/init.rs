@@ -237,7 +237,10 @@ impl Args {
         } else if self.insecure {
             put("insecure", true.into());
         }
-        if let Some(racks) = self.racks.filter(|_| place.role != Role::Meta) {
+        // A broker that names a rack waits for a new cluster to have a second one.
+        let names_rack =
+            |racks: usize| place.role == Role::Storage || (place.role == Role::Broker && racks > 1);
+        if let Some(racks) = self.racks.filter(|racks| names_rack(racks.get())) {
             put("rack", format!("rack-{}", place.index % racks).into());
         }
         match place.role {

@@ -208,7 +208,10 @@ impl Store for Client {
     }
 }
 
-async fn read_settings(store: &impl Store, belongs_to: Option<ClusterId>) -> Result<ClusterSettings, Fatal> {
+pub(super) async fn read_settings(
+    store: &impl Store,
+    belongs_to: Option<ClusterId>,
+) -> Result<ClusterSettings, Fatal> {
     let settings = persist("reading the cluster's settings", || async {
         match (store.get::<ClusterSettings>(key::CLUSTER.into()).await?, belongs_to) {
             (Some(found), Some(ours)) if found.value.id != ours => {

@@ -17,13 +17,7 @@ use crate::{Error, Record, copy, key};
 
 /// How far the storage nodes have saved the catalogue.
 #[derive(Clone)]
-pub struct Copies(watch::Receiver<Option<Reach>>);
-
-#[derive(Clone, Copy)]
-struct Reach {
-    saved: Revision,
-    has_nodes: bool,
-}
+pub struct Copies(watch::Receiver<Option<Revision>>);
 
 /// Each part is `None` until its watch has begun.
 #[derive(Default)]
@@ -39,9 +33,7 @@ impl Copies {
 
     /// Follows the store from now on.
     pub fn follow(client: &Client) -> Self {
-        let (sender, receiver) = watch::channel(
-            (!client.is_copied()).then_some(Reach { saved: Revision(u64::MAX), has_nodes: true }),
-        );
+        let (sender, receiver) = watch::channel((!client.is_copied()).then_some(Revision(u64::MAX)));
         let (known, replication) = (Arc::new(Mutex::new(Known::default())), client.settings().replication);
         for prefix in [key::STORAGE, key::CATALOGUE_SAVED].into_iter().filter(|_| client.is_copied()) {
             let (sender, known) = (sender.clone(), Arc::clone(&known));
@@ -52,10 +44,7 @@ impl Copies {
                     _ => apply(known.saved.get_or_insert_default(), prefix, events)?,
                 }
                 if let Known { nodes: Some(nodes), saved: Some(saved) } = &*known {
-                    sender.send_replace(Some(Reach {
-                        saved: saved_up_to(nodes, saved, replication),
-                        has_nodes: !nodes.is_empty(),
-                    }));
+                    sender.send_replace(Some(saved_up_to(nodes, saved, replication)));
                 }
                 Ok(())
             });
@@ -65,17 +54,7 @@ impl Copies {
 
     /// Returns once the write at this revision would outlive etcd.
     pub async fn cover(&self, revision: Revision) {
-        self.until(|reach| reach.saved >= revision).await;
-    }
-
-    /// Whether any storage node has ever registered.
-    pub async fn has_nodes(&self) -> bool {
-        self.until(|_| true).await;
-        self.0.borrow().is_some_and(|reach| reach.has_nodes)
-    }
-
-    async fn until(&self, holds: impl Fn(Reach) -> bool) {
-        if self.0.clone().wait_for(|reach| reach.is_some_and(&holds)).await.is_err() {
+        if self.0.clone().wait_for(|saved| *saved >= Some(revision)).await.is_err() {
             // The watches have met a fatal error, which is ending the process.
             std::future::pending().await
         }

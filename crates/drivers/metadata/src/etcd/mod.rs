@@ -1,5 +1,6 @@
 //! The metadata store on etcd.
 
+mod admission;
 mod adviser;
 mod batch;
 mod client;

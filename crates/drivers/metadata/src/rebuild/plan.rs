@@ -24,6 +24,8 @@ pub struct Plan {
     pub is_merged: bool,
     /// The records whose changes since that restore are left out.
     pub undone: Vec<String>,
+    /// The nodes that had lost their disks and joined the blank cluster. They join this one only once emptied again.
+    pub strayed: Vec<NodeName>,
     pub(super) catalogue: Catalogue,
     pub(super) overviews: Vec<Overview>,
 }
@@ -32,10 +34,11 @@ pub struct Plan {
 /// or racks.
 pub async fn plan(
     surveyor: &impl Surveyor,
-    overviews: Vec<Overview>,
+    mut overviews: Vec<Overview>,
     lost: &[NodeName],
     random: u32,
 ) -> Result<Plan, Failure> {
+    let strayed = count_strays_as_empty(&mut overviews);
     check_names(&overviews)?;
     let (catalogue, undone) = catalogue::newest(surveyor, &overviews).await?;
     let (is_merged, undone) = (undone.is_some(), undone.unwrap_or_default());
@@ -52,7 +55,7 @@ pub async fn plan(
     for (shard, survey) in survey_shards(surveyor, &overviews, settings.replication).await? {
         shards.insert(shard, survey.decide(shard, settings.replication, first_free, gone, always_described)?);
     }
-    Ok(Plan { settings, attendance, roll_call, shards, is_merged, undone, catalogue, overviews })
+    Ok(Plan { settings, attendance, roll_call, shards, is_merged, undone, strayed, catalogue, overviews })
 }
 
 impl Plan {
@@ -66,6 +69,23 @@ impl Plan {
         [key::NAMESPACES, key::TOPICS, key::SCHEMAS]
             .map(|prefix| copy::items(&self.catalogue, prefix).count())
     }
+}
+
+/// Returns the nodes of another cluster that have never heard of a generation.
+fn count_strays_as_empty(overviews: &mut [Overview]) -> Vec<NodeName> {
+    let is_used = |node: &Overview| !node.watermarks.is_empty() || !node.generations.is_empty();
+    let Some(ours) = overviews.iter().find(|node| is_used(node)).and_then(|node| node.cluster) else {
+        return Vec::new();
+    };
+    let mut strayed = Vec::new();
+    for node in overviews {
+        if !is_used(node) && node.cluster.is_some_and(|cluster| cluster != ours) {
+            *node =
+                Overview { node: node.node.clone(), incarnation: node.incarnation, ..Overview::default() };
+            strayed.push(node.node.clone());
+        }
+    }
+    strayed
 }
 
 fn check_names(overviews: &[Overview]) -> Result<(), Failure> {

@@ -16,6 +16,11 @@ pub fn print(plan: &Plan) {
     for name in &plan.attendance.gone {
         println!("The rebuild does without {name}, whose disk is lost, empty or damaged.");
     }
+    for name in &plan.strayed {
+        println!(
+            "{name} has joined a blank cluster, and holds no message. Afterwards, start it on an empty directory."
+        );
+    }
     let left_aside: Vec<_> = plan.shards.values().flat_map(|shard| &shard.left_aside).collect();
     if let Some(example) = left_aside.first() {
         println!(

@@ -151,10 +151,6 @@ impl Share {
 
 impl Store for Share {
     async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
-        // Members that have lost their disks make a blank cluster, which would deny every topic of the real one.
-        if self.service.resources.broker.get().is_some() && !self.service.copies.has_nodes().await {
-            return Err(Error::Unknown("its cluster has no storage node yet".into()));
-        }
         let (client, writes) = (self.service.client(), txn.writes());
         if writes {
             self.check_wanted()?;
