@@ -116,6 +116,11 @@ impl Timeouts {
         Duration::from_millis(self.slow_storage_millis.get().into())
     }
 
+    /// How often a node that has stopped reading says so. A lane must hear that before it takes the node for silent.
+    pub fn excuse_interval(self) -> Duration {
+        2 * self.heartbeat()
+    }
+
     /// A generation is closed once one of its seats has been out of reach for this long.
     pub fn dead(self) -> Duration {
         4 * self.slow()

@@ -17,6 +17,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(300);
 /// Among loaded peers, a node is behind only if it exceeds twice their tolerance by this much. It has all but stopped.
 const STOPPED: Duration = Duration::from_secs(1);
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(1);
+/// A lane goes at the pace of its slowest seats, so the others drain, and look idle for seconds at a time.
+const LOAD_LASTS: Duration = Duration::from_secs(10);
 
 /// How the nodes fare in general.
 #[derive(Debug, Default)]
@@ -24,12 +26,19 @@ pub(super) struct Peers {
     now: Reference,
     /// The worst of late. Where packets are lost, each link stalls in its turn, and the others are prompt in between.
     pub lately: Reference,
+    loaded_at: Option<Time>,
 }
 
 impl Peers {
-    pub fn update(&mut self, now: Reference, elapsed: Duration) {
+    pub fn update(&mut self, reference: Reference, elapsed: Duration, now: Time) {
         let faded = self.lately.0.mul_f64(0.5_f64.powf(elapsed.div_duration_f64(PEAK_HALF_LIFE)));
-        *self = Self { now, lately: now.max(Reference(faded)) };
+        let loaded_at = if reference.is_loaded() { Some(now) } else { self.loaded_at };
+        *self = Self { now: reference, lately: reference.max(Reference(faded)), loaded_at };
+    }
+
+    /// Whether most have been slow at some time in the last seconds.
+    pub fn were_loaded(&self, now: Time) -> bool {
+        self.loaded_at.is_some_and(|at| now - at < LOAD_LASTS)
     }
 }
 

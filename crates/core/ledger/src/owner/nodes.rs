@@ -19,7 +19,7 @@ use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time};
 const THROTTLE_LASTS: Duration = Duration::from_secs(5);
 /// A node that answers no frames is taken to be only behind for this long after any word from it, up to a limit.
 const EXCUSE_LASTS: Duration = Duration::from_secs(2);
-const EXCUSED_MAX: Duration = Duration::from_secs(6);
+const EXCUSED_MAX: Duration = crate::LEASE;
 const VERDICT_LASTS_MAX: Duration = Duration::from_millis(150);
 
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
@@ -439,7 +439,7 @@ impl Nodes {
 
     /// Whether the lane is held back while most nodes are slow. No node can then be spared for being slower than the others.
     pub(super) fn are_strained(&self, now: Time) -> bool {
-        self.peers.lately.is_loaded() && self.throttled_at.is_some_and(|at| now - at < THROTTLE_LASTS)
+        self.peers.were_loaded(now) && self.throttled_at.is_some_and(|at| now - at < THROTTLE_LASTS)
     }
 
     fn judge(&mut self, now: Time) {
@@ -447,7 +447,7 @@ impl Nodes {
         let elapsed = (now - self.reviewed_at.replace(now).unwrap_or(now)).min(VERDICT_LASTS_MAX);
         let linked = self.linked().map(|(_, node)| (&node.delays, node.is_in_use()));
         let Some(reference) = delays::reference(linked, now) else { return };
-        self.peers.update(reference, elapsed);
+        self.peers.update(reference, elapsed, now);
         let are_strained = self.are_strained(now);
         // Longer syncs widen the windows, which ends no shortage.
         if are_strained && self.linked().any(|(_, node)| node.window.is_long(now)) {

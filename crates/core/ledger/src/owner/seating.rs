@@ -43,7 +43,14 @@ pub(super) fn seat(
         }
     }
     // A whole group must start in the first block, or its last node could be too near its first.
-    groups.sort_by_key(|group| Reverse(group.len()));
+    // Racks that have several groups take turns, always in the same order.
+    let firsts: Vec<_> = groups.iter().map(|group| group[0]).collect();
+    groups.sort_by_key(|group| {
+        let rack = candidates[group[0]].1;
+        let is_alike = |&first: &usize| first == group[0] || (rack.is_some() && candidates[first].1 == rack);
+        let turn = firsts.iter().copied().filter(is_alike).position(|first| first == group[0]);
+        (Reverse(group.len()), turn, firsts.iter().position(is_alike))
+    });
     let dealt = groups.concat();
     (0..blocks).flat_map(|block| dealt.iter().skip(block).step_by(blocks).copied()).collect()
 }
@@ -89,5 +96,14 @@ mod tests {
         let candidates = nodes.map(|rack| (Health::Good, rack));
         let chosen = seat(&candidates, 5, &nodes.into_iter().collect(), Replication::new(5, 3, 2).unwrap());
         assert_eq!(chosen, [0, 3, 1, 4, 2]);
+    }
+
+    #[test]
+    fn two_racks_take_turns_however_their_nodes_are_offered() {
+        let [a, b] = ["a", "b"].map(SmolStr::new);
+        let nodes = [&b, &a, &a, &b, &b].map(Some);
+        let candidates = nodes.map(|rack| (Health::Good, rack));
+        let chosen = seat(&candidates, 5, &nodes.into_iter().collect(), Replication::new(5, 3, 2).unwrap());
+        assert_eq!(chosen, [0, 1, 3, 2, 4]);
     }
 }

@@ -60,6 +60,8 @@ pub struct Node {
     announced_room: Room,
     /// When it last read its write connections, or told them that it is behind.
     in_touch_at: Time,
+    /// When it was last found not to read them.
+    behind_at: Option<Time>,
     sync_times: SyncTimes,
     /// The last commit found no room.
     journal_is_blocked: bool,
@@ -301,7 +303,10 @@ impl Node {
         self.now = now;
         let is_reading = self.accepts_appends();
         self.witness.advance(now, is_reading);
-        if is_reading {
+        // One that reads only for moments may give them all to the same connection.
+        if !is_reading {
+            self.behind_at = Some(now);
+        } else if self.behind_at.is_none_or(|at| now - at >= self.timeouts.heartbeat()) {
             self.in_touch_at = now;
         }
     }
@@ -310,7 +315,7 @@ impl Node {
     /// dropped, all that they carry would come again, and it would take the closes for the deaths of their brokers.
     fn excuse_at(&self) -> Time {
         let has_no_excuse = self.accepts_appends() || self.is_hung(self.now) || self.space.is_exhausted();
-        if has_no_excuse { Time::NEVER } else { self.in_touch_at + self.timeouts.slow() }
+        if has_no_excuse { Time::NEVER } else { self.in_touch_at + self.timeouts.excuse_interval() }
     }
 
     fn pong(&mut self, to: ConnectionId) {

@@ -75,6 +75,7 @@ impl Node {
             outputs: VecDeque::new(),
             announced_room: Room::Ample,
             in_touch_at: now,
+            behind_at: None,
             sync_times: Default::default(),
             journal_is_blocked: false,
             gaps_through: (segments.gaps > 0).then_some(segments.newest),

@@ -60,7 +60,7 @@ fn a_node_that_has_stopped_reading_says_that_it_is_behind_until_it_is_hung() {
         rig.collect();
         rig.settle_but(&[storage_engine::Queue::Journal]);
     }
-    assert_eq!(rig.replies.iter().filter(|&reply| *reply == Reply::Behind).count(), 19);
+    assert_eq!(rig.replies.iter().filter(|&reply| *reply == Reply::Behind).count(), 99);
 }
 
 #[test]
