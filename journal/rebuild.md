@@ -36,23 +36,35 @@ The admin API's creations are slower, because each node tells etcd what it has s
 
 A local rebuild, with the cluster's restart, took 3.7 s for 10,700 topics. It took 4.4 s for 50,000 that `dafac1f` had stored, without one of four nodes, after four kills of the command. No old or large history was timed.
 
+## A blank cluster
+
+Members on empty directories make a new cluster, emptied storage nodes join it, and a restarted broker remembers nothing. [That lost messages](bugs/blank-cluster-before-a-rebuild.md).
+
+| Option | Verdict |
+|---|---|
+| A running broker notes in the blank store which cluster it has lost | Kept. It is no help after a power cut. |
+| A storage node that is refused at its start leaves a note | Kept. Alone it is a race, which the emptied rack can win. The note lapses when that node registers, so emptying everything still begins a new cluster. |
+| The cluster's ID in the brokers' settings | Rejected. `cluster init` must give the same files on every machine, so it cannot draw an ID, and settings that exist have none. |
+| A file beside a broker's settings | Rejected. That folder is read-only under systemd and Helm. |
+| **A broker serves an unused cluster only once it has more nodes than may be lost with etcd** | Chosen: an ack quorum, and not all in one named rack. It needs no memory and no setting. |
+
+A new cluster may really have one named rack. A broker that names a rack itself was set up for several, and waits for good. One that names none, as all of `dafac1f`'s do, waits for a full set of seats and then 10 s for a note.
+
 ## What went wrong
 
 - **A roll lost a trim.** New contents listed the trims whose notes the owner had seen confirmed at its last tick. One that was confirmed between that tick and the roll was in neither generation's contents, and a rebuild listed deleted
   ledgers. The simulator found it in 1,000 seeds, before it landed. The model has no ticks, and could not.
 - The simulator also found a lost node without a record, for which recoveries waited for ever; a copy that was left unseated because one seat had everything; and limits that were suspended for a roll call that no copy knew.
-- Its budget of one bad disk at first ended when that disk's node had caught up. After a rebuild other nodes may have its seats, and five seeds in 20,000 spoiled a second disk before they had copied them. In each, the rebuild had given the
-  bad node's seat in the open generation to another, and the node counted as recovered within 40 ms of that. The budget, and the manual, now wait for all nodes.
-- Members on empty directories make a blank cluster, and a broker forgot its own when it was restarted. With two empty nodes a tester got 15 receipts from that cluster, one under an ID of the real one. A broker now notes in the
-  blank store which cluster it has lost, before it stops, and nobody joins past that note. It answers nothing without a storage node, either.
+- Its budget of one bad disk at first ended when no record named a lost node, or a replaced one had caught up. A rebuild cannot know what repair had moved to that disk, so this came too early, and eight seeds in 30,000 lost a
+  second disk while some entry or the catalogue had one copy. The simulator now reads the disks, and the manual says to wait for `verify`.
+- A rebuild makes a trim whose note is on one disk. When that disk and etcd were lost again, the ledger was listed once more, but the nodes had deleted it. They now delete nothing until a takeover has followed the rebuild.
+- We raised the simulator's pace of repair, because one seed had to move 2.9 MB. It should not have had to: with two racks, placement could put a whole write set in one, and repair then moved a seat. The pace is as it was.
 - Merging after a restore at first let the later change win. A tester showed a revoked right come back with another grant, which had been added to the backup's record. Nodes now keep the store as they found it restored too, so the merge is three-way. Where both sides changed a record the earlier wins, and is named. Its fields are not merged.
 - The contents have the highest ledger ID, and the writer had just begun to index a vector by it: 137 GB for each shard.
 - The model was written after the rules that it calls, and not before. It found nothing in them: they hold in 6.2 million states with two swaps, and 2.2 million with two rebuilds.
 
 ## What is left
 
-- A rebuild also makes a trim whose note is on one disk. If that disk and etcd are both lost again before any takeover, the ledger is listed once more. The next owner trims it, but the command may first stop over its missing entries.
-- If no broker runs when the members start empty, nobody leaves that note, and one that was waiting for etcd can join before it is left. Then two empty storage nodes still make the blank cluster work. Only a cluster's ID in the brokers' settings could tell it from a new one.
 - A rebuild gives a lost node's seat to any node that has a part of it. With a further bad disk, a recovery may then miss a loss that it would have named.
 - Disks' marks are not copied, so an old copy of a disk beside a lost node goes unnoticed.
 - A node takes a new snapshot of the catalogue at every start, and changes wait for two such snapshots after a power cut.

@@ -1,7 +1,7 @@
 //! The checks on repair, and the budget of bad disks. They read the disks themselves, and believe
 //! no node's account of what it holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{ClosedGeneration, EntryId, Holder, Key, LedgerId, SeatSet, ShardId, StorageState};
 use storage_engine::Disk;
@@ -142,6 +142,28 @@ impl World {
                 );
             }
         }
+    }
+
+    /// Whether each generation from before the last rebuild is closed, and has Qa copies of every entry.
+    pub fn has_ack_quorums_on_disk(&mut self) -> bool {
+        let records: BTreeMap<_, _> = self.records().into_iter().collect();
+        let is_old = |key: Key| key.generation < records[&key.shard].given_up_below;
+        if records.iter().any(|(&shard, record)| record.open.iter().any(|open| is_old(open.key(shard)))) {
+            return false;
+        }
+        let kept: Vec<_> = (0..self.storage.len()).filter(|&node| self.nemesis.lost != Some(node)).collect();
+        let mut disks: Vec<_> = kept.into_iter().map(|node| self.inspect(node)).collect();
+        for (key, closed) in self.closed_generations().filter(|&(key, _)| is_old(key)) {
+            for (&ledger, extent) in &closed.ledgers {
+                for entry in (0..extent.entries).filter(|&entry| !is_given_up(closed, ledger, entry)) {
+                    let copies = disks.iter_mut().filter_map(|disk| disk.read(key, ledger, entry).pop());
+                    if copies.count() < self.scenario.settings.replication.ack_quorum() {
+                        return false;
+                    }
+                }
+            }
+        }
+        true
     }
 
     /// What the cluster has still to do before every closed generation has all its copies, and no more.

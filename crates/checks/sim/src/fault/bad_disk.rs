@@ -19,7 +19,7 @@ impl World {
         let Some(node) = self.nemesis.bad_disk.filter(|_| self.env.now() < self.nemesis.calm_at) else {
             return;
         };
-        if !self.is_past_rebuild() || !self.has_recovered(node) {
+        if !self.has_recovered(node) || !self.is_past_rebuild() {
             return;
         }
         note!(self.env, "{} has recovered", Host::Storage(node));

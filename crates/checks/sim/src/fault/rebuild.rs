@@ -27,8 +27,8 @@ use crate::world::World;
 pub struct Rebuilding {
     /// While the store is lost: the records of its catalogue that it had called saved.
     pub saved: Option<Catalogue>,
-    /// Some node has not caught up since the last rebuild.
-    is_catching_up: bool,
+    /// There has been a rebuild since the bad disk went bad.
+    follows_bad_disk: bool,
     /// What each node's present run has last copied.
     copied: BTreeMap<usize, (Incarnation, Catalogue)>,
 }
@@ -91,14 +91,14 @@ impl World {
     }
 
     /// Nothing is repaired while the store is lost. And a rebuild cannot know what repair had moved to a disk that has
-    /// gone bad since, so it gives those seats to others: the disk is made up for only once all nodes have caught up.
+    /// gone bad since, so its records do not show when that disk is made up for. The other disks do.
     pub(super) fn is_past_rebuild(&mut self) -> bool {
-        let mut kept = self.storage.iter().filter(|node| self.nemesis.lost != Some(node.number));
-        let rebuilding = &self.nemesis.rebuilding;
-        let is_catching_up = rebuilding.is_catching_up
-            && !kept.all(|node| node.progress().is_some_and(|progress| progress.caught_up));
-        self.nemesis.rebuilding.is_catching_up = is_catching_up;
-        !is_catching_up && self.nemesis.rebuilding.saved.is_none()
+        let Rebuilding { saved: None, follows_bad_disk, .. } = self.nemesis.rebuilding else { return false };
+        if follows_bad_disk && !self.has_ack_quorums_on_disk() {
+            return false;
+        }
+        self.nemesis.rebuilding.follows_bad_disk = false;
+        true
     }
 
     pub(super) fn lose_metadata(&mut self, node: usize) -> Option<()> {
@@ -166,14 +166,8 @@ impl World {
             );
             at_once(limits::confirm(&store, &scope, &record));
         }
-        // A node that was found empty is forgotten. As after any such word, its earlier disk is not put back.
-        for (name, _) in
-            plan.attendance.nodes.iter().filter(|(_, node)| node.state == ledger::StorageState::Lost)
-        {
-            self.storage[Host::named(name).number()].backup = None;
-        }
         self.nemesis.rebuilding.copied.clear();
-        self.nemesis.rebuilding.is_catching_up = true;
+        self.nemesis.rebuilding.follows_bad_disk = self.nemesis.bad_disk.is_some();
 
         let old_brokers = self.brokers.iter().filter_map(|broker| Some(broker.record.as_ref()?.incarnation));
         self.env.checker.on_rebuild(&plan.shards, old_brokers);

@@ -29,7 +29,9 @@ pub fn reseat_closed(closed: &mut ClosedGeneration, held: &Holdings, replication
         closed.extra_holders = held.iter().map(|(holder, _)| holder).filter(is_extra).cloned().collect();
     }
     let all = union(held.iter().map(|(_, holding)| &holding.entries));
-    gaps(closed, replication, (0..closed.seats.len()).collect(), &all).next().is_none()
+    // Newer contents stand for its own, which an earlier rebuild may have trimmed.
+    gaps(closed, replication, (0..closed.seats.len()).collect(), &all)
+        .all(|gap| gap.ledger == LedgerId::CONTENTS)
 }
 
 /// Seats other nodes if they have more of the generation than its own, because the lost store had closed it. Returns

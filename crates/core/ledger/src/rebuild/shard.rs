@@ -8,8 +8,8 @@ use probe::Bug;
 use super::{Doubt, Holdings, reseat_closed, reseat_open};
 use crate::contents::{self, Contents};
 use crate::{
-    ClosedGeneration, Epoch, GenerationId, Holder, Key, LedgerId, NodeName, Owner, Replication, SeatSet,
-    ShardId, ShardRecord, Tenure,
+    ClosedGeneration, Epoch, GenerationId, Holder, Key, NodeName, Owner, Replication, SeatSet, ShardId,
+    ShardRecord, Tenure,
 };
 
 /// More claims than can have followed the newest contents.
@@ -113,7 +113,6 @@ impl ShardSurvey {
             let key = closed.key(shard);
             if !self.is_in_place(shard, &closed, replication)
                 && !reseat_closed(&mut closed, self.holdings.get(&key).unwrap_or(&Vec::new()), replication)
-                && closed.ledgers.keys().any(|&ledger| ledger != LedgerId::CONTENTS)
             {
                 rebuilt.doubts.push(Doubt::Missing(key));
             }

@@ -89,7 +89,8 @@ pub struct GenerationStatus {
     pub provenance: Provenance,
     /// The shard is stopped because its record holds a [`Fork`](crate::lineage::Fork).
     pub is_stopped: bool,
-    /// The read may have come from a damaged copy of the store, so nothing may be deleted on the strength of it.
+    /// Nothing may be deleted on the strength of the read. It may have come from a damaged copy of the store, or from a
+    /// rebuild that no takeover has followed yet.
     pub is_in_doubt: bool,
     /// The record of this very generation, and not of another with its number.
     pub closed: Option<Versioned<ClosedGeneration>>,
