@@ -28,10 +28,19 @@ impl Cluster {
 
     /// The size of the nodes' files that have `part` in their names.
     pub fn file_bytes(&self, nodes: &str, part: &str) -> u64 {
+        self.files_named(nodes, part).filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+    }
+
+    /// How often the nodes' chunks hold this text.
+    pub fn archived_copies(&self, nodes: &str, text: &str) -> usize {
+        let chunks = self.files_named(nodes, "chunk-").filter_map(|file| fs::read(file).ok());
+        chunks.map(|bytes| memchr::memmem::find_iter(&bytes, text).count()).sum()
+    }
+
+    fn files_named(&self, nodes: &str, part: &str) -> impl Iterator<Item = PathBuf> {
         let dirs = self.nodes(nodes).into_iter().filter_map(|node| node.data_dir);
         let files = dirs.flat_map(|dir| fs::read_dir(dir).unwrap().flatten());
-        let named = files.filter(|file| file.file_name().to_string_lossy().contains(part));
-        named.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+        files.filter(move |file| file.file_name().to_string_lossy().contains(part)).map(|file| file.path())
     }
 
     /// Gives each storage node a small file system of its own, which lasts as long as its process. Fails

@@ -21,7 +21,7 @@ impl Cluster {
     /// In messages of 100 kB.
     #[track_caller]
     pub fn produce_megabytes(&self, topic: &str, megabytes: usize) {
-        let message = "x".repeat(100_000);
+        let message = format!("<{topic}>{}", "x".repeat(100_000 - topic.len() - 2));
         (0..megabytes).for_each(|_| self.produce(topic, &[message.as_str(); 10]));
     }
 

@@ -94,13 +94,14 @@ fn what_has_the_fewest_copies_is_repaired_first() {
     // The older generation is left on two nodes, and the newer on one. Only storage-4 gets anywhere.
     cluster.start("storage-2");
     cluster.start("storage-4");
-    let pulled = |generation| cluster.file_bytes("storage-4", &format!("-generation-{generation}."));
+    let is_stored = |topic| cluster.archived_copies("storage-4", &format!("<{topic}>")) > 50;
     eventually("the newer generation is pulled", || {
-        let (older, is_done) = (pulled(1), pulled(2) > 5_000_000);
-        assert!(is_done || older < 2_000_000, "the generation with two copies went first");
+        let (pulled, is_done) = (metric(&cluster, "storage-4", "pulled_bytes_total"), is_stored("newer"));
+        let is_in_order = pulled < 8_000_000 && !is_stored("older");
+        assert!(is_done || is_in_order, "the generation with two copies went first");
         is_done
     });
-    eventually("the older one follows", || pulled(1) > 5_000_000);
+    eventually("the older one follows", || is_stored("older"));
 }
 
 #[test]
@@ -195,11 +196,13 @@ fn a_node_is_forgotten_only_when_it_is_down_and_the_operator_insists() {
 
 #[test]
 fn a_scrub_finds_rot_that_no_reader_has_met() {
-    let mut cluster = Cluster::up(&format!("{EAGER} --storage 3 --set storage:scrub_every_seconds=1"));
+    let mut cluster = Cluster::up(&format!(
+        "{EAGER} --storage 3 --set storage:scrub_every_seconds=1 --set storage:memory_bytes=33554432"
+    ));
     cluster.produce_megabytes("bulk", 10);
     let largest = || {
         let files = fs::read_dir(cluster.data_dir("storage-0")).unwrap().flatten();
-        let data = files.filter(|file| file.file_name().to_string_lossy().ends_with(".data"));
+        let data = files.filter(|file| file.file_name().to_string_lossy().starts_with("chunk-"));
         data.filter_map(|file| Some((file.metadata().ok()?.len(), file.path()))).max().unwrap_or_default()
     };
     eventually("a generation has a file", || largest().0 > 500_000);

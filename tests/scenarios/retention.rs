@@ -4,11 +4,12 @@ use std::time::Instant;
 
 use crate::harness::{Cluster, assert_mentions, eventually};
 
-const ONE_SHARD: &str = "--meta 1 --storage 3 --brokers 1 --shards 1";
+/// With so little memory, entries go to the disk in chunks of 2 MiB.
+const ONE_SHARD: &str = "--meta 1 --storage 3 --brokers 1 --shards 1 --set storage:memory_bytes=33554432";
 
 /// On each of the three nodes.
 fn stored(cluster: &Cluster) -> u64 {
-    cluster.file_bytes("storage", "-generation-") / 3
+    cluster.file_bytes("storage", "chunk-") / 3
 }
 
 fn retain(cluster: &Cluster, limits: &str) {
@@ -22,7 +23,7 @@ fn space_and_records_come_back_and_a_stuck_subscription_pins_only_its_own() {
     cluster.consume("stuck -s slow -n 1");
     cluster.produce("stuck", &["unacked"]);
     cluster.produce_megabytes("bulk", 20);
-    eventually("the bulk is in the generations' files", || stored(&cluster) > 15_000_000);
+    eventually("the bulk is in the chunks", || stored(&cluster) > 15_000_000);
 
     assert!(cluster.operate("retention set public/default --age 1s --size 10GiB").0);
     assert_mentions(
@@ -36,7 +37,7 @@ fn space_and_records_come_back_and_a_stuck_subscription_pins_only_its_own() {
     assert_eq!(cluster.consume("stuck -s slow -n 1"), ["unacked"]);
     let began = Instant::now();
     eventually("no record or file is left of the first generation", || {
-        cluster.file_bytes("storage", "-generation-1.") == 0
+        cluster.archived_copies("storage", "unacked") == 0
             && cluster.operate("cluster verify").1.starts_with("0 closed")
     });
     println!("records went in {:?}", began.elapsed());
@@ -49,7 +50,7 @@ fn a_subscription_that_is_stuck_on_half_of_a_generation_does_not_pin_the_other_h
     cluster.consume("stuck -s slow -n 1");
     cluster.produce_megabytes("stuck", 11);
     cluster.produce_megabytes("bulk", 10);
-    eventually("both are in the generations' files", || stored(&cluster) > 19_000_000);
+    eventually("both are in the chunks", || stored(&cluster) > 19_000_000);
     retain(&cluster, "public/default --age 1s");
     eventually("the other half is back", || stored(&cluster) < 13_000_000);
     assert_eq!(cluster.consume("stuck -s slow -n 110").len(), 110);
@@ -69,7 +70,7 @@ fn a_size_limit_keeps_the_newest_and_holds_for_its_own_namespace_only() {
         }
     }
     cluster.produce("limited", &["newest"]);
-    eventually("both are in the generations' files", || stored(&cluster) > 18_000_000);
+    eventually("both are in the chunks", || stored(&cluster) > 18_000_000);
     retain(&cluster, "public/default --size 2MB");
     eventually("the excess is gone", || stored(&cluster) < 15_000_000);
 
@@ -107,11 +108,11 @@ fn an_age_limit_gives_space_back_while_traffic_goes_on() {
     let cluster = Cluster::up(ONE_SHARD);
     retain(&cluster, "public/default --age 10s");
     let (began, message) = (Instant::now(), "x".repeat(20_000));
-    cluster.produce_megabytes("busy", 2);
-    eventually("the first generation has a file", || cluster.file_bytes("storage", "-generation-1.") > 0);
+    cluster.produce_megabytes("busy", 3);
+    eventually("the first generation is in a chunk", || cluster.archived_copies("storage", "<busy>") > 0);
     eventually("it is gone", || {
         cluster.produce("busy", &[&message]);
-        cluster.file_bytes("storage", "-generation-1.") == 0
+        cluster.archived_copies("storage", "<busy>") == 0
     });
     println!("it went in {:?}", began.elapsed());
 }

@@ -317,7 +317,7 @@ fn life_that_ends_in_a_failed_sync() -> Trial {
 #[test]
 fn a_restart_after_a_failed_sync_reads_the_disk_and_not_the_page_cache() {
     let read = life_that_ends_in_a_failed_sync().check_warm_restart(None).unwrap();
-    assert_mentions(&format!("{read:?}"), &["journal", ".data", "data/metadata"]);
+    assert_mentions(&format!("{read:?}"), &["journal", "chunk-", "data/metadata"]);
 }
 
 #[test]

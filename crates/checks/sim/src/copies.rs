@@ -181,15 +181,21 @@ impl World {
             self.closed_generations().filter(|(_, closed)| closed.named().any(|holder| holder.node == name));
         let open =
             (0..self.scenario.settings.shards).map(|shard| self.env.checker.open_generation(ShardId(shard)));
-        let wanted: Vec<_> = named.map(|(key, _)| key).chain(open).map(|key| format!("{key}.data")).collect();
+        let wanted: Vec<_> = named.map(|(key, _)| key).chain(open).collect();
         // What the store has forgotten must stay.
         let is_own = |key| self.env.checker.has_opened(key) && !self.env.checker.is_cut_short(key);
-        let mut files = self.storage[node].disk.list().ok()?.into_iter().map(|(file, _)| file);
-        Some(format!(
-            "{name} still keeps {}",
-            files.find(|file| file.strip_suffix(".data").and_then(Key::parse).is_some_and(is_own)
-                && !wanted.contains(file))?
-        ))
+        let engine = self.storage[node].node()?;
+        if let Some(key) = engine.generations().into_iter().find(|&key| is_own(key) && !wanted.contains(&key))
+        {
+            return Some(format!("{name} still keeps {key}"));
+        }
+        // Generations share their files, so the disk can only show how much has come back.
+        let files = self.storage[node].disk.list().ok()?;
+        let chunks = files.iter().filter(|(file, _)| file.starts_with("chunk-"));
+        let on_disk: u64 = chunks.map(|(_, length)| length).sum();
+        let stats = engine.stats();
+        let is_wasteful = 4 * stats.dead_bytes > on_disk || (stats.generations == 0 && on_disk > 0);
+        is_wasteful.then(|| format!("{name} has {on_disk} bytes of chunks, with {stats:?}"))
     }
 
     /// Whether another disk may go bad now. After an old or an empty disk an operator would go by the

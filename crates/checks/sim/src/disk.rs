@@ -79,6 +79,17 @@ fn sectors(bytes: Range<usize>) -> Range<usize> {
     if bytes.is_empty() { 0..0 } else { bytes.start / SECTOR_BYTES..bytes.end.div_ceil(SECTOR_BYTES) }
 }
 
+/// Joins each write to the one before it if it starts where that ends, since an entry may lie across the two.
+fn stretches(writes: impl Iterator<Item = (usize, Bytes)>) -> Vec<Bytes> {
+    let writes: Vec<_> = writes.collect();
+    let adjoining = writes.chunk_by(|(offset, bytes), (next, _)| offset + bytes.len() == *next);
+    let join = |writes: &[(usize, Bytes)]| match writes {
+        [(_, bytes)] => bytes.clone(),
+        _ => writes.iter().map(|(_, bytes)| &bytes[..]).collect::<Vec<_>>().concat().into(),
+    };
+    adjoining.map(join).collect()
+}
+
 impl File {
     fn remap(&mut self, bytes: Range<usize>) {
         for sector in sectors(bytes).filter(|sector| self.bad_sectors.remove(sector)) {
@@ -111,7 +122,7 @@ impl File {
         }
         let left_of =
             |write: &Write| self.bytes.iter().skip(write.offset).take(write.bytes.len()).copied().collect();
-        unsynced.iter().map(left_of).collect()
+        stretches(unsynced.iter().map(|write| (write.offset, left_of(write))))
     }
 }
 
@@ -171,8 +182,9 @@ impl Platter {
 
     /// Harms bytes that are in use, and says how. Whole files suffer only while no process has them open.
     pub fn corrupt(&mut self, dice: &mut Dice, is_in_use: bool) -> Option<String> {
-        // The newest entries matter most, and they lie at the end of the newest file of entries.
-        let newest = self.names.iter().filter(|(name, _)| name.ends_with(".data")).max_by_key(|&(_, id)| id);
+        // The newest entries matter most, and they lie in the newest chunk.
+        let newest =
+            self.names.iter().filter(|(name, _)| name.starts_with("chunk-")).max_by_key(|&(_, id)| id);
         let newest = newest.filter(|_| dice.chance(0.5)).map(|(name, &id)| (name.clone(), id));
         let (name, id) = newest.or_else(|| dice.pick_from(self.names.clone()))?;
         let file = &mut self.files[id];
@@ -271,7 +283,7 @@ impl storage_engine::Disk for Disk {
         platter.burn_fuse()?;
         let id = platter.id_of(name)?;
         let writes = std::mem::take(&mut platter.files[id].unsynced);
-        platter.newly_synced.extend(writes.into_iter().map(|write| write.bytes));
+        platter.newly_synced.extend(stretches(writes.into_iter().map(|write| (write.offset, write.bytes))));
         Ok(())
     }
 

@@ -280,7 +280,8 @@ pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engi
             journal_bytes: 2 << 20,
             segment_bytes: 64 << 10,
             buffer_bytes: 256 << 10,
-            chunk_bytes: 16 << 10,
+            piece_bytes: 16 << 10,
+            group_chunks: 64,
             run_bytes: 4 << 10,
             ..storage_engine::Settings::tiny()
         };
@@ -290,7 +291,8 @@ pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engi
         segment_bytes: dice.scale(512..=4 << 10),
         block_bytes: dice.pick(&[64, 64, 256]),
         buffer_bytes: dice.scale(200..=16 << 10),
-        chunk_bytes: dice.scale(100..=4 << 10),
+        piece_bytes: dice.scale(100..=4 << 10),
+        group_chunks: dice.pick(&[1, 2, 4, 64]),
         run_bytes: dice.scale(20..=1 << 10),
         index_cache_bytes: dice.scale(1..=16 << 10),
         sync_interval_micros: dice.pick(&[0, 1_000, 20_000]),

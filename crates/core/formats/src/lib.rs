@@ -44,12 +44,12 @@ pub const MEMBER_DIRECTORY: Format = Format { name: "member-directory", version:
 pub const STORAGE_PROTOCOL: Format = Format { name: "storage-protocol", version: 3, oldest: 3 };
 
 /// A storage node's identity file, its watermarks, and the names of its other files.
-pub const DATA_DIRECTORY: Format = Format { name: "data-directory", version: 2, oldest: 2 };
+pub const DATA_DIRECTORY: Format = Format { name: "data-directory", version: 3, oldest: 2 };
 
 /// The batches in a storage node's journal.
 pub const JOURNAL: Format = Format { name: "journal", version: 3, oldest: 2 };
 
-/// The chunks in a generation's file, and the copies of their headers in its index file.
+/// A storage node's sorted files of entries, and their indexes.
 pub const CHUNK: Format = Format { name: "chunk", version: 3, oldest: 2 };
 
 /// The JSON that nodes and operators' commands exchange over HTTP.

@@ -25,12 +25,26 @@ pub enum Bug {
     FlatPathStoresResends,
     /// A storage node answers a recovery's copy before the journal is synced.
     CopyAckedEarly,
-    /// A new generation file is synced, but the directory that names it is not.
+    /// A new chunk is synced, but the directory that names it is not.
     NoNameSync,
-    /// A rewritten generation file replaces the old one before it is synced.
+    /// A chunk gets its name before it is synced.
     DraftUnsynced,
-    /// A rewrite replaces a generation file although entries were added to it meanwhile.
-    #[strum(props(caught_by = "a_rewrite_that_ignores_new_entries_is_caught"))]
+    /// The journal may be reused as soon as a flush has begun.
+    #[strum(props(caught_by = "wrong_orders_of_writes_are_caught"))]
+    FlushUnpinsEarly,
+    /// A rewrite removes its chunks before their successor is durable.
+    #[strum(props(caught_by = "wrong_orders_of_writes_are_caught"))]
+    SourcesRemovedFirst,
+    /// A group's index is written while one of its chunks is still a draft.
+    #[strum(props(caught_by = "an_index_waits_for_every_chunk_of_its_group"))]
+    IndexOvertakesChunk,
+    /// A fence is answered from memory, although unconfirmed entries have left it.
+    FenceSkipsArchive,
+    /// A rewrite leaves out what it could not read, and so turns damage into absence.
+    #[strum(props(caught_by = "a_rewrite_that_leaves_damage_out_is_caught"))]
+    RewriteDropsDamage,
+    /// A read, a fence or a survey that is overtaken by a rewrite believes that what has moved is gone.
+    #[strum(props(caught_by = "a_read_that_does_not_follow_a_rewrite_is_caught"))]
     RewriteRace,
     /// The journal is opened without `O_DSYNC`.
     #[strum(props(caught_by = "a_missing_sync_is_caught"))]

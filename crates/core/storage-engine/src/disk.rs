@@ -13,6 +13,8 @@ pub enum Access {
     Prompt,
     /// Catch-up, repair and upkeep. It should stay out of the caches and give way to the journal.
     Background,
+    /// A piece of a large file that is ahead of its schedule. A busy journal should have the disk for a while after it.
+    Unhurried,
 }
 
 /// A file system's inodes.

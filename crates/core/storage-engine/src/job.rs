@@ -9,7 +9,7 @@ use crate::error::fitted;
 use crate::journal::{Commit, Preparation};
 use crate::maintenance::Buffered;
 use crate::space::Free;
-use crate::store::{Archive, Checkpoint, Flush, Tail};
+use crate::store::{Archive, Flush, Tail, Tidy};
 use crate::watermarks::Save;
 use crate::{Access, ConnectionId, Disk, Key, Maintenance, MaintenanceId, MaintenanceResult, Result};
 
@@ -29,10 +29,10 @@ pub enum Output {
 pub enum Queue {
     /// Writing and syncing a batch of the journal. The node has only one out at a time.
     Journal,
-    /// Writing buffers to their generations' files. The node has only one out at a time.
+    /// Writing a buffer as a chunk. The node has only one out at a time.
     Flush,
-    /// Syncing generations' files, so that the journal's segments can be reused.
-    Checkpoint,
+    /// Removing and rewriting chunks, and writing indexes. The node has only one out at a time.
+    Tidy,
     /// Preparing segments and measuring free space.
     Upkeep,
     /// Watermarks, fences that need the disk, and tail reads.
@@ -54,8 +54,8 @@ pub struct Job {
 pub(crate) enum Work {
     Commit(Commit),
     Prepare(Preparation),
-    Flush(Flush),
-    Checkpoint(Checkpoint),
+    Flush(Box<Flush>),
+    Tidy(Tidy),
     Measure,
     SaveWatermarks(Save),
     Fence { to: ConnectionId, fence: Fence, watermark: Key, tail: Tail },
@@ -75,8 +75,8 @@ pub struct Done {
 pub(crate) enum Outcome {
     Committed(Commit),
     Prepared(Preparation),
-    Flushed(Flush),
-    Checkpointed(Checkpoint),
+    Flushed,
+    Tidied(Tidy),
     WatermarksSaved(Save),
     Measured(Free),
     Answered(Box<Output>),
@@ -88,7 +88,7 @@ impl Job {
         match self.work {
             Work::Commit(_) => Queue::Journal,
             Work::Flush(..) => Queue::Flush,
-            Work::Checkpoint(..) => Queue::Checkpoint,
+            Work::Tidy(_) => Queue::Tidy,
             Work::Prepare(_) | Work::Measure => Queue::Upkeep,
             Work::Read { class: Class::Backlog, .. } => Queue::Backlog,
             Work::Read { .. } | Work::Fence { .. } | Work::SaveWatermarks(_) => Queue::Prompt,
@@ -102,11 +102,6 @@ impl Job {
         Some((commit.appends(), commit.bytes()))
     }
 
-    /// Whether another job holds a file's lock just now. A driver that overlaps jobs on one thread must ask first.
-    pub fn may_wait_for_a_lock(&self) -> bool {
-        self.archive.has_locked_file()
-    }
-
     /// Does the work, blocking until it is over. After an error the node must not be used again.
     pub fn run(self, disk: &dyn Disk) -> Result<Done> {
         let archive = &*self.archive;
@@ -114,11 +109,8 @@ impl Job {
         let (written, outcome) = match self.work {
             Work::Commit(mut commit) => (commit.run(disk), Outcome::Committed(commit)),
             Work::Prepare(preparation) => (preparation.run(disk), Outcome::Prepared(preparation)),
-            Work::Flush(mut flush) => (flush.run(archive, disk), Outcome::Flushed(flush)),
-            Work::Checkpoint(checkpoint) => {
-                checkpoint.run(archive, disk)?;
-                (Ok(()), Outcome::Checkpointed(checkpoint))
-            }
+            Work::Flush(flush) => (flush.run(archive, disk), Outcome::Flushed),
+            Work::Tidy(step) => (archive.tidy(disk, step), Outcome::Tidied(step)),
             Work::SaveWatermarks(save) => (save.run(disk), Outcome::WatermarksSaved(save)),
             Work::Measure => (Ok(()), Outcome::Measured(Free::on(disk)?)),
             Work::Fence { to, fence, watermark, mut tail } => {

@@ -1,8 +1,8 @@
 //! A storage node's whole logic, without threads, clock or sockets, behind a disk interface.
 //!
-//! An entry is first written to the `journal`, where one sync covers many entries of many shards. In the `store` it waits in its
-//! generation's `buffer` until a `flush` adds it, in a chunk sorted by ledger, to the generation's file in the
-//! `archive`. Once that file is synced, the journal's space is reused. These are BookKeeper's journal, write cache
+//! An entry is first written to the `journal`, where one sync covers many entries of many shards. In the `store` it waits
+//! in a `buffer`, still in its frame, until a `flush` writes the whole buffer to the `archive` as one sorted file. Once that
+//! file is synced, the journal's space is reused. These are BookKeeper's journal, write cache
 //! and entry logs.
 //!
 //! [`Node`] decides and never blocks. What needs the disk comes out of it as a [`Job`], which a driver runs on any
@@ -11,6 +11,7 @@
 
 #![warn(missing_docs)]
 
+mod aligned;
 mod disk;
 mod error;
 pub mod identity;
@@ -28,6 +29,7 @@ mod stats;
 mod store;
 mod watermarks;
 
+pub use aligned::ALIGNMENT;
 pub use disk::{Access, Disk, Files};
 pub use error::{Fatal, OpenError, Result};
 pub use job::{Done, Job, Output, Queue};

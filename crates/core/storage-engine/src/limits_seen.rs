@@ -3,7 +3,6 @@
 //! By this a node can tell that the metadata store is a copy from before a limit was lifted, even if no broker ran then.
 //! The file is laid out like the [mark](crate::mark)'s.
 
-use formats::DATA_DIRECTORY;
 use ledger::meta::LimitsVersion;
 use ledger::{Revision, RollCallId};
 
@@ -30,7 +29,7 @@ pub fn write(disk: &dyn Disk, version: LimitsVersion) -> Result<bool> {
 fn encode(
     LimitsVersion { roll_call: RollCallId(call), changed: Revision(changed) }: LimitsVersion,
 ) -> String {
-    let fields = format!("format={} roll-call={call:020} changed={changed:020}", DATA_DIRECTORY.version);
+    let fields = format!("format={} roll-call={call:020} changed={changed:020}", crate::mark::LINE_VERSION);
     format!("{:08x} {fields}\n", crc32c::crc32c(fields.as_bytes()))
 }
 
@@ -52,7 +51,7 @@ mod tests {
 
     #[test]
     fn golden_limits_seen() {
-        let mut golden = golden::Golden::new(DATA_DIRECTORY, "limits-seen");
+        let mut golden = golden::Golden::new(formats::DATA_DIRECTORY, "limits-seen");
         golden.heading(&format!("The file `{FILE}` has one line twice, at the mark's offsets"));
         golden.value("line", encode(VERSION));
         golden.check();

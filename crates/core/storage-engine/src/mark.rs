@@ -7,13 +7,14 @@
 //! The file has two copies of one line, which are overwritten in turn. That needs no room, and a power cut tears at
 //! most one of them.
 
-use formats::DATA_DIRECTORY;
 use ledger::DiskId;
 
 use crate::disk::salvage;
 use crate::error::{DIRECTORY, DiskResult, fitted};
 use crate::{Access, Disk, Result};
 
+/// The version of the data directory in which such lines last changed.
+pub(crate) const LINE_VERSION: u8 = 2;
 const FILE: &str = "mark";
 /// Far enough apart that writing one never touches the other's sector.
 const OFFSETS: [u64; 2] = [0, 4096];
@@ -50,7 +51,7 @@ pub(crate) fn write_copies(disk: &dyn Disk, file: &str, line: &str) -> Result<bo
 }
 
 fn encode(id: DiskId, mark: u64) -> String {
-    let fields = format!("format={} disk={id} mark={mark:020}", DATA_DIRECTORY.version);
+    let fields = format!("format={LINE_VERSION} disk={id} mark={mark:020}");
     format!("{:08x} {fields}\n", crc32c::crc32c(fields.as_bytes()))
 }
 
@@ -72,7 +73,7 @@ mod tests {
 
     #[test]
     fn golden_mark() {
-        let mut golden = golden::Golden::new(DATA_DIRECTORY, "mark");
+        let mut golden = golden::Golden::new(formats::DATA_DIRECTORY, "mark");
         golden.heading(&format!("The file `{FILE}` has one line twice"));
         golden.value("line", encode(DiskId(2), 3));
         golden.value("offsets", OFFSETS);

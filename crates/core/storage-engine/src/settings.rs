@@ -9,19 +9,21 @@ pub struct Settings {
     pub capacity_bytes: Option<u64>,
     /// With less free space than this the node is full. The rest is for acks, flushes and recoveries.
     pub reserve_bytes: u64,
-    /// The journal grows to this size. A larger one means fewer syncs of generation files, and a longer start.
+    /// The journal may grow to this size. It needs about three times `buffer_bytes`, and with less, flushes come early.
     pub journal_bytes: u64,
     /// The size of each of the journal's files.
     pub segment_bytes: u64,
     /// Journal writes are padded to this, so that a torn one cannot harm an earlier one.
     pub block_bytes: u64,
-    /// Entries waiting in memory. Flushing starts at this size, and intake stops at twice as much.
+    /// Entries waiting in memory. At this size they are flushed as one chunk, and intake stops at twice as much.
     pub buffer_bytes: u64,
-    /// A generation is flushed when it has buffered this much, whatever the others hold.
-    pub chunk_bytes: u64,
+    /// Chunks are written, and scrubbed, in pieces of this size.
+    pub piece_bytes: u64,
+    /// How many chunks share an index: at most 64.
+    pub group_chunks: u64,
     /// The unit of reading: a run ends once it has this size.
     pub run_bytes: u64,
-    /// The memory for the indexes of generations' files. The least recently used are dropped.
+    /// The memory for what has been read of the indexes. The least recently used are dropped.
     pub index_cache_bytes: u64,
     /// On a busy node, the journal's syncs start at least this far apart, because each costs far more processor
     /// time than an entry does. A lone append never waits for this.
@@ -39,7 +41,8 @@ impl Default for Settings {
             segment_bytes: 8 << 20,
             block_bytes: 4 << 10,
             buffer_bytes: 32 << 20,
-            chunk_bytes: 2 << 20,
+            piece_bytes: 256 << 10,
+            group_chunks: 64,
             run_bytes: 64 << 10,
             index_cache_bytes: 64 << 20,
             sync_interval_micros: 1000,
@@ -61,7 +64,8 @@ impl Settings {
             segment_bytes: 4 << 10,
             block_bytes: 64,
             buffer_bytes: 4 << 10,
-            chunk_bytes: 1 << 10,
+            piece_bytes: 1 << 10,
+            group_chunks: 4,
             run_bytes: 256,
             index_cache_bytes: 1 << 10,
             sync_interval_micros: 0,
@@ -79,7 +83,8 @@ impl Settings {
         self.segment_bytes = segment_bytes.max(8 * self.block_bytes).next_multiple_of(self.block_bytes);
         self.journal_bytes = self.journal_bytes.max(Self::SEGMENTS_MIN * self.segment_bytes);
         self.buffer_bytes = self.buffer_bytes.max(1);
-        self.chunk_bytes = self.chunk_bytes.max(1);
+        self.piece_bytes = self.piece_bytes.max(1).next_multiple_of(self.block_bytes);
+        self.group_chunks = self.group_chunks.min(64);
         self
     }
 }

@@ -17,7 +17,7 @@ use crate::{Disk, Files, Result, Settings};
 /// How often the free space is measured, and how soon a write that found no room is tried again.
 const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// This many inodes stand for the whole reserve, unless they are over a quarter of all. That is two rolls of 2,048 shards.
+/// This many inodes stand for the whole reserve, unless they are over a quarter of all.
 const RESERVE_FILES: u64 = 8192;
 
 /// Beyond its reserve, a node keeps this part of all its room from the seats of other nodes.
@@ -36,9 +36,8 @@ impl Free {
     }
 
     /// What will be left once so much has been written.
-    pub fn less(self, bytes: u64, files: u64) -> Self {
-        let files = self.files.map(|all| Files { free: all.free.saturating_sub(files), ..all });
-        Self { bytes: self.bytes.saturating_sub(bytes), files }
+    pub fn less(self, bytes: u64) -> Self {
+        Self { bytes: self.bytes.saturating_sub(bytes), ..self }
     }
 
     /// Once inodes are scarce, they count as the same share of a `reserve` of bytes as they are of their own reserve.
@@ -99,6 +98,12 @@ impl Space {
     pub fn has_spare_room(&self) -> bool {
         self.status.room == Room::Ample
             && self.status.free_bytes >= self.reserve.saturating_add(self.headroom)
+    }
+
+    /// How much more may be taken before the node turns anything away.
+    pub fn spare_bytes(&self) -> u64 {
+        let spare_bytes = self.status.free_bytes.saturating_sub(self.reserve.saturating_add(self.headroom));
+        if self.has_spare_room() { spare_bytes } else { 0 }
     }
 
     /// The free bytes as a [`Presence`](ledger::Presence) gives them.

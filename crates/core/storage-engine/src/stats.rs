@@ -15,7 +15,7 @@ pub struct Stats {
     pub fences: u64,
     /// Reads answered from the buffers.
     pub reads_from_memory: u64,
-    /// Reads that went to a generation's file.
+    /// Reads that went to the archive.
     pub reads_from_disk: u64,
     /// What those reads, scrubs and rewrites fetched. A whole run is read for any entry in it.
     pub bytes_read_from_disk: u64,
@@ -23,18 +23,18 @@ pub struct Stats {
     pub journal_syncs: u64,
     /// Their size, with padding.
     pub journal_bytes_written: u64,
-    /// Chunks added to generations' files, by flushes and by repair.
+    /// Chunks written by flushes, repairs and rewrites.
     pub chunks_written: u64,
-    /// Syncs of generations' files.
-    pub generation_syncs: u64,
     /// Stretches of the journal that were synced and could not be read at the start.
     pub journal_gaps: u64,
     /// Runs in which an entry has failed its checksum.
     pub damaged_runs: u64,
-    /// Generations that have a file now.
+    /// Generations that have entries in the archive now.
     pub generations: u64,
-    /// The size of the journal, the watermarks and the generations' files now.
+    /// The size of the journal, the watermarks and the archive now.
     pub stored_bytes: u64,
+    /// How much of that is deleted entries, which share chunks with live ones.
+    pub dead_bytes: u64,
     /// Entries in memory that await a flush.
     pub buffered_bytes: u64,
     /// Records that the journal has not synced yet.

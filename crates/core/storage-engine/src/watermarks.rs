@@ -221,11 +221,11 @@ mod tests {
         bytes[3] += 1;
         assert_eq!(decode(ClusterId(4), &bytes), Ok(None));
 
-        let crc = checksum(ClusterId(4), 3, &bytes[8..]);
+        let crc = checksum(ClusterId(4), 4, &bytes[8..]);
         bytes[4..8].copy_from_slice(&crc.to_le_bytes());
         assert_eq!(
             decode(ClusterId(4), &bytes),
-            Err(Unreadable::Version { format: DATA_DIRECTORY, found: 3 })
+            Err(Unreadable::Version { format: DATA_DIRECTORY, found: 4 })
         );
     }
 }

@@ -94,7 +94,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let millis = |quantile| latencies.value_at_quantile(quantile) as f64 / 1e3;
     print!("ms p50 {:.2} p99 {:.2} p99.9 {:.2} | ", millis(0.5), millis(0.99), millis(0.999));
     let rate = |count| count / u64::from(args.seconds);
-    print!("syncs/s journal {} files {} | us/entry", rate(stats.journal_syncs), rate(stats.generation_syncs));
+    print!("syncs/s journal {} files {} | us/entry", rate(stats.journal_syncs), rate(stats.chunks_written));
     let threads = cpu_by_thread()?;
     let per_entry = |nanos| nanos as f64 / 1e3 / stats.entries_appended as f64;
     for (name, &nanos) in threads.iter().filter(|&(_, &nanos)| per_entry(nanos) >= 0.01) {

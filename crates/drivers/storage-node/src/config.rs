@@ -56,7 +56,7 @@ pub struct Config {
     /// With less free space than this, the node takes no new messages. It keeps that space for acks and recovery.
     #[serde_inline_default(Settings::default().reserve_bytes)]
     reserve_bytes: u64,
-    /// The size of the journal. A larger one means fewer syncs of the other files, and a longer start.
+    /// The most that the journal may grow to. Below a quarter of `memory_bytes`, the sorted files come out smaller.
     #[serde_inline_default(Settings::default().journal_bytes)]
     journal_bytes: u64,
     /// How long a node may be absent, beyond its lease of ten seconds, before its data is copied to others.
@@ -85,7 +85,6 @@ impl Config {
             reserve_bytes: self.reserve_bytes,
             journal_bytes: self.journal_bytes,
             buffer_bytes: scaled(usual.buffer_bytes),
-            chunk_bytes: scaled(usual.chunk_bytes),
             index_cache_bytes: scaled(usual.index_cache_bytes),
             timeouts: Timeouts {
                 failover_millis: self.failover_millis,

@@ -12,6 +12,9 @@ pub const SLOW_SYNC: Duration = Duration::from_millis(5);
 /// While the journal is disturbed, a thread that reads in the background rests this many times as long as it reads.
 const REST_PER_READ: u32 = 7;
 
+/// What follows a piece that is ahead of its schedule. A flush that falls behind skips it, so it keeps step with the intake.
+const UNHURRIED_REST: Duration = Duration::from_millis(5);
+
 #[derive(Debug)]
 pub struct JournalLatency {
     averages: Mutex<Option<Averages>>,
@@ -52,6 +55,14 @@ impl JournalLatency {
     /// The same after a read that `took` so long. One that the disk answered at once is not what slows the journal.
     pub fn give_way_after(&self, took: Duration) {
         std::thread::sleep(self.pause_after(took));
+    }
+
+    /// Leaves the disk to the journal for a while, unless that is idle.
+    pub fn rest(&self) {
+        let averages = *self.averages.lock().expect("a panic ends the process");
+        if averages.is_some_and(|averages| averages.updated.elapsed() < 4 * SLOW_SYNC) {
+            std::thread::sleep(UNHURRIED_REST);
+        }
     }
 
     fn pause_after(&self, took: Duration) -> Duration {

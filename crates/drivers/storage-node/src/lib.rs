@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `write` (two, taking turns) | the sockets of appends and recovery, and the journal |
 //! | `tail`, `backlog` | the sockets of the two classes of reads |
-//! | `flush`, `checkpoint`, `upkeep`, `read`, `catch-up`, `maintenance` | one [`storage_engine::Queue`] of disk jobs each |
+//! | `flush`, `tidy`, `upkeep`, `read`, `catch-up`, `maintenance` | one [`storage_engine::Queue`] of disk jobs each |
 //! | `reconcile` | comparing what is held with the records, and pulling from other nodes |
 //! | main | etcd, HTTP and signals |
 //!

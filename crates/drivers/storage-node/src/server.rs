@@ -23,7 +23,7 @@ const JOURNAL_SLICE: Duration = Duration::from_micros(200);
 /// Reads block, so a class needs several threads to keep a disk busy.
 const WORKERS: [(Queue, &str, usize); 6] = [
     (Queue::Flush, "flush", 1),
-    (Queue::Checkpoint, "checkpoint", 4),
+    (Queue::Tidy, "tidy", 1),
     (Queue::Upkeep, "upkeep", 1),
     (Queue::Prompt, "read", 4),
     (Queue::Backlog, "catch-up", 4),

@@ -107,6 +107,10 @@ impl Storage {
         Some(self.process.as_ref()?.node.seat())
     }
 
+    pub fn node(&self) -> Option<&Node> {
+        Some(&self.process.as_ref()?.node)
+    }
+
     pub fn progress(&self) -> Option<Progress> {
         Some(self.process.as_ref()?.reconciling.progress())
     }

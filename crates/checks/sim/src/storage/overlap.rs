@@ -1,7 +1,7 @@
 //! Letting a node's jobs overlap, as they do on its real threads.
 //!
 //! Before and after each of a job's disk calls, another job that is under way may run from start to end, and may be
-//! overlapped in its turn. That is left out only while a file is locked, since on one thread nobody can wait for it.
+//! overlapped in its turn.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -53,7 +53,7 @@ impl Overlap<'_> {
         if others.is_empty() || !dice.chance(self.chance) {
             return None;
         }
-        let (&number, _) = dice.pick_from(others.iter()).filter(|(_, job)| !job.may_wait_for_a_lock())?;
+        let (&number, _) = dice.pick_from(others.iter())?;
         others.remove(&number)
     }
 }

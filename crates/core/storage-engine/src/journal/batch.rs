@@ -20,6 +20,7 @@ use ledger::{ClusterId, Entry, Extent, LedgerId};
 
 use super::{SegmentId, version_2};
 use crate::Key;
+use crate::aligned::Aligned;
 
 const MAGIC: &[u8; 3] = b"LLJ";
 pub(super) const HEADER_BYTES: usize = 28;
@@ -52,7 +53,7 @@ pub(crate) struct Batch {
     pub number: BatchNumber,
     /// How many of its records have entries.
     pub appends: usize,
-    bytes: Vec<u8>,
+    bytes: Aligned,
 }
 
 /// A batch as replay finds it.
@@ -66,21 +67,20 @@ pub(super) struct Found<'a> {
 
 impl Default for Batch {
     fn default() -> Self {
-        Self::new(BatchNumber::FIRST, Vec::new())
+        Self::new(BatchNumber::FIRST, Aligned::default())
     }
 }
 
 impl Batch {
     /// Reuses the memory of `bytes`.
-    pub fn new(number: BatchNumber, mut bytes: Vec<u8>) -> Self {
-        bytes.clear();
-        bytes.resize(HEADER_BYTES, 0);
+    pub fn new(number: BatchNumber, mut bytes: Aligned) -> Self {
+        bytes.resize(HEADER_BYTES);
         Self { number, appends: 0, bytes }
     }
 
     /// Adds the bytes of one [`Record`].
     pub fn push(&mut self, record: &[u8], has_entries: bool) {
-        self.bytes.extend_from_slice(record);
+        self.bytes.extend(record);
         self.appends += usize::from(has_entries);
     }
 
@@ -92,7 +92,7 @@ impl Batch {
         (self.bytes.len() as u64).next_multiple_of(block_bytes)
     }
 
-    pub fn into_memory(self) -> Vec<u8> {
+    pub fn into_memory(self) -> Aligned {
         self.bytes
     }
 
@@ -115,9 +115,9 @@ impl Batch {
         header.put_u32_le((length - HEADER_BYTES) as u32);
         let crc = checksum(cluster, place, JOURNAL.version, &self.bytes[8..]);
         self.bytes[4..8].copy_from_slice(&crc.to_le_bytes());
-        self.bytes.resize(self.padded_bytes(block_bytes) as usize, 0);
+        self.bytes.resize(self.padded_bytes(block_bytes) as usize);
         let result = write(&self.bytes);
-        self.bytes.truncate(length);
+        self.bytes.resize(length);
         result
     }
 }
@@ -176,7 +176,7 @@ mod tests {
         golden.heading("Batch 3, at offset 8,192 of segment 2 in cluster 1, padded to 16 bytes");
         let place = Place { segment: SegmentId(2), offset: 8192 };
         let encode = |record: &Record| {
-            let mut batch = Batch::new(BatchNumber(3), Vec::new());
+            let mut batch = Batch::new(BatchNumber(3), Aligned::default());
             batch.push(&postcard::to_stdvec(record).unwrap(), true);
             batch.sealed(ClusterId(1), place, 16, <[u8]>::to_vec)
         };

@@ -1,7 +1,7 @@
 //! The journal: a ring of segments, written one batch at a time.
 //!
-//! A batch is whatever arrived while the one before it was being synced, so nothing ever waits for a timer. A
-//! generation *pins* the first segment that holds an entry which is not yet synced in its own file. A segment is
+//! A batch is whatever arrived while the one before it was being synced, so nothing ever waits for a timer. The
+//! store *pins* the first segment that holds an entry which is not yet synced in a chunk. A segment is
 //! reused only when neither it nor an earlier one is pinned.
 
 mod batch;
@@ -20,6 +20,7 @@ use self::batch::{Batch, Place};
 pub(crate) use self::batch::{BatchNumber, Record};
 pub(crate) use self::replay::{Replay, check_format};
 pub(crate) use self::segment::{Preparation, SegmentId};
+use crate::aligned::Aligned;
 use crate::error::{DiskResult, WriteError};
 use crate::{Disk, Key, Settings};
 
@@ -70,7 +71,7 @@ pub(crate) struct Journal {
     wanted: BatchNumber,
     synced: BatchNumber,
     backlog_bytes: u64,
-    spare_memory: Vec<u8>,
+    spare_memory: Aligned,
 }
 
 impl Journal {
@@ -170,7 +171,7 @@ impl Journal {
         next.unwrap_or(self.newest_segment)
     }
 
-    /// The generations that pin this segment or an earlier one must be synced now, or the journal will run out of
+    /// The entries that pin this segment or an earlier one must be flushed now, or the journal will run out of
     /// segments.
     pub fn overdue(&self, is_out_of_space: bool) -> Option<SegmentId> {
         let kept = if is_out_of_space { 0 } else { self.segments_max() * 3 / 4 };

@@ -4,6 +4,7 @@
 //! costs twice as much. Its number is its file name, and each batch's checksum covers that number. So renaming a
 //! segment invalidates every batch in it, and one rename is both the checkpoint and the recycling.
 
+use crate::aligned::Aligned;
 use crate::error::{DIRECTORY, DiskResult, WriteError};
 use crate::{Access, Disk};
 
@@ -51,7 +52,8 @@ impl Preparation {
 
     fn create(&self, disk: &dyn Disk, name: &str) -> Result<(), WriteError> {
         disk.remove(DRAFT).or_fatal(DRAFT)?;
-        let zeros = vec![0; PIECE_BYTES.min(self.bytes) as usize];
+        let mut zeros = Aligned::default();
+        zeros.resize(PIECE_BYTES.min(self.bytes) as usize);
         for offset in (0..self.bytes).step_by(zeros.len()) {
             let piece = &zeros[..zeros.len().min((self.bytes - offset) as usize)];
             disk.write(DRAFT, offset, piece, Access::Background).or_full(DRAFT)?;

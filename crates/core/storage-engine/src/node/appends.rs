@@ -1,11 +1,12 @@
 //! Taking a frame of appends, which is nearly all that a busy node does.
 
+use bytes::Bytes;
 use ledger::protocol::{AppendRef, Appended, Frame, FrameError, Refusal, Reply, Room};
-use ledger::{EntryId, EntryRef, Extent, Incarnation, LedgerId};
+use ledger::{Entry, EntryId, EntryRef, Incarnation, Payload};
 use probe::Bug;
 
 use super::{AfterSave, Node};
-use crate::store::Arena;
+use crate::store::Item;
 use crate::{ConnectionId, Key};
 
 impl Node {
@@ -26,10 +27,13 @@ impl Node {
                 }
                 Ok(_) => {
                     has_entries |= !append.entries.is_empty();
-                    self.take(append);
+                    self.take(append, frame.appends.as_bytes());
                 }
                 Err(refusal) => refused.push((append.key, refusal)),
             }
+        }
+        if has_entries {
+            self.store.count_memory(frame.appends.bytes());
         }
         self.stats.appends_refused += refused.len() as u64;
         let reply = Reply::Appended(Appended { frame: frame.id, refused });
@@ -49,27 +53,38 @@ impl Node {
         entries.iter().all(is_sound).then_some(()).ok_or(Refusal::Damaged)
     }
 
-    fn take(&mut self, append: &AppendRef) {
+    fn take(&mut self, append: &AppendRef, frame: &Bytes) {
         let AppendRef { key, entries, confirmed_ends, .. } = append;
-        if entries.is_empty() && confirmed_ends.is_empty() {
-            return;
-        }
         // On a full disk, what room the journal has left is kept for recoveries' copies.
         if !entries.is_empty() || !self.space.is_exhausted() {
             self.journal.record_append(append);
+        } else if self.store.is_overfull() {
+            return;
         }
-        self.stats.entries_appended += entries.len() as u64;
-        self.stats.bytes_appended += entries.iter().map(|entry| entry.bytes.len() as u64).sum::<u64>();
-        self.keep(*key, entries, confirmed_ends);
+        for &EntryRef { ledger, id, crc, time, bytes } in entries {
+            self.stats.entries_appended += 1;
+            self.stats.bytes_appended += bytes.len() as u64;
+            self.keep(
+                *key,
+                Entry { ledger, id, payload: Payload { crc, time, bytes: frame.slice_ref(bytes) } },
+            );
+        }
+        for &(ledger, end) in confirmed_ends {
+            self.store.insert(*key, Item::ConfirmedEnd(ledger, end), self.journal.pin());
+        }
     }
 
     /// Hands the store what has just been put in the journal.
-    pub(super) fn keep(&mut self, key: Key, entries: &[EntryRef], confirmed_ends: &[(LedgerId, Extent)]) {
-        let batch = self.journal.wanted();
-        self.unsynced.extend(entries.iter().map(|entry| (batch, key, (entry.ledger, entry.id))));
-        self.space.consume(entries.iter().map(Arena::cost).sum());
-        self.store.insert(key, entries, confirmed_ends, self.journal.pin(), batch);
+    pub(super) fn keep(&mut self, key: Key, entry: Entry) {
+        self.unsynced.push_back((self.journal.wanted(), key, (entry.ledger, entry.id)));
+        self.space.consume(cost(&entry));
+        self.store.insert(key, Item::Entry(entry), self.journal.pin());
     }
+}
+
+/// About what an entry takes in the journal or in a chunk.
+pub(super) fn cost(entry: &Entry) -> u64 {
+    entry.payload.bytes.len() as u64 + 40
 }
 
 /// The highest ID is refused because no half-open range could contain it.

@@ -1,7 +1,7 @@
 //! A storage node as a state machine: requests and finished jobs in, replies and jobs out.
 //!
 //! Nothing that depends on a generation's entries leaves the node before the journal has synced them: not the reply
-//! to an append, a copy or a fence, not a survey, and not even a flush. So whatever a generation's file holds was
+//! to an append, a copy or a fence, not a survey, and not even a flush. So whatever a flush writes was
 //! durable before it got there. If the journal has no room, a fence is answered without the entries that wait for it.
 
 mod appends;
@@ -10,7 +10,7 @@ mod invariants;
 mod open;
 mod requests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledger::protocol::{Class, EntryKey, Reply, Room, Status};
@@ -23,7 +23,7 @@ use crate::job::{Outcome, Work};
 use crate::journal::{BatchNumber, Journal, SegmentId};
 use crate::maintenance::Buffered;
 use crate::space::{Free, Space};
-use crate::store::Store;
+use crate::store::{Buffer, Store, Tidy};
 use crate::watermarks::Watermarks;
 use crate::{ConnectionId, Done, Job, Key, Maintenance, MaintenanceId, MaintenanceResult, Output, Stats};
 
@@ -53,10 +53,10 @@ pub struct Node {
     /// What waits for the watermarks, each with the number of the replica's changes that must be saved first.
     awaiting_save: Vec<(u64, AfterSave)>,
     /// The scrubs that wait for a flush to begin. Nothing reads the journal back, so an entry can be checked only
-    /// once it is in its generation's file.
-    awaiting_flush: Vec<(MaintenanceId, Key)>,
-    /// The scrubs that wait for the flush that is under way.
-    flushing_for: Vec<(MaintenanceId, Key)>,
+    /// once it is in a chunk.
+    awaiting_flush: Vec<(MaintenanceId, Maintenance)>,
+    /// The tasks that wait for the flush that is under way.
+    flushing_for: Vec<(MaintenanceId, Maintenance)>,
     outputs: VecDeque<Output>,
     announced_room: Room,
     /// When it last read its write connections, or told them that it is behind.
@@ -90,6 +90,11 @@ impl Node {
     /// recoveries that it may have lost entries, until it has caught up.
     pub fn admit_loss(&mut self) {
         self.gaps_through.get_or_insert_default();
+    }
+
+    /// The generations of which it has entries. This visits all that is buffered.
+    pub fn generations(&self) -> BTreeSet<Key> {
+        self.store.archive.keys().into_iter().chain(self.store.unwritten().flat_map(Buffer::keys)).collect()
     }
 
     /// Its space as last measured, less what it has taken since.
@@ -133,22 +138,32 @@ impl Node {
                 self.replica.observe(*successor)
             }
             Maintenance::Scrub(key) if self.store.is_buffered(*key) => {
-                return self.awaiting_flush.push((id, *key));
+                return self.awaiting_flush.push((id, task));
             }
             _ => return self.begin_task(id, task),
         }
         self.once_saved(self.replica.changes(), AfterSave::Task(id, task));
     }
 
-    fn begin_task(&mut self, id: MaintenanceId, task: Maintenance) {
+    fn begin_task(&mut self, id: MaintenanceId, mut task: Maintenance) {
+        // A flush that is under way would bring back what these give up.
+        if let Maintenance::Drop { key, .. } | Maintenance::Reclaim(key, _) = task
+            && !self.space.is_exhausted()
+            && self.store.is_flushing_some_of(key)
+        {
+            return self.flushing_for.push((id, task));
+        }
+        if let Maintenance::Reclaim(_, keep) = &mut task {
+            keep.sort_unstable();
+        }
         if task == Maintenance::ForgetGaps {
             self.forgetting = Some(id);
             return;
         }
-        let mut buffered = Buffered { is_full: self.status().room < Room::Ample, ..Buffered::default() };
+        let mut buffered = Buffered::default();
         let mut result = None;
         match &task {
-            Maintenance::List => buffered.keys = self.store.buffered_keys().collect(),
+            Maintenance::List => buffered.buffers = self.store.unwritten().cloned().collect(),
             Maintenance::Survey(key) => {
                 buffered.entries = self.store.buffered_entries(*key);
                 // With no room for a flush, a scrub cannot show these entries.
@@ -163,7 +178,8 @@ impl Node {
                 self.space.consume(ledger::payload_bytes(entries));
                 self.replica.observe(*key);
             }
-            Maintenance::Drop { key, .. } => self.store.discard(*key),
+            Maintenance::Drop { key, .. } => self.store.give_up(*key, &[]),
+            Maintenance::Reclaim(key, keep) => self.store.give_up(*key, keep),
             Maintenance::Note(_) => {
                 result = Some(MaintenanceResult::Noted {
                     notes: if self.watermarks.has_signature() {
@@ -175,10 +191,7 @@ impl Node {
                     is_saved: !self.watermarks.is_behind(),
                 })
             }
-            Maintenance::ForgetGaps
-            | Maintenance::ListDamaged
-            | Maintenance::Scrub(_)
-            | Maintenance::Reclaim(..) => {}
+            Maintenance::ForgetGaps | Maintenance::ListDamaged | Maintenance::Scrub(_) => {}
         }
         if let Some(result) = result {
             self.outputs.push_back(Output::Maintenance(id, result));
@@ -210,7 +223,7 @@ impl Node {
         }
         if self.space.start_measuring(now) {
             self.start(Work::Measure);
-            self.store.retire(|key| key.generation < self.replica.newest(key.shard));
+            self.store.archive.retire(|key| key.generation < self.replica.newest(key.shard));
         }
     }
 
@@ -218,7 +231,8 @@ impl Node {
     pub fn complete(&mut self, now: Time, done: Done) {
         self.advance(now);
         let Done { outcome, fitted } = done;
-        if !fitted {
+        // Appends do not wait for tidying, so they are not refused when that finds no room.
+        if !fitted && !matches!(outcome, Outcome::Tidied(_)) {
             self.space.write_failed(now);
         }
         match outcome {
@@ -226,7 +240,6 @@ impl Node {
                 self.committing_since = None;
                 self.stats.journal_syncs += 1;
                 self.stats.journal_bytes_written += commit.bytes();
-                self.store.journal_advanced(commit.bytes());
                 self.journal.finish_commit(commit, fitted);
                 self.journal_is_blocked = !fitted;
                 let synced = self.unsynced.partition_point(|(batch, ..)| *batch <= self.journal.synced());
@@ -235,12 +248,10 @@ impl Node {
                 self.outputs.extend(self.awaiting_sync.drain(..synced).map(|(_, output)| output));
             }
             Outcome::Prepared(preparation) => self.journal.finish_preparing(&preparation, fitted),
-            Outcome::Flushed(flush) => {
-                for checkpoint in self.store.finish_flush(&flush) {
-                    self.start(Work::Checkpoint(checkpoint));
-                }
-                let scrubs = std::mem::take(&mut self.flushing_for);
-                self.begin_scrubs(scrubs);
+            Outcome::Flushed => {
+                self.store.finish_flush(fitted);
+                let tasks = std::mem::take(&mut self.flushing_for);
+                self.begin_tasks(tasks);
             }
             Outcome::WatermarksSaved(save) => {
                 self.watermarks.finish_save(&save, fitted);
@@ -248,7 +259,7 @@ impl Node {
                     self.once_saved(changes, next);
                 }
             }
-            Outcome::Checkpointed(checkpoint) => self.store.finish_checkpoint(checkpoint),
+            Outcome::Tidied(step) => self.store.finish_tidying(step, fitted),
             Outcome::Measured(free) => self.measured(free),
             Outcome::Answered(output) => self.outputs.push_back(*output),
         }
@@ -326,42 +337,50 @@ impl Node {
             self.committing_since = Some(self.now);
             self.start(Work::Commit(commit));
         }
+        let removes_unreadable = self.forgetting.is_some() && self.store.has_gaps;
+        let step = Tidy { now: self.now, spare_bytes: self.space.spare_bytes(), removes_unreadable };
+        if self.store.start_tidying(step) {
+            self.start(Work::Tidy(step));
+        }
         if !may_grow {
             // The flush may never come, and the deletions that would make room must not queue behind these.
-            let scrubs = self.flushing_for.drain(..).chain(self.awaiting_flush.drain(..)).collect();
-            return self.begin_scrubs(scrubs);
+            let tasks = self.flushing_for.drain(..).chain(self.awaiting_flush.drain(..)).collect();
+            return self.begin_tasks(tasks);
         }
         let overdue =
             self.journal.overdue(self.space.is_exhausted()).max(self.forgetting.and(self.gaps_through));
-        if !self.store.is_flushing() {
-            let scrubs = std::mem::take(&mut self.awaiting_flush);
-            match self.store.start_flush(overdue, scrubs.iter().map(|&(_, key)| key)) {
-                Some(flush) => {
-                    self.flushing_for = scrubs;
-                    self.once_synced(self.job(Work::Flush(flush)));
-                }
-                None => self.begin_scrubs(scrubs),
+        if let Some(flush) = self.store.start_flush(overdue, !self.awaiting_flush.is_empty()) {
+            // A flush that is tried again leaves out what has come since, so the scrubs then wait for the next.
+            if !self.store.has_unfrozen_entries() {
+                self.flushing_for = std::mem::take(&mut self.awaiting_flush);
             }
+            self.once_synced(self.job(Work::Flush(flush.into())));
+        } else if !self.store.is_flushing() {
+            let scrubs = std::mem::take(&mut self.awaiting_flush);
+            self.begin_tasks(scrubs);
         }
         if let Some(preparation) = self.journal.start_preparing(self.store.oldest_pin()) {
             self.start(Work::Prepare(preparation));
         }
     }
 
-    fn begin_scrubs(&mut self, scrubs: Vec<(MaintenanceId, Key)>) {
-        for (id, key) in scrubs {
-            self.begin_task(id, Maintenance::Scrub(key));
+    fn begin_tasks(&mut self, tasks: Vec<(MaintenanceId, Maintenance)>) {
+        for (id, task) in tasks {
+            self.begin_task(id, task);
         }
     }
 
-    /// A gap in the journal may have held entries of any generation from before this start.
+    /// A gap in the journal, or a chunk without a header, may have held entries of any generation from before this start.
     fn may_have_lost(&self, key: Key) -> bool {
-        self.gaps_through.is_some() && !self.replica.postdates_start(key.shard, key.generation)
+        let has_gaps = self.gaps_through.is_some() || self.store.has_gaps;
+        has_gaps && !self.replica.postdates_start(key.shard, key.generation)
     }
 
     fn finish_forgetting(&mut self) {
         let is_gone = |segment| self.journal.has_recycled(segment);
-        if let Some(id) = self.forgetting.take_if(|_| self.gaps_through.is_none_or(is_gone)) {
+        if let Some(id) =
+            self.forgetting.take_if(|_| self.gaps_through.is_none_or(is_gone) && !self.store.has_gaps)
+        {
             self.gaps_through = None;
             self.outputs.push_back(Output::Maintenance(id, MaintenanceResult::Done));
         }
@@ -389,7 +408,7 @@ impl Node {
     }
 
     fn once_generation_is_synced(&mut self, key: Key, output: Output) {
-        if self.store.last_batch(key) > self.journal.synced() {
+        if self.unsynced.iter().any(|&(_, unsynced, _)| unsynced == key) {
             probe::reached("store: answer waits for the journal");
             self.once_synced(output);
         } else {
@@ -400,9 +419,8 @@ impl Node {
     fn measured(&mut self, free: Free) {
         let buffered = self.store.buffered_bytes();
         let used = self.store.archive.stored_bytes() + buffered;
-        // Each generation has two files.
-        let files = 2 * self.store.buffered_keys().count() as u64;
-        self.space.measured(self.now, free.less(buffered, files), used);
+        self.space.measured(self.now, free.less(buffered), used);
+        self.store.measured(self.now, self.space.spare_bytes());
     }
 
     fn announce_fullness(&mut self) {

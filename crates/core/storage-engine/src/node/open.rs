@@ -12,7 +12,7 @@ use crate::error::{DIRECTORY, DiskResult, fitted};
 use crate::identity::Identity;
 use crate::journal::{Journal, Replay, SegmentId};
 use crate::space::{Free, Space};
-use crate::store::Store;
+use crate::store::{Archive, Store};
 use crate::watermarks::Watermarks;
 use crate::{Disk, OpenError, Result, Settings, Stats};
 
@@ -48,14 +48,14 @@ impl Node {
         let settings = settings.normalized();
         let listing = disk.list().or_fatal(DIRECTORY)?;
         check_format(disk, cluster, &listing)?;
+        let mut archive = Archive::load(disk, cluster, settings, &listing)?;
         let disk_id = Identity { cluster, disk: fresh_disk, node: name.clone() }.establish(disk)?;
-        let mut store = Store::open(disk, cluster, settings, &listing)?;
+        archive.recover(disk)?;
+        let damaged_runs = archive.unreadable();
+        let mut store = Store::new(archive, settings, incarnation.0);
         let segments = replay(disk, cluster, &listing, &mut store)?;
 
-        let (watermarks, mut replica) = Watermarks::load(disk, cluster, &listing, incarnation)?;
-        for key in store.archive.keys().into_iter().chain(store.buffered_keys()) {
-            replica.observe(key);
-        }
+        let (watermarks, replica) = Watermarks::load(disk, cluster, &listing, incarnation)?;
         let mut node = Self {
             cluster,
             seat: Seat { node: name, disk: disk_id, incarnation },
@@ -80,8 +80,11 @@ impl Node {
             gaps_through: (segments.gaps > 0).then_some(segments.newest),
             forgetting: None,
             now,
-            stats: Stats { journal_gaps: segments.gaps, ..Stats::default() },
+            stats: Stats { journal_gaps: segments.gaps, damaged_runs, ..Stats::default() },
         };
+        for key in node.generations() {
+            node.replica.observe(key);
+        }
         node.prepare_spares(disk, segments.unused)?;
         node.measured(Free::on(disk)?);
         Ok(node)

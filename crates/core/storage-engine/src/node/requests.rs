@@ -9,10 +9,10 @@ use ledger::protocol::{
 use ledger::{Entry, Time};
 use probe::Bug;
 
-use super::appends::is_sound;
+use super::appends::{cost, is_sound};
 use super::{AfterSave, Node};
 use crate::job::Work;
-use crate::store::{Arena, Tail};
+use crate::store::Tail;
 use crate::{ConnectionId, Key, Output};
 
 /// Few enough that the reads of one request spread over several threads.
@@ -118,18 +118,20 @@ impl Node {
     /// A copy that cannot be stored gets no reply, and the recovery turns to another node.
     fn copy(&mut self, from: ConnectionId, part: u64, Copy { fence, entries }: Copy) {
         self.witness.heard(from, fence.shard, fence.epoch);
-        let entries: Vec<_> = entries.iter().map(Entry::to_ref).collect();
-        let has_room =
-            !self.space.is_exhausted() || self.journal.has_room(entries.iter().map(Arena::cost).sum());
-        if !has_room || !entries.iter().all(is_sound) {
+        let borrowed: Vec<_> = entries.iter().map(Entry::to_ref).collect();
+        let has_room = !self.space.is_exhausted() || self.journal.has_room(entries.iter().map(cost).sum());
+        if !has_room || !borrowed.iter().all(is_sound) {
             probe::reached("store: copy dropped");
             return;
         }
         self.replica.observe(fence.key());
         self.stats.entries_copied += entries.len() as u64;
         if !entries.is_empty() {
-            self.journal.record(fence.key(), &entries, &[]);
-            self.keep(fence.key(), &entries, &[]);
+            self.journal.record(fence.key(), &borrowed, &[]);
+        }
+        for entry in entries {
+            self.store.count_memory(entry.payload.bytes.len());
+            self.keep(fence.key(), entry);
         }
         let reply = Reply::CopiedPart(part, Copied { fence });
         if probe::planted(Bug::CopyAckedEarly) {
@@ -139,7 +141,7 @@ impl Node {
         }
     }
 
-    /// A span that starts in memory is answered from memory alone, and any other from the file alone.
+    /// A span that starts in memory is answered from memory alone, and any other from the archive alone.
     fn read(&mut self, from: ConnectionId, class: Class, reads: Vec<Read>) {
         let mut results = Vec::new();
         let mut misses = Vec::new();

@@ -1,51 +1,30 @@
-//! The two steps after which the journal no longer needs an entry: writing buffers to their files, and syncing
-//! those files. They are separate jobs, so that freeing memory never waits for a sync.
+//! Writing a buffer as one chunk, after which the journal no longer needs its entries.
+//!
+//! This second write shares the disk with the journal, and whatever it does in a burst, some publish waits for. So it
+//! keeps step with the intake: it takes its time for as long as it is ahead of the next buffer, and hurries only to keep up.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use super::archive::Archive;
+use super::buffer::Buffer;
 use crate::error::WriteError;
-use crate::journal::SegmentId;
-use crate::store::archive::{Archive, Chunk};
-use crate::{Access, Disk, Key, Result};
-
-/// A generation's hold on a segment and all later ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Pin {
-    pub segment: SegmentId,
-    pub key: Key,
-}
+use crate::{Access, Disk};
 
 #[derive(Debug)]
 pub(crate) struct Flush {
-    pub parts: Vec<Part>,
-    /// How many of the parts have been written.
-    pub done: usize,
-}
-
-#[derive(Debug)]
-pub(crate) struct Part {
-    pub key: Key,
-    pub chunk: Arc<Chunk>,
-    /// What a sync of the file will release, if one is to follow.
-    pub pin: Option<Pin>,
+    pub(super) buffer: Buffer,
+    /// What the flush before it wrote. To free that takes a millisecond, which is better spent on this job's thread.
+    pub(super) stale: Buffer,
+    /// How many bytes it should have written by now. The store raises this as the next buffer fills.
+    pub(super) due_bytes: Arc<AtomicU64>,
 }
 
 impl Flush {
-    pub fn run(&mut self, archive: &Archive, disk: &dyn Disk) -> Result<(), WriteError> {
-        for part in &self.parts {
-            archive.append(disk, part.key, &part.chunk, Access::Prompt)?;
-            self.done += 1;
-        }
-        Ok(())
-    }
-}
-
-/// Syncs the files that hold these pins.
-#[derive(Debug)]
-pub(crate) struct Checkpoint(pub Vec<Pin>);
-
-impl Checkpoint {
-    pub fn run(&self, archive: &Archive, disk: &dyn Disk) -> Result<()> {
-        self.0.iter().try_for_each(|pin| archive.sync(disk, pin.key))
+    pub fn run(self, archive: &Archive, disk: &dyn Disk) -> Result<(), WriteError> {
+        drop(self.stale);
+        let pace =
+            |written| if written < self.due_bytes.load(Relaxed) { Access::Prompt } else { Access::Unhurried };
+        archive.add_flushed(disk, self.buffer.contents(), &pace)
     }
 }

@@ -1,47 +1,80 @@
 //! Everything behind the journal: the entries in memory, and the files that they go to.
 //!
-//! Every entry that the node has taken is in a buffer or in the archive, and for a moment in both. The journal may
+//! Every entry that the node has taken is in a buffer or in the archive, and for a while in both. When the buffer that
+//! is filling has enough for a chunk, or the journal runs short, it is *frozen* and a *flush* writes it. The journal may
 //! reuse no segment from the store's [oldest pin](Store::oldest_pin) on.
 
+mod answers;
 mod archive;
-mod arena;
 mod buffer;
-mod buffers;
 mod flush;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use ledger::protocol::{EntryKey, Read};
-use ledger::{ClusterId, Entry, EntryRef, Extent, LedgerId, Payload};
+use ledger::{Entry, LedgerId, Payload, Time};
 
-pub(crate) use self::archive::{Archive, RangeSets, Tail, check_format};
-pub(crate) use self::arena::Arena;
-use self::buffers::Buffers;
-pub(crate) use self::flush::{Checkpoint, Flush};
+use self::answers::SpanRead;
+pub(crate) use self::answers::Tail;
+pub(crate) use self::archive::{Archive, RangeSets, Tidy, check_format};
+use self::buffer::ALL_LEDGERS;
+pub(crate) use self::buffer::{Buffer, Item};
+pub(crate) use self::flush::Flush;
 use crate::error::fitted;
-use crate::journal::{BatchNumber, Record, SegmentId};
+use crate::journal::{Record, SegmentId};
 use crate::{Disk, Key, Result, Settings, Stats};
+
+/// How often tidying looks for chunks that have settled, while anything is dead.
+const TIDY_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub(crate) struct Store {
-    buffers: Buffers,
+    settings: Settings,
     /// Shared with the jobs.
     pub archive: Arc<Archive>,
+    filling: Buffer,
+    /// What a flush is writing, or will try again because it found no room.
+    frozen: Option<Buffer>,
+    /// What the last flush wrote. It stays until the next begins, so that a takeover seldom needs the disk.
+    written: Buffer,
+    /// The size at which the filling buffer is frozen.
+    freeze_at: u64,
+    /// The [due bytes](Flush::due_bytes) of the flush that is under way, if one is.
+    flushing: Option<Arc<AtomicU64>>,
+    tidying: Tidying,
+    /// Some chunks could not be read at the start, and have not been removed.
+    pub has_gaps: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Tidying {
+    IdleSince(Time),
+    Due,
+    Running,
+    /// It has found no room, and waits until the space has been measured again.
+    Resting,
 }
 
 impl Store {
-    pub fn open(
-        disk: &dyn Disk,
-        cluster: ClusterId,
-        settings: Settings,
-        listing: &[(String, u64)],
-    ) -> Result<Self> {
-        let archive = Arc::new(Archive::open(disk, cluster, settings, listing)?);
-        Ok(Self { buffers: Buffers::new(settings), archive })
+    /// Nodes that get the same frames would all flush at the same moment, so `random` shortens the first buffer.
+    pub fn new(archive: Archive, settings: Settings, random: u64) -> Self {
+        Self {
+            settings,
+            has_gaps: archive.unreadable() > 0,
+            archive: Arc::new(archive),
+            filling: Buffer::default(),
+            frozen: None,
+            written: Buffer::default(),
+            freeze_at: settings.buffer_bytes - random % (settings.buffer_bytes * 3 / 4).max(1),
+            flushing: None,
+            tidying: Tidying::IdleSince(Time(0)),
+        }
     }
 
-    /// Puts a segment's entries back in the buffers. Those that can be read from their files are left out, or every
+    /// Puts a segment's entries back in memory. Those that can be read from the archive are left out, or every
     /// start would store them once more, and a full node has only its reserve.
     pub fn replay(&mut self, disk: &dyn Disk, segment: SegmentId, records: Vec<Record>) -> Result<()> {
         let mut filed = BTreeMap::<Key, RangeSets>::new();
@@ -54,134 +87,207 @@ impl Store {
             *ids = self.archive.intact_among(disk, key, ids)?;
         }
         for (key, entries, confirmed_ends) in records {
-            let is_filed =
-                |entry: &EntryRef| filed[&key].get(&entry.ledger).is_some_and(|ids| ids.contains(&entry.id));
-            let unfiled: Vec<_> =
-                entries.iter().map(Entry::to_ref).filter(|entry| !is_filed(entry)).collect();
-            self.insert(key, &unfiled, &confirmed_ends, segment, BatchNumber::default());
+            for entry in entries {
+                if !filed[&key].get(&entry.ledger).is_some_and(|ids| ids.contains(&entry.id)) {
+                    self.count_memory(entry.payload.bytes.len());
+                    self.insert(key, Item::Entry(entry), segment);
+                }
+            }
+            for (ledger, end) in confirmed_ends {
+                self.insert(key, Item::ConfirmedEnd(ledger, end), segment);
+            }
         }
         Ok(())
     }
 
-    /// Does every flush and sync that is due, blocking on the disk. Returns false if one found no room.
+    /// Flushes if there is enough for a chunk, blocking on the disk. Returns false if that found no room.
     pub fn flush_now(&mut self, disk: &dyn Disk) -> Result<bool> {
-        let mut has_room = true;
-        while has_room && let Some(mut flush) = self.start_flush(None, std::iter::empty()) {
-            has_room = fitted(flush.run(&self.archive, disk))?;
-            for checkpoint in self.finish_flush(&flush) {
-                checkpoint.run(&self.archive, disk)?;
-                self.finish_checkpoint(checkpoint);
-            }
-        }
-        Ok(has_room)
+        let Some(flush) = self.start_flush(None, false) else { return Ok(true) };
+        flush.due_bytes.store(u64::MAX, Relaxed);
+        let fitted = fitted(flush.run(&self.archive, disk))?;
+        self.finish_flush(fitted);
+        Ok(fitted)
     }
 
-    /// Takes what is journaled in `segment` or later, and durable once `batch` is synced.
-    pub fn insert(
-        &mut self,
-        key: Key,
-        entries: &[EntryRef],
-        confirmed_ends: &[(LedgerId, Extent)],
-        segment: SegmentId,
-        batch: BatchNumber,
-    ) {
-        let buffer = self.buffers.insert(&self.archive, key, entries, confirmed_ends, segment);
-        if !entries.is_empty() {
-            buffer.last_batch = batch;
+    /// Takes what is journaled in `segment` or later. An entry's bytes must be [counted](Self::count_memory) too.
+    #[inline]
+    pub fn insert(&mut self, key: Key, item: Item, segment: SegmentId) {
+        if item.entry().is_some() {
+            self.filling.pin.get_or_insert(segment);
         }
+        self.filling.push(key, item);
     }
 
-    /// The batch that makes the generation's latest entry durable.
-    pub fn last_batch(&self, key: Key) -> BatchNumber {
-        self.buffers.get(key).map(|buffer| buffer.last_batch).unwrap_or_default()
+    /// The entries just inserted keep so many bytes in memory: their own, or all of their frame's.
+    pub fn count_memory(&mut self, bytes: usize) {
+        self.filling.bytes += bytes as u64;
     }
 
     /// The start of the span, if that is in memory.
     pub fn read(&self, read: &Read) -> Option<Vec<Payload>> {
-        Some(self.buffers.get(read.key())?.read(&read.span)).filter(|payloads| !payloads.is_empty())
+        let ledger = read.span.ledger;
+        let mut answer = SpanRead::new(&read.span);
+        let items = self.buffers().flat_map(|buffer| buffer.items(read.key(), ledger..=ledger));
+        for entry in items.filter_map(Item::entry) {
+            match answer.next() {
+                Some(next) if next == entry.id => answer.extend(std::iter::once(entry.clone())),
+                Some(_) => {}
+                None => break,
+            }
+        }
+        Some(answer.payloads).filter(|payloads| !payloads.is_empty())
     }
 
     /// Adds what is in memory to `tail`, but for so many copies of each entry as are to be `left_out`. Returns
     /// whether the archive can add nothing.
-    pub fn add_to_tail(&self, key: Key, tail: &mut Tail, left_out: BTreeMap<EntryKey, usize>) -> bool {
-        let Some(buffer) = self.buffers.get(key) else { return !self.archive.holds(key) };
-        buffer.add_to(tail, left_out);
-        buffer.has_whole_tail()
+    pub fn add_to_tail(&self, key: Key, tail: &mut Tail, mut left_out: BTreeMap<EntryKey, usize>) -> bool {
+        let items: Vec<_> = self.buffers().flat_map(|buffer| buffer.items(key, ALL_LEDGERS)).collect();
+        self.archive.raise_confirmed_ends(key, tail);
+        for item in &items {
+            if let Item::ConfirmedEnd(ledger, end) = item {
+                tail.raise_confirmed_end(*ledger, *end);
+            }
+        }
+        for entry in items.into_iter().filter_map(Item::entry) {
+            if let Some(copies @ 1..) = left_out.get_mut(&(entry.ledger, entry.id)) {
+                *copies -= 1;
+            } else if tail.lacks(entry.ledger, entry.id) {
+                tail.insert(entry.clone());
+            }
+        }
+        self.archive.adds_nothing_to(key, tail)
     }
 
-    /// Whether some of the generation's entries may not be synced in its file.
+    /// Whether some of the generation's entries may not be in the archive yet.
     pub fn is_buffered(&self, key: Key) -> bool {
-        self.buffers.get(key).is_some_and(|buffer| !buffer.is_clean())
+        self.unwritten().any(|buffer| buffer.entries(key).next().is_some())
     }
 
-    /// The generations that [are buffered](Self::is_buffered). They may have no file yet.
-    pub fn buffered_keys(&self) -> impl Iterator<Item = Key> {
-        self.buffers.unsynced()
+    /// Whether a flush that is under way has entries of the generation.
+    pub fn is_flushing_some_of(&self, key: Key) -> bool {
+        self.is_flushing() && self.frozen.iter().any(|buffer| buffer.entries(key).next().is_some())
+    }
+
+    /// The buffers whose entries may not be in the archive yet.
+    pub fn unwritten(&self) -> impl Iterator<Item = &Buffer> {
+        self.frozen.iter().chain([&self.filling])
     }
 
     pub fn buffered_entries(&self, key: Key) -> Vec<EntryKey> {
-        let slots = self.buffers.get(key).into_iter().flat_map(|buffer| buffer.slots());
-        slots.map(|slot| (slot.ledger, slot.id)).collect()
+        self.unwritten()
+            .flat_map(|buffer| buffer.entries(key))
+            .map(|entry| (entry.ledger, entry.id))
+            .collect()
     }
 
     pub fn buffered_bytes(&self) -> u64 {
-        self.buffers.bytes()
+        self.unwritten().map(|buffer| buffer.bytes).sum()
     }
 
     /// Whether the flushes are so far behind that the node should take no more.
     pub fn is_overfull(&self) -> bool {
-        self.buffers.is_overfull()
+        self.buffered_bytes() >= 2 * self.settings.buffer_bytes
     }
 
-    /// Forgets what is in memory of a generation that is being deleted.
-    pub fn discard(&mut self, key: Key) {
-        self.buffers.remove(key);
-    }
-
-    /// Forgets the clean buffers of generations that will not be written again.
-    pub fn retire(&mut self, is_superseded: impl Fn(Key) -> bool) {
-        self.buffers.retire(is_superseded);
+    /// Forgets what is in memory of a generation, but for the ledgers in `keep`, which must be in order.
+    pub fn give_up(&mut self, key: Key, keep: &[LedgerId]) {
+        for buffer in self.frozen.iter_mut().chain([&mut self.written, &mut self.filling]) {
+            buffer.give_up(key, keep);
+        }
     }
 
     /// The first segment that holds an entry which is synced nowhere else.
     pub fn oldest_pin(&self) -> Option<SegmentId> {
-        self.buffers.oldest_pin()
+        self.unwritten()
+            .skip(usize::from(self.is_flushing() && probe::planted(probe::Bug::FlushUnpinsEarly)))
+            .find_map(|buffer| buffer.pin)
     }
 
-    /// The journal's growth paces the syncs that let it be reused.
-    pub fn journal_advanced(&mut self, bytes: u64) {
-        self.buffers.journal_advanced(bytes);
+    pub fn has_unfrozen_entries(&self) -> bool {
+        self.filling.pin.is_some()
     }
 
     pub fn is_flushing(&self) -> bool {
-        self.buffers.is_flushing()
+        self.flushing.is_some()
     }
 
-    /// See [`Buffers::start_flush`].
-    pub fn start_flush(
-        &mut self,
-        overdue: Option<SegmentId>,
-        wanted: impl Iterator<Item = Key>,
-    ) -> Option<Flush> {
-        self.buffers.start_flush(overdue, wanted)
+    /// Sets the pace of the flush that is under way, or else starts one if it is due. It is due at once if entries pin
+    /// `overdue` or an earlier segment, or if somebody `is_waiting` for it.
+    pub fn start_flush(&mut self, overdue: Option<SegmentId>, is_waiting: bool) -> Option<Flush> {
+        let is_overdue = self.oldest_pin().is_some_and(|pin| Some(pin) <= overdue);
+        if let Some(due_bytes) = &self.flushing {
+            // It is then over when the next buffer is about half full, which leaves the other half for its syncs.
+            due_bytes.store(if is_overdue { u64::MAX } else { self.filling.bytes * 3 / 2 }, Relaxed);
+            return None;
+        }
+        if self.frozen.is_none() {
+            let is_wanted = is_overdue || is_waiting || self.filling.has_waste();
+            if self.filling.bytes < self.freeze_at && !(is_wanted && self.has_unfrozen_entries()) {
+                return None;
+            }
+            self.freeze_at = self.settings.buffer_bytes;
+            self.filling.close_section();
+            self.frozen = Some(std::mem::take(&mut self.filling));
+        }
+        Some(Flush {
+            buffer: self.frozen.clone()?,
+            stale: std::mem::take(&mut self.written),
+            due_bytes: self.flushing.insert(Arc::default()).clone(),
+        })
     }
 
-    /// Returns the syncs that must follow.
-    pub fn finish_flush(&mut self, flush: &Flush) -> Vec<Checkpoint> {
-        self.buffers.finish_flush(flush)
+    pub fn finish_flush(&mut self, fitted: bool) {
+        assert!(self.flushing.take().is_some(), "only a flush that was begun can finish");
+        if fitted {
+            self.written = self.frozen.take().expect("a flush writes what is frozen");
+        }
     }
 
-    pub fn finish_checkpoint(&mut self, checkpoint: Checkpoint) {
-        self.buffers.finish_checkpoint(checkpoint);
+    /// The space has been measured, and the node has so many `spare_bytes` beyond all that it keeps free.
+    pub fn measured(&mut self, now: Time, spare_bytes: u64) {
+        let dead_bytes = self.archive.dead_bytes();
+        let is_due = match self.tidying {
+            Tidying::IdleSince(since) => {
+                dead_bytes > spare_bytes || (dead_bytes > 0 && now - since >= TIDY_INTERVAL)
+            }
+            other => other == Tidying::Resting,
+        };
+        if is_due {
+            self.tidying = Tidying::Due;
+        }
+    }
+
+    /// Whether a step of tidying is due. If so, it counts as under way.
+    pub fn start_tidying(&mut self, step: Tidy) -> bool {
+        let is_due = match self.tidying {
+            Tidying::IdleSince(_) => step.removes_unreadable || self.archive.is_untidy(),
+            other => other == Tidying::Due,
+        };
+        if is_due {
+            self.tidying = Tidying::Running;
+        }
+        is_due
+    }
+
+    pub fn finish_tidying(&mut self, step: Tidy, fitted: bool) {
+        assert_eq!(self.tidying, Tidying::Running);
+        self.tidying = if fitted { Tidying::IdleSince(step.now) } else { Tidying::Resting };
+        self.has_gaps &= !step.removes_unreadable;
     }
 
     pub fn report(&self, stats: &mut Stats) {
-        stats.buffered_bytes = self.buffers.bytes();
+        stats.buffered_bytes = self.buffered_bytes();
         self.archive.report(stats);
     }
 
     pub fn check_invariants(&self) {
-        self.buffers.check_invariants();
+        assert!(self.flushing.is_none() || self.frozen.is_some());
+        assert!(self.frozen.is_none() || self.written.bytes == 0, "memory holds two buffers at most");
         self.archive.check_invariants();
+    }
+
+    /// Oldest first.
+    fn buffers(&self) -> impl Iterator<Item = &Buffer> {
+        std::iter::once(&self.written).chain(self.unwritten())
     }
 }

@@ -136,11 +136,16 @@ impl Workload {
 
 /// Returns what was lost in the first run that lost anything.
 fn cut_the_power_at_every_write() -> Vec<Name> {
+    (1..=4).map(cut_the_power_at_every_write_of).find(|lost| !lost.is_empty()).unwrap_or_default()
+}
+
+fn cut_the_power_at_every_write_of(seed: u64) -> Vec<Name> {
     for changes in 0.. {
-        let mut workload = Workload::new(1);
+        let mut workload = Workload::new(seed);
         let (disk, was_cut) = workload.run_until_cut(FaultyDisk::default(), 1, changes);
         let mut rig = Rig::open(disk.after_power_cut(changes), setup(2)).unwrap();
         assert_eq!(rig.node.stats().journal_gaps, 0, "a torn tail is not damage");
+        assert!(rig.node.stats().damaged_runs == 0, "no chunk is torn");
         let lost = workload.lost(&mut rig);
         if !lost.is_empty() || !was_cut {
             return lost;
@@ -153,7 +158,7 @@ fn cut_the_power_at_every_write() -> Vec<Name> {
 fn a_power_cut_at_any_write_loses_nothing_that_was_vouched_for() {
     assert_eq!(cut_the_power_at_every_write(), []);
     let reached = probe::take_reached();
-    for branch in ["store: generation rewritten", "store: index evicted", "store: gap in a generation file"] {
+    for branch in ["store: chunks rewritten", "store: index evicted", "store: index written"] {
         assert!(reached.contains_key(branch), "never reached: {branch}");
     }
 }
@@ -162,6 +167,14 @@ fn a_power_cut_at_any_write_loses_nothing_that_was_vouched_for() {
 fn answering_before_the_sync_is_caught() {
     probe::plant(Some(Bug::AckBeforeFsync));
     assert_ne!(cut_the_power_at_every_write(), []);
+}
+
+#[test]
+fn wrong_orders_of_writes_are_caught() {
+    for bug in [Bug::SourcesRemovedFirst, Bug::FlushUnpinsEarly] {
+        probe::plant(Some(bug));
+        assert_ne!(cut_the_power_at_every_write(), [], "{bug:?}");
+    }
 }
 
 #[test]
@@ -179,4 +192,19 @@ fn kills_and_power_cuts_in_a_row_lose_nothing_that_was_vouched_for() {
         let mut rig = Rig::open(disk.after_power_cut(seed), setup(9)).unwrap();
         assert_eq!(workload.lost(&mut rig), [], "seed {seed}");
     }
+}
+
+/// A power cut may keep the index and undo the removal, and no start would then find that chunk to remove it again.
+#[test]
+fn an_index_is_named_only_once_the_removals_before_it_are_durable() {
+    let mut indexes = 0;
+    for seed in 0..20 {
+        let (disk, _) = Workload::new(seed).run_until_cut(FaultyDisk::default(), 1, u64::MAX);
+        for unsynced in disk.log.borrow().split(|step| step == "sync the directory") {
+            let Some(naming) = unsynced.iter().position(|step| step.contains(" to index-")) else { continue };
+            assert!(!unsynced[..naming].iter().any(|step| step.starts_with("remove chunk-")), "seed {seed}");
+            indexes += 1;
+        }
+    }
+    assert!(indexes > 0);
 }

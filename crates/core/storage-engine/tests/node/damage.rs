@@ -50,33 +50,79 @@ fn a_read_that_meets_damage_tells_the_next_survey() {
     let mut rig = Rig::new();
     rig.fill(KEY, 1, 0..20);
     rig.churn();
-    rig.disk.rot(".data", &entry(KEY, 1, 7).payload.bytes);
+    rig.disk.rot("chunk-", &entry(KEY, 1, 7).payload.bytes);
     assert_eq!(rig.held(Maintenance::Survey(KEY), 1), [(0, 20)]);
     assert_eq!(rig.unreadable(KEY, 1, 0..20), [7]);
     assert_eq!(rig.held(Maintenance::Survey(KEY), 1), [(0, 7), (8, 20)]);
 }
 
 #[test]
-fn a_lost_index_file_is_rebuilt_from_the_generation_itself() {
-    let mut rig = Rig::new();
-    rig.fill(KEY, 1, 0..100);
-    rig.churn();
-    rig.disk.remove(&format!("{KEY}.index")).unwrap();
-    let mut rig = rig.after_kill();
-    assert_eq!(rig.unreadable(KEY, 1, 0..100), []);
-    assert_eq!(rig.held(Maintenance::Survey(KEY), 1), [(0, 100)]);
-    assert_eq!(rig.disk.names(&format!("{KEY}.index")).len(), 1);
+fn a_lost_or_damaged_index_is_rebuilt_from_the_chunks() {
+    let harms: [fn(&mut Vec<u8>); 3] = [
+        Vec::clear,
+        |bytes| bytes.fill(0),
+        |bytes| {
+            let record = memchr::memmem::find_iter(bytes, b"LLC").nth(1).unwrap();
+            bytes[record + 20] ^= 1;
+        },
+    ];
+    for harm in harms.map(Some).into_iter().chain([None]) {
+        let mut rig = Rig::new();
+        rig.fill(KEY, 1, 0..100);
+        rig.churn();
+        let name = rig.disk.names("index-").remove(0);
+        let intact = rig.disk.contents(&name);
+        match harm {
+            Some(harm) => rig.disk.tamper(&name, harm),
+            None => rig.disk.remove(&name).unwrap(),
+        }
+        let mut rig = rig.after_kill();
+        assert_eq!(rig.unreadable(KEY, 1, 0..100), []);
+        assert_eq!(rig.held(Maintenance::Scrub(KEY), 1), [(0, 100)]);
+        assert_eq!(rig.disk.contents(&name), intact);
+    }
 }
 
 #[test]
-fn a_file_under_another_generations_name_yields_nothing() {
+fn a_file_under_another_ones_name_yields_nothing() {
     let (mut rig, other) = (Rig::new(), key(1, 2));
-    rig.fill(KEY, 1, 0..20);
-    rig.churn();
-    for kind in ["data", "index"] {
-        rig.disk.rename(&format!("{KEY}.{kind}"), &format!("{other}.{kind}")).unwrap();
+    for key in [KEY, other] {
+        rig.task(Maintenance::Store(key, entries(key, 1, 0..20)));
     }
+    rig.churn();
+    let [first, second, ..] = &rig.disk.names("chunk-")[..] else { panic!("each has a chunk") };
+    rig.disk.rename(first, second).unwrap();
     assert_eq!(rig.after_kill().unreadable(other, 1, 0..20).len(), 20);
+    rig.disk.names("index-").iter().for_each(|name| rig.disk.remove(name).unwrap());
+    let mut rig = rig.after_kill();
+    assert_eq!([KEY, other].map(|key| rig.held(Maintenance::Survey(key), 1)), [[], []]);
+}
+
+/// A node whose only chunk, which has no index yet, has lost both of its headers.
+fn with_headless_chunk() -> Rig {
+    let mut rig = Rig::new();
+    rig.task(Maintenance::Store(KEY, entries(KEY, 1, 0..20)));
+    rig.disk.rot("chunk-", b"LLC");
+    rig
+}
+
+#[test]
+fn a_scrub_saves_a_chunk_that_the_next_start_could_not_read() {
+    let mut rig = with_headless_chunk();
+    assert_eq!(rig.held(Maintenance::Scrub(KEY), 1), [(0, 20)]);
+    assert_eq!(rig.after_power_cut(1).unreadable(KEY, 1, 0..20), []);
+}
+
+#[test]
+fn a_chunk_that_a_start_cannot_read_counts_as_damage_until_the_node_has_caught_up_and_no_longer() {
+    let mut rig = with_headless_chunk().after_kill();
+    rig.churn();
+    let mut rig = rig.after_kill();
+    assert!(rig.fence(KEY).damaged);
+    assert_eq!(rig.task(Maintenance::ForgetGaps), MaintenanceResult::Done);
+    for seed in 0..10 {
+        assert!(!rig.after_power_cut(seed).fence(key(1, 2)).damaged);
+    }
 }
 
 #[test]
@@ -150,24 +196,27 @@ fn entries_are_found_behind_bad_sectors_in_a_file_and_its_index() {
     let mut rig = Rig::new();
     rig.fill(KEY, 1, 0..40);
     rig.churn();
-    *rig.disk.first_sector_is_bad.borrow_mut() = rig.disk.names(&KEY.to_string());
+    *rig.disk.first_sector_is_bad.borrow_mut() = rig.disk.archived();
     let mut rig = rig.after_kill();
     assert_eq!(rig.task(Maintenance::Store(KEY, entries(KEY, 1, 0..40))), MaintenanceResult::Done);
     assert_eq!(rig.held(Maintenance::Scrub(KEY), 1), [(0, 40)]);
 }
 
 #[test]
-fn entries_cut_off_a_file_do_not_come_back_when_it_grows_again() {
+fn entries_cut_off_a_file_are_missed_by_a_survey_and_are_damage_to_a_fence() {
     let mut rig = Rig::new();
     rig.fill(KEY, 1, 0..100);
     rig.churn();
-    rig.disk.tamper(&format!("{KEY}.data"), |bytes| bytes.truncate(bytes.len() / 2));
+    let (name, cut) = (rig.disk.names("chunk-").remove(0), entry(KEY, 1, 10).payload.bytes);
+    rig.disk.tamper(&name, |bytes| bytes.truncate(memchr::memmem::find(bytes, &cut).unwrap()));
     let mut rig = rig.after_kill();
-    let [(0, kept)] = rig.held(Maintenance::Survey(KEY), 1)[..] else { panic!("the first half is intact") };
-    rig.task(Maintenance::Store(KEY, entries(KEY, 1, 90..100)));
+    let [(0, kept @ ..=10), (next, 100)] = rig.held(Maintenance::Survey(KEY), 1)[..] else {
+        panic!("not what was cut")
+    };
+    rig.task(Maintenance::Store(KEY, entries(KEY, 1, 15..next)));
     let mut rig = rig.after_kill();
-    assert_eq!(rig.held(Maintenance::Survey(KEY), 1), [(0, kept), (90, 100)]);
-    assert_eq!(rig.unreadable(KEY, 1, 0..kept), []);
+    assert_eq!(rig.held(Maintenance::Survey(KEY), 1), [(0, kept), (15, 100)]);
+    assert_eq!(rig.unreadable(KEY, 1, 0..100), [10, 11, 12, 13, 14]);
     assert!(rig.fence(KEY).damaged);
 }
 
@@ -196,23 +245,6 @@ fn a_survey_admits_that_a_damaged_file_may_have_held_more() {
         matches!(rig.task(Maintenance::Survey(KEY)), MaintenanceResult::Inventory(held) if held.admits_loss)
     };
     assert!(!admits_loss(&mut rig));
-    rig.disk.rot(".data", &entry(KEY, 1, 2).payload.bytes);
+    rig.disk.rot("chunk-", &entry(KEY, 1, 2).payload.bytes);
     assert!(admits_loss(&mut rig));
-}
-
-#[test]
-fn a_torn_header_that_the_next_chunk_happens_to_complete_hides_nothing() {
-    // A header ends with the size of its last run, which here is the letter that every chunk begins with.
-    let run_bytes = usize::from(b'L');
-    let torn = ledger::Entry { payload: ledger::Payload::new(".".repeat(run_bytes - 8)), ..entry(KEY, 2, 0) };
-    let mut rig = Rig::new();
-    rig.task(Maintenance::Store(KEY, vec![torn]));
-    rig.disk.tamper(&format!("{KEY}.data"), |bytes| bytes.truncate(bytes.len() - run_bytes - 1));
-    // No index file is ever synced.
-    let lose_index = |rig: &Rig| rig.disk.tamper(&format!("{KEY}.index"), Vec::clear);
-    lose_index(&rig);
-    let mut rig = rig.after_kill();
-    rig.task(Maintenance::Store(KEY, vec![entry(KEY, 1, 0)]));
-    lose_index(&rig);
-    assert_eq!(rig.after_kill().unreadable(KEY, 1, 0..1), []);
 }

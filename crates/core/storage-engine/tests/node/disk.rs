@@ -33,6 +33,8 @@ pub struct FaultyDisk {
     pub capacity: Cell<Option<u64>>,
     pub files_max: Cell<Option<u64>>,
     pub bytes_read: Cell<u64>,
+    /// What has been written to the [archive's files](Self::archived).
+    pub bytes_archived: Cell<u64>,
     /// Any read of the start of these files fails.
     pub first_sector_is_bad: RefCell<Vec<String>>,
     /// Runs in the middle of the next read, as if on another thread.
@@ -71,6 +73,14 @@ impl FaultyDisk {
 
     pub fn names(&self, part: &str) -> Vec<String> {
         self.names.borrow().keys().filter(|name| name.contains(part)).cloned().collect()
+    }
+
+    pub fn archived(&self) -> Vec<String> {
+        self.names("").into_iter().filter(|name| is_archived(name)).collect()
+    }
+
+    pub fn archived_bytes(&self) -> u64 {
+        self.archived().iter().map(|name| self.contents(name).len() as u64).sum()
     }
 
     pub fn contents(&self, name: &str) -> Vec<u8> {
@@ -127,6 +137,10 @@ impl FaultyDisk {
     }
 }
 
+fn is_archived(name: &str) -> bool {
+    !["journal", "identity", "watermarks"].iter().any(|other| name.starts_with(other))
+}
+
 impl Disk for FaultyDisk {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let files = self.files.borrow();
@@ -155,6 +169,7 @@ impl Disk for FaultyDisk {
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8], _: Access) -> io::Result<()> {
         self.change(format!("write {name}"))?;
+        self.bytes_archived.update(|total| total + if is_archived(name) { bytes.len() as u64 } else { 0 });
         if self.find(name).is_err() {
             self.files.borrow_mut().push(Contents::default());
             self.change_names(|names| _ = names.insert(name.into(), self.files.borrow().len() - 1));
@@ -184,7 +199,7 @@ impl Disk for FaultyDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.change(format!("rename {from}"))?;
+        self.change(format!("rename {from} to {to}"))?;
         let file = self.find(from)?;
         self.change_names(|names| {
             names.remove(from);

@@ -80,7 +80,7 @@ fn restarts_do_not_store_the_journal_again() {
         (1..8).for_each(|shard| rig.fill(key(shard, 1), 1, id..id + 1));
     }
     let in_files =
-        |rig: &Rig| rig.disk.names(".data").iter().map(|name| rig.disk.contents(name).len()).sum::<usize>();
+        |rig: &Rig| rig.disk.names("chunk-").iter().map(|name| rig.disk.contents(name).len()).sum::<usize>();
     let before = in_files(&rig);
     assert!(before > 0, "some entries are both in the journal and in their files");
     for _ in 0..5 {
@@ -98,7 +98,7 @@ fn a_start_keeps_the_journals_copy_of_an_entry_that_is_damaged_in_its_file() {
     let mut rig = Rig::new();
     rig.fill(KEY, 1, 0..3);
     rig.task(Maintenance::Scrub(KEY));
-    rig.disk.rot(".data", &entry(KEY, 1, 1).payload.bytes);
+    rig.disk.rot("chunk-", &entry(KEY, 1, 1).payload.bytes);
     assert_eq!(rig.after_kill().unreadable(KEY, 1, 0..3), []);
 }
 

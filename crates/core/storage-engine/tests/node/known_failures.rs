@@ -51,12 +51,17 @@ fn failure_14_a_fresh_node_at_an_old_address_takes_none_of_its_appends() {
 
 #[test]
 fn failure_15_damage_is_not_absence() {
-    let (data, index) = (format!("{KEY}.data"), format!("{KEY}.index"));
     let harms: [&dyn Fn(&FaultyDisk); 4] = [
-        &|disk| disk.rot(&data, &entry(KEY, 1, 2).payload.bytes),
-        &|disk| disk.tamper(&data, |bytes| bytes.truncate(bytes.len() - 1)),
-        &|disk| [&data, &index].into_iter().for_each(|name| disk.tamper(name, |bytes| bytes.fill(0))),
-        &|disk| [&data, &index].into_iter().for_each(|name| disk.remove(name).unwrap()),
+        &|disk| disk.rot("chunk-", &entry(KEY, 1, 2).payload.bytes),
+        &|disk| {
+            let last = entry(KEY, 1, 2).payload.bytes;
+            let cut = |bytes: &mut Vec<u8>| {
+                bytes.truncate(memchr::memmem::find(bytes, &last).unwrap() + last.len() - 1)
+            };
+            disk.tamper(&disk.names("chunk-")[0], cut)
+        },
+        &|disk| disk.archived().iter().for_each(|name| disk.tamper(name, |bytes| bytes.fill(0))),
+        &|disk| disk.archived().iter().for_each(|name| disk.remove(name).unwrap()),
     ];
     for harm in harms {
         let mut rig = Rig::new();
@@ -98,13 +103,11 @@ fn failure_18_a_bad_header_does_not_turn_a_file_into_garbage() {
     let mut rig = Rig::new();
     rig.fill(KEY, 1, 0..100);
     rig.churn();
-    rig.disk.tamper(&format!("{KEY}.data"), |bytes| bytes[..12].fill(0));
+    rig.disk.archived().iter().for_each(|name| rig.disk.tamper(name, |bytes| bytes[..12].fill(0)));
     assert_eq!(rig.after_kill().unreadable(KEY, 1, 0..100), []);
 
-    rig.disk.remove(&format!("{KEY}.index")).unwrap();
-    let mut rig = rig.after_kill();
-    let held = rig.held(Maintenance::Scrub(KEY), 1);
-    assert!(matches!(held[..], [(1..20, 100)]), "only the first chunk is lost: {held:?}");
+    rig.disk.names("index-").iter().for_each(|name| rig.disk.remove(name).unwrap());
+    assert_eq!(rig.after_kill().held(Maintenance::Scrub(KEY), 1), [(0, 100)]);
 }
 
 #[test]
@@ -114,11 +117,9 @@ fn failure_19_data_is_synced_before_it_is_indexed_or_its_journal_reused() {
     let segment = rig.disk.names("journal-").remove(0);
     rig.fill(key(2, 1), 1, 0..400);
     let log = rig.disk.log.borrow();
-    let steps = [
-        format!("write {KEY}.data"),
-        format!("sync {KEY}.data"),
-        format!("write {KEY}.index"),
-        format!("rename {segment}"),
-    ];
-    assert!(steps.map(|step| log.iter().position(|done| *done == step).unwrap()).is_sorted());
+    let first = |step: &str| log.iter().position(|done| done.starts_with(step)).unwrap();
+    let named = first("rename chunk-");
+    assert!([first("write chunk-"), first("sync chunk-"), named].is_sorted());
+    assert_eq!(log[named + 1], "sync the directory");
+    assert!(named < first(&format!("rename {segment}")));
 }

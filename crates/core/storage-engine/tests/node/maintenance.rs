@@ -25,7 +25,9 @@ fn a_dropped_generation_is_no_longer_listed_and_gives_its_space_back() {
     assert_eq!(rig.task(Maintenance::List), MaintenanceResult::Listed(vec![KEY, key(2, 7)]));
     rig.task(Maintenance::Drop { key: KEY, successor: KEY });
     assert_eq!(rig.task(Maintenance::List), MaintenanceResult::Listed(vec![key(2, 7)]));
-    assert_eq!(rig.disk.names(&KEY.to_string()), [""; 0]);
+    let has_any =
+        |name: &String| memchr::memmem::find(&rig.disk.contents(name), KEY.to_string().as_bytes()).is_some();
+    assert!(!rig.disk.archived().iter().any(has_any));
     assert_eq!(
         rig.node.stats().stored_bytes,
         rig.disk.used_bytes() - rig.disk.contents("identity").len() as u64
@@ -38,8 +40,8 @@ fn one_stuck_ledger_does_not_pin_the_bytes_of_the_others() {
     for first in (0..100).step_by(5) {
         (1..=5).for_each(|ledger| rig.append(KEY, entries(KEY, ledger, first..first + 5), vec![]).unwrap());
     }
-    rig.churn();
-    let size = |rig: &Rig| rig.disk.contents(&format!("{KEY}.data")).len();
+    rig.task(Maintenance::Scrub(KEY));
+    let size = |rig: &Rig| rig.disk.archived_bytes();
     let whole = size(&rig);
     rig.task(Maintenance::Reclaim(KEY, (1..=4).map(LedgerId).collect()));
     assert_eq!(size(&rig), whole, "a fifth is not worth a rewrite");
@@ -50,13 +52,18 @@ fn one_stuck_ledger_does_not_pin_the_bytes_of_the_others() {
 }
 
 #[test]
-fn a_read_that_is_overtaken_by_a_rewrite_denies_nothing() {
-    let mut rig = Rig::new();
-    (1..=2).for_each(|ledger| rig.fill(KEY, ledger, 0..10));
-    rig.churn();
-    assert_eq!(rig.unreadable(KEY, 2, 0..10), []);
-    rig.start_task(Maintenance::Reclaim(KEY, vec![LedgerId(2)]));
-    rig.disk.rival.replace(rig.jobs.pop());
-    assert_eq!(rig.unreadable(KEY, 2, 0..10), []);
-    assert_eq!(rig.held(Maintenance::Survey(KEY), 1), []);
+fn a_ledger_that_is_reclaimed_in_memory_or_during_its_flush_does_not_come_back() {
+    for is_flushing in [false, true] {
+        let mut rig = Rig::new();
+        (1..=2).for_each(|ledger| rig.fill(KEY, ledger, 0..3));
+        if is_flushing {
+            rig.send_append(KEY, entries(KEY, 2, 3..40), vec![], 0);
+        }
+        rig.start_task(Maintenance::Reclaim(KEY, vec![LedgerId(2)]));
+        rig.settle_but(&[storage_engine::Queue::Flush]);
+        rig.churn();
+        assert_eq!(rig.task_result(), Some(MaintenanceResult::Done));
+        assert_eq!(rig.held(Maintenance::Survey(KEY), 1), []);
+        assert_eq!(rig.unreadable(KEY, 2, 0..3), []);
+    }
 }

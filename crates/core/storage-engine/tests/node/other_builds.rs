@@ -6,7 +6,7 @@ use ledger::protocol::{Read, ReadId, Request, Span};
 use storage_engine::{Access, Disk, Fatal, Maintenance, OpenError};
 
 use crate::disk::FaultyDisk;
-use crate::rig::{KEY, Rig, entries, setup};
+use crate::rig::{KEY, Rig, setup};
 
 const BATCH_HEADER_BYTES: usize = 28;
 const CHUNK_PREFIX_BYTES: usize = 12;
@@ -56,13 +56,21 @@ fn rewrite_batch(disk: &FaultyDisk, nth: usize, version: u8, change: impl FnOnce
     });
 }
 
-/// A disk on which the generation's entries are only in its file, and whose first chunk has been rewritten.
-fn with_first_chunk(version: u8, change: impl FnOnce(&mut [u8])) -> FaultyDisk {
+/// A disk on which the `nth` record of the first file of this kind has been rewritten.
+fn with_record(kind: &str, nth: usize, version: u8, change: impl FnOnce(&mut [u8])) -> FaultyDisk {
     let mut rig = Rig::new();
     rig.fill(KEY, 1, 0..20);
     rig.churn();
-    rig.disk.remove(&format!("{KEY}.index")).unwrap();
-    rig.disk.tamper(&format!("{KEY}.data"), |bytes| {
+    if kind == ".data" {
+        rig = Rig::new();
+        crate::own_files::plant(&rig.disk, crate::own_files::WHOLE[0], b"");
+    }
+    if kind == "chunk-" {
+        rig.disk.names("index-").iter().for_each(|name| rig.disk.remove(name).unwrap());
+    }
+    rig.disk.tamper(&rig.disk.names(kind)[0], |bytes| {
+        let start = memchr::memmem::find_iter(bytes, b"LLC").nth(nth).unwrap();
+        let bytes = &mut bytes[start..];
         // CRC32C is linear, so the change in the checksum follows from the change in the last bytes that it covers.
         let end = CHUNK_PREFIX_BYTES + word(bytes, 4);
         let tail =
@@ -79,7 +87,7 @@ fn with_first_chunk(version: u8, change: impl FnOnce(&mut [u8])) -> FaultyDisk {
 #[test]
 fn an_identity_of_another_version_or_layout_is_not_replaced() {
     let disk = three_batches();
-    for (fields, found) in [("format=1 cluster=c1 disk=1 node=storage-0", 1), ("format=3", 3)] {
+    for (fields, found) in [("format=1 cluster=c1 disk=1 node=storage-0", 1), ("format=4", 4)] {
         write_identity(&disk, fields);
         assert_eq!(refusal_without_change(&disk), Unreadable::Version { format: DATA_DIRECTORY, found });
     }
@@ -115,7 +123,7 @@ fn a_flipped_bit_in_a_version_is_damage_and_stops_nothing() {
     let mut rig = Rig::new();
     rig.fill(KEY, 1, 0..20);
     rig.churn();
-    for name in [rig.disk.names("journal-"), rig.disk.names(".data"), rig.disk.names(".index")].concat() {
+    for name in [rig.disk.names("journal-"), rig.disk.archived()].concat() {
         rig.disk.tamper(&name, |bytes| bytes[3] ^= 1);
     }
     rig.disk.remove("identity").unwrap();
@@ -123,7 +131,7 @@ fn a_flipped_bit_in_a_version_is_damage_and_stops_nothing() {
 }
 
 #[test]
-fn an_unreadable_chunk_stops_the_node_before_it_denies_or_rewrites_anything() {
+fn an_unreadable_record_in_an_index_stops_the_node_before_it_denies_or_rewrites_anything() {
     let span = Span { generation: KEY.generation, ledger: LedgerId(1), entries: 0..1, bytes_max: 1000 };
     let read = Read { id: ReadId(1), shard: KEY.shard, tenure: KEY.tenure, span };
     let uses: [&dyn Fn(&mut Rig); 6] = [
@@ -132,11 +140,15 @@ fn an_unreadable_chunk_stops_the_node_before_it_denies_or_rewrites_anything() {
         &|rig| rig.start_task(Maintenance::Survey(KEY)),
         &|rig| rig.start_task(Maintenance::Scrub(KEY)),
         &|rig| rig.start_task(Maintenance::Reclaim(KEY, vec![])),
-        &|rig| rig.start_task(Maintenance::Store(KEY, entries(KEY, 1, 0..1))),
+        &|rig| rig.start_task(Maintenance::Drop { key: KEY, successor: KEY }),
     ];
-    let newer = with_first_chunk(CHUNK.version + 1, |_| {});
-    let undecodable = with_first_chunk(CHUNK.version, |fields| fields.fill(0xff));
-    for disk in [newer, undecodable] {
+    let disks = [("index-", 1), (".data", 0)].map(|(kind, nth)| {
+        [
+            with_record(kind, nth, CHUNK.version + 1, |_| {}),
+            with_record(kind, nth, CHUNK.version, |fields| fields.fill(0xff)),
+        ]
+    });
+    for disk in disks.as_flattened() {
         for start in uses {
             let mut rig = Rig::open(disk.clone(), setup(2)).unwrap();
             rig.settle();
@@ -148,17 +160,18 @@ fn an_unreadable_chunk_stops_the_node_before_it_denies_or_rewrites_anything() {
                 }
             };
             assert!(failure.to_string().contains("this build reads format 3"), "{failure}");
-            let name = format!("{KEY}.data");
-            assert_eq!(rig.disk.contents(&name), disk.contents(&name));
+            assert!(disk.archived().iter().all(|name| rig.disk.contents(name) == disk.contents(name)));
         }
     }
 }
 
 #[test]
 fn a_directory_without_an_identity_is_not_adopted_over_another_versions_files() {
-    let disk = with_first_chunk(CHUNK.version + 1, |_| {});
-    disk.remove("identity").unwrap();
-    assert_eq!(refusal_without_change(&disk), Unreadable::Version { format: CHUNK, found: 4 });
+    for kind in ["chunk-", "index-", ".data"] {
+        let disk = with_record(kind, 0, CHUNK.version + 1, |_| {});
+        disk.remove("identity").unwrap();
+        assert_eq!(refusal_without_change(&disk), Unreadable::Version { format: CHUNK, found: 4 });
+    }
 
     let disk = FaultyDisk::default();
     disk.write("shard-1-generation-1.data", 0, b"LLC1", Access::Prompt).unwrap();

@@ -140,7 +140,7 @@ fn reading_a_slow_ledger_costs_its_own_bytes() {
         .unwrap();
     }
     rig.churn();
-    rig.read_once(KEY, 2, 0..1, 1);
+    rig.task(storage_engine::Maintenance::Survey(KEY));
     rig.disk.bytes_read.set(0);
     assert_eq!(rig.unreadable(KEY, 2, 0..50), []);
     let own: usize = entries(KEY, 2, 0..50).iter().map(|entry| entry.payload.bytes.len()).sum();
@@ -148,29 +148,43 @@ fn reading_a_slow_ledger_costs_its_own_bytes() {
 }
 
 #[test]
-fn many_open_generations_are_synced_in_turns_and_the_journal_stays_bounded() {
+fn many_open_generations_share_their_files_and_syncs_and_the_journal_stays_bounded() {
     let settings = Settings { journal_bytes: 256 << 10, buffer_bytes: 64 << 10, ..Settings::tiny() };
     let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
-    let mut most_at_once = 0;
     for id in 0..60 {
-        for key in (0..100).map(|shard| key(shard, 1)) {
-            let before = rig.node.stats().generation_syncs;
-            rig.fill(key, 1, id..id + 1);
-            most_at_once = most_at_once.max(rig.node.stats().generation_syncs - before);
-        }
+        (0..100).for_each(|shard| rig.fill(key(shard, 1), 1, id..id + 1));
     }
-    assert_eq!(most_at_once, 1);
+    let syncs = rig.disk.log.borrow().iter().filter(|done| done.starts_with("sync chunk-")).count();
+    assert!(syncs == rig.disk.names("chunk-").len() && (1..30).contains(&syncs), "{syncs} syncs");
     assert!(rig.disk.names("journal-").len() as u64 <= settings.journal_bytes / settings.segment_bytes);
 }
 
 #[test]
-fn a_start_reads_no_generation_that_the_journal_does_not_name() {
+fn a_start_reads_one_piece_of_each_index_and_no_old_chunk() {
     let mut rig = Rig::new();
     (0..20).for_each(|shard| rig.fill(key(shard, 1), 1, 0..200));
+    let old = rig.disk.archived();
     rig.churn();
     let rig = rig.after_power_cut(1);
-    let is_old = |done: &&String| done.contains("shard-") && !done.contains("shard-999-");
-    assert_eq!(rig.disk.log.borrow().iter().find(is_old), None);
+    assert!(old.len() > 100);
+    for name in old {
+        let reads = rig.disk.log.borrow().iter().filter(|done| done.contains(&name)).count();
+        assert_eq!(reads, usize::from(name.starts_with("index-")), "{name}");
+    }
+}
+
+#[test]
+fn a_fence_reads_the_disk_only_as_far_back_as_entries_are_unconfirmed() {
+    for unconfirmed in [10, 100] {
+        let mut rig = Rig::new();
+        for id in 0..1000_u64 {
+            rig.append(KEY, entries(KEY, 1, id..id + 1), vec![confirmed_end(1, id.min(1000 - unconfirmed))])
+                .unwrap();
+        }
+        assert_eq!(rig.fence(KEY).entries, entries(KEY, 1, 1000 - unconfirmed..1000));
+        assert_eq!(rig.disk.bytes_read.get() > 0, unconfirmed == 100);
+        assert!(!rig.disk.log.borrow().contains(&format!("read {}", rig.disk.names("index-")[0])));
+    }
 }
 
 #[test]

@@ -158,7 +158,7 @@ fn a_node_saves_a_later_watermark_before_it_deletes_a_generation() {
         rig.churn();
         rig.start_task(Maintenance::Drop { key: KEY, successor: key(1, 2) });
         rig.settle_but(&[Queue::Prompt]);
-        let was_kept = !rig.disk.names(&KEY.to_string()).is_empty();
+        let was_kept = rig.node.generations().contains(&KEY);
         rig.settle();
         assert_eq!(rig.task_result(), Some(MaintenanceResult::Done));
         was_kept && watermarks(&mut rig.after_power_cut(0)).contains(&key(1, 2))

@@ -1,183 +1,206 @@
-//! Where a generation's runs lie.
+//! A group's index: what its chunks' headers say, arranged by generation.
 //!
-//! The index file holds copies of chunk headers, each added only after its chunk was synced. So it
-//! never points at data that a crash can take back, and it needs no sync of its own: whatever it lacks
-//! is found by walking the generation's file from header to header.
+//! Without it a start would read every chunk's header, and a survey one for each chunk that its generation lived
+//! through. It is only a copy. Whatever is damaged in it is found in those headers again, and a chunk that it names
+//! may be gone. Its header lists the chunks and the generations, and its body has one record for each generation.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use formats::Unreadable;
-use ledger::{EntryId, Extent, LedgerId};
-use memchr::memmem;
+use formats::CHUNK;
+use ledger::{ClusterId, Key};
+use serde::{Deserialize, Serialize};
 
-use super::chunk::{Binding, Header, MAGIC, RUN_ENTRIES_MAX, Run};
-use crate::disk::salvage;
-use crate::{Access, Disk};
+use super::binding::Binding;
+use super::file::{Draft, File};
+use super::groups::{Chunk, Groups, Place, View, join};
+use super::slice::{GROUP_CHUNKS, Slice};
+use super::{Archive, lock};
+use super::{chunk, own_file};
+use crate::error::{DIRECTORY, DiskResult, WriteError};
+use crate::{Access, Disk, Fatal, Result};
 
-/// Enough for most headers.
-const GLANCE_BYTES: usize = 4 << 10;
-const SCAN_BYTES: usize = 256 << 10;
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct Index {
-    /// Each list is sorted by first entry. Runs may overlap.
-    pub ledgers: BTreeMap<LedgerId, Vec<Run>>,
-    pub confirmed_ends: BTreeMap<LedgerId, Extent>,
-    /// The chunks that are not in the index file, and so may not have been synced. A crash may have torn them
-    /// behind the header.
-    pub maybe_torn: Vec<Header>,
-    /// Where the next chunk can go: past the file's end, and past what any header claims.
-    pub end: u64,
-    /// Some of the file belongs to no known chunk.
-    pub has_gaps: bool,
-    /// The file ends before a chunk that was synced.
-    pub is_truncated: bool,
-    /// A read failed, so another try might find more.
-    pub is_incomplete: bool,
-    /// Where the file has been cut short, now or at an earlier start.
-    voids: Vec<Range<u64>>,
-    runs: usize,
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Header {
+    chunks: BTreeMap<u8, Chunk>,
+    parts: Vec<ListedPart>,
 }
 
-/// A generation's file, as far as indexing it goes.
-pub(super) struct Source<'a> {
-    pub disk: &'a dyn Disk,
-    pub name: &'a str,
-    pub length: u64,
-    pub binding: Binding,
+#[derive(Debug, Serialize, Deserialize)]
+struct ListedPart {
+    key: Key,
+    chunks: u64,
+    /// The length of its record.
+    bytes: u32,
 }
 
-impl Index {
-    /// Fails if either file has an intact header that this build cannot read. To index the rest would make the
-    /// entries under that header look absent.
-    pub fn load(source: &Source, index_file: &[u8]) -> Result<Self, Unreadable> {
-        let mut indexed = BTreeMap::new();
-        for start in memmem::find_iter(index_file, MAGIC) {
-            if let Some(header) = Header::decode(source.binding, &index_file[start..])? {
-                indexed.insert(header.offset, header);
-            }
-        }
-        let mut index = Self::default();
-        for header in indexed.into_values() {
-            index.walk(source, header.offset.min(source.length))?;
-            index.add(&header);
-        }
-        index.walk(source, source.length)?;
-        if index.end > source.length {
-            index.voids.push(source.length..index.end);
-        }
-        index.forget_void_runs();
-        Ok(index)
+impl Header {
+    /// The place of each part's record, if the body begins at `start`.
+    fn places(&self, mut start: u64) -> impl Iterator<Item = (&ListedPart, Place)> {
+        self.parts.iter().map(move |part| {
+            let offset = start;
+            start += u64::from(part.bytes);
+            (part, Place::Index { offset, bytes: part.bytes })
+        })
     }
+}
 
-    /// Drops the runs that lie where the file was cut short, so that no survey counts them and no read tries them.
-    fn forget_void_runs(&mut self) {
-        if self.voids.is_empty() {
-            return;
+/// Adds a group as its index describes it, less the chunks that have no length. Returns false if the index is damaged.
+pub(super) fn load(
+    disk: &dyn Disk,
+    cluster: ClusterId,
+    groups: &mut Groups,
+    number: u64,
+    lengths: &BTreeMap<File, u64>,
+) -> Result<bool> {
+    let file = File::Index(number);
+    let Some(&length) = lengths.get(&file) else { return Ok(false) };
+    groups.groups.entry(number).or_default().index_bytes = length;
+    let Some((fields, start)) = file.read_header(disk, cluster, length, Access::Prompt)? else {
+        return Ok(false);
+    };
+    let header: Header = CHUNK.decode(&fields).map_err(Fatal::unreadable(&file.name()))?;
+    groups.groups.entry(number).or_default().parts.reserve(header.parts.len());
+    let mut present = 0;
+    for (&place, chunk) in header.chunks.iter().filter(|(place, _)| u64::from(**place) < GROUP_CHUNKS) {
+        if let Some(&length) = lengths.get(&File::Chunk(join(number, place))) {
+            let body_bytes = chunk.body_bytes.min(length);
+            let live_bytes = chunk.live_bytes.min(body_bytes);
+            groups.add_chunk(join(number, place), Chunk { length, body_bytes, live_bytes, ..chunk.clone() });
+            present |= 1 << place;
         }
-        let mut ledgers = std::mem::take(&mut self.ledgers);
-        for runs in ledgers.values_mut() {
-            self.is_truncated |= runs.iter().any(|run| !self.has_bytes_for(run) && self.is_known_synced(run));
-            runs.retain(|run| self.has_bytes_for(run));
+    }
+    for (listed, place) in header.places(start).filter(|(listed, _)| listed.chunks & present != 0) {
+        let part = groups.part_mut(number, listed.key);
+        part.chunks = listed.chunks & present;
+        part.slice = place;
+    }
+    Ok(true)
+}
+
+impl Archive {
+    /// Writes the index of a group that is closed. The slices then leave memory.
+    pub(super) fn write_index(&self, disk: &dyn Disk, number: u64) -> Result<(), WriteError> {
+        let groups = lock(&self.groups);
+        let group = &groups.groups[&number];
+        let views: Vec<_> = group.parts.keys().filter_map(|&key| group.view(number, key)).collect();
+        let chunks = group.chunks.iter().map(|(&place, chunk)| (place, chunk.clone())).collect();
+        let mut header = Header { chunks, parts: Vec::new() };
+        drop(groups);
+
+        let mut body = Vec::new();
+        let mut is_complete = true;
+        for view in views {
+            let mut slice = Arc::unwrap_or_clone(self.slice(disk, &view)?);
+            is_complete &= !slice.is_incomplete;
+            slice.runs.retain(|run| view.part.is_live(run));
+            let record = self.record_binding(&view).record(&slice);
+            header.parts.push(ListedPart {
+                key: view.key,
+                chunks: view.part.chunks,
+                bytes: record.len() as u32,
+            });
+            body.extend(record);
         }
-        self.ledgers = ledgers;
-        self.has_gaps = true;
-    }
+        let file = File::Index(number);
+        let record = file.binding(self.cluster).record(&header);
+        // A removed chunk that a power cut brought back beside an index without it would never be found again.
+        disk.sync_directory().or_fatal(DIRECTORY)?;
+        // The old index may have the last description of some runs, and may be readable another time.
+        let draft = Draft::new(disk, &self.settings, file, &|_| Access::Unhurried);
+        let length = is_complete.then(|| draft.publish(&record, |draft| draft.put(&body))).transpose()?;
 
-    pub fn has_bytes_for(&self, run: &Run) -> bool {
-        self.voids.iter().all(|void| run.end() <= void.start || void.end <= run.offset)
-    }
-
-    pub fn add(&mut self, header: &Header) {
-        for (ledger, run) in header.runs() {
-            let runs = self.ledgers.entry(ledger).or_default();
-            runs.insert(runs.partition_point(|other| other.first <= run.first), run);
-            self.runs += 1;
-        }
-        for &(ledger, confirmed_end) in &header.confirmed_ends {
-            let known = self.confirmed_ends.entry(ledger).or_default();
-            *known = confirmed_end.max(*known);
-        }
-        if header.follows < header.offset {
-            self.voids.push(header.follows..header.offset);
-        }
-        self.end = self.end.max(header.end());
-    }
-
-    /// The runs that should hold this entry.
-    pub fn covering(&self, ledger: LedgerId, id: EntryId) -> impl Iterator<Item = &Run> {
-        let runs = self.ledgers.get(&ledger).map_or(&[][..], Vec::as_slice);
-        let earlier = runs[..runs.partition_point(|run| run.first <= id)].iter().rev();
-        let in_reach = earlier.take_while(move |run| id - run.first < RUN_ENTRIES_MAX.into());
-        in_reach.filter(move |run| run.ids().contains(&id))
-    }
-
-    /// Whether the run is known to have been synced.
-    pub fn is_known_synced(&self, run: &Run) -> bool {
-        !self.maybe_torn.iter().any(|header| (header.offset..header.end()).contains(&run.offset))
-    }
-
-    pub fn runs(&self) -> impl Iterator<Item = (LedgerId, &Run)> {
-        self.ledgers.iter().flat_map(|(&ledger, runs)| runs.iter().map(move |run| (ledger, run)))
-    }
-
-    /// Roughly; lists have room to spare.
-    pub fn memory_bytes(&self) -> u64 {
-        (size_of::<Self>() + 128 * self.ledgers.len() + self.runs * size_of::<Run>() * 3 / 2) as u64
-    }
-
-    /// Finds the chunks between what is known so far and `until`.
-    fn walk(&mut self, source: &Source, until: u64) -> Result<(), Unreadable> {
-        while self.end < until {
-            if let Some(header) = self.header_at(source, self.end)?
-                && !self.is_overlapped(source, &header)?
-            {
-                self.add(&header);
-                self.maybe_torn.push(header);
-            } else {
-                probe::reached("store: gap in a generation file");
-                self.has_gaps = true;
-                self.end = self.next_magic(source, self.end + 1, until);
+        let mut groups = lock(&self.groups);
+        groups.unindexed.remove(&number);
+        let group = groups.groups.get_mut(&number).expect("only tidying removes groups");
+        let Some(length) = length else { return Ok(()) };
+        probe::reached("store: index written");
+        self.counters.stored_bytes.fetch_add(length, Relaxed);
+        self.counters.stored_bytes.fetch_sub(std::mem::replace(&mut group.index_bytes, length), Relaxed);
+        for (listed, place) in header.places(record.len() as u64) {
+            if let Some(part) = group.parts.get_mut(&listed.key) {
+                part.slice = place;
             }
         }
         Ok(())
     }
 
-    /// Whether another chunk begins inside this header. Its last bytes were then never written, and only happen to
-    /// equal the first of the chunk that a later process put at the file's end.
-    fn is_overlapped(&mut self, source: &Source, header: &Header) -> Result<bool, Unreadable> {
-        let end = header.offset + header.length as u64;
-        let mut offset = self.next_magic(source, header.offset + 1, end);
-        while offset < end && self.header_at(source, offset)?.is_none() {
-            offset = self.next_magic(source, offset + 1, end);
+    /// The part's slice, if that takes no transfer.
+    pub(super) fn slice_at_hand(&self, view: &View) -> Option<Arc<Slice>> {
+        match &view.part.slice {
+            Place::Memory(slice) => Some(slice.clone()),
+            Place::Index { .. } | Place::OwnFile => lock(&self.cache).get((view.key, view.group)),
         }
-        Ok(offset < end)
     }
 
-    /// The header of the chunk at `offset`, if one is intact there.
-    pub fn header_at(&mut self, source: &Source, offset: u64) -> Result<Option<Header>, Unreadable> {
-        let mut bytes = self.read(source, offset, GLANCE_BYTES);
-        let fits = |&length: &usize| offset + length as u64 <= source.length;
-        let Some(length) = Header::claimed_length(&bytes).filter(fits) else { return Ok(None) };
-        if length > bytes.len() {
-            bytes = self.read(source, offset, length);
+    /// Fails if a record is intact and this build cannot read it. To go on would make its entries look absent.
+    pub(super) fn slice(&self, disk: &dyn Disk, view: &View) -> Result<Arc<Slice>> {
+        if let Some(slice) = self.slice_at_hand(view) {
+            return Ok(slice);
         }
-        Ok(Header::decode(source.binding, &bytes)?.filter(|header| header.offset == offset))
-    }
-
-    fn next_magic(&mut self, source: &Source, from: u64, until: u64) -> u64 {
-        let found = (from..until).step_by(SCAN_BYTES).find_map(|offset| {
-            let bytes = self.read(source, offset, SCAN_BYTES.min((until - offset) as usize) + MAGIC.len());
-            memmem::find(&bytes, MAGIC).map(|start| offset + start as u64)
+        let slice = Arc::new(match self.read_record(disk, view)? {
+            Some(slice) => slice,
+            None if matches!(view.part.slice, Place::OwnFile) => {
+                own_file::slice(disk, self.cluster, view, self.index_bytes(view))?
+            }
+            None => self.slice_from_chunks(disk, view)?,
         });
-        found.map_or(until, |offset| offset.min(until))
+        if !slice.is_incomplete {
+            lock(&self.cache).put((view.key, view.group), slice.clone());
+        }
+        Ok(slice)
     }
 
-    /// The read is never a background one, because a fence or a flush may be waiting for the file's lock.
-    fn read(&mut self, source: &Source, offset: u64, length: usize) -> Vec<u8> {
-        let (bytes, has_holes) = salvage(source.disk, source.name, offset, length, Access::Prompt);
-        self.is_incomplete |= has_holes;
-        bytes
+    /// Whether the next start would find the part's slice where it looks first.
+    pub(super) fn is_described(&self, disk: &dyn Disk, view: &View) -> Result<bool> {
+        let has_header = |file: File, length| {
+            file.read_header(disk, self.cluster, length, Access::Background).map(|header| header.is_some())
+        };
+        if let Place::OwnFile = view.part.slice {
+            return Ok(true);
+        }
+        if let Place::Index { .. } = view.part.slice {
+            let length = self.index_bytes(view);
+            return Ok(
+                has_header(File::Index(view.group), length)? && self.read_record(disk, view)?.is_some()
+            );
+        }
+        let mut chunks = view.chunks.iter().filter(|(place, _)| view.part.is_in(**place));
+        chunks.try_fold(true, |is_described, (&place, chunk)| {
+            Ok(is_described && has_header(File::Chunk(join(view.group, place)), chunk.length)?)
+        })
+    }
+
+    fn read_record(&self, disk: &dyn Disk, view: &View) -> Result<Option<Slice>> {
+        let Place::Index { offset, bytes } = view.part.slice else { return Ok(None) };
+        let name = File::Index(view.group).name();
+        let length = self.index_bytes(view);
+        let record =
+            disk.read(&name, offset, length.min(bytes.into()) as usize, Access::Prompt).unwrap_or_default();
+        let decode = |fields| CHUNK.decode(fields).and_then(|slice: Slice| slice.check().map(|()| slice));
+        let fields = self.record_binding(view).open(&record);
+        fields.and_then(|fields| fields.map(decode).transpose()).map_err(Fatal::unreadable(&name))
+    }
+
+    fn slice_from_chunks(&self, disk: &dyn Disk, view: &View) -> Result<Slice> {
+        probe::reached("store: a damaged index is passed over");
+        let mut slice = Slice::default();
+        for (&place, chunk) in view.chunks.iter().filter(|(place, _)| view.part.is_in(**place)) {
+            let header = chunk::read_header(disk, self.cluster, join(view.group, place), chunk.length)?;
+            match header.iter().flat_map(|(header, _)| header).find(|(key, _)| *key == view.key) {
+                Some((_, found)) => slice.merge(found),
+                None => slice.is_incomplete = true,
+            }
+        }
+        Ok(slice)
+    }
+
+    fn index_bytes(&self, view: &View) -> u64 {
+        lock(&self.groups).groups.get(&view.group).map_or(0, |group| group.index_bytes)
+    }
+
+    fn record_binding(&self, view: &View) -> Binding {
+        Binding::of_generation(self.cluster, view.key).and([view.group])
     }
 }

@@ -1,230 +1,195 @@
-//! Reading entries from a generation's file. Only the runs asked for are read, and whatever fails its
+//! Reading entries from the chunks. Only the runs asked for are read, and whatever fails its
 //! checksum is remembered as damage: never returned, and never taken for absence.
 
-use std::cmp::Ordering;
-use std::collections::BTreeMap;
-use std::io;
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use ledger::owner::unconfirmed_weight;
-use ledger::protocol::{EntryKey, FIRST_ENTRY, Fence, Fenced, Reply, Span, TailPart, TailRead};
-use ledger::{Entry, EntryId, Extent, LedgerId, Payload};
+use ledger::protocol::Span;
+use ledger::{Entry, Payload};
 use probe::Bug;
 use rangemap::RangeSet;
 
-use super::chunk::Run;
-use super::{Archive, File, lock};
+use super::binding::Binding;
+use super::groups::{View, join};
+use super::slice::Run;
+use super::{Archive, lock};
+use crate::store::answers::{SpanRead, Tail};
 use crate::{Access, Disk, Key, Result};
 
-/// Whatever a reader asks for, an answer stops here.
-const ANSWER_BYTES_MAX: u64 = 4 << 20;
-/// About what one takes in a reply.
-const CONFIRMED_END_BYTES: u64 = 8;
-
-/// The start of a span, as it is gathered.
-pub(crate) struct SpanRead {
-    pub payloads: Vec<Payload>,
-    wanted: Range<EntryId>,
-    room: u64,
-}
-
-impl SpanRead {
-    pub fn new(span: &Span) -> Self {
-        let room = u64::from(span.bytes_max).clamp(1, ANSWER_BYTES_MAX);
-        Self { payloads: Vec::new(), wanted: span.entries.clone(), room }
-    }
-
-    /// The entry that the answer needs next, unless it is complete.
-    pub fn next(&self) -> Option<EntryId> {
-        (self.room > 0 && !self.wanted.is_empty()).then_some(self.wanted.start)
-    }
-
-    /// Takes entries for as long as each is the next.
-    pub fn extend(&mut self, entries: impl Iterator<Item = Entry>) {
-        for entry in entries {
-            if self.next() != Some(entry.id) {
-                break;
-            }
-            self.wanted.start += 1;
-            self.room = self.room.saturating_sub(entry.payload.bytes.len().max(1) as u64);
-            self.payloads.push(entry.payload);
-        }
-    }
-}
-
-/// The end of a generation: the confirmed ends, and the entries at or above them. It keeps only the stretch that was
-/// asked for, which ends sooner as more entries turn up, so it never holds much more than its reply will.
-#[derive(Debug)]
-pub(crate) struct Tail {
-    read: TailRead,
-    confirmed_ends: BTreeMap<LedgerId, Extent>,
-    entries: BTreeMap<EntryKey, Entry>,
-    weight: u64,
-    /// The first entry that was left out for lack of room.
-    next: Option<EntryKey>,
-    pub is_damaged: bool,
-}
-
-impl Tail {
-    pub fn new(read: TailRead) -> Self {
-        let (confirmed_ends, entries) = Default::default();
-        Self { read, confirmed_ends, entries, weight: 0, next: None, is_damaged: false }
-    }
-
-    pub fn raise_confirmed_end(&mut self, ledger: LedgerId, confirmed_end: Extent) {
-        if confirmed_end > self.confirmed_end(ledger) {
-            self.confirmed_ends.insert(ledger, confirmed_end);
-        }
-    }
-
-    /// Whether this entry belongs to the stretch, and is not in it yet.
-    pub fn lacks(&self, ledger: LedgerId, id: EntryId) -> bool {
-        self.wanted(ledger).contains(&id) && !self.entries.contains_key(&(ledger, id))
-    }
-
-    /// Takes an entry, if it [lacks](Self::lacks) it.
-    pub fn insert(&mut self, entry: Entry) {
-        if !self.lacks(entry.ledger, entry.id) {
-            return;
-        }
-        self.weight += weight(&entry);
-        self.entries.insert((entry.ledger, entry.id), entry);
-        let bytes_max = self.read.bytes_max.clamp(1, ANSWER_BYTES_MAX);
-        while let Some(last) = self.entries.last_entry()
-            && self.weight - weight(last.get()) >= bytes_max
-        {
-            self.next = Some(*last.key());
-            self.weight -= weight(&last.remove());
-        }
-    }
-
-    pub fn into_reply(mut self, fence: Fence, watermark: Key) -> Reply {
-        let from = self.from();
-        let size = self.weight + CONFIRMED_END_BYTES * self.confirmed_ends.len() as u64;
-        if self.read.from.is_none() && (self.next.is_some() || size > self.read.bytes_max) {
-            self.next = Some(from);
-        }
-        let entries = std::mem::take(&mut self.entries).into_values();
-        let entries = entries.filter(|entry| self.wanted(entry.ledger).contains(&entry.id)).collect();
-        let ends = self.confirmed_ends.range(from.0..).map(|(&ledger, &end)| (ledger, end));
-        let confirmed_ends =
-            ends.take_while(|&(ledger, _)| self.next.is_none_or(|next| (ledger, 0) < next)).collect();
-        let damaged = self.is_damaged && !probe::planted(Bug::DamageIsAbsence);
-        let fenced = Fenced { fence, confirmed_ends, entries, damaged, watermark };
-        Reply::FencedPart(TailPart { fenced, from, next: self.next })
-    }
-
-    fn from(&self) -> EntryKey {
-        self.read.from.unwrap_or(FIRST_ENTRY)
-    }
-
-    fn confirmed_end(&self, ledger: LedgerId) -> Extent {
-        self.confirmed_ends.get(&ledger).copied().unwrap_or_default()
-    }
-
-    /// The ledger's entries that lie in the stretch, and are not known to be confirmed.
-    fn wanted(&self, ledger: LedgerId) -> Range<EntryId> {
-        let in_ledger = |(bound, id): EntryKey| match bound.cmp(&ledger) {
-            Ordering::Less => 0,
-            Ordering::Equal => id,
-            Ordering::Greater => EntryId::MAX,
-        };
-        in_ledger(self.from()).max(self.confirmed_end(ledger).entries)
-            ..self.next.map_or(EntryId::MAX, in_ledger)
-    }
-
-    /// The run's first entry that belongs to the stretch and is not in it yet.
-    fn first_lacking(&self, ledger: LedgerId, run: &Run) -> Option<EntryId> {
-        let wanted = self.wanted(ledger);
-        let mut ids = run.first.max(wanted.start)..run.ids().end.min(wanted.end);
-        ids.find(|&id| !self.entries.contains_key(&(ledger, id)))
-    }
-}
-
-fn weight(entry: &Entry) -> u64 {
-    unconfirmed_weight(entry.payload.bytes.len()) as u64
-}
-
 impl Archive {
-    /// The start of the span, up to an entry that is missing or damaged.
+    /// The start of the span, up to an entry that is missing or damaged, or whose slice is not at hand.
     pub fn read(&self, disk: &dyn Disk, key: Key, span: &Span, access: Access) -> Result<Vec<Payload>> {
-        let Some(file) = self.file(key) else { return Ok(Vec::new()) };
-        let payloads = self.read_file(disk, &file, span, access)?;
-        if payloads.is_empty() && lock(&file.state).is_removed {
-            // The file may have been rewritten during this read, and an empty answer would look like a loss.
-            return self.file(key).map_or(Ok(payloads), |file| self.read_file(disk, &file, span, access));
-        }
-        Ok(payloads)
-    }
-
-    fn read_file(&self, disk: &dyn Disk, file: &File, span: &Span, access: Access) -> Result<Vec<Payload>> {
-        let index = self.index(disk, file)?;
-        let mut answer = SpanRead::new(span);
-        while let Some(next) = answer.next() {
-            let advanced = index.covering(span.ledger, next).any(|run| {
-                let bytes = self.fetch(disk, file, run, access).unwrap_or_default();
-                answer.extend(run.decode(file.binding, span.ledger, bytes.clone(), next));
-                if answer.next().is_some_and(|id| run.ids().contains(&id)) {
-                    self.verify(file, span.ledger, run, bytes);
+        self.despite_rewrites(key, |views| {
+            let mut answer = SpanRead::new(span);
+            let mut slices: Vec<_> = views.iter().map(|view| (view, self.slice_at_hand(view))).collect();
+            slices.sort_by_key(|(_, slice)| slice.is_none());
+            for (view, slice) in slices {
+                if slice.is_none() && !answer.payloads.is_empty() {
+                    break;
                 }
-                answer.next() != Some(next)
-            });
-            if !advanced {
-                break;
+                let slice = slice.map_or_else(|| self.slice(disk, view), Ok)?;
+                while let Some(next) = answer.next() {
+                    let mut runs = slice.covering(span.ledger, next).filter(|run| view.part.is_live(run));
+                    if !runs.any(|run| self.read_run(disk, view, run, &mut answer, access)) {
+                        break;
+                    }
+                }
             }
-        }
-        Ok(answer.payloads)
+            let is_found = !answer.payloads.is_empty();
+            Ok((answer.payloads, is_found))
+        })
     }
 
-    /// Adds what the file knows to `tail`.
+    /// Returns whether the answer has grown.
+    fn read_run(
+        &self,
+        disk: &dyn Disk,
+        view: &View,
+        run: &Run,
+        answer: &mut SpanRead,
+        access: Access,
+    ) -> bool {
+        let Some(next) = answer.next() else { return false };
+        let bytes = self.fetch(disk, view, run, access).unwrap_or_default();
+        answer.extend(run.decode(self.binding(view), bytes.clone(), next));
+        if answer.next().is_some_and(|id| run.ids().contains(&id)) {
+            self.verify(view, run, bytes);
+        }
+        answer.next() != Some(next)
+    }
+
+    /// Adds what the chunks know to `tail`.
     pub fn complete_tail(&self, disk: &dyn Disk, key: Key, tail: &mut Tail) -> Result<()> {
-        let Some(file) = self.file(key) else { return Ok(()) };
-        let index = self.index(disk, &file)?;
-        for (&ledger, &end) in &index.confirmed_ends {
-            tail.raise_confirmed_end(ledger, end);
-        }
-        let mut read_runs = Vec::new();
-        for (ledger, run) in index.runs() {
-            let Some(first) = tail.first_lacking(ledger, run) else { continue };
-            let bytes = self.fetch(disk, &file, run, Access::Prompt).unwrap_or_default();
-            run.decode(file.binding, ledger, bytes, first).for_each(|entry| tail.insert(entry));
-            read_runs.push((ledger, run));
-        }
-        // A chunk that a crash tore was never synced here, and its entries have been replayed from the journal.
-        // Calling it damage would stop every recovery after a power cut. Leaving it out is safe, because a recovery
-        // does not trust a restarted node that says it lacks an entry.
-        let may_be_torn = lock(&file.state).is_inherited;
-        read_runs.retain(|(_, run)| !may_be_torn || index.is_known_synced(run));
-        let lacks_some = read_runs.into_iter().any(|(ledger, run)| tail.first_lacking(ledger, run).is_some());
-        if lacks_some || index.is_truncated || (index.has_gaps && !may_be_torn) {
+        let reach = lock(&self.groups).reaches.get(&key).cloned();
+        let is_whole = self.despite_rewrites(key, |views| {
+            // With a reach, the tail has the confirmed ends already.
+            for view in views.iter().filter(|_| reach.is_none()) {
+                for (&ledger, &end) in &self.slice(disk, view)?.confirmed_ends {
+                    tail.raise_confirmed_end(ledger, end);
+                }
+            }
+            let mut read_runs = Vec::new();
+            let mut is_complete = true;
+            for view in views.iter().rev() {
+                if reach.as_ref().is_some_and(|reach| reach.adds_nothing_to(tail)) {
+                    break;
+                }
+                let slice = self.slice(disk, view)?;
+                is_complete &= !slice.is_incomplete;
+                for run in view.live_runs(&slice) {
+                    let Some(first) = tail.first_lacking(run.ledger, run.ids()) else { continue };
+                    let bytes = self.fetch(disk, view, run, Access::Prompt).unwrap_or_default();
+                    for entry in run.decode(self.binding(view), bytes, first) {
+                        tail.insert(entry);
+                    }
+                    read_runs.push(*run);
+                }
+            }
+            let is_whole = is_complete
+                && read_runs.iter().all(|run| tail.first_lacking(run.ledger, run.ids()).is_none());
+            Ok((is_whole, is_whole))
+        })?;
+        if !is_whole {
             probe::reached("store: fence finds damage");
             tail.is_damaged = true;
         }
         Ok(())
     }
 
-    pub(super) fn fetch(&self, disk: &dyn Disk, file: &File, run: &Run, access: Access) -> io::Result<Bytes> {
-        self.counters.bytes_read.fetch_add(run.bytes.into(), Relaxed);
-        disk.read(&file.name, run.offset, run.bytes as usize, access).map(Bytes::from)
+    /// Repeats `attempt` if it says that it has not found everything, and chunks were removed meanwhile. A rewrite
+    /// may have moved what it was looking for, and that must not look like a loss.
+    pub(super) fn despite_rewrites<T>(
+        &self,
+        key: Key,
+        mut attempt: impl FnMut(&[View]) -> Result<(T, bool)>,
+    ) -> Result<T> {
+        loop {
+            let groups = lock(&self.groups);
+            let (views, removals) = (groups.views(key), groups.removals);
+            drop(groups);
+            let (outcome, has_found_all) = attempt(&views)?;
+            if has_found_all || lock(&self.groups).removals == removals || probe::planted(Bug::RewriteRace) {
+                return Ok(outcome);
+            }
+            probe::reached("store: a read is overtaken by a rewrite");
+        }
+    }
+
+    /// Visits the intact entries of these runs, in the background. Returns whether all were intact.
+    pub(super) fn read_runs(
+        &self,
+        disk: &dyn Disk,
+        view: &View,
+        mut runs: Vec<&Run>,
+        mut visit: impl FnMut(Entry),
+    ) -> bool {
+        runs.sort_unstable_by_key(|run| (run.chunk, run.offset));
+        // Runs can be tiny, so neighbours share one read.
+        let window = |run: &Run| (run.chunk, run.offset / self.settings.piece_bytes);
+        let mut is_intact = true;
+        for neighbours in runs.chunk_by(|a, b| window(a) == window(b)) {
+            let start = neighbours[0].offset;
+            let end = neighbours.iter().map(|run| run.end()).max().unwrap_or(start);
+            let all = self.fetch(
+                disk,
+                view,
+                &Run { bytes: (end - start) as u32, ..*neighbours[0] },
+                Access::Background,
+            );
+            for run in neighbours {
+                let range = (run.offset - start) as usize..(run.end() - start) as usize;
+                let shared = all.as_ref().and_then(|all| Some(all.slice_ref(all.get(range)?)));
+                let bytes = shared.or_else(|| self.fetch(disk, view, run, Access::Background));
+                let entries = self.verify(view, run, bytes.unwrap_or_default());
+                is_intact &= entries.len() == usize::from(run.entries);
+                entries.into_iter().for_each(&mut visit);
+            }
+        }
+        is_intact
+    }
+
+    fn fetch(&self, disk: &dyn Disk, view: &View, run: &Run, access: Access) -> Option<Bytes> {
+        let chunk = &view.chunks[&run.chunk];
+        let offset = chunk.start.saturating_add(run.offset);
+        let length = chunk.length.checked_sub(offset)?.min(run.bytes.into());
+        self.counters.bytes_read.fetch_add(length, Relaxed);
+        let name = view.file_name(run.chunk);
+        disk.read(&name, offset, length as usize, access).ok().map(Bytes::from)
     }
 
     /// Returns the run's intact entries, and records whether those are all of them.
-    pub(super) fn verify(&self, file: &File, ledger: LedgerId, run: &Run, bytes: Bytes) -> Vec<Entry> {
-        let entries: Vec<_> = run.decode(file.binding, ledger, bytes, 0).collect();
-        let mut state = lock(&file.state);
-        if entries.len() == run.entries as usize {
-            state.damaged.remove(&run.offset);
+    fn verify(&self, view: &View, run: &Run, bytes: Bytes) -> Vec<Entry> {
+        let entries: Vec<_> = run.decode(self.binding(view), bytes, 0).collect();
+        let is_intact = entries.len() == usize::from(run.entries);
+        if is_intact && view.chunks[&run.chunk].damaged.is_empty() {
             return entries;
         }
+        let number = join(view.group, run.chunk);
+        let mut groups = lock(&self.groups);
+        // What tidying has removed meanwhile is not damaged.
+        let part = groups.groups.get(&view.group).and_then(|group| group.parts.get(&view.key));
+        if !part.is_some_and(|part| part.is_live(run)) {
+            return entries;
+        }
+        let chunk = groups.chunk_mut(number).expect("a part names only chunks that exist");
         let intact: RangeSet<_> = entries.iter().map(|entry| entry.id..entry.id + 1).collect();
-        if state.damaged.insert(run.offset, intact.into_iter().collect()).is_none() && !state.is_removed {
+        if is_intact {
+            chunk.damaged.remove(&run.offset);
+        } else if chunk.damaged.insert(run.offset, intact.into_iter().collect()).is_none() {
+            drop(groups);
             probe::reached("store: damaged run");
-            tracing::warn!(file = file.name, offset = run.offset, "found entries that fail their checksum");
+            tracing::warn!(
+                file = view.file_name(run.chunk),
+                "found entries of {} that fail their checksum",
+                view.key
+            );
             self.counters.damaged_runs.fetch_add(1, Relaxed);
-            lock(&self.damaged).insert(file.key);
+            lock(&self.damaged).insert(view.key);
         }
         entries
+    }
+
+    fn binding(&self, view: &View) -> Binding {
+        Binding::of_generation(self.cluster, view.key)
     }
 }

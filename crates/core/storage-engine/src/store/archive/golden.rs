@@ -1,0 +1,94 @@
+//! The exact bytes of chunks and indexes, and of the files that generations once had to themselves.
+
+use formats::CHUNK;
+use ledger::{AppendTime, ClusterId, Entry, Extent, Key, LedgerId, Payload};
+
+use super::binding::Binding;
+use super::chunk::Share;
+use super::file::File;
+use super::groups::FIRST_SHARED_GROUP;
+use super::slice::{GROUP_CHUNKS, RUN_ENTRIES_MAX, Run, prefix, prefix_bytes};
+use super::{Archive, chunk, index, own_file};
+use crate::{Access, MemoryDisk, Settings};
+
+fn entry(ledger: u32, id: u64, text: &'static str, time: u64) -> Entry {
+    Entry { ledger: LedgerId(ledger), id, payload: Payload { time: AppendTime(time), ..Payload::new(text) } }
+}
+
+#[test]
+fn an_entry_keeps_its_time_or_its_lack_of_one_and_no_flipped_bit_changes_that() {
+    let binding = Binding::of_generation(ClusterId(1), golden::sample());
+    let entries =
+        [entry(1, 0, "a", 1_800_000_000_000), entry(1, 1, "old", 0), entry(1, 2, "a", 1_800_000_000_000)];
+    let encode = |entry: &Entry| {
+        [&prefix(binding, entry)[..prefix_bytes(&entry.payload)], &entry.payload.bytes].concat()
+    };
+    let bytes: Vec<_> = entries.iter().flat_map(encode).collect();
+    let run =
+        Run { ledger: LedgerId(1), first: 0, entries: 3, chunk: 0, offset: 0, bytes: bytes.len() as u32 };
+    let decode = |bytes: &[u8]| -> Vec<_> { run.decode(binding, bytes.to_vec().into(), 0).collect() };
+    assert_eq!(decode(&bytes), entries);
+    for bit in 0..8 * bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        let found = decode(&damaged);
+        assert!(
+            found.len() < entries.len() && found.iter().all(|entry| entries.contains(entry)),
+            "bit {bit}"
+        );
+    }
+}
+
+#[test]
+fn golden_shared_files() {
+    let mut golden = golden::Golden::new(CHUNK, "shared");
+    let binding = File::Chunk(1).binding(ClusterId(1));
+    golden.heading(
+        "The header of chunk 1 in cluster 1. An index has a record with a `Slice` for each generation",
+    );
+    golden.binary::<chunk::Header>(
+        |header| binding.record(header),
+        |bytes| CHUNK.decode(binding.open(bytes).unwrap().unwrap()).unwrap(),
+    );
+    let binding = File::Index(1).binding(ClusterId(1));
+    golden.heading("The header of index 1 in cluster 1");
+    golden.binary::<index::Header>(
+        |header| binding.record(header),
+        |bytes| CHUNK.decode(binding.open(bytes).unwrap().unwrap()).unwrap(),
+    );
+
+    let key: Key = golden::sample();
+    golden.heading(&format!(
+        "Whole files, padded to 64 bytes. In {key}, ledger 1 has 0 = a and 1 = bb, and ledger 2 has 7 = c with a time"
+    ));
+    let entries = [entry(2, 7, "c", 1_800_000_000_000), entry(1, 0, "a", 0), entry(1, 1, "bb", 0)];
+    let confirmed_ends = [(LedgerId(1), Extent { entries: 1, bytes: 1 })].into();
+    let contents = [(key, Share { entries: entries.iter().collect(), confirmed_ends })].into();
+    let disk = MemoryDisk::default();
+    let archive = Archive::load(&disk, ClusterId(1), Settings::tiny(), &[]).unwrap();
+    archive.add_flushed(&disk, contents, &|_| Access::Prompt).unwrap();
+    archive.write_index(&disk, FIRST_SHARED_GROUP).unwrap();
+    for (name, bytes) in disk.files().iter() {
+        golden.bytes(name, bytes);
+    }
+    golden.heading("Limits that a reader relies on");
+    golden.value("entries in a run", RUN_ENTRIES_MAX);
+    golden.value("chunk numbers in a group", GROUP_CHUNKS);
+    golden.check();
+}
+
+#[test]
+fn golden_own_files() {
+    let mut golden = golden::Golden::new(CHUNK, "chunks");
+    let key: Key = golden::sample();
+    let binding = Binding::of_generation(ClusterId(1), key);
+    golden.heading(&format!("A header of {key} in cluster 1. An index file is a sequence of these"));
+    golden.binary::<own_file::Header>(
+        |header| binding.record(header),
+        |bytes| own_file::Header::decode(binding, bytes).unwrap().unwrap(),
+    );
+    golden.heading("Limits that a reader relies on, and file names");
+    golden.value("entries in a run", RUN_ENTRIES_MAX);
+    golden.value("files", [own_file::name(key), own_file::index_name(key)]);
+    golden.check();
+}

@@ -1,0 +1,161 @@
+//! The two ways to free what is dead in a chunk: copying the rest to a new one, or, without room for that, making holes.
+//!
+//! A chunk is removed only once all that is live in it is durable elsewhere. If some of that cannot be read, the chunk
+//! stays, or damage would become absence.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledger::{Entry, Extent, Key, LedgerId};
+use probe::Bug;
+use rangemap::RangeSet;
+
+use super::chunk::{Share, read_header};
+use super::file::File;
+use super::groups::{Groups, View, split};
+use super::slice::{Slice, raise};
+use super::{Archive, lock, own_file};
+use crate::error::{DiskResult, WriteError};
+use crate::{Access, Disk, Result};
+
+/// What has been read from the sources, and not written yet.
+#[derive(Default)]
+struct Gathered {
+    generations: BTreeMap<Key, (Vec<Entry>, BTreeMap<LedgerId, Extent>)>,
+    bytes: u64,
+}
+
+impl Archive {
+    /// Copies what is live in these chunks to a new one, and removes them.
+    pub(super) fn rewrite(&self, disk: &dyn Disk, sources: &[u64], access: Access) -> Result<(), WriteError> {
+        let mut gathered = Gathered::default();
+        for &source in sources {
+            if !self
+                .gather(disk, source, &mut gathered, |gathered| self.put(disk, sources, gathered, access))?
+                && !probe::planted(Bug::RewriteDropsDamage)
+            {
+                probe::reached("store: a damaged chunk is not rewritten");
+                lock(&self.groups).chunk_mut(source).expect("only tidying removes chunks").is_stuck = true;
+                return Ok(());
+            }
+        }
+        let names: Vec<_> = sources.iter().map(|&source| self.name_of(source)).collect();
+        let remove = |name: &String| disk.remove(name).or_fatal(name);
+        if probe::planted(Bug::SourcesRemovedFirst) {
+            names.iter().try_for_each(remove)?;
+        }
+        self.put(disk, sources, gathered, access)?;
+        for (&source, name) in sources.iter().zip(&names) {
+            let length = lock(&self.groups).remove_chunk(source);
+            self.counters.stored_bytes.fetch_sub(length, Relaxed);
+            remove(name)?;
+        }
+        Ok(())
+    }
+
+    /// Adds what is live in a chunk to `gathered`, and hands that to `put` whenever it has grown to a chunk's size.
+    /// Returns whether all of it could be read.
+    fn gather(
+        &self,
+        disk: &dyn Disk,
+        source: u64,
+        gathered: &mut Gathered,
+        put: impl Fn(Gathered) -> Result<(), WriteError>,
+    ) -> Result<bool, WriteError> {
+        for view in self.views_in(source) {
+            let slice = self.slice(disk, &view)?;
+            if slice.is_incomplete {
+                return Ok(false);
+            }
+            raise(&mut gathered.generations.entry(view.key).or_default().1, &slice.confirmed_ends);
+            let mut runs: Vec<_> =
+                view.live_runs(&slice).filter(|run| run.chunk == split(source).1).collect();
+            runs.sort_unstable_by_key(|run| run.offset);
+            let piece_of = |offset| offset / self.settings.piece_bytes;
+            for neighbours in runs.chunk_by(|first, second| piece_of(first.offset) == piece_of(second.offset))
+            {
+                if gathered.bytes >= self.settings.buffer_bytes {
+                    put(std::mem::take(gathered))?;
+                }
+                gathered.bytes += neighbours.iter().map(|run| u64::from(run.bytes)).sum::<u64>();
+                let (entries, _) = gathered.generations.entry(view.key).or_default();
+                // A copy, or each entry would keep the dead bytes that were read with it in memory.
+                let keep = |entry: Entry| entries.push(entry.to_ref().to_entry());
+                if !self.read_runs(disk, &view, neighbours.to_vec(), keep) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    fn put(
+        &self,
+        disk: &dyn Disk,
+        sources: &[u64],
+        gathered: Gathered,
+        access: Access,
+    ) -> Result<(), WriteError> {
+        if gathered.bytes == 0 {
+            return Ok(());
+        }
+        probe::reached("store: chunks rewritten");
+        let contents = gathered.generations.iter().map(|(&key, (entries, confirmed_ends))| {
+            (key, Share { entries: entries.iter().collect(), confirmed_ends: confirmed_ends.clone() })
+        });
+        // What has died meanwhile must not come back to life in the new chunk.
+        let admit = |groups: &mut Groups, key, slice: &mut Slice| {
+            let parts = sources.iter().map(|&source| split(source)).filter_map(|(group, place)| {
+                groups.groups[&group].parts.get(&key).filter(|part| part.is_in(place))
+            });
+            slice.runs.retain(|run| parts.clone().any(|part| part.keeps(run.ledger)));
+        };
+        self.add(disk, contents.collect(), &|_| access, admit)
+    }
+
+    /// Gives the blocks of a chunk's dead runs back where they lie. The index is then written again, so that no later
+    /// start takes the holes for damage.
+    pub(super) fn hollow_out(&self, disk: &dyn Disk, number: u64) -> Result<()> {
+        probe::reached("store: a chunk is hollowed out");
+        let views = self.views_in(number);
+        let chunk = lock(&self.groups).chunk_mut(number).expect("only tidying removes chunks").clone();
+        let owner = lock(&self.groups).groups[&split(number).0].owner;
+        let header = match &views[..] {
+            [view] if owner.is_some() => vec![(view.key, Slice::clone(&*self.slice(disk, view)?))],
+            _ => read_header(disk, self.cluster, number, chunk.length)?.unwrap_or_default().0,
+        };
+        // Small runs free a block only together with their neighbours.
+        let mut dead = RangeSet::new();
+        for (key, slice) in &header {
+            let view = views.binary_search_by_key(key, |view| view.key).ok().map(|index| &views[index]);
+            for run in slice.runs.iter().filter(|run| !view.is_some_and(|view| view.part.is_live(run))) {
+                let bytes = chunk.start.saturating_add(run.offset)..chunk.start.saturating_add(run.end());
+                dead.extend((!bytes.is_empty() && bytes.end <= chunk.length).then_some(bytes));
+            }
+        }
+        let name = self.name_of(number);
+        for bytes in dead {
+            disk.discard(&name, bytes).or_fatal(&name)?;
+        }
+        let mut groups = lock(&self.groups);
+        groups.chunk_mut(number).expect("only tidying removes chunks").hollowed_at = Some(chunk.live_bytes);
+        if owner.is_none() {
+            groups.close(split(number).0);
+        }
+        Ok(())
+    }
+
+    /// The parts that have anything in this chunk, by generation.
+    fn views_in(&self, chunk: u64) -> Vec<View> {
+        let (number, place) = split(chunk);
+        let groups = lock(&self.groups);
+        let group = &groups.groups[&number];
+        let parts = group.parts.iter().filter(|(_, part)| part.is_in(place));
+        parts.filter_map(|(&key, _)| group.view(number, key)).collect()
+    }
+
+    fn name_of(&self, chunk: u64) -> String {
+        let owner = lock(&self.groups).groups[&split(chunk).0].owner;
+        owner.map_or_else(|| File::Chunk(chunk).name(), own_file::name)
+    }
+}
