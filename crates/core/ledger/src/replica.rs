@@ -14,6 +14,9 @@ use crate::protocol::Refusal;
 use crate::roll_call::{Notes, Roll};
 use crate::{GenerationId, Incarnation, Key, RollCallId, ShardId};
 
+/// Bounds the table of admissions, whatever shard a request names.
+const ADMITTED_MAX: usize = 1 << 14;
+
 /// A storage node's fences and watermarks, for all shards, and its notes of the last roll call.
 ///
 /// Its *watermark* for a shard is the newest generation that it has heard of, which it keeps on disk even after the
@@ -22,6 +25,9 @@ use crate::{GenerationId, Incarnation, Key, RollCallId, ShardId};
 pub struct Replica {
     incarnation: Incarnation,
     shards: FxHashMap<ShardId, Generations>,
+    /// By shard, the last generation that was admitted and the answer, until anything else is heard of the shard. Every
+    /// append looks here first, because this table is small enough to stay in the cache.
+    admitted: Vec<(Key, u64)>,
     notes: Notes,
     changes: u64,
 }
@@ -43,12 +49,40 @@ struct Generations {
 impl Replica {
     /// Nothing is fenced yet. Only appends for `incarnation` will be taken.
     pub fn new(incarnation: Incarnation, notes: Notes) -> Self {
-        Self { incarnation, shards: FxHashMap::default(), notes, changes: 0 }
+        Self { incarnation, shards: FxHashMap::default(), admitted: Vec::new(), notes, changes: 0 }
     }
 
     /// Decides on an append that was meant for `incarnation`. Returns how many [changes](Self::changes) must be saved
     /// for the shard's watermark to be on the disk.
+    #[inline]
     pub fn admit(
+        &mut self,
+        incarnation: Incarnation,
+        key: Key,
+        roll_call: Option<RollCallId>,
+    ) -> Result<u64, Refusal> {
+        let index = key.shard.0 as usize;
+        if let Some(&(admitted, changes @ 1..)) = self.admitted.get(index)
+            && admitted == key
+            && incarnation == self.incarnation
+        {
+            return Ok(changes);
+        }
+        let changes = self.decide(incarnation, key, roll_call)?;
+        if index < ADMITTED_MAX && self.shards[&key.shard].last_served == Some(key) {
+            self.admitted.resize(self.admitted.len().max(index + 1), Default::default());
+            self.admitted[index] = (key, changes);
+        }
+        Ok(changes)
+    }
+
+    fn forget_admission(&mut self, shard: ShardId) {
+        if let Some(admitted) = self.admitted.get_mut(shard.0 as usize) {
+            *admitted = Default::default();
+        }
+    }
+
+    fn decide(
         &mut self,
         incarnation: Incarnation,
         key: Key,
@@ -89,6 +123,7 @@ impl Replica {
 
     /// Refuses appends to this generation and the earlier ones. Returns the shard's watermark.
     pub fn fence(&mut self, key: Key) -> Key {
+        self.forget_admission(key.shard);
         let generations = self.shards.entry(key.shard).or_default();
         generations.fenced = generations.fenced.max(key.generation);
         generations.raise(key, &mut self.changes);
@@ -97,6 +132,7 @@ impl Replica {
 
     /// Notes that a generation has been opened.
     pub fn observe(&mut self, key: Key) {
+        self.forget_admission(key.shard);
         self.shards.entry(key.shard).or_default().raise(key, &mut self.changes);
     }
 

@@ -18,8 +18,10 @@ impl Node {
         let mut refused = Vec::new();
         let mut has_entries = false;
         let mut changes_to_save = 0;
-        for append in &appends {
-            let admitted = self.replica.admit(incarnation, append.key, Some(frame.roll_call));
+        // In a short loop of their own, the processor waits for all the shards' admissions at once.
+        let admit = |append: &AppendRef| self.replica.admit(incarnation, append.key, Some(frame.roll_call));
+        let admissions: Vec<_> = appends.iter().map(admit).collect();
+        for (append, admitted) in appends.iter().zip(admissions) {
             match admitted.and_then(|changes| self.check(&append.entries).map(|()| changes)) {
                 // A barrier leaves nothing in the journal, and yet clients are served on the strength of it.
                 Ok(changes) if append.entries.is_empty() && append.confirmed_ends.is_empty() => {

@@ -16,6 +16,9 @@ use super::{Archive, lock};
 use crate::error::WriteError;
 use crate::{Access, Disk, Fatal, Result};
 
+/// How many entries before its turn a payload is asked for from memory.
+const FETCH_AHEAD: usize = 8;
+
 pub(super) type Header = Vec<(Key, Slice)>;
 
 /// What a chunk is to hold of each generation.
@@ -126,9 +129,14 @@ impl Archive {
         let file = File::Chunk(number);
         let record = file.binding(self.cluster).record(header);
         let length = Draft::new(disk, &self.settings, file, pace).publish(&record, |draft| {
+            // The payloads lie all over the buffer's frames, and each would otherwise be waited for in turn.
+            let mut ahead = contents.values().flat_map(|share| &share.entries).skip(FETCH_AHEAD);
             for (&key, share) in contents {
                 let binding = Binding::of_generation(self.cluster, key);
                 for entry in &share.entries {
+                    if let Some(later) = ahead.next() {
+                        prefetch(&later.payload.bytes);
+                    }
                     draft.put(&prefix(binding, entry)[..prefix_bytes(&entry.payload)])?;
                     draft.put(&entry.payload.bytes)?;
                 }
@@ -136,6 +144,13 @@ impl Archive {
             Ok(())
         })?;
         Ok((record.len() as u64, length))
+    }
+}
+
+/// The processor finds the rest of a long payload by itself.
+fn prefetch(bytes: &[u8]) {
+    for line in bytes.iter().step_by(64).take(16).chain(bytes.last()) {
+        branches::prefetch_read_data::<u8, 0>(line);
     }
 }
 
