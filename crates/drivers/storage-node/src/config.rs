@@ -84,6 +84,7 @@ impl Config {
             capacity_bytes: self.capacity_bytes,
             reserve_bytes: self.reserve_bytes,
             journal_bytes: self.journal_bytes,
+sync_interval_micros: crate::knob("LL_INT",1000), piece_bytes: crate::knob("LL_PIECE",256)<<10,
             buffer_bytes: scaled(usual.buffer_bytes),
             index_cache_bytes: scaled(usual.index_cache_bytes),
             timeouts: Timeouts {

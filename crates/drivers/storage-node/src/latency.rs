@@ -18,7 +18,7 @@ const UNHURRIED_REST: Duration = Duration::from_millis(5);
 #[derive(Debug)]
 pub struct JournalLatency {
     averages: Mutex<Option<Averages>>,
-    pub histogram: Histogram,
+    pub histogram: Histogram, cv: std::sync::Condvar,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +32,7 @@ struct Averages {
 impl JournalLatency {
     pub fn new() -> Self {
         let histogram = Histogram::new(exponential_buckets(50e-6, 2.0, 16));
-        Self { averages: Mutex::new(None), histogram }
+        Self { averages: Mutex::new(None), cv: Default::default(), histogram }
     }
 
     pub fn record(&self, started: Instant) {
@@ -44,8 +44,9 @@ impl JournalLatency {
         let recent = (recent * 7 + took) / 8;
         let usual =
             if recent < usual { (usual * 15 + recent) / 16 } else { usual + (recent - usual) / 16_384 };
-        *averages = Some(Averages { recent, usual, updated });
+        *averages = Some(Averages { recent, usual, updated }); drop(averages); self.cv.notify_all();
     }
+ pub fn gap(&self) { drop(self.cv.wait_timeout(self.averages.lock().unwrap(), Duration::from_millis(2))); }
 
     /// Sleeps for a while if the journal is slower than usual.
     pub fn give_way(&self) {
@@ -61,7 +62,7 @@ impl JournalLatency {
     pub fn rest(&self) {
         let averages = *self.averages.lock().expect("a panic ends the process");
         if averages.is_some_and(|averages| averages.updated.elapsed() < 4 * SLOW_SYNC) {
-            std::thread::sleep(UNHURRIED_REST);
+            std::thread::sleep(UNHURRIED_REST * crate::knob("LL_PIECE",256) as u32 / 256);
         }
     }
 

@@ -156,3 +156,4 @@ async fn serve(
 fn bind(address: SocketAddr) -> Result<TcpListener, Error> {
     transport::bind(address).map_err(|source| Error::Listen { address, source })
 }
+pub(crate) fn knob(n: &str, d: u64) -> u64 { std::env::var(n).ok().and_then(|v| v.parse().ok()).unwrap_or(d) }
