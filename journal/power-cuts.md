@@ -255,3 +255,11 @@ The next round overwrote the record. The same pattern was then reproduced at wil
 The restore test was then made stricter, on a second reviewer's advice. One seed failed with a reader that was never created, and a shorter schedule repeated that in 5 of 30 runs, and in 1 of
 15 at `7f87cef`. The broker refuses a subscribe with a retryable error, because the shard has just moved. The C++ client, which Python wraps, has already noted the connection, and logs "Ignoring
 reconnection request since we're already connected" until its timeout. It forgets the connection on `CloseConsumer`, so sending that after the refusal may mend it. [It later did](bugs/python-3-10-ignored-try-again.md).
+
+## The fourth review: the stream, the new journal and the shared sorted files
+
+Written by a model that wrote none of the code.
+
+**The question.** Does a power cut of one storage node, of two, or of everything lose or double a receipted message or ack, now that appends travel as
+[a stream](stream.md), are journaled as they came, and end in [shared sorted files](shared-chunks.md)? No real cut has met any of these. One machine cannot answer it, because a killed
+process leaves its page cache behind. Eight are the fewest that can: four storage nodes, so that seats can move, three with an etcd member and a broker, and one for the clients.
