@@ -42,6 +42,8 @@ struct Liveness {
     since: Time,
     /// The generation for which that connection holds the shard. Then `since` may lag behind the connection's last word.
     held: Option<Key>,
+    /// Whether its last word was a fence or a copy, which come less often than heartbeats.
+    is_recovering: bool,
     watchers: u32,
 }
 
@@ -96,6 +98,7 @@ impl Witness {
         // A recovery's last requests may come after its generation has opened.
         if epoch > liveness.epoch || (epoch == liveness.epoch && liveness.held.is_none()) {
             liveness.hear(connection, epoch, None, self.listened);
+            liveness.is_recovering = true;
         }
     }
 
@@ -143,6 +146,7 @@ impl Witness {
                 && !liveness.is_fresh(self.listened, self.timeouts)
             {
                 liveness.speaker = Speaker::Unknown;
+                liveness.is_recovering = false;
                 liveness.since = self.listened;
             }
             liveness.watchers += 1;
@@ -205,7 +209,14 @@ impl Witness {
 
 impl Liveness {
     fn hear(&mut self, connection: ConnectionId, epoch: Epoch, held: Option<Key>, since: Time) {
-        *self = Self { epoch, speaker: Speaker::Connected(connection), since, held, ..*self };
+        *self = Self {
+            epoch,
+            speaker: Speaker::Connected(connection),
+            since,
+            held,
+            is_recovering: false,
+            ..*self
+        };
     }
 
     fn holder(&self) -> Option<(ConnectionId, Key)> {
@@ -222,7 +233,9 @@ impl Liveness {
         let elapsed = listened - self.since;
         let millis = u32::try_from(elapsed.as_millis()).unwrap_or(u32::MAX);
         let suspicion = Suspicion { shard, epoch: self.epoch, closed, millis };
-        (self.watchers > 0 && (closed || elapsed >= timeouts.suspicion())).then_some(suspicion)
+        // A watcher that started after the claim cannot tell a recovery from an open generation.
+        let limit = if self.is_recovering { 2 * timeouts.fence_interval() } else { timeouts.suspicion() };
+        (self.watchers > 0 && (closed || elapsed >= limit)).then_some(suspicion)
     }
 }
 
@@ -239,7 +252,7 @@ mod tests {
     fn watching() -> Witness {
         let mut witness = Witness::default();
         witness.watch(WATCHER, vec![SHARD]);
-        witness.heard(OWNER, SHARD, Epoch(3));
+        witness.hold(OWNER, hold(false));
         witness
     }
 
@@ -262,6 +275,17 @@ mod tests {
         witness.heard(OWNER, SHARD, Epoch(3));
         assert_eq!(pass(&mut witness, 1, 100, true), Some(vec![]));
         assert_eq!(pass(&mut witness, 1, 100, true), None);
+    }
+
+    #[test]
+    fn an_owner_that_recovers_is_reported_only_once_a_fence_is_missing() {
+        let mut witness = watching();
+        for _ in 0..3 {
+            witness.heard(OWNER, SHARD, Epoch(3));
+            assert_eq!(pass(&mut witness, 6, 100, true), None);
+        }
+        let suspicion = Suspicion { shard: SHARD, epoch: Epoch(3), closed: false, millis: 1000 };
+        assert_eq!(pass(&mut witness, 4, 100, true), Some(vec![suspicion]));
     }
 
     fn hold(is_held: bool) -> Hold {
