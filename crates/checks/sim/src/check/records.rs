@@ -113,8 +113,9 @@ impl Checker {
             return Err(format!("that would leave only {left} bytes"));
         }
         // A known issue: where another producer's last chunk would be refused as too late, a replicator's is stored.
-        let overdue: Vec<_> =
-            (end..topic.log.len()).filter(|&it| self.is_replicated_too_late(topic, it)).collect();
+        let overdue: Vec<_> = (0..topic.log.len())
+            .filter(|&it| !topic.log[it].trimmed && self.is_replicated_too_late(topic, it))
+            .collect();
         let is_touched = |ordinal, stored: &Stored| stored.chunks.first().copied().unwrap_or(ordinal) < end;
         let owner = self.open_generation(topic.shard).tenure;
         let log = self.topics[index].log.iter_mut().enumerate();
