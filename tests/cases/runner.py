@@ -4,6 +4,7 @@ A family is a folder whose cases.py has CASES, by name, and SECONDS, the time th
 folder. It returns whether the behaviour was correct, and what it saw.
 """
 
+import faulthandler
 import importlib
 import json
 import os
@@ -72,6 +73,7 @@ def be_the_case(name, folder):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=755", "tmpfs", JVM_FILES], check=True)
     signal.signal(signal.SIGALRM, lambda *_: conclude("error", f"it has not finished after {family.SECONDS} s"))
     signal.alarm(family.SECONDS)
+    faulthandler.dump_traceback_later(family.SECONDS + 5)
     try:
         is_correct, seen = family.CASES[case](folder / "work")
         conclude("correct" if is_correct else "broken", seen)
@@ -90,8 +92,10 @@ def run_apart(name, seconds, expected):
     with open(folder / "log", "w") as log:
         command, environment = [*apart, sys.executable, __file__, "--here", name, folder], {**os.environ, "TMPDIR": folder / "work"}
         subprocess.run(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
-    has_verdict = (folder / "verdict").exists()
-    verdict, seen = json.loads((folder / "verdict").read_text()) if has_verdict else ("error", "it gave no verdict")
+    if (folder / "verdict").exists():
+        verdict, seen = json.loads((folder / "verdict").read_text())
+    else:
+        verdict, seen = "error", f"it gave no verdict, and its log ends with {(folder / 'log').read_text(errors='replace')[-1500:]}"
     passes, word = judge(verdict, seen, expected)
     is_kept = not passes or os.environ.get("KEEP")
     if not os.environ.get("KEEP"):

@@ -1,6 +1,7 @@
 """What the scenarios share. Their messages are numbers."""
 
 import json
+import os
 import pathlib
 import time
 import urllib.request
@@ -9,6 +10,9 @@ import uuid
 import pulsar
 
 PATIENCE_MS = 90_000
+LOG = pathlib.Path(f"python-client-{os.getpid()}.log")
+# With a logger of Python's, a client's threads need the interpreter's lock, which is held while a producer is destroyed.
+LOGGER = pulsar.FileLogger(pulsar.LoggerLevel.Warn, str(LOG))
 
 
 def fresh_topic():

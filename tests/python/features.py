@@ -2,7 +2,6 @@
 
 import datetime
 import json
-import logging
 import pathlib
 import queue
 import random
@@ -12,7 +11,7 @@ import time
 import pulsar
 from pulsar import CompressionType, ConsumerType, MessageId, schema
 
-from common import PATIENCE_MS, eventually, expect, fresh_topic, publish, shards_moved, subscribe
+from common import LOGGER, PATIENCE_MS, eventually, expect, fresh_topic, publish, shards_moved, subscribe
 
 
 class Ship(schema.Record):
@@ -181,7 +180,7 @@ class Features:
 
     def a_client_may_look_up_over_http(self):
         ready_url = json.loads(pathlib.Path("cluster.json").read_text())["nodes"][-1]["ready_url"]
-        client = pulsar.Client(ready_url.removesuffix("/ready"), logger=logging.getLogger("pulsar"))
+        client = pulsar.Client(ready_url.removesuffix("/ready"), logger=LOGGER)
         topic = fresh_topic()
         publish(client.create_producer(topic), [7])
         expect(subscribe(client, topic).receive, [7])

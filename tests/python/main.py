@@ -1,6 +1,5 @@
 """The official Python client, called by the harness as `harness/client.rs` describes."""
 
-import logging
 import os
 import pathlib
 import sys
@@ -8,6 +7,7 @@ import traceback
 
 import pulsar
 
+from common import LOGGER
 from features import Features
 from freight import Freight
 from newcomers import Newcomers
@@ -28,12 +28,11 @@ def serve(target):
         sys.stdout.flush()
 
 
-logging.basicConfig(level=logging.WARNING)
 url, name = sys.argv[1:]
 security = {}
 if url.startswith("pulsar+ssl:"):
     token = pulsar.AuthenticationToken(pathlib.Path("token").read_text)
     security = dict(authentication=token, tls_trust_certs_file_path="authority.pem", tls_validate_hostname=True)
-client = pulsar.Client(url, logger=logging.getLogger("pulsar"), **security)
+client = pulsar.Client(url, logger=LOGGER, **security)
 serve({"Features": Features, "Freight": Freight, "Newcomers": Newcomers, "Stream": Stream}[name](client))
 os._exit(0)

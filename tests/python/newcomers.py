@@ -1,11 +1,10 @@
 """A consumer, a reader and a producer whose first requests are told to try again."""
 
-import logging
 from concurrent.futures import ThreadPoolExecutor
 
 import pulsar
 
-from common import eventually, expect, fresh_topic, publish, subscribe
+from common import LOG, eventually, expect, fresh_topic, publish, subscribe
 
 
 class Newcomers:
@@ -14,19 +13,14 @@ class Newcomers:
 
     def are_told_to_try_again(self):
         # Only the client's log shows a refusal that it means to retry.
-        refused = set()
+        def refused():
+            return {line.partition(" | ")[2] for line in LOG.read_text().splitlines() if "Temporary error in creating" in line}
 
-        def note(record):
-            if "Temporary error in creating" in record.getMessage():
-                refused.add(record.getMessage())
-            return True
-
-        logging.getLogger("pulsar").addFilter(note)
         topic, pool = fresh_topic(), ThreadPoolExecutor(3)
         self.consumer = pool.submit(subscribe, self.client, topic)
         self.reader = pool.submit(self.client.create_reader, topic, pulsar.MessageId.earliest)
         self.producer = pool.submit(self.client.create_producer, topic)
-        eventually("all three are refused", lambda: len(refused) >= 3)
+        eventually("all three are refused", lambda: len(refused()) >= 3)
 
     def get_in(self):
         publish(self.producer.result(), range(3))

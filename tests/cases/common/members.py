@@ -3,7 +3,6 @@
 import base64
 import contextlib
 import json
-import logging
 import os
 import re
 import shutil
@@ -14,6 +13,7 @@ import urllib.request
 from pathlib import Path
 
 import pulsar
+from client import SILENT
 
 import harness
 from harness import PROCESSES, b64, ledgerline, require, wait_until
@@ -23,8 +23,7 @@ EARLIEST = {"initial_position": pulsar.InitialPosition.Earliest}
 
 
 def stock_client(url, **options):
-    logging.disable()
-    return pulsar.Client(url, logger=logging.getLogger(), **options)
+    return pulsar.Client(url, logger=SILENT, **options)
 
 
 def drain(consumer, seconds=3, most=100_000):
