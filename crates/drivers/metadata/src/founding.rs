@@ -68,7 +68,7 @@ fn judge_nodes(nodes: usize, racks: &Racks, replication: Replication, names_rack
 }
 
 /// Whether the cluster has opened a generation, or has come from a rebuild or an upgrade.
-async fn is_used(store: &impl Store) -> Result<bool, Error> {
+pub(crate) async fn is_used(store: &impl Store) -> Result<bool, Error> {
     let rebuilt = store.get::<RollCallId>(key::REBUILT.into()).await?;
     Ok(rebuilt.is_none_or(|call| call.value != RollCallId::NONE) || !lineage::newest(store).await?.is_empty())
 }

@@ -21,5 +21,7 @@ pub async fn is_over(store: &impl Store, belongs_to: Option<ClusterId>) -> Resul
     let read = store.transact(Txn::of([key::CLUSTER, key::REBUILT].map(|key| Op::Get(key.into())))).await?;
     let is_rebuilt = read.record::<RollCallId>(1)?.is_some_and(|call| call.value != RollCallId::NONE);
     let found = read.record::<ClusterSettings>(0)?;
-    Ok(found.is_some_and(|found| belongs_to.map_or(is_rebuilt, |ours| ours == found.value.id)))
+    let is_ours = found.is_some_and(|found| belongs_to.map_or(is_rebuilt, |ours| ours == found.value.id));
+    // An emptied node may have joined the blank cluster that the rebuild is to replace.
+    Ok(is_ours && crate::founding::is_used(store).await?)
 }
