@@ -60,6 +60,8 @@ A new cluster may really have one named rack. A broker that names a rack itself 
 - A rebuild makes a trim whose note is on one disk. When that disk and etcd were lost again, the ledger was listed once more, but the nodes had deleted it. They now delete nothing until a takeover has followed the rebuild.
 - We raised the simulator's pace of repair, because one seed had to move 2.9 MB. It should not have had to: with two racks, placement could put a whole write set in one, and repair then moved a seat. The pace is as it was.
 - Merging after a restore at first let the later change win. A tester showed a revoked right come back with another grant, which had been added to the backup's record. Nodes now keep the store as they found it restored too, so the merge is three-way. Where both sides changed a record the earlier wins, and is named. Its fields are not merged.
+- [A second restore overwrote the copy that was set aside, and clients gave lost names new meanings](bugs/restores-before-a-rebuild.md).
+- A rebuild gave an empty seat to a recovery's substitute, in the rack of another seat, and the next recovery counted their two copies as a quorum. It now asks the racks whenever seats share one.
 - The contents have the highest ledger ID, and the writer had just begun to index a vector by it: 137 GB for each shard.
 - The model was written after the rules that it calls, and not before. It found nothing in them: they hold in 6.2 million states with two swaps, and 2.2 million with two rebuilds.
 

@@ -130,6 +130,40 @@ fn nothing_is_lost_by_first_running_on_an_old_backup() {
 }
 
 #[test]
+fn partitions_and_schemas_outlive_each_restore_and_the_rest_any_number_of_them() {
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    cluster.produce("topic", &["a"]);
+    cluster.kill_all();
+    let backup = cluster.snapshot("meta-0");
+    cluster.start_all();
+    let catalogue = fill_catalogue(&cluster);
+    let (partitions, schema) =
+        ("persistent/public/default/vans/partitions", "schemas/public/default/vans/schema");
+    assert_eq!(cluster.admin(&format!("PUT {partitions}"), "2").status, 204);
+    assert!(cluster.admin(&format!("POST {schema}"), SCHEMA).status < 300);
+    for round in 0..2 {
+        cluster.kill_all();
+        cluster.roll_back(&backup);
+        cluster.start_all();
+        // So many that this history's revisions overtake those of the lost one.
+        for tenant in 0..20 {
+            assert_eq!(cluster.admin(&format!("PUT tenants/later-{round}-{tenant}"), "{}").status, 204);
+        }
+        assert_mentions(&cluster.admin(&format!("GET {partitions}"), "").body, &[r#""partitions":2"#]);
+        assert_mentions(&cluster.admin(&format!("GET {schema}"), "").body, &["STRING"]);
+    }
+
+    replace_etcd(&mut cluster, &["storage-0", "storage-1", "storage-2"]);
+    assert_says(rebuild(&cluster, "--yes"), true, &["restored etcd"]);
+    cluster.await_ready("storage");
+    cluster.start("broker");
+    assert_eq!(read_catalogue(&cluster), catalogue);
+    for round in 0..2 {
+        assert_eq!(cluster.admin(&format!("GET tenants/later-{round}-0"), "").status, 200);
+    }
+}
+
+#[test]
 fn a_rebuild_without_two_of_three_nodes_names_them_and_stops() {
     let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
     cluster.produce("topic", &["a"]);

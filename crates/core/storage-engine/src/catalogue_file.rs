@@ -80,6 +80,12 @@ pub fn set_aside(disk: &dyn Disk, restored_at: Revision) -> Result<bool> {
     Ok(writer.add(disk, &Addition::Restored(restored_at))? && writer.save_as(disk, SET_ASIDE)?)
 }
 
+/// Removes the copy that was set aside, for good.
+pub fn discard_set_aside(disk: &dyn Disk) -> Result<()> {
+    disk.remove(SET_ASIDE).or_fatal(SET_ASIDE)?;
+    disk.sync_directory().or_fatal(DIRECTORY)
+}
+
 /// How far the copy in this file goes.
 pub fn summary(disk: &dyn Disk, file: &str) -> Result<Summary> {
     Ok(scan(disk, file, drop)?.0)

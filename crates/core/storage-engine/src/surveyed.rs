@@ -41,6 +41,7 @@ impl Surveyed {
             generations: Vec::new(),
             catalogue: catalogue_file::summary(disk, CURRENT)?,
             set_aside: catalogue_file::summary(disk, SET_ASIDE)?,
+            as_restored: catalogue_file::summary(disk, AS_RESTORED)?,
         };
         let mut surveyed = Self { node, overview };
         let MaintenanceResult::Listed(generations) = surveyed.run(disk, Maintenance::List)? else {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use ledger::catalogue_copy::{Addition, Saved, Version, Write, is_keeper};
 use ledger::{Holder, Revision};
+use metadata::catalogue::restores::{self, Restore};
 use metadata::copy::{self, Snapshot};
 use metadata::{Client, roll_call};
 use storage_engine::catalogue_file::{self, AS_RESTORED, CURRENT, SET_ASIDE, Writer};
@@ -26,6 +27,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 const REWRITE_BYTES_MIN: u64 = 4 << 20;
 /// If the disk is this many of the store's answers behind, the copy is begun afresh.
 const QUEUE_MAX: usize = 1 << 16;
+const MERGED_PAGE_RECORDS: usize = 256;
 
 struct Keeper {
     directory: Arc<Directory>,
@@ -142,16 +144,44 @@ impl Keeper {
             tracing::error!(
                 "etcd has lost writes that this node has a copy of; see `ledgerline cluster rebuild-metadata`"
             );
-            fits(self.write_snapshot().await?.save_as(disk, AS_RESTORED)?)?;
-            let earlier = catalogue_file::summary(disk, SET_ASIDE)?;
-            let revision_of = |version: Option<Version>| version.map(|version| version.revision);
-            if revision_of(earlier.version) < revision_of(summary.version)
-                || copy::is_superseded(earlier, &catalogue_file::read(disk, CURRENT)?)?
-            {
-                fits(catalogue_file::set_aside(disk, comparison.started_at)?)?;
+            self.take_in_earlier_restore()?;
+            let (before, at) = (catalogue_file::read(disk, CURRENT)?, comparison.started_at);
+            self.copy_as_restored(comparison.roll_call).await?;
+            let restored = catalogue_file::read(disk, AS_RESTORED)?;
+            if restores::reinstate(&self.etcd, Restore { before: &before, restored: &restored, at }).await? {
+                self.copy_as_restored(comparison.roll_call).await?;
             }
+            fits(catalogue_file::set_aside(disk, at)?)?;
         }
         Ok(comparison.roll_call)
+    }
+
+    async fn copy_as_restored(&self, roll_call: ledger::RollCallId) -> Result<(), Break> {
+        let mut writer = self.write_snapshot().await?;
+        let version = Version { roll_call, revision: self.etcd.revision().await? };
+        fits(writer.add(&*self.directory, &Addition::Writes(Vec::new(), version))?)?;
+        fits(writer.save_as(&*self.directory, AS_RESTORED)?)
+    }
+
+    /// Gives the current copy what an earlier restore had lost, as a rebuild would. So only one is ever set aside.
+    fn take_in_earlier_restore(&self) -> Result<(), Break> {
+        let disk = &*self.directory;
+        let (earlier, current) =
+            (catalogue_file::summary(disk, SET_ASIDE)?, catalogue_file::read(disk, CURRENT)?);
+        if let Some((at, version)) = earlier.restored_at.zip(catalogue_file::summary(disk, CURRENT)?.version)
+            && !copy::is_superseded(earlier, &current)?
+        {
+            let (before, restored) =
+                (catalogue_file::read(disk, SET_ASIDE)?, catalogue_file::read(disk, AS_RESTORED)?);
+            let (merged, _) =
+                restores::merge(Restore { before: &before, restored: &restored, at }, &current)?;
+            let mut writer = Writer::begin(disk)?;
+            for page in Vec::from_iter(merged).chunks(MERGED_PAGE_RECORDS) {
+                fits(writer.add(disk, &Addition::Page(page.into()))?)?;
+            }
+            fits(writer.add(disk, &Addition::Writes(Vec::new(), version))? && writer.save(disk)?)?;
+        }
+        Ok(catalogue_file::discard_set_aside(disk)?)
     }
 
     /// All that has gathered during one sync shares the next.

@@ -208,7 +208,11 @@ impl Recovery {
         if self.testimonies.iter().any(|seat| matches!(seat, Testimony::Doubtful(_))) {
             probe::reached("recovery: decided with a doubtful seat");
         }
-        decision.recovered.retain(|recovered| recovered.needs_copies(self.replication));
+        // A rebuild seats whoever has the entries, so two seats may share a rack.
+        let rack_of = |seat: &Option<Seat>| Some(env.nodes.rack_of(&seat.as_ref()?.node));
+        let racks = Vec::from_iter(self.generation.seats.iter().map(rack_of));
+        let is_crowded = env.nodes.racks().is_crowded(env.replication, &racks);
+        decision.recovered.retain(|recovered| is_crowded || recovered.needs_copies(self.replication));
         Copying::new(decision, env)
     }
 

@@ -61,6 +61,8 @@ pub struct Overview {
     pub catalogue: Summary,
     /// The copy that it set aside when it met a restored store.
     pub set_aside: Summary,
+    /// That store, as it was then.
+    pub as_restored: Summary,
 }
 
 /// What one node has of one generation.

@@ -8,16 +8,20 @@ use std::sync::{Arc, Mutex};
 use ledger::catalogue_copy::{Saved, Version, Write, saved_up_to};
 use ledger::roll_call::RollCall;
 use ledger::{NodeName, Revision, RollCallId, StorageRecord};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 use super::Client;
 use super::client::Backend;
 use crate::feed::Event;
+use crate::kv::{Op, Store, Txn};
 use crate::{Error, Record, copy, key};
 
 /// How far the storage nodes have saved the catalogue.
 #[derive(Clone)]
-pub struct Copies(watch::Receiver<Option<Revision>>);
+pub struct Copies {
+    saved: watch::Receiver<Option<Revision>>,
+    has_met_store: Arc<OnceCell<()>>,
+}
 
 /// Each part is `None` until its watch has begun.
 #[derive(Default)]
@@ -49,12 +53,22 @@ impl Copies {
                 Ok(())
             });
         }
-        Self(receiver)
+        Self { saved: receiver, has_met_store: Arc::default() }
+    }
+
+    /// Returns once nodes have copied the store since its last cold start. If that was a restore, they have
+    /// [reinstated](crate::catalogue::restores::reinstate) what it had lost.
+    pub(crate) async fn meet_store(&self, store: &impl Store) -> Result<(), Error> {
+        let meet = || async {
+            self.cover(store.transact(Txn::of([Op::Get(key::STARTS.into())])).await?.revision_at(0)).await;
+            Ok(())
+        };
+        self.has_met_store.get_or_try_init(meet).await.copied()
     }
 
     /// Returns once the write at this revision would outlive etcd.
     pub async fn cover(&self, revision: Revision) {
-        if self.0.clone().wait_for(|saved| *saved >= Some(revision)).await.is_err() {
+        if self.saved.clone().wait_for(|saved| *saved >= Some(revision)).await.is_err() {
             // The watches have met a fatal error, which is ending the process.
             std::future::pending().await
         }

@@ -1,13 +1,12 @@
 //! Choosing among the nodes' copies of the catalogue, and merging two if the nodes have run with a restored store.
 
-use std::collections::BTreeSet;
-
+use ledger::RollCallId;
 use ledger::catalogue_copy::{Catalogue, Summary};
 use ledger::rebuild::{Edition, Finding, Overview, Survey};
-use ledger::{Revision, RollCallId};
 
 use super::surveyor::{Failure, Surveyor, wrong_answer};
-use crate::{copy, key};
+use crate::catalogue::restores::{Restore, merge};
+use crate::copy;
 
 /// If the catalogue is [made of two copies](merge), also returns what that has undone.
 pub async fn newest(
@@ -26,7 +25,7 @@ pub async fn newest(
     let current = furthest(overviews, |edition, _| edition == Edition::Current);
     let (node, edition, _) = current.or(set_aside).ok_or(Failure::NoCatalogue)?;
     let current = fetch(node, edition).await?;
-    let Some((witness, _, summary @ Summary { version: Some(version), restored_at: Some(restored_at), .. })) =
+    let Some((_, _, summary @ Summary { version: Some(version), restored_at: Some(restored_at), .. })) =
         set_aside
     else {
         return Ok((current, None));
@@ -37,8 +36,28 @@ pub async fn newest(
     // A node that never met the restored store may have more of the same history.
     let (node, edition, _) =
         furthest(overviews, |_, roll_call| roll_call == version.roll_call).expect("one has been set aside");
-    let (before, restored) = (fetch(node, edition).await?, fetch(witness, Edition::AsRestored).await?);
-    let (merged, undone) = merge(&before, &restored, &current, restored_at);
+    let mut before = fetch(node, edition).await?;
+    let earlier = overviews[node].set_aside;
+    if let Some(at) = earlier.restored_at.filter(|_| edition == Edition::Current)
+        && !copy::is_superseded(earlier, &before)?
+    {
+        let (first, restored) =
+            (fetch(node, Edition::SetAside).await?, fetch(node, Edition::AsRestored).await?);
+        (before, _) = merge(Restore { before: &first, restored: &restored, at }, &before)?;
+    }
+    // The node that met the restored store first has seen the fewest later changes in it.
+    let mut sightings = Vec::new();
+    for (node, overview) in overviews.iter().enumerate() {
+        if overview.set_aside.version.is_some_and(|own| own.roll_call == version.roll_call)
+            && overview.set_aside.restored_at == Some(restored_at)
+        {
+            sightings.push((overview.as_restored.version, node));
+        }
+    }
+    let (_, witness) = sightings.into_iter().min().expect("one has been set aside");
+    let restored = fetch(witness, Edition::AsRestored).await?;
+    let (merged, undone) =
+        merge(Restore { before: &before, restored: &restored, at: restored_at }, &current)?;
     Ok((merged, Some(undone)))
 }
 
@@ -54,41 +73,4 @@ fn furthest(
         copy.version.is_some_and(|version| is_wanted(*edition, version.roll_call))
     });
     wanted.max_by_key(|(.., copy)| copy.version)
-}
-
-/// Gives the catalogue from `after` a restore each record in which the `restored` store differed from the one `before`.
-/// Also names those of them that were changed after the restore too. Such a change was made to an outdated record, and is
-/// undone. So a topic keeps the partitions and the schemas under which its messages were stored, although a returning
-/// client may have made it afresh.
-fn merge(
-    before: &Catalogue,
-    restored: &Catalogue,
-    after: &Catalogue,
-    restored_at: Revision,
-) -> (Catalogue, Vec<String>) {
-    let value = |copy: &Catalogue, key: &str| copy.get(key)?.value.clone();
-    let is_later =
-        |copy: &Catalogue, key: &str| copy.get(key).is_some_and(|write| write.revision >= restored_at);
-    // The node may have met the restored store only after some records were added to it.
-    let was_lost = |key: &str| {
-        value(before, key) != value(restored, key)
-            && (value(before, key).is_some() || !is_later(restored, key))
-    };
-    let (mut merged, mut undone) = (Catalogue::new(), Vec::new());
-    for key in BTreeSet::from_iter(before.keys().chain(after.keys())) {
-        let goes_back = match key.strip_prefix(key::PARTITIONED) {
-            Some(path) => was_lost(&key::topic(path)),
-            None if copy::is_catalogue(key) => was_lost(key),
-            None => !is_later(after, key),
-        };
-        let is_bookkeeping = !copy::is_catalogue(key)
-            || [key::USAGE, key::RETENTION_CHECKSUMS].iter().any(|kind| key.starts_with(kind));
-        let has_changed = is_later(after, key) || value(after, key) != value(restored, key);
-        if goes_back && has_changed && !is_bookkeeping && value(after, key) != value(before, key) {
-            undone.push(key[key::ROOT.len()..].to_owned());
-        }
-        let source = if goes_back { before } else { after };
-        merged.extend(source.get(key).map(|write| (key.clone(), write.clone())));
-    }
-    (merged, undone)
 }

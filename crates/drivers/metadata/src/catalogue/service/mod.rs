@@ -178,6 +178,13 @@ impl CatalogueStore for Share {
     }
 
     async fn commit(&self, namespace: &str, change: Change) -> Result<bool, Failure> {
+        if change.charge.topics > 0 || change.charge.schema_bytes > 0 {
+            let met =
+                tokio::time::timeout(SAVING_PATIENCE, self.service.copies.meet_store(self.service.client()));
+            met.await.map_err(|_| {
+                Error::Unknown("too few storage nodes have copied it since its start".into())
+            })??;
+        }
         self.check_wanted()?;
         let verdict = self.service.committers.commit(&self.service.resources, namespace, change).await;
         self.rest_on(self.service.client().catalogue_written());
