@@ -214,8 +214,14 @@ fn reach_no_member(command: &mut Command, config: &Config) {
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 pub fn die_with_parent(command: &mut Command) {
-    // SAFETY: between fork and exec the closure makes one system call, and neither allocates nor locks.
-    unsafe { command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
+    let parent = Some(rustix::process::getpid());
+    let tie = move || {
+        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        // No signal comes for a parent that has died since the fork.
+        if rustix::process::getppid() == parent { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
+    };
+    // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(tie) };
 }
 
 #[cfg(not(target_os = "linux"))]
