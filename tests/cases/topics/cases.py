@@ -703,7 +703,9 @@ def java_consumer_seeks_a_slow_partition(site):
 @case
 def java_seeks_partitions_through_an_unload(site):
     """The same, and partitions of the other brokers are unloaded once they have answered. Control: no broker is paused."""
-    cluster, names = Cluster(site), [f"{TOPIC}-partition-{index}" for index in range(16)]
+    # The pause must delay the seek, and cause no takeover, at which such a seek rightly fails.
+    cluster = Cluster(site, "--set", "broker:failover_millis=2000", "--set", "storage:failover_millis=2000")
+    names = [f"{TOPIC}-partition-{index}" for index in range(16)]
     cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 16)
 
     def pause():
