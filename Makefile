@@ -33,9 +33,9 @@ test: tools
 	scripts/together 'make lint' 'make crate-tests'; status=$$?; \
 		scripts/together 'make scenarios' 'make ci-cases' && exit $$status
 
-## Judge answers at length: every case, the promise check, and 100,000 fresh seeds. It takes half an hour on 32 cores.
+## Judge answers at length: every scenario and case, the promise check, and 100,000 fresh seeds. It takes 40 minutes on 32 quiet cores.
 long: build
-	$(MAKE) --keep-going cases promises promises-self-test soak PROMISES_FLAGS=--answers-only
+	$(MAKE) --keep-going scenarios cases promises promises-self-test soak DEFAULT_FAILOVER=1 PROMISES_FLAGS=--answers-only
 
 # The next three share this one build, which any other choice of packages would repeat with other features.
 test-programs: tools

@@ -19,7 +19,8 @@ const LOG_LINES_SHOWN: usize = 25;
 /// So small that a test's few megabytes reach the generation files, and not only the journal.
 const SMALL_STORAGE: &str = "--set storage:journal_bytes=4194304 --set storage:memory_bytes=8388608";
 
-/// Tests crowd their machine so that it pauses brokers, and many must see no takeover. The cases run with the default.
+/// Tests crowd their machine so that it pauses brokers, and many must see no takeover. `make long`, which
+/// wants a quiet machine, runs them with the default too.
 const PATIENT: &str = "--set broker:failover_millis=2000 --set storage:failover_millis=2000";
 
 /// The least that a broker with one thread accepts, so that a test soon reaches its budgets.
@@ -46,7 +47,10 @@ impl Cluster {
         let dir = empty_test_dir();
         let mut init = ledgerline();
         init.args(["cluster", "init", "--base-port", &slot.base_port.to_string(), "--dir"]).arg(&dir);
-        succeed(init.args(SMALL_STORAGE.split(' ')).args(PATIENT.split(' ')).args(shape.split_whitespace()));
+        if std::env::var_os("DEFAULT_FAILOVER").is_none() {
+            init.args(PATIENT.split(' '));
+        }
+        succeed(init.args(SMALL_STORAGE.split(' ')).args(shape.split_whitespace()));
         Self { manifest: Manifest::read(&dir).unwrap(), dir, running: BTreeMap::new(), _slot: slot }
     }
 
