@@ -28,7 +28,7 @@ const PASSED_ON: [&str; 2] = [GATEWAY, "ETCD_UNSUPPORTED_ARCH"];
 
 const FLAGS: &[&str] = &[
     // A dead leader is replaced within a second, and a returning member unseats no live one.
-    "--heartbeat-interval=50",
+    "--heartbeat-interval=100",
     "--election-timeout=500",
     "--pre-vote=true",
     // A watch that has missed more than this starts from a snapshot.

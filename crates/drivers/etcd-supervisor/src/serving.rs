@@ -18,8 +18,10 @@ use crate::{Config, Error, origin};
 pub const POLL: Duration = Duration::from_millis(25);
 /// After an election, takeovers and rolls wait for about this long more.
 const VOUCH_EVERY: Duration = Duration::from_millis(50);
-/// While the term that is vouched for lasts, only readiness needs a read that goes to a quorum.
-const PROVE_QUORUM_EVERY: Duration = Duration::from_millis(500);
+/// A member that has lost its quorum says so itself, by naming no leader.
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// While the term that is vouched for lasts, only readiness needs a read that goes to a quorum. Each wakes every member.
+const PROVE_QUORUM_EVERY: Duration = Duration::from_secs(3);
 
 /// Converts the records that an earlier build has written, and tells how many it has read so far. It runs once etcd has
 /// a quorum, before the member itself reads any.
@@ -69,7 +71,7 @@ pub async fn monitor(
     }
     tracing::info!(cluster = %settings.id, "serving on {}", config.listen);
     // The term that was last found to be vouched for, and when to look again all the same.
-    let mut proven = None;
+    let mut proven: Option<(u64, Instant)> = None;
     let mut written_before = None;
     loop {
         let written = log_written_at(config);
@@ -92,6 +94,7 @@ pub async fn monitor(
         if let Some((_, until)) =
             proven.filter(|&(vouched, until)| term == Some(vouched) && Instant::now() < until)
         {
+            let until = until.min(Instant::now() + ASK_EVERY);
             sleep(VOUCH_EVERY).await;
             while is_settled && Instant::now() < until && log_written_at(config) == written {
                 sleep(VOUCH_EVERY).await;
