@@ -139,6 +139,12 @@ impl<S: Speaks<D>, O: Speaks<D>, D> Events for Wires<'_, S, O, D> {
         by_protocol!(self, client, is_congested(client))
     }
 
+    #[inline(always)]
+    fn prefetch(&mut self, client: ClientId) {
+        // Finding the client's protocol would be a trip to memory, and both have the one driver.
+        self.own.wire(self.driver).prefetch(client);
+    }
+
     fn make_room(&mut self, client: ClientId, bytes: usize) -> bool {
         by_protocol!(self, client, make_room(client, bytes))
     }

@@ -34,6 +34,12 @@ impl Body {
         Self { crc: crc32c::crc32c(&bytes), bytes }
     }
 
+    /// The same for a copy. The checksum is taken of the original, which is in the cache.
+    #[inline]
+    pub fn copy_of(bytes: &[u8]) -> Self {
+        Self { bytes: Bytes::copy_from_slice(bytes), crc: crc32c::crc32c(bytes) }
+    }
+
     /// Lays out a message as a producer does.
     pub fn compose(metadata: &Metadata<'_>, payload: &[u8]) -> Self {
         let mut bytes = Vec::with_capacity(4 + metadata.size_hint() + payload.len());

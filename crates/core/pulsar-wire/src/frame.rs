@@ -8,7 +8,6 @@
 //!
 //! A body leaves [`decode`] only with a checksum that matches it.
 
-use bytes::Bytes;
 use message::Body;
 use message::fields::{put_sized, split_sized};
 
@@ -108,6 +107,6 @@ fn read_body(bytes: &[u8]) -> Result<Option<Body>, DecodeError> {
     if bytes.is_empty() {
         return Err(MISSING);
     }
-    let body = Body::new(Bytes::copy_from_slice(bytes));
+    let body = Body::copy_of(bytes);
     Ok(claimed.is_none_or(|crc| crc == body.crc).then_some(body))
 }

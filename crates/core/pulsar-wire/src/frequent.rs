@@ -26,7 +26,9 @@ pub fn read_send(fields: &[u8]) -> Option<SendMessage> {
 /// Reads an ack's fields. `None` if any is malformed or unusual.
 #[inline]
 pub fn read_ack(fields: &[u8]) -> Option<Ack> {
-    let mut ack = Ack::default();
+    // An id seldom takes fewer bytes, so the list need not grow.
+    const ID_BYTES: usize = 12;
+    let mut ack = Ack { ids: Vec::with_capacity(fields.len() / ID_BYTES), ..Ack::default() };
     for field in Fields::new(fields) {
         match field.ok()? {
             (1, Number(id)) => ack.consumer_id = id,

@@ -126,6 +126,11 @@ impl<C: Clients> Events for Wire<'_, C> {
         self.0.send(to.client, &command, body);
     }
 
+    #[inline(always)]
+    fn prefetch(&mut self, client: ClientId) {
+        self.0.prefetch(client);
+    }
+
     fn ping(&mut self, client: ClientId) {
         self.0.send(client, &Command::Ping, None);
     }

@@ -10,6 +10,10 @@ pub type Input = lane::ServerInput<Frame>;
 
 /// The way to the clients. Anything that is sent to a closed connection is dropped.
 pub trait Clients {
+    /// Asks for the memory that telling this client something will need. It changes nothing.
+    #[inline(always)]
+    fn prefetch(&mut self, _: ClientId) {}
+
     /// Queues a frame.
     fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>);
 

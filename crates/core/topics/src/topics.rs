@@ -49,11 +49,11 @@ impl Topics {
     /// Asks the processor for the memory that an errand will need. Call it for a whole batch of them, pass by pass. It
     /// changes nothing.
     #[inline(always)]
-    pub fn prefetch(&self, pass: Pass, errand: Errand, shared: &Shared) {
+    pub fn prefetch(&self, pass: Pass, errand: Errand, shared: &Shared, events: &mut impl Events) {
         if pass == Pass::Shard {
             prefetch(self);
         }
-        prefetch::prefetch(&self.shard, pass, errand, shared);
+        prefetch::prefetch(&self.shard, pass, errand, shared, events);
     }
 
     /// Takes what the shard's log reports.

@@ -202,6 +202,11 @@ impl Clients for Ports<'_> {
     }
 
     #[inline(always)]
+    fn prefetch(&mut self, client: ClientId) {
+        self.network.prefetch(ConnectionId(client.0));
+    }
+
+    #[inline(always)]
     fn is_congested(&mut self, client: ClientId) -> bool {
         self.network.is_congested(ConnectionId(client.0), self.wiring.traffic.buffers.queue_max(client))
     }

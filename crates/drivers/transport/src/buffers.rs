@@ -1,11 +1,13 @@
 //! A connection's unsent bytes, and the emptied buffers that are kept for reuse.
 
 use budget::Gathering;
+use ledger::prefetch::prefetch;
 
 use crate::ConnectionId;
 
 /// Emptied buffers beyond this much are freed.
 const SPARE_BYTES_MAX: usize = 16 << 20;
+pub(crate) const SMALL_BYTES_MAX: usize = 512;
 
 /// News of the memory that a [metered](crate::Network::meter_output) connection's output holds.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +28,8 @@ pub(crate) struct Output {
     pub blocked: bool,
     /// Listed for the next flush.
     pub dirty: bool,
+    /// Whether its last write needed a large buffer. The next is likely to.
+    pub is_bulky: bool,
     pub gathering: Gathering,
     /// The owner awaits [`Event::Drained`](crate::Event::Drained) at this many queued bytes.
     pub drained_at: Option<usize>,
@@ -39,16 +43,23 @@ impl Output {
     }
 }
 
+/// In one pile, receipts would take the large buffers, and deliveries would have to grow a small one each time.
 #[derive(Default)]
 pub(crate) struct Spares {
-    buffers: Vec<Vec<u8>>,
+    small: Vec<Vec<u8>>,
+    large: Vec<Vec<u8>>,
     bytes: usize,
 }
 
 impl Spares {
-    pub fn take(&mut self) -> Vec<u8> {
-        let buffer = self.buffers.pop().unwrap_or_default();
+    #[inline]
+    pub fn take(&mut self, is_large: bool) -> Vec<u8> {
+        let pile = if is_large { &mut self.large } else { &mut self.small };
+        let buffer = pile.pop().unwrap_or_default();
         self.bytes -= buffer.capacity();
+        if let Some(next) = pile.last() {
+            prefetch(next.as_ptr().cast::<[u8; 128]>());
+        }
         buffer
     }
 
@@ -56,7 +67,8 @@ impl Spares {
         if buffer.capacity() > 0 && self.bytes + buffer.capacity() <= SPARE_BYTES_MAX {
             buffer.clear();
             self.bytes += buffer.capacity();
-            self.buffers.push(buffer);
+            let pile = if buffer.capacity() > SMALL_BYTES_MAX { &mut self.large } else { &mut self.small };
+            pile.push(buffer);
         }
     }
 }

@@ -191,10 +191,24 @@ impl<T> Network<T> {
         self.connections.get_mut(id).map(|connection| &mut connection.state)
     }
 
-    /// Asks for the memory that a read or a write of this connection will need, while another is being served.
+    /// Asks for the memory that queueing a frame for this connection will need.
+    #[inline]
     pub fn prefetch(&self, id: ConnectionId) {
-        if let Some(Connection { socket: Some(socket), .. }) = self.connections.get(id) {
+        self.connections.prefetch(id);
+    }
+
+    /// Call it before each read or write of a series, with the connections that follow. It asks for their memory, early
+    /// enough that it never waits for any.
+    #[inline]
+    pub fn prefetch_next(&self, following: &[ConnectionId]) {
+        if let Some(&later) = following.get(5) {
+            self.prefetch(later);
+        }
+        if let Some(Connection { socket: Some(socket), output, .. }) =
+            following.get(2).and_then(|&id| self.connections.get(id))
+        {
             socket.prefetch();
+            ledger::prefetch::prefetch(output.buffer.as_ptr());
         }
     }
 

@@ -10,7 +10,7 @@ use std::{io, mem};
 use budget::Gather;
 use ledger::prefetch::prefetch;
 
-use crate::buffers::{Output, OutputChange};
+use crate::buffers::{Output, OutputChange, SMALL_BYTES_MAX};
 use crate::connection::Connection;
 use crate::courier::Courier;
 use crate::stream::{Outbox, Posted, Stream};
@@ -52,7 +52,7 @@ impl<T> Network<T> {
     fn append(&mut self, id: ConnectionId, encode: impl FnOnce(&mut Vec<u8>)) -> Option<&mut Output> {
         let output = &mut self.connections.get_mut(id)?.output;
         if output.buffer.capacity() == 0 {
-            output.buffer = self.spares.take();
+            output.buffer = self.spares.take(output.is_bulky);
         }
         encode(&mut output.buffer);
         let held = output.buffer.len();
@@ -124,11 +124,9 @@ impl<T> Network<T> {
     pub fn flush_hurried(&mut self) {
         let mut dirty = mem::take(&mut self.dirty);
         let is_shared = self.is_hard_pressed && self.courier.is_some() && dirty.len() >= SHARED_WRITES_MIN;
-        let mut outboxes = Vec::new();
+        let mut outboxes = Vec::with_capacity(if is_shared { dirty.len() } else { 0 });
         for (index, &id) in dirty.iter().enumerate() {
-            if let Some(&next) = dirty.get(index + 1) {
-                self.prefetch(next);
-            }
+            self.prefetch_next(&dirty[index + 1..]);
             if is_shared {
                 outboxes.extend(self.post(id));
             } else {
@@ -185,6 +183,8 @@ impl<T> Network<T> {
         output.gathering.written();
         let queued = output.queued();
         if queued == 0 {
+            // Encoding a frame takes some room beyond its end.
+            output.is_bulky = queued_before > SMALL_BYTES_MAX / 2;
             self.spares.give(mem::take(&mut output.buffer));
         }
         if output.drained_at.take_if(|level| queued <= *level).is_some() {

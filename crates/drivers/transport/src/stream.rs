@@ -8,15 +8,19 @@ use std::ops::Deref;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use mio::net::TcpStream;
+use smallvec::SmallVec;
 
 /// No budget counts posted bytes, so they must be few. Larger writes are also worth their system call.
 const POSTED_BYTES_MAX: usize = 1 << 10;
+
+/// A few receipts lie inline, and so arrive in the cache with their outbox.
+type PostedBytes = SmallVec<[u8; 96]>;
 
 /// The part of a stream that another thread may have.
 #[derive(Debug)]
 pub struct Outbox {
     tcp: TcpStream,
-    posted: Mutex<Vec<u8>>,
+    posted: Mutex<PostedBytes>,
 }
 
 impl Outbox {
@@ -33,7 +37,7 @@ impl Outbox {
         Ok(posted.is_empty())
     }
 
-    fn posted(&self) -> MutexGuard<'_, Vec<u8>> {
+    fn posted(&self) -> MutexGuard<'_, PostedBytes> {
         self.posted.lock().expect("nothing panics with this lock held")
     }
 }
@@ -102,7 +106,8 @@ impl Write for Stream {
         match pieces {
             [only] if self.is_posting && only.len() <= POSTED_BYTES_MAX => {
                 self.posted = Posted::Unknown;
-                self.outbox.posted().write(only)
+                self.outbox.posted().extend_from_slice(only);
+                Ok(only.len())
             }
             [only] => (&self.outbox.tcp).write(only),
             // `writev` would go through the file system's layer, whose part of a socket is never in the cache.

@@ -42,7 +42,7 @@ impl Shards {
             }
         }
         errands.dedup();
-        self.prefetch(errands.iter().copied());
+        self.prefetch(errands.iter().copied(), out);
         for (address, request) in requests.drain(..) {
             self.on_request(address, request, env, out);
         }
@@ -50,7 +50,7 @@ impl Shards {
     }
 
     /// Asks for the memory that the first [`BATCH_MAX`] of these errands will need. It changes nothing.
-    pub fn prefetch(&self, errands: impl Iterator<Item = (ShardId, Errand)>) {
+    pub fn prefetch(&self, errands: impl Iterator<Item = (ShardId, Errand)>, out: &mut impl Events) {
         let mut owners = SmallVec::<[(&OwnedShard, Errand); BATCH_MAX]>::new();
         for (shard, errand) in errands.take(BATCH_MAX) {
             if let Some(owned) = self.table.get(shard) {
@@ -60,16 +60,16 @@ impl Shards {
         }
         let batch = || owners.iter().filter_map(|&(owned, errand)| Some((owned.open()?, errand)));
         // Each is spelled out, so that the compiler makes a short loop of it, of which many rounds are under way at once.
-        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Shard, errand));
-        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Lists, errand));
-        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Topic, errand));
-        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Parties, errand));
-        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Details, errand));
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Shard, errand, out));
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Lists, errand, out));
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Topic, errand, out));
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Parties, errand, out));
+        batch().for_each(|(open, errand)| self.prefetch_one(open, Pass::Details, errand, out));
     }
 
     #[inline(always)]
-    fn prefetch_one(&self, Open { log, topics }: &Open, pass: Pass, errand: Errand) {
-        topics.prefetch(pass, errand, &self.shared);
+    fn prefetch_one(&self, Open { log, topics }: &Open, pass: Pass, errand: Errand, out: &mut impl Events) {
+        topics.prefetch(pass, errand, &self.shared, out);
         match (errand, pass) {
             (Errand::Ack(_), _) => {}
             (_, Pass::Shard) => prefetch::<ShardLog>(&**log),

@@ -14,6 +14,10 @@ pub trait Events {
     /// Tells a producer or a consumer something. Each connection must get its events in this order.
     fn emit(&mut self, to: Address, event: Event<'_>);
 
+    /// Asks for the memory that telling this client something will need. It changes nothing.
+    #[inline(always)]
+    fn prefetch(&mut self, _: ClientId) {}
+
     /// Asks a client to show that it has read all that was sent before this.
     fn ping(&mut self, client: ClientId);
 

@@ -3,7 +3,7 @@
 use ledger::Time;
 use ledger::log::Ticket;
 
-use crate::api::Handle;
+use crate::api::{Events, Handle};
 use crate::log::Action;
 use crate::prefetch::Pass;
 use crate::shard::Shard;
@@ -28,7 +28,7 @@ pub enum Errand {
 
 /// Makes one pass, after the shard's own fields have been asked for.
 #[inline(always)]
-pub fn prefetch(shard: &Shard, pass: Pass, errand: Errand, shared: &Shared) {
+pub fn prefetch(shard: &Shard, pass: Pass, errand: Errand, shared: &Shared, events: &mut impl Events) {
     match (errand, pass) {
         (Errand::Send(handle) | Errand::Ack(handle), Pass::Shard) => shared.attachments.prefetch(handle),
         (_, Pass::Shard) => {}
@@ -49,6 +49,9 @@ pub fn prefetch(shard: &Shard, pass: Pass, errand: Errand, shared: &Shared) {
             for action in shard.pending.actions_before(end).take(ACTIONS_MAX) {
                 if let Action::Publish(publish) = action {
                     shard.table[publish.ledger].prefetch_for_entry(pass, publish.name);
+                    if pass == Pass::Details {
+                        events.prefetch(publish.address.client);
+                    }
                 }
             }
         }
