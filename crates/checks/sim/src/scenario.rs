@@ -298,7 +298,7 @@ pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engi
         group_chunks: factor * dice.pick(&[1, 2, 4, 64]),
         run_bytes: dice.scale(20..=1 << 10),
         index_cache_bytes: factor * dice.scale(1..=16 << 10),
-        sync_interval_micros: dice.pick(&[0, 1_000, 20_000]),
+        sync_wait_micros: dice.pick(&[0, 1_000, 20_000]),
         ..storage_engine::Settings::tiny()
     }
 }

@@ -105,12 +105,6 @@ impl Job {
         }
     }
 
-    /// If it is a commit of the journal: how many appends with entries it covers, and in how many bytes.
-    pub fn commit_size(&self) -> Option<(usize, u64)> {
-        let Work::Commit(commit) = &self.work else { return None };
-        Some((commit.appends(), commit.bytes()))
-    }
-
     /// Does the work, blocking until it is over. After an error the node must not be used again.
     pub fn run(self, disk: &dyn Disk) -> Result<Done> {
         let archive = &*self.archive;

@@ -14,6 +14,7 @@
 mod aligned;
 mod disk;
 mod error;
+mod group_commit;
 pub mod identity;
 mod job;
 mod journal;
@@ -33,6 +34,7 @@ mod watermarks;
 pub use aligned::ALIGNMENT;
 pub use disk::{Access, Disk, Files};
 pub use error::{Fatal, OpenError, Result};
+pub use group_commit::Unhurried;
 pub use job::{Done, Job, Output, Queue};
 pub use ledger::Key;
 pub use ledger::witness::ConnectionId;

@@ -25,9 +25,9 @@ pub struct Settings {
     pub run_bytes: u64,
     /// The memory for what has been read of the indexes. The least recently used are dropped.
     pub index_cache_bytes: u64,
-    /// On a busy node, the journal's syncs start at least this far apart, because each costs far more processor
-    /// time than an entry does. A lone append never waits for this.
-    pub sync_interval_micros: u64,
+    /// How long a frame may wait for those of other busy lanes that are due, so that they share a sync. A lone append
+    /// never waits.
+    pub sync_wait_micros: u64,
     /// When to report that a shard's owner is silent. It should be the same as the brokers'.
     pub timeouts: Timeouts,
 }
@@ -45,7 +45,7 @@ impl Default for Settings {
             group_chunks: 64,
             run_bytes: 64 << 10,
             index_cache_bytes: 64 << 20,
-            sync_interval_micros: 250,
+            sync_wait_micros: 500,
             timeouts: Timeouts::default(),
         }
     }
@@ -68,7 +68,7 @@ impl Settings {
             group_chunks: 4,
             run_bytes: 256,
             index_cache_bytes: 1 << 10,
-            sync_interval_micros: 0,
+            sync_wait_micros: 0,
             ..Self::default()
         }
     }

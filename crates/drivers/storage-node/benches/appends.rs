@@ -41,11 +41,11 @@ struct Args {
     #[arg(long, default_value_t = 300)]
     entry_bytes: usize,
     /// The least time between one broker's frames.
-    #[arg(long, default_value_t = 250)]
+    #[arg(long, default_value_t = 1500)]
     frame_micros: u64,
-    /// The least time between the starts of two syncs.
-    #[arg(long, default_value_t = storage_engine::Settings::default().sync_interval_micros)]
-    sync_interval_micros: u64,
+    /// How long a frame may wait for other brokers' frames.
+    #[arg(long, default_value_t = storage_engine::Settings::default().sync_wait_micros)]
+    sync_wait_micros: u64,
     /// Passed by `cargo bench`.
     #[arg(long, hide = true)]
     bench: bool,
@@ -68,8 +68,7 @@ impl Args {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args = Args::parse();
     let data = tempfile::tempdir()?;
-    let settings =
-        storage_engine::Settings { sync_interval_micros: args.sync_interval_micros, ..Default::default() };
+    let settings = storage_engine::Settings { sync_wait_micros: args.sync_wait_micros, ..Default::default() };
     let setup = Setup {
         cluster: CLUSTER,
         name: "bench".into(),

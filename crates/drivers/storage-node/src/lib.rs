@@ -13,7 +13,6 @@
 mod config;
 mod directory;
 mod error;
-mod group_commit;
 mod hub;
 mod latency;
 mod limits_keeper;

@@ -11,10 +11,9 @@ use std::time::Duration;
 
 use ledger::Time;
 use ledger::protocol::{self, Class, Reply, Request};
-use storage_engine::{Done, Job};
+use storage_engine::{Done, Job, Unhurried};
 use transport::{ConnectionId, Event, Network};
 
-use crate::group_commit::is_worth_pacing;
 use crate::hub::{Hub, Mail, node_id};
 use crate::reads::Reads;
 
@@ -31,6 +30,8 @@ const ABANDONED_BYTES: usize = 2 * protocol::FRAME_BYTES_MAX;
 const HELLO_BYTES_MAX: usize = 4 << 10;
 /// Another thread may schedule the next measurement of space without waking the port, so its sleep is bounded.
 const SLEEP_MAX: Duration = Duration::from_millis(500);
+/// To name more sockets than this in each wait costs more than the wake-ups that it saves.
+const POLLED_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Peer {
@@ -58,13 +59,9 @@ pub struct Port {
     deadline: Time,
     commit: Option<Job>,
     reads: Reads,
-}
-
-/// A commit that is due.
-pub struct Commit {
-    pub job: Job,
-    /// See [`is_worth_pacing`].
-    pub is_paced: bool,
+    /// The connections that have said hello.
+    greeted: Vec<ConnectionId>,
+    unhurried: Unhurried,
 }
 
 impl Port {
@@ -80,26 +77,19 @@ impl Port {
             deadline: Time(0),
             commit: None,
             reads: Reads::default(),
+            greeted: Vec::new(),
+            unhurried: Unhurried::default(),
         }
     }
 
     /// Returns the journal's next commit, if one is due; the caller must run it.
-    pub fn turn(&mut self) -> io::Result<Option<Commit>> {
-        let sleep =
-            if self.inputs.is_empty() { self.deadline - self.hub.clock().time() } else { Duration::ZERO };
-        self.network.wait(Some(sleep.min(SLEEP_MAX)))?;
-        while let Some(event) = self.network.next_event() {
-            match event {
-                Event::Incoming(socket) => _ = self.network.adopt(socket, Peer::default()),
-                Event::Readable(id) => self.read(id),
-                Event::Drained(_) => {}
-                Event::Closed { id, .. } => self.inputs.push(Input::Closed(id)),
-            }
-        }
+    pub fn turn(&mut self) -> io::Result<Option<Job>> {
+        self.wait()?;
+        self.take_events();
         self.start_reads();
         let commit = self.call_node();
-        // On a busy node the replies to heartbeats and barriers share a packet with those of the commit.
-        if !commit.as_ref().is_some_and(|commit| commit.is_paced) {
+        // Lanes that keep a beat get the replies to their heartbeats in one packet with those of the commit.
+        if commit.is_none() || self.unhurried.connections.is_empty() {
             self.network.flush();
         }
         self.resume();
@@ -108,7 +98,7 @@ impl Port {
     }
 
     /// Sends the replies that a commit has released before anything more is read.
-    pub fn committed(&mut self, done: Done) -> Option<Commit> {
+    pub fn committed(&mut self, done: Done) -> Option<Job> {
         self.inputs.push(Input::Done(done));
         let commit = self.call_node();
         self.network.flush();
@@ -116,10 +106,47 @@ impl Port {
         commit
     }
 
-    fn call_node(&mut self) -> Option<Commit> {
+    /// While some connections are unhurried, it listens only to the rest. New callers and mail then wait for the beat too.
+    fn wait(&mut self) -> io::Result<()> {
+        let now = self.hub.clock().time();
+        let mut sleep =
+            if self.inputs.is_empty() { (self.deadline - now).min(SLEEP_MAX) } else { Duration::ZERO };
+        let is_calm = !sleep.is_zero() && self.paused.is_empty() && !self.network.has_work();
+        let is_choosy = !self.unhurried.connections.is_empty() && self.greeted.len() <= POLLED_MAX;
+        if is_calm && is_choosy && now < self.unhurried.until {
+            let mut hurried = self.greeted.clone();
+            hurried.retain(|&id| !self.unhurried.connections.contains(&node_id(self.class, id)));
+            self.network.wait_for(&hurried, sleep.min(self.unhurried.until - now))?;
+            self.take_events();
+            sleep = Duration::ZERO;
+        }
+        if sleep < Duration::from_millis(1) {
+            self.network.wait_precisely(sleep)
+        } else {
+            self.network.wait(Some(sleep))
+        }
+    }
+
+    fn take_events(&mut self) {
+        while let Some(event) = self.network.next_event() {
+            match event {
+                Event::Incoming(socket) => _ = self.network.adopt(socket, Peer::default()),
+                Event::Readable(id) => self.read(id),
+                Event::Drained(_) => {}
+                Event::Closed { id, .. } => self.inputs.push(Input::Closed(id)),
+            }
+        }
+    }
+
+    fn call_node(&mut self) -> Option<Job> {
         for input in &self.inputs {
-            if let Input::Closed(id) = input {
-                self.reads.closed(*id);
+            match input {
+                Input::Request(id, Request::Hello(_)) => self.greeted.push(*id),
+                Input::Closed(id) => {
+                    self.reads.closed(*id);
+                    self.greeted.retain(|other| other != id);
+                }
+                _ => {}
             }
         }
         let class = self.class;
@@ -140,7 +167,11 @@ impl Port {
         self.hub.visit(class, act, |core| {
             std::mem::swap(&mut self.mail, &mut core.mailboxes[class as usize]);
             self.accepts_appends = class != Class::Write || core.node.accepts_appends();
-            self.deadline = if class == Class::Write { core.node.deadline() } else { Time::NEVER };
+            self.deadline = Time::NEVER;
+            if class == Class::Write {
+                self.deadline = core.node.deadline();
+                core.node.list_unhurried(&mut self.unhurried);
+            }
         });
         let mut mail = std::mem::take(&mut self.mail);
         for item in mail.drain(..) {
@@ -153,8 +184,7 @@ impl Port {
             }
         }
         self.mail = mail;
-        let job = self.commit.take()?;
-        Some(Commit { is_paced: is_worth_pacing(&job), job })
+        self.commit.take()
     }
 
     fn read(&mut self, id: ConnectionId) {

@@ -7,7 +7,6 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
 
 use crate::hub::Hub;
 use crate::latency::SLOW_SYNC;
@@ -18,7 +17,6 @@ pub struct Relay {
     port: Mutex<Port>,
     hub: Arc<Hub>,
     directory: Arc<Directory>,
-    sync_interval: Duration,
     commits: AtomicU64,
     /// An idle node's standby sleeps until the next commit.
     is_dozing: Mutex<bool>,
@@ -26,17 +24,9 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(port: Port, hub: Arc<Hub>, directory: Arc<Directory>, sync_interval: Duration) -> Self {
+    pub fn new(port: Port, hub: Arc<Hub>, directory: Arc<Directory>) -> Self {
         let port = Mutex::new(port);
-        Self {
-            port,
-            hub,
-            directory,
-            sync_interval,
-            commits: 0.into(),
-            is_dozing: false.into(),
-            alarm: Condvar::new(),
-        }
+        Self { port, hub, directory, commits: 0.into(), is_dozing: false.into(), alarm: Condvar::new() }
     }
 
     /// Each of the two threads runs this.
@@ -56,18 +46,13 @@ impl Relay {
             };
             self.announce_commit();
             drop(port);
-            let started = Instant::now();
-            let done = commit.job.run(&*self.directory)?;
+            let done = commit.run(&*self.directory)?;
             let Ok(regained) = self.port.try_lock() else {
                 self.hub.call(|core, now| core.node.complete(now, done));
                 return Ok(());
             };
             port = regained;
             next = port.committed(done);
-            if commit.is_paced && next.is_none() {
-                // Asleep, not polling: no frame wakes the thread, and all of them share the next sync.
-                std::thread::sleep(self.sync_interval.saturating_sub(started.elapsed()));
-            }
         }
     }
 

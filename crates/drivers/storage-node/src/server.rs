@@ -17,8 +17,8 @@ use crate::port::{Peer, Port};
 use crate::relay::Relay;
 use crate::{Directory, Error, MaintenanceHandle};
 
-/// Shorter than a lane's, since many lanes wait for one journal.
-const JOURNAL_SLICE: Duration = Duration::from_micros(200);
+/// Enough for the frames of a beat, and shorter than a lane's, since many lanes wait for one journal.
+const JOURNAL_SLICE: Duration = Duration::from_micros(800);
 
 /// Reads block, so a class needs several threads to keep a disk busy.
 const WORKERS: [(Queue, &str, usize); 6] = [
@@ -35,7 +35,6 @@ pub struct Server {
     pub(crate) hub: Arc<Hub>,
     pub(crate) directory: Arc<Directory>,
     tasks: MaintenanceHandle,
-    sync_interval: Duration,
     /// One for each class of connection, until [`Server::start`] hands them to their threads.
     networks: Vec<Network<Peer>>,
     failures: (mpsc::Sender<Error>, mpsc::Receiver<Error>),
@@ -45,7 +44,6 @@ impl Server {
     /// Replays the journal, and answers nobody yet.
     pub fn open(directory: Arc<Directory>, setup: Setup) -> Result<Self, Error> {
         let clock = Clock::start();
-        let sync_interval = Duration::from_micros(setup.settings.sync_interval_micros);
         let node = Node::open(&*directory, setup, clock.time())
             .map_err(|source| Error::Refused { path: directory.path().into(), source })?;
         let networks = [Network::new()?, Network::new()?, Network::new()?];
@@ -55,7 +53,7 @@ impl Server {
         let hub = Arc::new(Hub::new(node, clock, networks.each_ref().map(Network::waker), queues));
         let tasks = MaintenanceHandle::new(hub.clone());
         let failures = mpsc::channel(1);
-        let server = Self { hub, directory, tasks, sync_interval, networks: networks.into(), failures };
+        let server = Self { hub, directory, tasks, networks: networks.into(), failures };
         for ((_, name, threads), (_, (_, jobs))) in WORKERS.into_iter().zip(channels) {
             for _ in 0..threads {
                 let hub = server.hub.clone();
@@ -88,8 +86,7 @@ impl Server {
         for (class, network) in CLASSES.into_iter().zip(std::mem::take(&mut self.networks)) {
             let mut port = Port::new(class, self.hub.clone(), network);
             if class == Class::Write {
-                let relay =
-                    Arc::new(Relay::new(port, self.hub.clone(), self.directory.clone(), self.sync_interval));
+                let relay = Arc::new(Relay::new(port, self.hub.clone(), self.directory.clone()));
                 for relay in [relay.clone(), relay] {
                     self.spawn("write", move || {
                         transport::scheduling::wake_promptly(JOURNAL_SLICE);

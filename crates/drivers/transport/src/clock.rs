@@ -24,6 +24,11 @@ impl Clock {
         Now { time: self.time(), wall: WallTime(since_1970.as_millis() as u64) }
     }
 
+    /// When this clock started, by the wall clock as it is set now.
+    pub fn started_since_1970(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(self.started.elapsed())
+    }
+
     /// How long a loop may wait for `deadline`; `None` is for ever.
     pub fn until(&self, deadline: Time) -> Option<Duration> {
         (deadline != Time::NEVER).then(|| deadline - self.time())

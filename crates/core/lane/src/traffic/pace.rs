@@ -69,6 +69,10 @@ pub struct Pace {
     load: f64,
     turn_interval: Duration,
     delivery_delay: Duration,
+    /// The wall clock's time, since 1970, when the lane's own was zero.
+    clock_started: Duration,
+    /// How long a turn takes to read its clients, on average.
+    reading: Duration,
 }
 
 #[derive(Default)]
@@ -83,7 +87,15 @@ struct Window {
 impl Pace {
     pub(super) fn new(pacing: Pacing, now: Time) -> Self {
         let window = Window { from: now, ..Window::default() };
-        Self { pacing, window, load: 0.0, turn_interval: Duration::ZERO, delivery_delay: Duration::ZERO }
+        Self {
+            pacing,
+            window,
+            load: 0.0,
+            turn_interval: Duration::ZERO,
+            delivery_delay: Duration::ZERO,
+            clock_started: Duration::ZERO,
+            reading: Duration::ZERO,
+        }
     }
 
     pub(super) fn count_request(&mut self) {
@@ -109,8 +121,32 @@ impl Pace {
 
     /// What to do after the turn that `began` then. A lane that has left work over does not pause.
     pub fn pause_after(&self, began: Time, has_work: bool) -> Pause {
-        let end = began + self.turn_interval;
-        if has_work || end == began { Pause::None } else { Pause::AwaitStorage(end) }
+        if has_work || self.turn_interval.is_zero() {
+            return Pause::None;
+        }
+        Pause::AwaitStorage(
+            began + if self.is_hard_pressed() { self.turn_interval } else { self.until_beat(began) },
+        )
+    }
+
+    /// The frames of all lanes should leave together, so that a storage node syncs once for them all. So a turn ends
+    /// its reading at a multiple of the interval by the wall clock. If clocks differ, the nodes only sync more often.
+    fn until_beat(&self, began: Time) -> Duration {
+        // A turn that began this early still belongs to the beat that followed.
+        let early = self.turn_interval / 4;
+        let wall = self.clock_started + (began - Time(0)) + self.reading + early;
+        let past = Duration::from_micros((wall.as_micros() % self.turn_interval.as_micros().max(1)) as u64);
+        self.turn_interval + early - past
+    }
+
+    /// Says what the wall clock read, since 1970, when the lane's time was zero. That changes as the clock is adjusted.
+    pub fn set_clock(&mut self, started: Duration) {
+        self.clock_started = started;
+    }
+
+    /// Counts how long a turn `took` to read its clients.
+    pub fn count_reading(&mut self, took: Duration) {
+        self.reading = (self.reading * 15 + took.min(self.turn_interval / 2)) / 16;
     }
 
     /// Counts the time that a turn has `worked`, and at the end of a window adapts to the load.
@@ -159,6 +195,21 @@ mod tests {
         assert_eq!(interval_after(100, 5 * MILLI, 0), Duration::ZERO);
         for worked in [5, 21, 45] {
             assert_eq!(interval_after(1000, worked * MILLI, 0), usual());
+        }
+    }
+
+    #[test]
+    fn lanes_end_their_reading_together_whenever_they_started_and_however_long_they_read() {
+        for (started, reading) in [(0, 0), (123_456, 100), (999_999, 600)] {
+            let mut pace = Pace::new(Pacing::default(), Time(0));
+            pace.turn_interval = usual();
+            pace.reading = Duration::from_micros(reading);
+            pace.set_clock(Duration::from_micros(started));
+            let next = |began| pace.pause_after(began, false).end().unwrap();
+            let on_beat = next(Time(0));
+            let leaves_at = Duration::from_micros(started + reading) + (on_beat - Time(0));
+            assert_eq!(leaves_at.as_micros() % usual().as_micros(), 0);
+            assert_eq!(next(on_beat + usual() / 3), on_beat + usual());
         }
     }
 

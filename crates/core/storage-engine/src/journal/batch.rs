@@ -51,8 +51,6 @@ pub(crate) struct Place {
 #[derive(Debug)]
 pub(crate) struct Batch {
     pub number: BatchNumber,
-    /// How many of its records have entries.
-    pub appends: usize,
     bytes: Aligned,
 }
 
@@ -75,13 +73,12 @@ impl Batch {
     /// Reuses the memory of `bytes`.
     pub fn new(number: BatchNumber, mut bytes: Aligned) -> Self {
         bytes.resize(HEADER_BYTES);
-        Self { number, appends: 0, bytes }
+        Self { number, bytes }
     }
 
     /// Adds the bytes of one [`Record`].
-    pub fn push(&mut self, record: &[u8], has_entries: bool) {
+    pub fn push(&mut self, record: &[u8]) {
         self.bytes.extend(record);
-        self.appends += usize::from(has_entries);
     }
 
     pub fn record_bytes(&self) -> u64 {
@@ -177,7 +174,7 @@ mod tests {
         let place = Place { segment: SegmentId(2), offset: 8192 };
         let encode = |record: &Record| {
             let mut batch = Batch::new(BatchNumber(3), Aligned::default());
-            batch.push(&postcard::to_stdvec(record).unwrap(), true);
+            batch.push(&postcard::to_stdvec(record).unwrap());
             batch.sealed(ClusterId(1), place, 16, <[u8]>::to_vec)
         };
         golden.binary(encode, |bytes| {

@@ -43,11 +43,6 @@ impl Commit {
         self.batch.sealed(self.cluster, self.place, self.block_bytes, write).or_full(&name)
     }
 
-    /// How many appends with entries it covers.
-    pub fn appends(&self) -> usize {
-        self.batch.appends
-    }
-
     pub fn bytes(&self) -> u64 {
         self.batch.padded_bytes(self.block_bytes)
     }
@@ -117,7 +112,7 @@ impl Journal {
     }
 
     fn push(&mut self, record: &[u8], has_entries: bool) {
-        self.open.push(record, has_entries);
+        self.open.push(record);
         self.backlog_bytes += record.len() as u64;
         if has_entries {
             self.wanted = self.open.number;
