@@ -16,7 +16,6 @@ mod catalogue_keeper;
 mod config;
 mod directory;
 mod error;
-mod group_commit;
 mod hub;
 mod latency;
 mod limits_keeper;
