@@ -42,7 +42,7 @@ Members on empty directories make a new cluster, emptied storage nodes join it, 
 
 | Option | Verdict |
 |---|---|
-| A running broker notes in the blank store which cluster it has lost | Kept. It is no help after a power cut. |
+| A running broker notes in the blank store which cluster it has lost | Built in `023f5d97`, and removed. It is no help after a power cut. |
 | A storage node that is refused at its start leaves a note | Kept. Alone it is a race, which the emptied rack can win. The note lapses when that node registers, so emptying everything still begins a new cluster. |
 | The cluster's ID in the brokers' settings | Rejected. `cluster init` must give the same files on every machine, so it cannot draw an ID, and settings that exist have none. |
 | A file beside a broker's settings | Rejected. That folder is read-only under systemd and Helm. |

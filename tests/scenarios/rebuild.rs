@@ -173,24 +173,6 @@ fn a_rebuild_without_two_of_three_nodes_names_them_and_stops() {
 }
 
 #[test]
-fn a_broker_and_empty_nodes_that_are_restarted_too_early_wait_for_the_rebuild() {
-    let mut cluster = Cluster::up("--meta 1 --storage 6 --racks 3 --brokers 1 --shards 1");
-    cluster.produce("topic", &["a"]);
-    replace_etcd(&mut cluster, &["storage-1", "storage-2", "storage-4", "storage-5"]);
-    cluster.wipe("storage-0");
-    cluster.wipe("storage-3");
-    for node in ["storage-0", "storage-3", "broker-0"] {
-        cluster.launch(node);
-        cluster.await_log(node, &["it has lost cluster"]);
-    }
-    assert_says(rebuild(&cluster, "--yes --lost storage-0,storage-3"), true, &["is rebuilt"]);
-    cluster.await_ready("storage");
-    cluster.await_ready("broker");
-    cluster.produce("topic", &["b"]);
-    assert_eq!(cluster.consume("topic -n 2"), ["a", "b"]);
-}
-
-#[test]
 fn a_cluster_without_a_storage_node_denies_no_topic_and_takes_no_change() {
     let mut cluster = Cluster::init("--meta 1 --storage 3 --brokers 1 --shards 1");
     cluster.start("meta");

@@ -139,7 +139,13 @@ impl Links {
                 self.disconnect(id, env, out);
             }
             Reply::Status(status) | Reply::Pong { status, .. } => env.nodes.set_status(&link.node, status),
-            Reply::Behind => env.nodes.mark_behind(&link.node, env.now.time),
+            Reply::Behind => {
+                // It says so even after a short pause, which is no sign of a shortage.
+                let (now, long) = (env.now.time, env.timeouts.slow() / 2);
+                if env.nodes.get(&link.node).is_some_and(|node| node.delay(now) >= long) {
+                    env.nodes.mark_behind(&link.node, now);
+                }
+            }
             reply @ (Reply::Appended(_)
             | Reply::FencedPart(_)
             | Reply::CopiedPart(..)

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{
-    BrokerRecord, ClusterId, ClusterSettings, DiskId, NodeName, Revision, RollCallId, StorageRecord,
-    StorageState,
+    BrokerRecord, ClusterSettings, DiskId, NodeName, Revision, RollCallId, StorageRecord, StorageState,
 };
 use records::Retention;
 
@@ -23,33 +22,6 @@ pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<Clu
     let found = outcome.record(outcome.reads.len() - 1)?;
     in_force::check(store).await?;
     Ok(found.expect("written now or before").value)
-}
-
-/// Notes that the store has lost the cluster `ours`, unless another is in use there. Members on empty directories make a
-/// blank cluster, which a restarted broker would otherwise serve to the clients of the lost one.
-pub(crate) async fn note_predecessor(store: &impl Store, ours: ClusterId) -> Result<(), Error> {
-    if lineage::newest(store).await?.is_empty() {
-        store.transact(Txn::of([Op::put(key::PREDECESSOR.into(), &ours)])).await?;
-    }
-    Ok(())
-}
-
-/// Has no answer while the cluster `found` only stands in for one that is to be rebuilt.
-pub(crate) async fn check_predecessor(store: &impl Store, found: ClusterId) -> Result<(), Error> {
-    let read = store
-        .transact(Txn::of([key::CLUSTER, key::REBUILT, key::PREDECESSOR].map(|key| Op::Get(key.into()))))
-        .await?;
-    // A rebuild stops whoever had joined the blank cluster, and they leave notes too.
-    let is_rebuilt = read.record::<ClusterSettings>(0)?.is_some_and(|now| now.value.id == found)
-        && read.record::<RollCallId>(1)?.is_some_and(|call| call.value != RollCallId::NONE);
-    match read.record::<ClusterId>(2)? {
-        Some(lost) if !is_rebuilt && lost.value != found => Err(Error::Unknown(format!(
-            "it has lost cluster {}; see `ledgerline cluster rebuild-metadata`, or to begin a new cluster, stop every \
-             node and empty the members' directories again",
-            lost.value
-        ))),
-        Some(_) | None => Ok(()),
-    }
 }
 
 /// Announces a started storage node, and returns its record, of which [part](StorageRecord::restarted_as) is not the

@@ -81,8 +81,6 @@ pub const CATALOGUE_TOUCHED: &str = "/ledgerline/catalogue-touched";
 /// The roll call with which the store was last rebuilt, or none. It is absent if the cluster is older than contents.
 pub const REBUILT: &str = "/ledgerline/rebuilt";
 
-/// The cluster that this etcd held before it was emptied, as a process that ran at the time has noted.
-pub const PREDECESSOR: &str = "/ledgerline/predecessor";
 /// For each storage node that an unused store has refused, the cluster to which it belongs.
 pub const STRANGERS: &str = "/ledgerline/strangers/";
 

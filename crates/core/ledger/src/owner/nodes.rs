@@ -140,6 +140,11 @@ impl Node {
         self.delays.sync
     }
 
+    /// The wait for its disk and a round trip, as far as this lane can tell.
+    pub fn delay(&self, now: Time) -> Duration {
+        self.delays.total(now)
+    }
+
     /// Whether it has been [much slower than its peers](crate::gauge) of late.
     pub fn is_sick(&self, now: Time) -> bool {
         self.delays.gauge.is_sick(now)

@@ -138,14 +138,6 @@ impl Client {
             let demand = persist("beginning a roll call", || roll_call::demand(endpoints, rand::random()));
             _ = demand.await;
         }
-        if let (Fatal::Empty { ours } | Fatal::Foreign { ours, .. }, Backend::Etcd(endpoints)) =
-            (&found, &self.shared.backend)
-        {
-            _ = persist("noting the cluster that it has lost", || {
-                cluster::note_predecessor(endpoints, *ours)
-            })
-            .await;
-        }
         found
     }
 
@@ -217,10 +209,7 @@ pub(super) async fn read_settings(
             (Some(found), Some(ours)) if found.value.id != ours => {
                 Err(Fatal::Foreign { ours, theirs: found.value.id }.into())
             }
-            (Some(found), _) => {
-                crate::in_force::check(store).await?;
-                cluster::check_predecessor(store, found.value.id).await.map(|()| found.value)
-            }
+            (Some(found), _) => crate::in_force::check(store).await.map(|()| found.value),
             (None, Some(ours)) => Err(Fatal::Empty { ours }.into()),
             (None, None) => Err(Error::Unknown("it holds no cluster; `ledgerline meta` creates one".into())),
         }

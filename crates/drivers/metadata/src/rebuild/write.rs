@@ -17,7 +17,7 @@ const OPS_MAX: usize = 120;
 const BYTES_MAX: usize = 768 << 10;
 const WRITES_AT_ONCE: usize = 16;
 /// What the members keep of their own, and what a node reads while it waits to join.
-const KEPT: [&str; 6] = [key::FORMATS, key::PREDECESSOR, key::TERM, key::CLOCK, key::BARRIER, key::REBUILT];
+const KEPT: [&str; 5] = [key::FORMATS, key::TERM, key::CLOCK, key::BARRIER, key::REBUILT];
 
 /// What a store holds before a rebuild.
 #[derive(Clone, Copy, Debug)]
