@@ -71,6 +71,12 @@ groups:
         annotations:
           summary: "{{ $labels.subscription }} in {{ $labels.namespace }} is {{ $value | humanizeDuration }} behind"
 
+      - alert: TransactionHoldsMessages
+        expr: ledgerline_broker_undecided_transaction_seconds > 600
+        labels: {severity: ticket}
+        annotations:
+          summary: "A transaction has held messages on {{ $labels.instance }} for {{ $value | humanizeDuration }}"
+
       - alert: MessagesDropped
         expr: sum by (namespace, subscription, reason) (increase(ledgerline_subscription_dropped_messages_total{reason!="skipped"}[10m])) > 0
         labels: {severity: ticket}

@@ -111,13 +111,13 @@ fn an_invalid_topic_name_is_refused_by_every_request() {
 
 #[test]
 fn an_unsupported_command_gets_a_clear_error() {
-    const CONNECT_TO_TRANSACTION_COORDINATOR: u32 = 62;
+    const END_TRANSACTION_ON_PARTITION: u32 = 58;
     beside_a_bystander(|_, port| {
         let mut client = RawClient::connect(port);
-        match client
-            .ask(Command::Unsupported { kind: CONNECT_TO_TRANSACTION_COORDINATOR, request_id: Some(7) })
-        {
-            Command::Error(it) if it.request_id == 7 => assert_mentions(&it.message, &["not support"]),
+        match client.ask(Command::Unsupported { kind: END_TRANSACTION_ON_PARTITION, request_id: Some(7) }) {
+            Command::TransactionResponse(_, it) if it.request_id == 7 => {
+                assert_mentions(it.message(), &["not support"])
+            }
             other => panic!("expected an error, got {other:?}"),
         }
         client.attach_producer(TOPIC);

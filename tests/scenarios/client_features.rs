@@ -34,8 +34,8 @@ fn dead_letters_retries_chunks_and_access_modes() {
 }
 
 #[test]
-fn what_is_not_supported_is_refused() {
-    run("Refusals");
+fn transactions() {
+    run("Transactions");
 }
 
 #[test]

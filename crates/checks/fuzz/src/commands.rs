@@ -27,7 +27,7 @@ pub fn frame(choices: &mut Choices) -> Frame {
             request_id: choices.maybe(2, |_| request_id),
             validation_error: choices.maybe(32, |choices| choices.number(4) as i32),
             txn_id_low: choices.maybe(32, Choices::edge),
-            txn_id_high: None,
+            txn_id_high: 0,
         }
         .into(),
         29..31 => {

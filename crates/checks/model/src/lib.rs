@@ -13,6 +13,7 @@
 //!   and its copies never count as surviving. Every node has a turn at being the bad one.
 //!
 //! [`histories`] is a second model, of which generations may follow which when the metadata store goes backwards.
+//! [`transactions`] is a third.
 
 mod bits;
 mod flaw;
@@ -24,6 +25,7 @@ mod search;
 mod shape;
 mod state;
 mod steps;
+pub mod transactions;
 
 pub use flaw::Flaw;
 pub use invariants::Violation;

@@ -7,6 +7,7 @@
 
 mod agenda;
 mod aside;
+mod billing;
 mod broker;
 mod capacity;
 mod changes;

@@ -35,6 +35,7 @@ pub enum Packet {
     Watch,
     Changes(Vec<Change>),
     News(Vec<News>),
+    Mail(lane::Mail),
     Closed,
 }
 
@@ -372,7 +373,7 @@ impl Packet {
     fn may_be_tampered_with(&self) -> bool {
         match self {
             Self::Request(Request::Hello(_)) | Self::Reply(Reply::Welcome(_) | Reply::Unwelcome(_)) => false,
-            Self::Request(_) | Self::Reply(_) => true,
+            Self::Request(_) | Self::Reply(_) | Self::Mail(_) => true,
             _ => false,
         }
     }

@@ -7,6 +7,7 @@ use std::sync::Once;
 
 use probe::{Bug, FlatPath};
 
+use crate::billing::Billing;
 use crate::check::{Promise, Violation};
 use crate::client::Kind;
 use crate::dice::Dice;
@@ -17,6 +18,9 @@ use crate::world::World;
 
 /// So small that a few entries fill a namespace's share, and a few gaps between acks overdraw it.
 const SHORT_OF_MEMORY_BYTES: usize = 1024;
+
+/// One seed in so many has a billing service, if its scenario allows.
+const BILLING_EVERY: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Run {
@@ -115,7 +119,11 @@ impl Run {
             scenario.tuning.topics.budgets.steps_per_turn = 8;
         }
         scenario.seekers = self.seekers;
+        // With dice of its own, so that the other seeds stay as they are.
+        let billing =
+            (self.seed % BILLING_EVERY == 3).then(|| Billing::draw(&mut scenario, Dice::new(!self.seed)));
         let mut world = World::new(scenario, &mut dice, self.traced);
+        world.billing = billing.flatten();
         if self.bug.is_some() && self.drill.is_none() {
             // A run that a planted bug wedges proves nothing, and would take most of the search's time.
             world.events_max /= 10;

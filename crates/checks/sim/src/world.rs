@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledger::{ShardId, StorageState};
 use records::Retention;
 
+use crate::billing::{Billing, FIRST_HOST};
 use crate::broker::Broker;
 use crate::changes::Changes;
 use crate::check::{Checker, Promise, Violation, ensure};
@@ -44,6 +45,7 @@ pub struct World {
     pub events_max: u64,
     pub clients: Vec<Client>,
     pub workload: Workload,
+    pub billing: Option<Billing>,
     pub leases: Leases,
     pub changes: Changes,
     pub limits_lease: LimitsLease,
@@ -73,6 +75,7 @@ impl World {
                 .collect(),
             nemesis: Nemesis::new(dice.fork()),
             clients: workload.populate(&mut env, &scenario),
+            billing: None,
             paused: BTreeMap::new(),
             events: 0,
             events_max: EVENTS_MAX,
@@ -102,6 +105,9 @@ impl World {
             } else {
                 self.start(host);
             }
+        }
+        for host in self.billing.iter().flat_map(Billing::hosts) {
+            self.env.agenda.after(Duration::ZERO, Event::Wake(Address { host, port: 0 }));
         }
         self.begin_rack_promise();
         self.renew_leases();
@@ -138,6 +144,9 @@ impl World {
         self.clients.iter_mut().for_each(|client| client.hang_up(&mut self.env));
         self.clients.push(self.workload.auditor(self.clients.len(), &mut self.env, &self.scenario));
         self.wind_down();
+        if let Some(billing) = &mut self.billing {
+            billing.read_back(&mut self.env);
+        }
         self.demand("after the last power cut", Self::unserved);
         self.demand("with all acked", Self::untrimmed);
         self.demand("while draining", Self::undrained);
@@ -150,6 +159,7 @@ impl World {
 
     pub fn wind_down(&mut self) {
         self.clients.iter_mut().for_each(Client::wind_down);
+        self.billing.iter_mut().for_each(Billing::wind_down);
     }
 
     pub fn demand(&mut self, when: &str, lack: fn(&mut Self) -> Option<String>) {
@@ -176,6 +186,7 @@ impl World {
             .iter()
             .find_map(|client| client.unfinished(&self.env))
             .or_else(|| self.env.checker.first_owed())
+            .or_else(|| self.billing.as_ref()?.unfinished())
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -214,6 +225,9 @@ impl World {
             Event::Arrive(socket) => match env.network.address(socket).host {
                 Host::Broker(broker) => self.brokers[broker].on_arrival(env, socket),
                 Host::Storage(node) => self.storage[node].on_arrival(env, socket),
+                host @ Host::Client(FIRST_HOST..) => {
+                    self.billing.as_mut().expect("it has hosts").on_arrival(env, host, socket)
+                }
                 Host::Client(client) => self.clients[client].on_arrival(env, socket),
                 Host::Metadata => self.metadata.on_arrival(env, socket),
             },
@@ -221,6 +235,7 @@ impl World {
             Event::Wake(Address { host, port }) => match host {
                 Host::Broker(broker) => self.brokers[broker].on_wake(env, port),
                 Host::Storage(node) => self.storage[node].on_wake(env, port),
+                Host::Client(FIRST_HOST..) => self.billing.as_mut().expect("it has hosts").tick(env, host),
                 Host::Client(client) => self.clients[client].tick(env),
                 Host::Metadata => self.renew_leases(),
             },
@@ -273,6 +288,7 @@ impl World {
         self.nodes()
             .into_iter()
             .chain((0..self.clients.len()).map(Host::Client))
+            .chain(self.billing.iter().flat_map(Billing::hosts))
             .chain([Host::Metadata])
             .collect()
     }

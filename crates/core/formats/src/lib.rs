@@ -43,6 +43,9 @@ pub const MEMBER_DIRECTORY: Format = Format { name: "member-directory", version:
 /// The frames that brokers and storage nodes exchange.
 pub const STORAGE_PROTOCOL: Format = Format { name: "storage-protocol", version: 3, oldest: 3 };
 
+/// The mail that brokers' lanes exchange.
+pub const LANE_PROTOCOL: Format = Format { name: "lane-protocol", version: 3, oldest: 3 };
+
 /// A storage node's identity file, its watermarks, and the names of its other files.
 pub const DATA_DIRECTORY: Format = Format { name: "data-directory", version: 3, oldest: 2 };
 
@@ -62,12 +65,13 @@ pub const MANIFEST: Format = Format { name: "manifest", version: 2, oldest: 2 };
 pub const TOKEN: Format = Format { name: "token", version: 2, oldest: 2 };
 
 /// Every format, as `--version` and the metrics list them.
-pub const ALL: [Format; 11] = [
+pub const ALL: [Format; 12] = [
     STATE_LEDGER,
     METADATA,
     METADATA_FILE,
     MEMBER_DIRECTORY,
     STORAGE_PROTOCOL,
+    LANE_PROTOCOL,
     DATA_DIRECTORY,
     JOURNAL,
     CHUNK,

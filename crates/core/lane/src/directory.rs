@@ -239,6 +239,11 @@ impl Directory {
         self.members.get(name)
     }
 
+    /// The broker of which this is the present run.
+    pub fn running_as(&self, run: ledger::Incarnation) -> Option<&Member> {
+        self.members.values().find(|member| member.record.incarnation == run)
+    }
+
     /// The record of this very run of the broker.
     pub fn member(&self, owner: &Owner) -> Option<&Member> {
         self.named(&owner.name).filter(|member| member.record.incarnation == owner.incarnation)

@@ -12,6 +12,7 @@
 
 mod attaching;
 mod balancer;
+mod calls;
 mod catalogue;
 mod client_table;
 mod clock;
@@ -23,6 +24,8 @@ mod lane;
 mod lease_renewal;
 mod links;
 mod lookups;
+mod mail;
+mod neighbours;
 mod port;
 mod pulse;
 mod relayed_requests;
@@ -40,7 +43,9 @@ pub use self::config::{LaneConfig, Tuning};
 pub use self::failover::Reason;
 pub use self::lane::{Lane, LaneStats};
 pub use self::lookups::REFERRAL_LASTS;
-pub use self::port::{Destination, Input, LinkId, Peers, Protocol, Referral, Response};
+pub use self::mail::Mail;
+pub use self::neighbours::Post;
+pub use self::port::{CoordinatorCall, Destination, Input, LinkId, Peers, Protocol, Referral, Response};
 pub use self::pulse::Promptness;
 pub use self::server::{Server, ServerInput};
 pub use self::sessions::{Absent, Decoded, Dismissal, Lent, Sessions, Speaks, Wires};

@@ -5,7 +5,9 @@ use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{Reply, Request};
 use records::Change;
 use records::catalogue::{Answer, Question, Refusal};
-use topics::{Attachment, ClientId, Events, admin};
+use topics::{Attachment, ClientId, Events, admin, transactions};
+
+use crate::mail::Mail;
 
 /// One attempt to connect to a storage node. A lane never uses an id twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,6 +37,8 @@ pub enum Input {
     Doubted,
     /// This broker has failed, so the connections that its door has relayed here are dead.
     DoorLost(Incarnation),
+    /// Another lane has written.
+    Mail(Mail),
 }
 
 /// The way to the rest of the cluster.
@@ -80,6 +84,8 @@ pub enum Response<'a> {
     AttachRefused(Attachment, u64, &'a Refusal),
     /// The catalogue has refused a topic watcher.
     Refused(u64, &'a Refusal),
+    /// A coordinator's answer. `None` means that it has not been reached, and the call may or may not have been carried out.
+    Coordinator(&'a CoordinatorCall, Option<transactions::Answer>),
     /// A topic watcher has begun.
     WatchBegan {
         /// The id of the request that began it.
@@ -120,4 +126,17 @@ pub enum Referral {
     Recorded,
     /// It may know more. The client asks again there, and says that it is searching.
     Search,
+}
+
+/// A client's call.
+#[derive(Debug)]
+pub struct CoordinatorCall {
+    /// Its connection.
+    pub client: ClientId,
+    /// The answer carries this back.
+    pub request_id: u64,
+    /// The coordinator's index.
+    pub coordinator: u64,
+    /// What it asks.
+    pub call: transactions::Call,
 }

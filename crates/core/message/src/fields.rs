@@ -139,3 +139,16 @@ pub fn split_sized(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (size, rest) = bytes.split_first_chunk()?;
     rest.split_at_checked(u32::from_be_bytes(*size) as usize)
 }
+
+/// The fields of `encoded` that have another tag than `unwanted`.
+pub(crate) fn without(unwanted: u64, encoded: &[u8]) -> Vec<u8> {
+    let (mut fields, mut kept, mut start) = (Fields::new(encoded), Vec::new(), 0);
+    while let Some(Ok((tag, _))) = fields.next() {
+        let end = encoded.len() - fields.remaining();
+        if tag != unwanted {
+            kept.extend_from_slice(&encoded[start..end]);
+        }
+        start = end;
+    }
+    kept
+}

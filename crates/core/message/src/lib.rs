@@ -13,6 +13,7 @@ pub mod fields;
 mod key_hash;
 mod metadata;
 mod token;
+mod transaction;
 
 pub use body::{Body, KeyValue};
 pub use claims::FalseClaim;
@@ -22,3 +23,4 @@ pub use metadata::{
     BATCH_MESSAGES_MAX, BatchEntries, Chunk, Metadata, append_numbered_to_batch, append_to_batch,
 };
 pub use token::with_token;
+pub use transaction::TransactionId;

@@ -30,6 +30,8 @@ const CHUNKED_BYTES: u64 = 28;
 const CHUNK_INDEX: u64 = 29;
 /// Pulsar has no such field, so clients pass over it.
 pub(crate) const TOKEN: u64 = 2046;
+/// Nor has it this one.
+pub(crate) const TRANSACTION: u64 = 2045;
 
 /// In the header of each message inside a batch.
 pub(crate) const BATCHED_PROPERTIES: u64 = 1;
@@ -68,8 +70,10 @@ pub struct Metadata<'a> {
     pub uncompressed_size: u32,
     /// Set on the control entries that Pulsar's own brokers write.
     pub marker_type: Option<u32>,
-    /// Whether it was sent as part of a transaction.
+    /// Whether its client has named a transaction in Pulsar's own fields.
     pub in_transaction: bool,
+    /// The bytes of its [transaction's ID](crate::TransactionId), once the broker has added that.
+    pub transaction: Option<&'a [u8; 16]>,
     /// Whether the producer has encrypted the payload, which only a consumer can then look into.
     pub is_encrypted: bool,
     /// For a chunk, the size of the whole message. A consumer allocates this much at the first chunk.
@@ -126,6 +130,7 @@ impl<'a> Metadata<'a> {
                 }
                 (SCHEMA_VERSION, Value::Bytes(version)) => metadata.schema_version = version,
                 (TOKEN, Value::Bytes(token)) => metadata.token = Some(token),
+                (TRANSACTION, Value::Bytes(id)) => metadata.transaction = id.try_into().ok(),
                 (ORDERING_KEY, Value::Bytes(key)) => metadata.ordering_key = Some(key),
                 (DELIVER_AT, Value::Number(time)) => metadata.deliver_at = Some(time as i64),
                 (COMPRESSION, Value::Number(kind)) => metadata.compression = kind as u32,
@@ -190,6 +195,7 @@ impl<'a> Metadata<'a> {
             put_bytes(SCHEMA_VERSION, self.schema_version, out);
         }
         self.token.inspect(|token| put_bytes(TOKEN, token, out));
+        self.transaction.inspect(|id| put_bytes(TRANSACTION, &id[..], out));
         let uuid = self.chunk.map(|chunk| chunk.uuid);
         for (tag, bytes) in
             [(PARTITION_KEY, self.partition_key), (ORDERING_KEY, self.ordering_key), (CHUNK_UUID, uuid)]

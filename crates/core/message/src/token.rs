@@ -4,7 +4,7 @@
 //! same content in another run. No consumer may take it for a part of the version, so it is moved to a field of its own
 //! before the message is stored.
 
-use crate::fields::{Fields, put_bytes};
+use crate::fields::{put_bytes, without};
 use crate::metadata::{SCHEMA_VERSION, TOKEN, split};
 use crate::{Body, Metadata};
 
@@ -24,14 +24,7 @@ impl Body {
         let (rest, token) = metadata.schema_version.split_last_chunk::<8>()?;
         let version = rest.strip_suffix(&SEPARATOR).filter(|it| [0, VERSION_BYTES].contains(&it.len()))?;
         let (encoded, payload) = split(&self.bytes).ok()?;
-        let (mut fields, mut kept, mut start) = (Fields::new(encoded), Vec::new(), 0);
-        while let Some(Ok((tag, _))) = fields.next() {
-            let end = encoded.len() - fields.remaining();
-            if tag != SCHEMA_VERSION {
-                kept.extend_from_slice(&encoded[start..end]);
-            }
-            start = end;
-        }
+        let mut kept = without(SCHEMA_VERSION, encoded);
         if !version.is_empty() {
             put_bytes(SCHEMA_VERSION, version, &mut kept);
         }

@@ -23,6 +23,7 @@ fn every_field_of_the_metadata_survives() {
         schema_version: b"version",
         token: Some(b"token"),
         in_transaction: true,
+        transaction: Some(&[7; 16]),
         is_encrypted: true,
         chunked_bytes: 9,
     };

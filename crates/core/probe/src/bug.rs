@@ -259,6 +259,36 @@ pub enum Bug {
     CopyWithinRack,
     /// Repair leaves a generation that has all its copies in too few racks.
     NoRespread,
+    /// A coordinator gives out a transaction's number before its block is confirmed.
+    BeginInUnconfirmedBlock,
+    /// A coordinator announces an ending before it is confirmed.
+    AnnounceBeforeConfirmed,
+    /// A coordinator says that it does not know a transaction, without making sure that it has not been deposed.
+    RefuseWithoutBarrier,
+    /// A coordinator may forget a commit that a participant has yet to save.
+    ForgetUnsettledCommit,
+    /// A coordinator's successor takes the participants that have asked it for all that there are.
+    SuccessorTrustsItsList,
+    /// A coordinator's successor aborts the transactions that are open.
+    SuccessorAbortsAtOnce,
+    /// A participant aborts a transaction of which it has heard nothing for a while.
+    ParticipantTimesOut,
+    /// A participant reports a commit before it has saved it.
+    ReportBeforeSaving,
+    /// A participant takes a transaction for open without asking its coordinator.
+    AcceptWithoutAsking,
+    /// A takeover shows the entries beyond the checkpoint, whatever their transactions.
+    ReplayIgnoresTransactions,
+    /// A snapshot leaves out which entries are aborted.
+    SnapshotForgetsAborts,
+    /// A takeover loses the acks that transactions hold.
+    TakeoverLosesHolds,
+    /// A transaction may ack a message that is acked, or that another holds.
+    HoldsNeverConflict,
+    /// The last message ID is told without asking whether the undecided transactions have committed.
+    LastIdWithoutAsking,
+    /// Pulsar's deduplication goes by the sequence numbers of transactions' sends too.
+    NumberTransactionalSends,
 }
 
 impl Bug {

@@ -44,8 +44,8 @@ macro_rules! commands {
                 /// Its request id, if its type is known to begin with one.
                 request_id: Option<u64>,
             },
-            /// Made by [`refuse_unsupported`], never by decoding.
-            TransactionRefusal(Box<TransactionRefusal>),
+            /// The answer to a request about a transaction.
+            TransactionResponse(TransactionStep, Box<TransactionResponse>),
         }
 
         $(impl From<$fields> for Command {
@@ -67,6 +67,9 @@ macro_rules! commands {
                     PONG => Self::Pong,
                     $($kind => Self::$name(prost::Message::decode(fields)?),)*
                     $($boxed_kind => Self::$boxed_name(prost::Message::decode(fields)?),)*
+                    _ if let Ok(step) = TransactionStep::try_from(kind.cast_signed()) => {
+                        Self::TransactionResponse(step, prost::Message::decode(fields)?)
+                    }
                     _ => Self::Unsupported { kind, request_id: request_id_of(kind, fields) },
                 })
             }
@@ -87,7 +90,7 @@ macro_rules! commands {
                     Self::Unsupported { kind, request_id: Some(request_id) } => {
                         write(*kind, &Success { request_id: *request_id }, out)
                     }
-                    Self::TransactionRefusal(refusal) => write(refusal.kind, &refusal.fields, out),
+                    Self::TransactionResponse(step, fields) => write(*step as u32, fields, out),
                 }
             }
         }
@@ -135,6 +138,12 @@ commands! {
         37 => AuthResponse(AuthResponse),
         39 => GetOrCreateSchema(GetOrCreateSchema),
         40 => GetOrCreateSchemaResponse(GetOrCreateSchemaResponse),
+        50 => NewTransaction(NewTransaction),
+        52 => AddPartitions(AddPartitions),
+        54 => AddSubscriptions(AddSubscriptions),
+        56 => EndTransaction(EndTransaction),
+        62 => CoordinatorConnect(CoordinatorConnect),
+        63 => CoordinatorConnected(CoordinatorConnected),
         64 => WatchTopics(WatchTopics),
         65 => WatchTopicsSuccess(WatchTopicsSuccess),
         66 => WatchedTopicsChange(WatchedTopicsChange),
@@ -184,7 +193,9 @@ impl Command {
         };
         let command = command.map_err(|source| DecodeError::Fields { kind, source })?;
         if command.has_unknown_mode() {
-            return Err(DecodeError::Malformed("the subscription type, access mode or ack type is unknown"));
+            return Err(DecodeError::Malformed(
+                "the subscription type, access mode, ack type or action is unknown",
+            ));
         }
         Ok(command)
     }
@@ -195,6 +206,7 @@ impl Command {
             Self::Ack(ack) => !AckType::is_valid(ack.ack_type),
             Self::Subscribe(subscribe) => !SubType::is_valid(subscribe.sub_type),
             Self::Producer(producer) => !AccessMode::is_valid(producer.access_mode),
+            Self::EndTransaction(end) => !TransactionAction::is_valid(end.action),
             _ => false,
         }
     }
@@ -203,17 +215,11 @@ impl Command {
 /// The error that answers a [`Command::Unsupported`].
 pub fn refuse_unsupported(kind: u32, request_id: u64) -> Command {
     let error = ServerError::NotAllowed.into();
-    let message = if is_transaction_request(kind) || kind == COORDINATOR_CONNECT {
-        "Ledgerline does not support transactions; create the client without them".to_owned()
-    } else {
-        format!("Ledgerline does not support command type {kind}")
-    };
-    if is_transaction_request(kind) {
-        let fields = TransactionError { request_id, error, message, ..Default::default() };
-        Command::TransactionRefusal(Box::new(TransactionRefusal { kind: kind + 1, fields }))
-    } else {
-        ErrorResponse { request_id, error, message }.into()
-    }
+    let message = format!("Ledgerline does not support command type {kind}");
+    let Some(step) = response_to(kind) else { return ErrorResponse { request_id, error, message }.into() };
+    let fields =
+        TransactionResponse { request_id, error: Some(error), message: Some(message), ..Default::default() };
+    Command::TransactionResponse(step, Box::new(fields))
 }
 
 fn write(kind: u32, fields: &impl prost::Message, out: &mut Vec<u8>) {

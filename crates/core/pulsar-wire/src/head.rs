@@ -37,7 +37,11 @@ impl Head<'_> {
                 }
                 self.end(start);
             }
-            Command::AckResponse(response) if response.error.is_none() && response.message.is_none() => {
+            Command::AckResponse(response)
+                if response.error.is_none()
+                    && response.message.is_none()
+                    && response.txn_id_low.or(response.txn_id_high).is_none() =>
+            {
                 let start = self.begin_command(38);
                 self.number(1, response.consumer_id);
                 self.number(6, response.request_id);
@@ -132,7 +136,7 @@ mod tests {
                 ack_set: Vec::new(),
                 consumer_epoch: optional(4),
             };
-            let acked = AckResponse { consumer_id: first, request_id: third, error: None, message: None };
+            let acked = AckResponse { consumer_id: first, request_id: third, ..Default::default() };
             for command in [receipt.into(), message.into(), Command::AckResponse(acked)] {
                 let mut generated = Vec::new();
                 command.write(&mut generated);

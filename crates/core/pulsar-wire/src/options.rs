@@ -30,8 +30,7 @@ pub enum UnsupportedOption {
          client's listener name out"
     )]
     Listener,
-    #[error("{0} is set, but transactions are not supported; do without them")]
-    Transaction(&'static str),
+
     #[error("message_id is set, but shadow topics are not supported; the broker gives each message its ID")]
     ShadowId,
     #[error("{0} has a value that this broker does not know")]
@@ -114,7 +113,6 @@ impl Lookup {
 
 impl Producer {
     fn check_options(&self) -> Result<(), UnsupportedOption> {
-        refuse_if(self.transactions_enabled, UnsupportedOption::Transaction("txn_enabled"))?;
         check_properties(&self.properties)
     }
 }
@@ -146,17 +144,13 @@ impl KeySharedMeta {
 impl SendMessage {
     /// Checks that the command asks for nothing that is not supported. The topic checks its message.
     pub fn check_options(&self) -> Result<(), UnsupportedOption> {
-        use UnsupportedOption::*;
-        refuse_if(self.txn_id_low.is_some() || self.txn_id_high.is_some(), Transaction("txnid"))?;
-        refuse_if(self.shadow_id.is_some(), ShadowId)
+        refuse_if(self.shadow_id.is_some(), UnsupportedOption::ShadowId)
     }
 }
 
 impl Ack {
     /// Checks that the ack asks for nothing that is not supported.
     pub fn check_options(&self) -> Result<(), UnsupportedOption> {
-        let in_transaction = self.txn_id_low.is_some() || self.txn_id_high.is_some();
-        refuse_if(in_transaction, UnsupportedOption::Transaction("txnid"))?;
         refuse_if(self.properties.is_some(), UnsupportedOption::AckProperties)
     }
 }

@@ -82,7 +82,7 @@ fn samples() -> Vec<Frame> {
         Ack { ids: vec![AckId::new(1, 2), partial], request_id: Some(request_id), ..Default::default() }
             .into(),
         Seek { publish_time: Some(5), ..Default::default() }.into(),
-        Command::Unsupported { kind: 62, request_id: Some(request_id) }.into(),
+        Command::Unsupported { kind: 58, request_id: Some(request_id) }.into(),
         Command::Unsupported { kind: 999, request_id: None }.into(),
     ]
 }
@@ -168,14 +168,11 @@ fn malformed_frames_are_errors() {
 }
 
 #[test]
-fn a_transaction_is_refused_with_its_own_response_type() {
+fn a_new_transaction_is_read_and_the_end_of_one_on_a_partition_is_refused_with_its_own_response_type() {
     let command = frame_of(&hex(captured::NEW_TRANSACTION)).command;
-    assert_eq!(command, Command::Unsupported { kind: 50, request_id: Some(5) });
-    let Command::TransactionRefusal(refusal) = refuse_unsupported(50, 5) else { panic!() };
-    assert_eq!(
-        (refusal.kind, refusal.fields.request_id, refusal.fields.error()),
-        (51, 5, ServerError::NotAllowed)
-    );
+    assert_eq!(command, NewTransaction { request_id: 5, timeout_millis: 10, coordinator: 0 }.into());
+    let Command::TransactionResponse(step, refusal) = refuse_unsupported(58, 5) else { panic!() };
+    assert_eq!((step as u32, refusal.request_id, refusal.error()), (59, 5, ServerError::NotAllowed));
     assert!(matches!(refuse_unsupported(64, 5), Command::Error(error) if error.request_id == 5));
 }
 

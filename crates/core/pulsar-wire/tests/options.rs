@@ -45,7 +45,6 @@ fn a_request_with_an_unsupported_option_is_refused_by_its_name() {
         ("advertised_listener_name", Lookup { listener_name: "l".into(), ..Default::default() }.into()),
         ("metadata", Producer { properties: vec![KeyValue::default(); 100], ..Default::default() }.into()),
         ("metadata", Subscribe { properties: vec![KeyValue::default(); 100], ..exclusive() }.into()),
-        ("txn_enabled", Producer { transactions_enabled: true, ..Default::default() }.into()),
         ("initialPosition", Subscribe { initial_position: 2, ..exclusive() }.into()),
         (
             "start_message_rollback_duration_sec",
@@ -83,14 +82,14 @@ fn what_stock_clients_send_in_ordinary_use_is_not_refused() {
 }
 
 #[test]
-fn a_send_that_belongs_to_a_transaction_or_to_a_shadow_topic_is_refused() {
+fn a_send_that_belongs_to_a_shadow_topic_is_refused() {
     let send = SendMessage::default();
     assert_eq!(SendMessage { is_marker: true, ..send }.check_options(), Ok(()));
-    let cases = [
-        ("txnid", SendMessage { txn_id_low: Some(1), ..send }),
-        ("message_id", SendMessage { shadow_id: Some(()), ..send }),
-    ];
-    for (field, send) in cases {
-        assert!(send.check_options().unwrap_err().to_string().contains(field));
-    }
+    assert!(
+        SendMessage { shadow_id: Some(()), ..send }
+            .check_options()
+            .unwrap_err()
+            .to_string()
+            .contains("message_id")
+    );
 }

@@ -115,6 +115,8 @@ impl Authorisation {
             Command::WatchTopics(it) => {
                 (Expected::Other, it.request_id, self.lack_in(&it.namespace, LISTERS))
             }
+            Command::Lookup(it) if is_of_coordinators(&it.topic) => return None,
+            Command::PartitionedMetadata(it) if is_of_coordinators(&it.topic) => return None,
             Command::Lookup(it) => (Expected::Lookup, it.request_id, self.lack(&it.topic, ANY)),
             Command::PartitionedMetadata(it) => {
                 (Expected::Partitions, it.request_id, self.lack(&it.topic, ANY))
@@ -136,6 +138,12 @@ impl Authorisation {
             | Command::ConsumerStats(_)
             | Command::CloseConsumer(_)
             | Command::UnwatchTopics(_) => return None,
+            // A transaction is its subject's alone, and can do only what that one's producers and consumers may.
+            Command::CoordinatorConnect(_)
+            | Command::NewTransaction(_)
+            | Command::AddPartitions(_)
+            | Command::AddSubscriptions(_)
+            | Command::EndTransaction(_) => return None,
             // These are about the connection, or are refused whoever sends them.
             Command::Ping
             | Command::Pong
@@ -163,7 +171,8 @@ impl Authorisation {
             | Command::GetSchemaResponse(_)
             | Command::GetOrCreateSchemaResponse(_)
             | Command::WatchTopicsSuccess(_)
-            | Command::TransactionRefusal(_)
+            | Command::TransactionResponse(..)
+            | Command::CoordinatorConnected(_)
             | Command::WatchedTopicsChange(_) => return None,
         };
         lack.map(|lack| {
@@ -186,6 +195,11 @@ impl Authorisation {
         (!self.pass.rights.allow(scope, rights))
             .then(|| format!("the token of {subject} has none of the rights {rights:?} in {namespace}"))
     }
+}
+
+/// Any token may find the coordinators of transactions.
+fn is_of_coordinators(topic: &str) -> bool {
+    TopicName::parse(topic).is_ok_and(|topic| topic.is_of_coordinators())
 }
 
 /// The last thing that a refused client is told. Clients give up after a failed authentication, and try again otherwise.

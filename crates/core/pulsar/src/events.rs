@@ -84,8 +84,16 @@ impl<C: Clients> Events for Wire<'_, C> {
             Event::LatePadding(messages) => return quirks::pad_late(to.client, id, messages, self.0),
             Event::Acked(request_id, outcome) => {
                 let (error, message) = outcome.err().map(error_fields).unzip();
-                AckResponse { consumer_id: id, error, message, request_id }.into()
+                AckResponse { consumer_id: id, error, message, request_id, ..Default::default() }.into()
             }
+            Event::AckHeld(request_id, transaction) => AckResponse {
+                consumer_id: id,
+                request_id,
+                txn_id_low: Some(transaction.number),
+                txn_id_high: Some(transaction.coordinator),
+                ..Default::default()
+            }
+            .into(),
             Event::ProducerAttached(request_id, attached) => producer_success(request_id, &attached).into(),
             Event::ProducerQueued(request_id) => {
                 ProducerSuccess { request_id, last_sequence_id: -1, ready: false, ..Default::default() }
@@ -179,6 +187,7 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
             Response::Refused(request_id, refusal) => {
                 Command::error(request_id, catalogue_error_code(refusal), refusal.to_string())
             }
+            Response::Coordinator(call, answer) => crate::transactions::response(call, answer),
             Response::WatchBegan { request_id, watcher_id, topics } => {
                 WatchTopicsSuccess { request_id, watcher_id, topics_hash: topics_hash(&topics), topics }
                     .into()
@@ -309,6 +318,9 @@ fn error_code(kind: RefusalKind) -> ServerError {
         RefusalKind::KeysUnavailable => ServerError::ConsumerAssign,
         RefusalKind::BacklogHoldsProducers => ServerError::ProducerBlockedByQuota,
         RefusalKind::BacklogFailsProducers => ServerError::ProducerFailedByQuota,
+        RefusalKind::Conflict => ServerError::TransactionConflict,
+        RefusalKind::EndedTransaction => ServerError::InvalidTransactionStatus,
+        RefusalKind::UnknownTransaction => ServerError::TransactionNotFound,
     }
 }
 

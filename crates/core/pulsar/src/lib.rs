@@ -20,6 +20,7 @@ mod server;
 mod sessions;
 #[cfg(test)]
 mod tests;
+mod transactions;
 mod urgency;
 
 pub use self::authorisation::{Authorisation, Judgement};

@@ -17,6 +17,7 @@ use topics::{
 use crate::events::schema_response;
 use crate::expected::Expected;
 use crate::quirks::{are_random_names, has_siblings, may_have_siblings, unmarked};
+use crate::transactions;
 
 /// What the protocol calls the type of a consumer that takes whatever schema the topic has.
 const AUTO_CONSUME: i32 = 21;
@@ -37,6 +38,8 @@ pub enum Parsed {
     Watch { request_id: u64, watcher_id: u64, selection: Selection },
     /// It ends such a request.
     Unwatch { request_id: u64, watcher_id: u64 },
+    /// It is for a coordinator of transactions.
+    Call(Box<lane::CoordinatorCall>),
     /// It answers a ping.
     Pong,
     /// It needs nothing of the lane, and this is its answer.
@@ -55,6 +58,11 @@ pub fn parse(client: ClientId, frame: Frame) -> Parsed {
         from(Attachment::Producer(send.producer_id), Request::Send(id, body))
     };
     match (frame.command, frame.body) {
+        (Command::Send(it), Some(body))
+            if let Some(id) = transactions::id_of(it.txn_id_high, it.txn_id_low) =>
+        {
+            send(it, it.check_options().map(|()| body.in_transaction(id)).map_err(not_allowed))
+        }
         (Command::Send(it), Some(body)) => send(it, it.check_options().map(|()| body).map_err(not_allowed)),
         (Command::Send(it) | Command::DamagedSend(it), _) => {
             send(it, Err(RefusalKind::Damaged.because("the message does not match its checksum")))
@@ -93,7 +101,11 @@ fn parse_rare(client: ClientId, command: Command) -> Result<Parsed, Box<Command>
             Parsed::Lookup { request_id: it.request_id, topic, is_search: it.authoritative }
         }
         Command::PartitionedMetadata(it) => {
-            let topic = topic(&it.topic, it.request_id, Expected::Partitions)?.path().into();
+            let topic = topic(&it.topic, it.request_id, Expected::Partitions)?;
+            if let Some(count) = topic.coordinators() {
+                return Err(transactions::count_of_coordinators(it.request_id, count).into());
+            }
+            let topic = topic.path().into();
             Parsed::Question(
                 it.request_id,
                 Question::Partitions { topic, may_create: it.auto_create() }.into(),
@@ -132,7 +144,9 @@ fn parse_rare(client: ClientId, command: Command) -> Result<Parsed, Box<Command>
         Command::Unsupported { kind, request_id: Some(request_id) } => {
             Parsed::Answered(refuse_unsupported(kind, request_id).into())
         }
-        _ => Parsed::Unexpected,
+        other => transactions::parse(client, other)
+            .transpose()?
+            .map_or(Parsed::Unexpected, |call| Parsed::Call(call.into())),
     })
 }
 
@@ -188,6 +202,7 @@ fn ack(ack: pulsar_wire::Ack) -> Ack {
         is_too_large: ack.reports_too_large(),
         request_id: ack.request_id,
         index: batch_index(&ack.ids),
+        transaction: ack.txn_id_low.map(|number| transactions::of_ack(&ack, number)),
         entries: ack.check_options().map_err(not_allowed).map(|()| entry_parts(ack.ids)),
     }
 }

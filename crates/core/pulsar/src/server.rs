@@ -91,7 +91,13 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
     fn on_frame(&mut self, client: ClientId, frame: Frame, now: Now, out: &mut Lent<impl Speaks<D>, D>) {
         let Some(session) = self.sessions.get_mut(client) else { return };
         if session.is_connected
-            && matches!(frame.command, Command::Producer(_) | Command::Subscribe(_) | Command::GetSchema(_))
+            && matches!(
+                frame.command,
+                Command::Producer(_)
+                    | Command::Subscribe(_)
+                    | Command::GetSchema(_)
+                    | Command::CoordinatorConnect(_)
+            )
         {
             out.lane.client_arrived();
         }
@@ -154,6 +160,7 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
                 lane.unwatch(client, watcher_id);
                 out.driver.send(client, &Success { request_id }.into(), None);
             }
+            Parsed::Call(call) => lane.call_coordinator(*call, wire),
             Parsed::Pong => lane.client_ponged(client, commands, wire),
             Parsed::Answered(answer) => out.driver.send(client, &answer, None),
             Parsed::Unexpected => {

@@ -1,6 +1,6 @@
 //! What pacing and admission need to know of Pulsar's commands.
 
-use pulsar_wire::{Command, Frame};
+use pulsar_wire::{AckResponse, Command, Frame};
 
 use lane::traffic::Work;
 
@@ -20,7 +20,7 @@ pub fn work_of(frame: &Frame) -> Work {
 /// Whether a command for a client may wait for others to share its packet.
 #[inline]
 pub fn may_gather(command: &Command) -> bool {
-    matches!(command, Command::Message(_) | Command::AckResponse(_))
+    matches!(command, Command::Message(_) | Command::AckResponse(AckResponse { txn_id_low: None, .. }))
 }
 
 #[cfg(test)]

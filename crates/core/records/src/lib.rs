@@ -37,5 +37,5 @@ pub use policies::{AutoCreation, Notes, Policies, Settings, Tenant, bytes_of};
 pub use retention::{BacklogPolicy, LIMITS_LEASE, LIMITS_LEASE_AT_MOST, LimitKinds, Retention};
 pub use schema::{Compatibility, Schema, SchemaVersion};
 pub use topic_name::{
-    DEFAULT_NAMESPACE, PARTITION_INFIX, TopicName, TopicNameError, TopicPath, namespace_of,
+    COORDINATORS, DEFAULT_NAMESPACE, PARTITION_INFIX, TopicName, TopicNameError, TopicPath, namespace_of,
 };

@@ -18,6 +18,10 @@ pub const DEFAULT_NAMESPACE: &str = "public/default";
 /// What stands between a topic's name and the index of its partition.
 pub const PARTITION_INFIX: &str = "-partition-";
 const MAX_LENGTH: usize = 1024;
+/// Clients look for a coordinator of transactions at each partition of this topic.
+const COORDINATORS_TOPIC: &str = "persistent://pulsar/system/transaction_coordinator_assign";
+/// How many coordinators of transactions a cluster has.
+pub const COORDINATORS: u64 = 16;
 
 /// A topic's name as `tenant/namespace/topic`.
 pub type TopicPath = SmolStr;
@@ -152,6 +156,23 @@ impl TopicName {
     pub fn parent(&self) -> Option<Self> {
         self.partition_index()?;
         Self::parse(self.0.rsplit_once(PARTITION_INFIX)?.0).ok()
+    }
+
+    /// The topic that stands for the coordinator of transactions with this index. Its shard keeps that one's state.
+    pub fn of_coordinator(index: u64) -> Option<Self> {
+        (index < COORDINATORS).then(|| Self(format!("{COORDINATORS_TOPIC}{PARTITION_INFIX}{index}").into()))
+    }
+
+    /// Whether it is such a topic, or their parent. The catalogue lists none of them.
+    pub fn is_of_coordinators(&self) -> bool {
+        self.0.starts_with(COORDINATORS_TOPIC)
+            && self.parent().as_ref().unwrap_or(self).as_str() == COORDINATORS_TOPIC
+    }
+
+    /// How many partitions it has, if it [is of the coordinators](Self::is_of_coordinators).
+    pub fn coordinators(&self) -> Option<u32> {
+        self.is_of_coordinators()
+            .then(|| if self.partition_index().is_none() { COORDINATORS as u32 } else { 0 })
     }
 
     fn split(&self) -> (&str, &str) {

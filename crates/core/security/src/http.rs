@@ -65,6 +65,13 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
             (topic.namespace() == format!("{tenant}/{namespace}")).then(|| topic.path().into_owned())
         };
         // Some libraries mean a space by a plus sign, so the right must hold for both readings.
+        let finds_coordinator = |topic: TopicName| topic.is_of_coordinators() && rights == USE;
+        // Any token may find the coordinators of transactions.
+        if TopicName::parse(&format!("{}://{tenant}/{namespace}/{}", segments[at - 3], segments[at]))
+            .is_ok_and(finds_coordinator)
+        {
+            return Need::Any(Vec::new(), rights);
+        }
         match [segments[at], &as_forms[at]].map(scope) {
             [Some(one), Some(other)] => {
                 Need::Any(if one == other { vec![one] } else { vec![one, other] }, rights)

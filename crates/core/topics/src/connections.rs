@@ -152,7 +152,8 @@ impl Connections {
         self.by_client.get(&client).map(|connection| connection.version.clone()).unwrap_or_default()
     }
 
-    pub(crate) fn subject(&self, client: ClientId) -> SmolStr {
+    /// The subject of a client's token, which is empty if it has none.
+    pub fn subject(&self, client: ClientId) -> SmolStr {
         self.by_client.get(&client).map(|connection| connection.client.subject.clone()).unwrap_or_default()
     }
 }

@@ -11,9 +11,10 @@
 //!
 //! - `topics.rs` is the way in, and only routes.
 //! - `operations/` has one file for each thing that can happen. Begin with `publish/`.
-//! - `shard.rs` holds the parts of one shard that an operation works with: `agenda.rs` and those below.
+//! - `shard.rs` holds the parts of one shard that an operation works with: `agenda.rs`, `participant.rs` and those below.
 //! - `state/` writes and loads the state ledger.
 //! - `topic/` is one topic, with its producers, its subscriptions and the rules of its retention.
+//! - `coordinator/` decides transactions, and `withheld.rs` knows which entries they keep from consumers.
 //! - `backlog/` weighs what a subscription has not acked.
 //! - `subscription/` is one subscription, with its consumers, its dispatcher and its seek.
 //! - `log/` is what waits for the log.
@@ -30,6 +31,7 @@ mod agenda;
 mod api;
 mod backlog;
 mod connections;
+mod coordinator;
 mod cursor;
 mod deduplication;
 mod entries;
@@ -39,6 +41,7 @@ mod golden;
 mod ledger_list;
 mod log;
 mod operations;
+mod participant;
 mod places;
 mod prefetch;
 mod quirks;
@@ -50,12 +53,14 @@ pub mod stored;
 mod subscription;
 mod topic;
 mod topics;
+mod withheld;
 
 pub use self::api::{
     Access, Ack, Address, Attach, Attachment, BatchIndex, ClientId, ConsumerOptions, ConsumerStats, Counting,
-    Delivery, DropReason, Drops, EntryPart, Event, Events, Habits, Handle, Labels, LastId, Mark, MessageId,
-    NAME_BYTES_MAX, ProducerAttached, ProducerOptions, Rate, Redeliver, Refusal, RefusalKind, Request, Role,
-    SeekTarget, SendId, StartAt, SubscriptionKind, Weight, admin, census,
+    Delivery, DropReason, Drops, EntryPart, Event, Events, Habits, Handle, InTransaction, Labels, LastId,
+    Mark, MessageId, NAME_BYTES_MAX, ProducerAttached, ProducerOptions, Rate, Redeliver, Refusal,
+    RefusalKind, Request, Role, SeekTarget, SendId, StartAt, SubscriptionKind, Weight, admin, census,
+    transactions,
 };
 pub use self::connections::Connections;
 pub use self::entries::{is_stand_in, position_of};

@@ -77,6 +77,10 @@ pub struct TopicTuning {
     pub retention_interval_millis: u64,
     /// A shard rolls this often, beyond the first few times, in order to delete less than a megabyte.
     pub small_roll_seconds: u64,
+    /// How many transactions' numbers a coordinator reserves with one write.
+    pub transaction_block: u64,
+    /// For how long it remembers how a transaction has ended.
+    pub transaction_memory_seconds: u64,
     /// The limits on what clients can make the lane keep.
     pub budgets: BudgetTuning,
 }
@@ -89,6 +93,8 @@ impl Default for TopicTuning {
             read_bytes: 256 << 10,
             backlog_bytes_per_second: 100_000_000,
             ack_delay_millis: 80,
+            transaction_block: 1 << 16,
+            transaction_memory_seconds: 6 * 3600,
             unacked_entries_max: 50_000,
             parked_entries_max: 10_000,
             delayed_entries_max: 1_000_000,

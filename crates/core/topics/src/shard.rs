@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use budget::Charge;
+use ledger::log::Log;
 use ledger::meta::LimitsVersion;
 use ledger::{LedgerId, ShardId, Time};
 
 use crate::agenda::Agenda;
 use crate::api::Address;
 use crate::log::{HeldReceipts, Pending, Reads, WaitingCharges};
+use crate::participant::Participant;
 use crate::settings::TopicTuning;
 use crate::shared::Roster;
 use crate::state::Writer;
@@ -37,6 +39,8 @@ pub struct Shard {
     pub reads: Reads,
     /// Which of its topics need attention, and when.
     pub agenda: Agenda,
+    /// Its part in transactions, once it has had any.
+    pub participant: Option<Box<Participant>>,
     /// Publishes and deliveries since the balancer last asked.
     pub load: u64,
     /// Whether another broker is about to take it, by a planned move.
@@ -82,6 +86,7 @@ impl Shard {
             held_receipts: BTreeMap::new(),
             reads: Reads::default(),
             agenda: Agenda::default(),
+            participant: None,
             load: 0,
             changes: Changes::default(),
             is_moving: false,
@@ -95,6 +100,16 @@ impl Shard {
     /// How many actions wait for the log, other than publishes.
     pub fn waiting_requests(&self) -> usize {
         self.pending.requests() + self.writer.waiting()
+    }
+
+    /// Whether so many wait that no other shard may add to them.
+    pub fn is_swamped(&self) -> bool {
+        self.waiting_requests() > 1 << 16
+    }
+
+    /// Its part in transactions, which begins now if it has had none.
+    pub fn participant(&mut self, log: &impl Log) -> &mut Participant {
+        self.participant.get_or_insert_with(|| Box::new(Participant::new(log.open_generation())))
     }
 
     /// Keeps a charge until every request that waits now has been answered.

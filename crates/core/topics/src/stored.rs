@@ -7,6 +7,7 @@ mod backlog;
 mod entries;
 mod quirks;
 mod subscription_id;
+mod transactions;
 
 use std::ops::Range;
 
@@ -21,6 +22,7 @@ pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
 pub use self::quirks::{PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
+pub use self::transactions::{CoordinatorRecord, SavedHold, SavedSet, TransactionRecord};
 use crate::api::Counting;
 pub use crate::api::Host;
 use crate::expected_clients::Clients;
@@ -114,6 +116,8 @@ pub enum Record {
     Backlog(BacklogRecord),
     /// Where the topic's entries are, and when they were stored.
     Entries(EntriesRecord),
+    /// What transactions keep.
+    Transaction(TransactionRecord),
 }
 
 /// A chunked message that lacks its last chunk.

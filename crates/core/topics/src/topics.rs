@@ -6,6 +6,7 @@ use message::Body;
 use records::TopicName;
 
 use crate::api::admin::{self, RequestId, TopicReport};
+use crate::api::transactions::Note;
 use crate::api::{Address, Attach, ClientId, Events, Handle, Request, SendId};
 use crate::log::Action;
 use crate::operations::housekeeping::Housekeeper;
@@ -14,8 +15,8 @@ use crate::operations::prefetch::{self, Errand};
 use crate::operations::requests::Sequel;
 use crate::operations::takeover::Phase;
 use crate::operations::{
-    attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, handover, invariants, log_events,
-    operator, permits, publish, relayed_requests, report, requests, retention,
+    attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, handover, invariants, letters,
+    log_events, operator, permits, publish, relayed_requests, report, requests, retention,
 };
 use crate::prefetch::{Pass, prefetch};
 use crate::quirks::SendDigest;
@@ -90,6 +91,9 @@ impl Topics {
         if shard.agenda.take_due_retry(cx.now.time) {
             attach::retry_standbys(shard, cx);
         }
+        if shard.participant.as_ref().is_some_and(|participant| participant.tick_at <= cx.now.time) {
+            letters::tick(shard, cx);
+        }
         shard.agenda.ring_alarms(cx.now.time);
         dispatch::deliver(shard, cx);
         if shard.agenda.is_sweep_due(cx.now.time) {
@@ -119,7 +123,13 @@ impl Topics {
         if !self.is_ready() {
             return self.phase.deadline();
         }
-        self.shard.agenda.deadline().min(self.shard.writer.deadline()).min(self.housekeeper.deadline())
+        let tick = self.shard.participant.as_ref().map_or(Time::NEVER, |participant| participant.tick_at);
+        self.shard
+            .agenda
+            .deadline()
+            .min(tick)
+            .min(self.shard.writer.deadline())
+            .min(self.housekeeper.deadline())
     }
 
     /// Says whether another broker is about to take the shard. Meanwhile some consumers are sent nothing, so that their
@@ -233,6 +243,11 @@ impl Topics {
         permits::client_drained(&mut self.shard, client, cx);
     }
 
+    /// Takes what another shard or lane says about a transaction. The shard must be ready.
+    pub fn on_note(&mut self, note: Note, cx: &mut Context<impl Log, impl Events>) {
+        letters::on_note(self.ready(), note, cx);
+    }
+
     /// Carries out an operator's request, whose outcome appears in [`Shared::outcomes`]. The shard must be ready.
     pub fn administer(
         &mut self,
@@ -308,6 +323,12 @@ impl Topics {
     /// The topic as an operator sees it, if it exists.
     pub fn inspect(&self, topic: &TopicName, shared: &Shared) -> Option<TopicReport> {
         self.shard.table.find(topic).map(|ledger| report::report(&self.shard, ledger, shared))
+    }
+
+    /// For how long each transaction that has entries or acks here has been undecided, as far as this owner knows.
+    pub fn undecided_for(&self, now: Time) -> impl Iterator<Item = std::time::Duration> {
+        let shares = self.shard.participant.iter().flat_map(|participant| participant.shares.values());
+        shares.filter(|share| !share.ledgers.is_empty()).map(move |share| now - share.since.time)
     }
 
     /// Publishes and deliveries since the last call.

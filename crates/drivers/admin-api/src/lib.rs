@@ -30,6 +30,7 @@ mod stats;
 mod subscriptions;
 mod surroundings;
 mod topics;
+mod transactions;
 
 use std::sync::Arc;
 
@@ -60,6 +61,7 @@ fn routes() -> Routes {
         peek::routes(),
         decoded::routes(),
         schemas::routes(),
+        transactions::routes(),
     ];
     parts.into_iter().fold(Routes::new(), Routes::merge)
 }

@@ -72,6 +72,7 @@ impl Api {
                     | Outcome::Mark(_)
                     | Outcome::Changed
                     | Outcome::ClientsAwaited
+                    | Outcome::Transactions(_)
                     | Outcome::Interrupted => return outcome,
                 }
             }
@@ -179,6 +180,7 @@ pub fn is_harmless_twice(verb: &Verb) -> bool {
             | Verb::HoldsLookup(_)
             | Verb::CheckUnused(_)
             | Verb::Bookmark(_)
+            | Verb::Transactions(_)
             | Verb::Relay { request: Relayed::LastId | Relayed::Queued(_), .. }
     )
 }

@@ -76,6 +76,7 @@ pub async fn read(api: &Api, names: &Names, verb: Verb) -> Result<(MessageId, Bo
         | Outcome::SubscriptionExists
         | Outcome::Refused(_)
         | Outcome::NotNow
+        | Outcome::Transactions(_)
         | Outcome::Interrupted => Err(Failure::missing(format!("{} has no such message", names.topic))),
     }
 }

@@ -170,6 +170,9 @@ async fn partitions(api: Api, names: Names, Query(Creation { may_create }): Quer
         let reason = "`checkAllowAutoCreation` may create a topic, so it is not taken from a web browser";
         return Err(Failure::new(StatusCode::FORBIDDEN, reason));
     }
+    if let Some(count) = names.topic.coordinators() {
+        return Ok(Json(json!({ "partitions": count })));
+    }
     Ok(Json(json!({ "partitions": topics::partitions(&api.store, &names.topic.path(), may_create).await? })))
 }
 

@@ -154,7 +154,7 @@ async fn start(
         };
         lane.spawn(
             config,
-            me.clone(),
+            (me.clone(), handles.to_vec()),
             client.settings(),
             Arc::clone(&connections),
             metadata,
@@ -233,7 +233,7 @@ impl IdleLane {
     fn spawn(
         self,
         config: &Config,
-        me: Owner,
+        (me, siblings): (Owner, Vec<LaneHandle>),
         settings: ClusterSettings,
         connections: Connections,
         metadata: Metadata,
@@ -245,7 +245,7 @@ impl IdleLane {
             LaneConfig { me, lane: index, settings, tuning, seed: rand::random(), secret: rand::random() };
         let clock = Clock::start();
         let traffic = Traffic::new(&limits, config.pacing(), protocols::FRAME_BYTES_MAX, clock.time());
-        let wiring = Wiring::new(limits, traffic, metadata, connections, handle, clock);
+        let wiring = Wiring::new(limits, traffic, metadata, connections, (handle, siblings), clock);
         thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
             let _span = tracing::info_span!("lane", index).entered();
             let server = protocols::server(lane, clock.now());

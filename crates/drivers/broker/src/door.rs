@@ -115,11 +115,12 @@ impl DoorLoop {
 
     /// Reads a caller's first command, once it is whole, and sends the caller on its way.
     fn greet(&mut self, id: ConnectionId) {
-        let mut greeting = None;
+        let (mut greeting, mut mail) = (None, None);
         self.network.read(id, |network, bytes| {
             match pulsar_wire::decode_request(bytes, DEFAULT_MAX_FRAME) {
                 Ok(None) => return 0,
                 Ok(Some((frame, length))) => greeting = Some((frame.command, bytes[length..].to_vec())),
+                Err(_) if crate::neighbours::is_neighbour(network, id, bytes) => mail = Some(bytes.to_vec()),
                 Err(error) => {
                     let refusal = pulsar::not_allowed(&error.to_string());
                     network.write(id, |output| pulsar_wire::encode(&refusal, None, output));
@@ -128,6 +129,10 @@ impl DoorLoop {
             }
             bytes.len()
         });
+        // The door has the first lane's own port.
+        if let Some(mail) = mail {
+            return self.network.hand_over(id, mail, &self.lanes[0]);
+        }
         let Some(((mut first, rest), peer)) = greeting.zip(self.network.peer(id)) else { return };
         let keys = transport::credentials::installed().map(|credentials| credentials.token_keys());
         let share_of =

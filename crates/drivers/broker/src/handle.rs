@@ -23,6 +23,8 @@ pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 const HUNG_AFTER: Duration = Duration::from_secs(3);
 
+const MAILBOX_MAX: usize = 1024;
+
 #[derive(Clone, Debug, Default)]
 pub struct Report {
     pub lane: LaneStats,
@@ -60,6 +62,8 @@ pub struct LaneHandle(Arc<Shared>);
 
 struct Shared {
     inbox: SyncSender<Batch>,
+    /// What the broker's other lanes have written.
+    mailbox: Mutex<Vec<lane::Mail>>,
     waker: Arc<Waker>,
     report: Mutex<(Instant, Report)>,
     askers: Mutex<BTreeMap<RequestId, oneshot::Sender<Outcome>>>,
@@ -77,6 +81,7 @@ impl LaneHandle {
                 waker,
                 report,
                 askers: Mutex::default(),
+                mailbox: Mutex::default(),
                 timelines,
                 binding: Binding::default(),
             })),
@@ -95,6 +100,23 @@ impl LaneHandle {
             // The lane has ended, and has told the control thread why.
             Err(TrySendError::Disconnected(_)) => {}
         }
+    }
+
+    /// Passes on another lane's mail, unless too much is unread. Its senders then ask again.
+    pub fn offer(&self, mail: lane::Mail) {
+        let mut mailbox = self.0.mailbox.lock().expect("a panic ends the process");
+        let unread = mailbox.len();
+        if unread < MAILBOX_MAX {
+            mailbox.push(mail);
+        }
+        drop(mailbox);
+        if unread == 0 {
+            self.0.waker.wake().expect("a waker stays usable");
+        }
+    }
+
+    pub fn take_mail(&self) -> Vec<lane::Mail> {
+        std::mem::take(&mut self.0.mailbox.lock().expect("a panic ends the process"))
     }
 
     /// Passes on an operator's request, unless too many are unanswered: then `asker` is dropped.

@@ -16,6 +16,7 @@ mod grants;
 mod handle;
 mod memory;
 mod metrics;
+mod neighbours;
 mod operator;
 mod ports;
 mod protocols;

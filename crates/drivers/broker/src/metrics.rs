@@ -28,6 +28,10 @@ const COUNTERS: &[Row<u64>] = &[
     ("flat_acks",             "Acks that took the flat path",              |r| r.lane.topics.flat_acks),
     ("state_bytes",           "Bytes written to state ledgers",            |r| r.lane.topics.state_bytes),
     ("snapshots",             "Snapshots written to state ledgers",        |r| r.lane.topics.snapshots),
+    ("transactions_committed", "Transactions committed",                   |r| r.lane.topics.transactions_committed),
+    ("transactions_aborted",  "Transactions aborted",                      |r| r.lane.topics.transactions_aborted),
+    ("transactions_timed_out", "Those of them whose time was up",          |r| r.lane.topics.transactions_timed_out),
+    ("transaction_conflicts", "Acks of what was acked or held, in transactions", |r| r.lane.topics.transaction_conflicts),
     ("takeovers",             "Shards claimed and opened",                 |r| r.lane.counters.takeovers),
     ("takeover_microseconds", "Time from claim to serving",                |r| r.lane.counters.takeover_time.as_micros() as u64),
     ("shards_lost",           "Shards that another broker claimed",        |r| r.lane.counters.shards_lost),
@@ -51,6 +55,7 @@ const GAUGES: &[Row<usize>] = &[
     ("shards_forked",     "Those of them whose history etcd has lost",   |r| r.lane.forked_shards),
     ("limits_unconfirmed", "Retentions that a restore has suspended",    |r| r.lane.unconfirmed_limits),
     ("topics",            "Topics of the shards served",                 |r| r.lane.topics.topics),
+    ("undecided_transactions", "Transactions that hold messages here, counted in each shard", |r| r.lane.undecided_transactions),
     ("producers",         "Attached producers",                          |r| r.lane.topics.producers),
     ("consumers",         "Attached consumers and readers",              |r| r.lane.topics.consumers),
     ("clients",           "Clients' connections",                        |r| r.lane.clients),
@@ -73,6 +78,12 @@ pub fn export(reports: &[Report], metrics: &mut Metrics) {
     for (name, help, value) in GAUGES {
         metrics.gauge(&format!("broker_{name}"), help, reports.iter().map(value).sum::<usize>() as u64);
     }
+    let longest = reports.iter().map(|report| report.lane.longest_undecided.as_secs()).max().unwrap_or(0);
+    metrics.gauge(
+        "broker_undecided_transaction_seconds",
+        "For how long the oldest transaction has held messages",
+        longest,
+    );
     let absent = Family::<[(&str, String); 1], Gauge>::default();
     // A family without a series would vanish from the page.
     absent.get_or_create(&[("node", String::new())]).set(0);

@@ -31,6 +31,10 @@ pub enum Peer {
     /// A client that does not read its replies. It is not read either, until it does.
     BlockedClient,
     Storage(LinkId),
+    /// Another lane, to which this one writes.
+    ToNeighbour(LinkId),
+    /// One that writes to this.
+    FromNeighbour,
 }
 
 /// A lane's two ways to the metadata store: for the broker's own requests, and for its clients' questions.
@@ -60,6 +64,8 @@ pub struct Wiring {
     closings: VecDeque<Closing>,
     pub stats: SocketStats,
     pub lane: LaneHandle,
+    /// All of the broker's lanes, by index.
+    pub siblings: Vec<LaneHandle>,
     pub metadata: Metadata,
     connections: Connections,
 }
@@ -70,7 +76,7 @@ impl Wiring {
         traffic: Traffic,
         metadata: Metadata,
         connections: Connections,
-        lane: LaneHandle,
+        (lane, siblings): (LaneHandle, Vec<LaneHandle>),
         clock: Clock,
     ) -> Self {
         Self {
@@ -83,6 +89,7 @@ impl Wiring {
             closings: VecDeque::new(),
             stats: SocketStats::default(),
             lane,
+            siblings,
             metadata,
             connections,
         }

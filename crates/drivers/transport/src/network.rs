@@ -212,6 +212,14 @@ impl<T> Network<T> {
         }
     }
 
+    /// Whether the peer has shown a node's certificate.
+    pub fn peer_is_node(&self, id: ConnectionId) -> bool {
+        self.connections
+            .get(id)
+            .and_then(|connection| connection.socket.as_ref())
+            .is_some_and(Socket::peer_is_node)
+    }
+
     pub fn peer(&self, id: ConnectionId) -> Option<SocketAddr> {
         self.connections.get(id)?.socket.as_ref()?.peer().ok()
     }

@@ -103,8 +103,11 @@ impl Broker {
         self.record = None;
         self.is_aside = false;
         for thread in self.threads.drain(..) {
-            let Wiring { clients, links, .. } = &thread.wiring;
-            env.abandon(clients.keys().chain(links.values()).copied().chain(thread.watch), silently);
+            let Wiring { clients, links, neighbours, .. } = &thread.wiring;
+            env.abandon(
+                clients.keys().chain(links.values()).chain(neighbours).copied().chain(thread.watch),
+                silently,
+            );
             for socket in thread.unread_sockets() {
                 env.agenda.at(env.now(), Event::Arrive(socket));
             }
@@ -252,7 +255,9 @@ impl Broker {
         for shard in thread.server.lane.lost_shards() {
             thread.wiring.process.seats.borrow_mut().forget(shard);
         }
-        // Simulated brokers cannot call each other.
+        let passed: Vec<_> =
+            thread.server.lane.posts().filter_map(|post| thread.wiring.post(env, post)).collect();
+        // Simulated brokers have no admin API on which to call each other.
         let relays: Vec<_> = thread.server.lane.relays().map(|(id, _)| id).collect();
         let deadline = if relays.is_empty() { deadline } else { now.time };
         for id in relays {
@@ -279,5 +284,11 @@ impl Broker {
         // A deadline that has already passed would spin a real driver too, but there time goes on.
         let deadline = self.clock.when(deadline).max(env.now() + Duration::from_micros(20));
         thread.alarm.set(&mut env.agenda, deadline, Event::Wake(thread.wiring.address));
+        for (lane, mail) in passed {
+            let (sibling, soon) =
+                (&mut self.threads[usize::from(lane)], env.now() + Duration::from_micros(50));
+            sibling.handle(env, now, Input::Cluster(lane::Input::Mail(mail)));
+            sibling.alarm.set(&mut env.agenda, soon, Event::Wake(sibling.wiring.address));
+        }
     }
 }

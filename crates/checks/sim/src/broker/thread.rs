@@ -173,6 +173,13 @@ impl Thread {
                 Input::Client(client, frame)
             }
             (Packet::Reply(reply), Some(link)) => Input::Cluster(lane::Input::Storage(link, reply)),
+            (Packet::Mail(mail), _) => {
+                if self.wiring.forget(socket) {
+                    self.wiring.neighbours.insert(socket);
+                    self.handle(env, now, Input::ClientClosed(client));
+                }
+                Input::Cluster(lane::Input::Mail(mail))
+            }
             (Packet::Changes(mut changes), _) => {
                 let brokers = changes.iter().filter_map(|change| match change {
                     Change::Broker(name, record) => Some((name.clone(), record.is_some())),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use budget::{Gather, Gathering};
 use lane::traffic::Traffic;
 use lane::turn::{Closing, Driver};
-use lane::{ClientId, LinkId, Peers};
+use lane::{ClientId, LinkId, Mail, Peers, Post};
 use ledger::meta::{MetaId, MetaRequest};
 use ledger::protocol::Request;
 use ledger::{Incarnation, Time};
@@ -37,6 +37,8 @@ pub struct Wiring {
     /// When the next of them are due, as of the last turn's end.
     pub gathered_until: Time,
     pub links: BTreeMap<LinkId, Socket>,
+    /// The links on which other lanes write to this one.
+    pub neighbours: BTreeSet<Socket>,
     /// Sockets whose next frame is a publish that the lane has no room for.
     pub throttled: BTreeSet<Socket>,
     /// Sockets to read in the next turn. The network will not announce them again.
@@ -85,6 +87,7 @@ impl Wiring {
             gathering: VecDeque::new(),
             gathered_until: Time::NEVER,
             links: BTreeMap::new(),
+            neighbours: BTreeSet::new(),
             throttled: BTreeSet::new(),
             readable: Vec::new(),
             worked: Duration::ZERO,
@@ -100,6 +103,19 @@ impl Wiring {
         self.congested.remove(&client);
         self.traffic.close(client_of(client));
         self.clients.remove(&client).is_some()
+    }
+
+    /// Gives back the mail for another lane of the same broker.
+    pub fn post(&mut self, env: &mut Env, post: Post) -> Option<(u16, Mail)> {
+        match post {
+            Post::Open(link, to) => {
+                _ = self.links.insert(link, env.connect(self.address.host, Address::parse(&to)))
+            }
+            Post::Send(link, mail) => env.send(*self.links.get(&link)?, Packet::Mail(mail)),
+            Post::Close(link) => env.close(self.links.remove(&link)?),
+            Post::Pass(lane, mail) => return Some((lane, mail)),
+        }
+        None
     }
 
     /// The congested clients that have now read everything.

@@ -18,6 +18,9 @@ pub(super) struct Line {
 
 impl Checker {
     pub fn on_answer(&mut self, broker: Incarnation, socket: Socket, command: &Command, body: Option<&Body>) {
+        if self.ignored.contains(&socket) {
+            return;
+        }
         self.step();
         if let (Command::Message(message), Some(body)) = (command, body)
             && message.message_id == MessageId::NONE

@@ -128,6 +128,8 @@ pub struct Checker {
     pub unheeded: BTreeSet<ShardId>,
     /// The brokers that were started on a copy of the metadata store.
     rehearsers: Vec<Incarnation>,
+    /// The connections of the billing service, which has an audit of its own.
+    ignored: BTreeSet<Socket>,
 }
 
 impl Checker {
@@ -164,6 +166,7 @@ impl Checker {
             forgiven: BTreeSet::new(),
             unheeded: BTreeSet::new(),
             rehearsers: Vec::new(),
+            ignored: BTreeSet::new(),
             retention: scenario.retention.filter(|retention| retention.backlog_policy == BacklogPolicy::Skip),
         }
     }
@@ -171,6 +174,10 @@ impl Checker {
     fn step(&mut self) -> Step {
         self.now += 1;
         self.now
+    }
+
+    pub fn ignore(&mut self, socket: Socket) {
+        self.ignored.insert(socket);
     }
 
     pub fn on_time(&mut self, wall_millis: u64) {
@@ -216,6 +223,9 @@ impl Checker {
             return;
         }
         for entry in append.entries.iter().filter(|entry| entry.ledger != LedgerId::STATE) {
+            if crate::billing::is_billing(&entry.payload.bytes) {
+                continue;
+            }
             let chain = (append.shard, entry.ledger);
             let Some(Label { topic: index, .. }) = Label::of(&entry.payload.bytes) else {
                 violated!(RightAnswer, "{:?} is written, but no producer sent it", entry.payload)

@@ -13,6 +13,9 @@ use crate::network::Socket;
 
 impl Checker {
     pub fn on_request(&mut self, socket: Socket, frame: &Frame) {
+        if self.ignored.contains(&socket) {
+            return;
+        }
         let now = self.step();
         if let Command::Ack(ack) = &frame.command
             && let Some(attachment) = self.attachments.get(&(socket, ack.consumer_id))

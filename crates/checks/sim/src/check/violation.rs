@@ -23,6 +23,8 @@ pub enum Promise {
     RightAnswer,
     #[strum(to_string = "promise 8, the cluster outlives any one rack")]
     Racks,
+    #[strum(to_string = "promise 9, a transaction takes effect whole or not at all")]
+    Transactions,
     #[strum(to_string = "progress after healing")]
     Progress,
     #[strum(to_string = "no node panics or stops unasked")]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledger::Time;
 use pulsar_wire::{Command, Connect, Frame, PROTOCOL_VERSION};
 
-use super::{Kind, Temper};
+use super::kind::Kind;
 use crate::env::Env;
 use crate::host::{Address, Host};
 use crate::network::{Packet, Socket};
@@ -44,7 +44,7 @@ pub fn request_of(command: &Command) -> Option<u64> {
 }
 
 impl Links {
-    pub fn new(host: Host, Temper { keep_alive, kind, .. }: Temper) -> Self {
+    pub fn new(host: Host, keep_alive: Duration, kind: Kind) -> Self {
         Self { host, keep_alive, kind, links: Vec::new(), requests: kind.first_request_id() / HANDLERS_MAX }
     }
 
@@ -128,15 +128,7 @@ mod tests {
     /// See `journal/bugs/the-simulated-java-counted-from-zero.md`.
     #[test]
     fn only_javas_request_ids_begin_high_and_all_end_in_their_handler() {
-        let first = |kind| {
-            let temper = Temper {
-                kind,
-                tick_millis: 1,
-                keep_alive: Duration::ZERO,
-                operation_timeout: Duration::ZERO,
-            };
-            Links::new(Host::Client(0), temper).request_id(7)
-        };
+        let first = |kind| Links::new(Host::Client(0), Duration::ZERO, kind).request_id(7);
         assert!((1 << 48..1 << 62).contains(&first(Kind::Java)));
         assert_eq!(first(Kind::Java) % HANDLERS_MAX, 7);
         assert_eq!(first(Kind::Go), HANDLERS_MAX + 7);

@@ -13,7 +13,7 @@ use pulsar_wire::{CloseConsumer, CloseProducer, Command, Lookup, LookupOutcome, 
 
 pub use self::consumer::{Consumer, ConsumerPlan, Habits};
 pub use self::kind::Kind;
-use self::links::Links;
+pub use self::links::{Links, request_of};
 pub use self::producer::{Numbering, Producer, ProducerPlan};
 use crate::dice::Dice;
 use crate::env::{Env, Event};
@@ -123,7 +123,14 @@ impl Client {
     ) -> Self {
         let host = Host::Client(number);
         env.soon(&mut dice, 100_000, Event::Wake(Address { host, port: 0 }));
-        Self { host, dice, temper, service_url, links: Links::new(host, temper), handlers: Vec::new() }
+        Self {
+            host,
+            dice,
+            temper,
+            service_url,
+            links: Links::new(host, temper.keep_alive, temper.kind),
+            handlers: Vec::new(),
+        }
     }
 
     pub fn add(&mut self, id: u64, topic: String, role: Role, from: Time) {

@@ -6,6 +6,7 @@
 
 mod admin;
 mod clients;
+mod letters;
 mod stats;
 
 use std::time::Duration;
@@ -18,11 +19,13 @@ use ledger::{NodeName, Now, ShardId, Time};
 use records::Change;
 use rustc_hash::FxHashMap;
 use topics::admin::{Request, RequestId, Verb};
+use topics::transactions::LaneId;
 use topics::{ClientId, Errand, RelayedRequests};
 
 pub use self::stats::LaneStats;
 use crate::attaching::Attaching;
 use crate::balancer::Balancer;
+use crate::calls::Calls;
 use crate::catalogue::Catalogue;
 use crate::clock::AwakeClock;
 use crate::cluster::Cluster;
@@ -31,6 +34,7 @@ use crate::failover::{Failover, Reason};
 use crate::lease_renewal::LimitsCheck;
 use crate::links::Links;
 use crate::lookups::{Doors, Lookups};
+use crate::neighbours::Neighbours;
 use crate::port::{Input, Peers, Protocol};
 use crate::pulse::Pulse;
 use crate::relayed_requests;
@@ -49,6 +53,8 @@ pub struct Lane {
     cluster: Cluster,
     shards: Shards,
     links: Links,
+    neighbours: Neighbours,
+    calls: Calls,
     failover: Failover,
     balancer: Balancer,
     unreadable: UnreadableShards,
@@ -82,6 +88,11 @@ impl Lane {
             cluster: Cluster::new(&config, now),
             shards,
             links: Links::new(settings.id),
+            neighbours: Neighbours::new(
+                settings.id,
+                LaneId { broker: config.me.incarnation, lane: config.lane },
+            ),
+            calls: Calls::default(),
             failover: Failover::new(tuning.timeouts, settings.replication),
             balancer: Balancer::new(now),
             unreadable: UnreadableShards::default(),
@@ -116,6 +127,8 @@ impl Lane {
                 }
             }
             Input::LinkProgressed(link) => self.links.progressed(link, self.cluster.env.now.time),
+            Input::Mail(mail) => self.on_mail(mail, out),
+            Input::LinkClosed(link) if self.neighbours.closed(link) => {}
             Input::LinkClosed(link) => self.links.closed(link, &mut self.cluster.env),
             Input::Meta(id, reply) => self.on_meta(id, reply, out),
             Input::Catalogue(id, answer) => {
@@ -188,6 +201,7 @@ impl Lane {
         }
         loop {
             relayed_requests::run(&mut self.shards, &self.cluster, &mut self.relays, out);
+            self.sort_letters(out);
             if self.shards.table.touched().is_empty() && self.shards.shared.hang_up.is_empty() {
                 break;
             }
@@ -204,6 +218,7 @@ impl Lane {
         self.cluster.env.flush_streams();
         self.shards.room.follow_windows(&mut self.cluster.env);
         self.links.flush(&mut self.cluster.env, out.peers());
+        self.neighbours.flush(&self.cluster);
         self.limits.ask(&mut self.shards, &mut self.cluster);
         for (id, waiter, request) in self.cluster.env.meta_requests.drain(..) {
             self.meta_waiters.insert(id, (waiter, now));
@@ -362,6 +377,8 @@ impl Lane {
         self.review_moves(out);
         self.put_off_moves();
         self.shards.shared.tick(now);
+        self.neighbours.tick(now);
+        self.calls.tick(self.neighbours.me, now, &mut self.shards.shared.letters, out);
 
         // A lane that has met a shard which it cannot read would most likely only stall the next one too.
         let takes_moves = self.unreadable.first().is_none();

@@ -57,6 +57,10 @@ pub struct LaneStats {
     pub crossings: Crossings,
     /// Its topics' traffic and memory.
     pub topics: TopicStats,
+    /// The transactions that have entries or acks here, counted once in each shard.
+    pub undecided_transactions: usize,
+    /// For how long the oldest of them has.
+    pub longest_undecided: Duration,
     /// What clients have made it keep.
     pub budgets: BudgetStats,
     /// How long its publishes have taken.
@@ -81,6 +85,13 @@ impl Lane {
         let env = &self.cluster.env;
         let names = env.nodes.iter().map(|(name, _)| name);
         let down: Vec<_> = names.filter(|name| !self.links.reaches(name, env)).cloned().collect();
+        let undecided = || {
+            shards
+                .table
+                .iter()
+                .filter_map(|owned| owned.open())
+                .flat_map(|open| open.topics.undecided_for(env.now.time))
+        };
         LaneStats {
             unreported_queues: shards.shared.relayed_requests.unreported_queues(),
             owned_shards: shards.table.iter().count(),
@@ -109,6 +120,8 @@ impl Lane {
             counters: shards.history.counters,
             crossings: self.links.crossings,
             topics: self.topic_stats(),
+            undecided_transactions: undecided().count(),
+            longest_undecided: undecided().max().unwrap_or_default(),
             budgets: shards.shared.budgets.stats(),
             latencies: shards.shared.latencies,
             leaders: shards.shared.top_ten.clone(),

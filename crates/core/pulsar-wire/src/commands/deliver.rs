@@ -51,12 +51,12 @@ pub struct Ack {
     /// Numbers to keep with the cursor. Only their presence is kept.
     #[prost(message, optional, tag = "5")]
     pub properties: Option<()>,
-    /// The low half of a transaction's ID. Transactions are not supported.
+    /// The low half of a transaction's ID, if it is part of one.
     #[prost(uint64, optional, tag = "6")]
     pub txn_id_low: Option<u64>,
-    /// The high half of that ID. Only its presence matters, and reading it as a flag keeps every command small.
-    #[prost(bool, optional, tag = "7")]
-    pub txn_id_high: Option<bool>,
+    /// The high half of that ID. It is a coordinator's index, and reading only 32 bits keeps every command small.
+    #[prost(uint32, tag = "7")]
+    pub txn_id_high: u32,
     /// Asks for an [`AckResponse`].
     #[prost(uint64, optional, tag = "8")]
     pub request_id: Option<u64>,
@@ -93,6 +93,12 @@ pub struct AckResponse {
     /// The client's number for the consumer, unique on its connection.
     #[prost(uint64, required, tag = "1")]
     pub consumer_id: u64,
+    /// The low half of the ID of the transaction that holds the ack, if one does.
+    #[prost(uint64, optional, tag = "2")]
+    pub txn_id_low: Option<u64>,
+    /// The high half of that ID.
+    #[prost(uint64, optional, tag = "3")]
+    pub txn_id_high: Option<u64>,
     /// A [`ServerError`], if the request failed.
     #[prost(enumeration = "ServerError", optional, tag = "4")]
     pub error: Option<i32>,

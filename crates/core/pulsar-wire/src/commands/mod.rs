@@ -10,6 +10,7 @@ mod produce;
 mod schema;
 mod session;
 mod subscribe;
+mod transactions;
 mod unsupported;
 mod watch;
 
@@ -21,5 +22,6 @@ pub use produce::*;
 pub use schema::*;
 pub use session::*;
 pub use subscribe::*;
-pub use unsupported::*;
+pub use transactions::*;
+pub(crate) use unsupported::*;
 pub use watch::*;

@@ -40,7 +40,7 @@ pub struct Producer {
     /// The epoch at which this producer last held exclusive access.
     #[prost(uint64, optional, tag = "11")]
     pub topic_epoch: Option<u64>,
-    /// Whether the client has transactions turned on. They are not supported.
+    /// Whether the client has transactions turned on. It makes no difference.
     #[prost(bool, tag = "12")]
     pub transactions_enabled: bool,
     /// A subscription to create with the topic, as dead-letter producers ask.
@@ -97,7 +97,7 @@ pub struct SendMessage {
     /// How many messages the body holds. The default is one.
     #[prost(int32, optional, tag = "3", default = "1")]
     pub num_messages: Option<i32>,
-    /// The low half of a transaction's ID. Transactions are not supported.
+    /// The low half of a transaction's ID, if it is part of one.
     #[prost(uint64, optional, tag = "4")]
     pub txn_id_low: Option<u64>,
     /// The high half of that ID.

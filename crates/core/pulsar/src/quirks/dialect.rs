@@ -87,6 +87,7 @@ impl Dialect {
                 waits_for_its_seek: true,
                 keeps_start_after_seek: true,
                 dies_of_a_refused_send: true,
+                sums_batch_acks: true,
                 attaches_after_closing: true,
                 miscredits_chunks: true,
                 asks_again_for_a_list: true,

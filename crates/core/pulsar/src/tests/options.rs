@@ -95,7 +95,7 @@ fn an_ack_with_properties_is_refused_and_acks_nothing() {
 }
 
 #[test]
-fn a_message_that_belongs_to_a_transaction_is_refused() {
+fn a_message_whose_command_does_not_name_its_transaction_is_refused() {
     let mut rig = Rig::new();
     rig.produce(A, producer("p"));
     let heard = rig.ask(A, send_with(&Metadata { in_transaction: true, ..metadata("p", 0) }, 0));

@@ -160,6 +160,8 @@ pub enum Verb {
     /// Whether the owner would hold back a lookup from this host. It answers [`Outcome::ClientsAwaited`] if so, and else
     /// [`Outcome::Done`].
     HoldsLookup(super::Host),
+    /// A question about transactions, or an order to abort one.
+    Transactions(super::transactions::Inquiry),
 }
 
 /// A request for bookmarks.
@@ -265,6 +267,8 @@ pub enum Outcome {
     ClientsAwaited,
     /// Where the topic ends.
     LastId(LastId),
+    /// What a coordinator or a topic knows of transactions.
+    Transactions(Box<super::transactions::Report>),
 }
 
 /// Where a topic's owner is.

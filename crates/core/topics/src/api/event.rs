@@ -47,6 +47,8 @@ pub enum Event<'a> {
     LatePadding(u32),
     /// An ack is durable, or was refused.
     Acked(u64, Result<(), Refusal>),
+    /// An ack in this transaction is durably held.
+    AckHeld(u64, message::TransactionId),
     /// A producer may send.
     ProducerAttached(u64, ProducerAttached<'a>),
     /// A producer waits for exclusive access. Its request will be answered again.

@@ -32,6 +32,8 @@ pub struct Habits {
     pub doubles_first_permit: bool,
     /// A consumer acks each message of a batch by its index, and repeats the batch's size if its delivery named that.
     pub acks_by_index: bool,
+    /// An ack of a message of a batch also names all that were acked before it, even in transactions that were aborted.
+    pub sums_batch_acks: bool,
     /// A consumer grants a permit for each message of a batch, even one that its delivery marks as acked.
     pub counts_acked_messages: bool,
     /// A producer whose send is refused for good never attaches again, and does not fail that send either.

@@ -13,6 +13,7 @@ mod options;
 mod ping;
 mod refusal;
 mod request;
+pub mod transactions;
 
 pub use self::address::{Address, Attachment, ClientId, Handle};
 pub use self::backlog::{DropReason, Drops, Weight};
@@ -26,4 +27,4 @@ pub use self::options::{
 };
 pub use self::ping::PingNumber;
 pub use self::refusal::{Refusal, RefusalKind};
-pub use self::request::{Ack, BatchIndex, EntryPart, Redeliver, Request, SeekTarget};
+pub use self::request::{Ack, BatchIndex, EntryPart, InTransaction, Redeliver, Request, SeekTarget};

@@ -38,6 +38,12 @@ pub enum RefusalKind {
     BacklogHoldsProducers,
     /// The topic's backlog is over its limit, and the producer should fail its sends.
     BacklogFailsProducers,
+    /// A transaction cannot ack that message, since it is acked or held.
+    Conflict,
+    /// The transaction has ended.
+    EndedTransaction,
+    /// There is no such transaction.
+    UnknownTransaction,
 }
 
 impl RefusalKind {

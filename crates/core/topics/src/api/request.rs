@@ -85,6 +85,17 @@ pub struct Ack {
     pub is_too_large: bool,
     /// Present if the client wants to hear when the ack is durable.
     pub request_id: Option<u64>,
+    /// Present if it is to take effect only when a transaction commits.
+    pub transaction: Option<Box<InTransaction>>,
+}
+
+/// What an ack in a transaction says besides.
+#[derive(Debug)]
+pub struct InTransaction {
+    /// The transaction.
+    pub id: message::TransactionId,
+    /// For each of the ack's entries, how many messages it has, if the client says so.
+    pub batch_sizes: Vec<Option<u32>>,
 }
 
 /// A request for unacked entries.

@@ -54,6 +54,14 @@ impl Sizes {
         self.fresh.push(size);
     }
 
+    /// How many messages an entry has, unless that is known only as part of a sum. An early chunk has none.
+    pub fn messages_at(&self, offset: Offset) -> Option<u32> {
+        let only = offset..offset + 1;
+        let is_vague = |span: &Span| matches!(&span.detail, Detail::Summed(sum) if sum.total.messages != sum.total.entries);
+        let is_known = !self.spans[self.indices_of(&only)].iter().any(is_vague);
+        is_known.then(|| self.unacked_in(&Cursor::default(), &only).messages as u32)
+    }
+
     /// Everything that a subscription has not acked. Of a batch that is acked in part, all the bytes count.
     pub fn backlog(&self, cursor: &Cursor) -> Weight {
         self.unacked_before(cursor, self.end())

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use super::costs::RANGE_BYTES;
 use crate::entries::Offset;
+use crate::stored::SavedSet;
 
 const WORD: u64 = u64::BITS as u64;
 /// No chain gets this far. Damaged state may name any offset, and is cut off here so that nothing overflows.
@@ -49,6 +50,26 @@ impl Acked {
             if held == 0 || !offset.is_multiple_of(WORD) {
                 return offset;
             }
+        }
+    }
+
+    /// Whether it holds this offset.
+    pub fn contains(&self, offset: Offset) -> bool {
+        self.word(offset / WORD) >> (offset % WORD) & 1 == 1
+    }
+
+    /// All of it, for the state ledger.
+    pub fn save(&self) -> SavedSet {
+        SavedSet { ranges: self.runs().collect(), words: self.words().collect() }
+    }
+
+    /// Adds what was saved.
+    pub fn load(&mut self, saved: &SavedSet) {
+        for range in &saved.ranges {
+            self.insert(range);
+        }
+        for &(word, bits) in &saved.words {
+            self.insert_word(word, bits);
         }
     }
 

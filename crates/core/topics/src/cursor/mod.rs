@@ -6,7 +6,7 @@ mod partial_acks;
 
 use std::ops::{Range, RangeInclusive};
 
-use self::acked::Acked;
+pub use self::acked::Acked;
 pub use self::costs::{ACK_SET_WORDS_MAX, RANGE_BYTES, ack_set_bytes};
 use self::partial_acks::{AckSet, PartialAcks};
 use crate::entries::Offset;
@@ -247,6 +247,11 @@ impl Cursor {
             holes.above.remove_before(self.floor);
             holes.partial.remove_range(0..self.floor);
         }
+    }
+
+    /// Acks entries that are never shown. The state ledger need not hear of that, since a successor passes them again.
+    pub fn pass(&mut self, void: Range<Offset>) {
+        self.ack_range(void);
     }
 
     /// Makes an entry that is wholly acked wanted again. The state ledger cannot say that, so the cursor must not be saved.

@@ -9,7 +9,7 @@ use super::name::{Name, NameId, NumberUse};
 use super::names::{Names, STRAYS};
 use super::numbers::Sequence;
 use super::session::{Session, Stage};
-use super::verdict::{Stamp, Verdict};
+use super::verdict::{Stamp, Verdict, is_numbered};
 use crate::entries::Offset;
 use crate::settings::TopicTuning;
 
@@ -67,7 +67,12 @@ impl Names {
         rule: Rule,
         tuning: &TopicTuning,
     ) -> Verdict {
-        let Some(stamp) = self.stamp(&self.all[&id], metadata, body) else { return Verdict::Impersonation };
+        let Some(mut stamp) = self.stamp(&self.all[&id], metadata, body) else {
+            return Verdict::Impersonation;
+        };
+        if rule == Rule::BytesOrNumber && !is_numbered(metadata) {
+            stamp.sequence = None;
+        }
         if let Some(verdict) = self.judge_straggler(id, stamp, metadata, rule) {
             return verdict;
         }
@@ -189,6 +194,7 @@ fn is_ordinary(name: &Name, metadata: &Metadata, body: &Body) -> bool {
     let has_quirks = session.quirks.watches_sends()
         || name.count().is_some_and(|count| count.repeats_possible_zero(metadata, body));
     session.stage != Stage::Paused
+        && metadata.transaction.is_none()
         && (compared_from(session, metadata).is_none() || probe::planted(Bug::FlatPathStoresResends))
         && (metadata.is_replicated || !session.accepted.has_completed(Sequence::of(metadata)))
         && !has_quirks

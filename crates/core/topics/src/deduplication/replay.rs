@@ -7,7 +7,7 @@ use super::history::Entry;
 use super::name::NameId;
 use super::names::{Names, STRAYS};
 use super::naming::Naming;
-use super::verdict::Stamp;
+use super::verdict::{Stamp, is_numbered};
 use crate::entries::Offset;
 
 impl Names {
@@ -39,7 +39,7 @@ impl Names {
             senders = smallvec::smallvec![strays];
         }
         // Under the wrong name a fingerprint does no harm, but a sequence number could have new messages dropped.
-        stamp.sequence.take_if(|_| senders.len() > 1);
+        stamp.sequence.take_if(|_| senders.len() > 1 || !is_numbered(metadata));
         for id in senders {
             self.edit_count(id, |count| count.confirm(stamp.sequence.map(|_| (*metadata, body))));
             self.edit(id, |name| {

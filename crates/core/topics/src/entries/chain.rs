@@ -58,6 +58,8 @@ pub struct Chain {
     base: LedgerStart,
     /// It may lie inside that ledger, or a later one.
     start: Offset,
+    /// The first entry whose transaction is undecided.
+    stable_end: Option<Offset>,
     pub(super) links: Vec<Link>,
 }
 
@@ -78,10 +80,14 @@ impl Chain {
         self.links.last().map_or(self.base.offset, |link| link.end)
     }
 
-    /// Deliveries, searches, the last id and whatever drops messages stop here. Every confirmed entry is readable at once.
+    /// Deliveries, searches, the last id and whatever drops messages stop here. It is before any undecided entry.
     #[inline]
     pub fn readable_end(&self) -> Offset {
-        self.stored_end()
+        self.stored_end().min(self.stable_end.unwrap_or(Offset::MAX))
+    }
+
+    pub fn set_stable_end(&mut self, first_undecided: Option<Offset>) {
+        self.stable_end = first_undecided;
     }
 
     /// Where its ledgers in closed generations end.

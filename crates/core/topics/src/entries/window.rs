@@ -16,6 +16,7 @@ use crate::prefetch::{prefetch_back, rewind_if_empty};
 pub struct Summary {
     pub batch_size: Option<u32>,
     pub is_chunk: bool,
+    pub has_transaction: bool,
     /// By the producer's clock, so only a seek by publish time may go by it.
     pub published: WallTime,
     pub deliver_at: WallTime,
@@ -26,6 +27,7 @@ impl Summary {
         Self {
             batch_size: metadata.batch_size,
             is_chunk: metadata.chunk.is_some(),
+            has_transaction: metadata.transaction.is_some(),
             published: WallTime(metadata.publish_time),
             // Clients round the time down, so the moment that they mean may lie late in that millisecond.
             deliver_at: WallTime(metadata.deliver_at.map_or(0, |time| time.max(0) as u64 + 1)),

@@ -12,6 +12,7 @@ use ledger::{LedgerId, Now, WallTime};
 use records::SchemaVersion;
 
 use crate::api::admin::{Outcome, RequestId};
+use crate::api::transactions::Letter;
 use crate::api::{Address, ClientId, Event, Handle, Redeliver, Refusal, SeekTarget, SendId};
 use crate::deduplication::{NameId, Stamp};
 use crate::entries::{LedgerStart, Offset, Summary};
@@ -83,6 +84,10 @@ pub enum Action {
     Deleted(LedgerId),
     /// The same, for its termination.
     Terminated(LedgerId),
+    /// Sends a letter about a transaction.
+    Post(Box<Letter>),
+    /// Tells the coordinator on this topic that the block with this number is confirmed.
+    Reserved(LedgerId, u64),
 }
 
 impl Action {
@@ -123,6 +128,8 @@ impl Action {
             | Self::Trim { .. }
             | Self::Wake(_)
             | Self::Outcome(..)
+            | Self::Post(_)
+            | Self::Reserved(..)
             | Self::Deleted(_)
             | Self::Terminated(_) => None,
         }

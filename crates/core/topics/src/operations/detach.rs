@@ -36,6 +36,9 @@ pub fn remove_attachment(
     match party {
         Party::Producer(producer) => {
             cx.shared.attachments.remove(address, &mut shard.roster);
+            if let Some(participant) = &mut shard.participant {
+                participant.drop_queue(address, cx.events, cx.shared);
+            }
             let Topic { name, producers, expected_clients, .. } = &mut shard.table[ledger];
             let sent_at = producers.names.has_sent(producer.name).then_some(producer.reconnections);
             let was_paused = producers.names.is_paused(producer.name);

@@ -41,6 +41,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         name: &topic.name,
         chain: &topic.entries.chain,
         tail: &topic.entries.tail,
+        void: topic.withheld.as_ref().map(|withheld| withheld.void()),
         timeline: &topic.entries.timeline,
         ttl: topic.ttl_seconds.map(Duration::from_secs),
         expired_end: expiry.outlived_end,

@@ -42,6 +42,9 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
     for action in shard.pending.into_actions().chain(shard.writer.into_actions()) {
         give_up(action, next_address, events, shared);
     }
+    if let Some(participant) = shard.participant.take() {
+        participant.abandon(events, shared);
+    }
     shared.outcomes.extend(shard.reads.peeks().map(|(_, request, _)| (request, Outcome::NotNow)));
     for (address, _) in shard.roster.all() {
         let attached = shared.attachments.remove(address, &mut shard.roster).expect("it is listed");
@@ -104,7 +107,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
             shared.on_stray(address, Request::LastId(request_id), events)
         }
         Action::Seek(address, _, request_id, asked) => pass_on(address, request_id, *asked, events, shared),
-        Action::Emit(address, Event::Acked(request_id, _)) => {
+        Action::Emit(address, Event::Acked(request_id, _) | Event::AckHeld(request_id, _)) => {
             events.emit(address, Event::Acked(request_id, Err(moved())))
         }
         // After the error, its client takes it for attached.
@@ -136,6 +139,8 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         | Action::Redeliver(..)
         | Action::Trim { .. }
         | Action::Wake(_)
+        | Action::Post(_)
+        | Action::Reserved(..)
         | Action::Deleted(_)
         | Action::Terminated(_) => {}
     }

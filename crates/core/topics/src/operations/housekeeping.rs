@@ -109,6 +109,7 @@ impl Housekeeper {
             shard.table.prefetch_for_walk(ledger);
             let topic = &mut shard.table[ledger];
             topic.entries.shrink(cx.now.wall);
+            topic.tidy_withheld();
             topic
                 .subscriptions
                 .shrink(topic.entries.tail.first().unwrap_or(topic.entries.chain.stored_end()));

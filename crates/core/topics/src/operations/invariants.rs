@@ -52,6 +52,12 @@ pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
         if topic.entries.checkpoint == topic.entries.chain.stored_end() {
             topic.sizes.check_invariants(&topic.entries.chain);
         }
+        if let Some(withheld) = &topic.withheld {
+            withheld.check_invariants();
+        }
+        if let Some(coordinator) = &topic.coordinator {
+            coordinator.check_invariants();
+        }
         totals.name_bytes += topic.producers.names.recount_bytes();
         totals.tail_cache_bytes += topic.entries.tail.recount_bytes();
         for subscription in topic.subscriptions.iter() {

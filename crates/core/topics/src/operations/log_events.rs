@@ -71,6 +71,12 @@ pub fn on_confirmed(
             Action::Deleted(ledger) => shard.table[ledger].life = Life::Deleted,
             Action::Terminated(ledger) => operator::terminated(shard, ledger),
             Action::Wake(ledger) => shard.agenda.wake(ledger),
+            Action::Post(letter) => cx.shared.letters.push(*letter),
+            Action::Reserved(ledger, number) => {
+                if let Some(coordinator) = &mut shard.table[ledger].coordinator {
+                    coordinator.confirm(number);
+                }
+            }
         }
         // A paused producer's pong may have come while this waited, and no other need follow.
         if let Some(address) = waiter.filter(|address| !shard.postponed_actions.contains_key(address))

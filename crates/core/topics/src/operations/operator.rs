@@ -6,6 +6,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, WallTime};
 use records::TopicName;
 
+use super::transactions::{inquiries, queries};
 use super::{bookmarks, conditions, create, detach, peek, relayed_requests, report, retention, seek, unload};
 use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
 use crate::api::{DropReason, Events, MessageId, NAME_BYTES_MAX, Refusal};
@@ -20,6 +21,25 @@ use crate::topic::{Intake, Topic};
 
 /// Carries out a request. Its outcome appears in [`Shared::outcomes`] once it is durable.
 pub fn administer(
+    shard: &mut Shard,
+    id: RequestId,
+    request: admin::Request,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let asks_for_end = matches!(
+        request.verb,
+        Verb::Inspect { barrier: true } | Verb::Relay { request: admin::Relayed::LastId, .. }
+    );
+    match shard.table.find(&request.topic).filter(|_| asks_for_end) {
+        Some(ledger) if queries::is_end_in_doubt(&shard.table[ledger]) => {
+            queries::put_off_question(shard, ledger, crate::participant::Asker::Operator(id, request), cx)
+        }
+        Some(_) | None => carry_out(shard, id, request, cx),
+    }
+}
+
+/// The same, for a request that waits for no transaction.
+pub fn carry_out(
     shard: &mut Shard,
     id: RequestId,
     request: admin::Request,
@@ -76,6 +96,10 @@ fn apply_verb(
         }
         Verb::Release => conditions::release(shard, ledger?, cx.now),
         Verb::Unload => unload::begin(shard, ledger?, cx),
+        Verb::Transactions(inquiry) => return Ok(Some(inquiries::answer(shard, ledger?, inquiry, cx))),
+        Verb::Delete if ledger.as_ref().is_ok_and(|&ledger| shard.table[ledger].coordinator.is_some()) => {
+            return Err(Outcome::UnusedTopic);
+        }
         Verb::Delete => delete(shard, ledger?, cx),
         Verb::Terminate => {
             let ledger = create::topic_for(shard, topic, cx)?;

@@ -39,8 +39,7 @@ pub fn last_id_of(topic: &Topic, floor: Offset, reader: Option<ReaderKey>, log: 
     // A reader would wait for ever for entries that an operator has given up.
     let end = chain.end_before_lost(topic.whole_end(), topic.ledger, log);
     let id = chain.id_before(end);
-    let batch_size =
-        topic.entries.last_batch_size.filter(|_| id != MessageId::EARLIEST && end == topic.whole_end());
+    let batch_size = topic.last_shown().1.filter(|_| id != MessageId::EARLIEST && end == topic.whole_end());
     let partition = topic.name.partition_index();
     let place = reader.and_then(|reader| topic.places.get(reader));
     // Go's reader that has once sought to a time takes the cursor for its start, although it has sought to an id since.

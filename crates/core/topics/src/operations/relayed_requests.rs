@@ -88,7 +88,7 @@ pub fn on_late_request(
     request: Request,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    if let Request::Ack(ack) = &request {
+    if let Request::Ack(ack @ Ack { transaction: None, .. }) = &request {
         note_late_ack(shard, address, ack, cx);
     }
     match (&request, sought_alone(shard, address, cx.shared)) {

@@ -40,7 +40,7 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
         totals: topic.meter.totals,
         rates: topic.meter.rates,
         ledgers: topic.entries.chain.report(),
-        last: last.map(|id| (id, topic.entries.last_batch_size)),
+        last: last.map(|id| (id, topic.last_shown().1)),
         unacked_max: topic.subscriptions.own_unacked_max,
         exclusive_epoch: topic.producers.exclusive_epoch,
         producers: attached

@@ -56,7 +56,7 @@ pub fn drop_unacked(
 ) {
     for index in 0..shard.table[ledger].subscriptions.len() {
         let topic = &mut shard.table[ledger];
-        let end = end_of(topic, &topic.subscriptions[index]);
+        let end = end_of(topic, &topic.subscriptions[index]).min(topic.entries.chain.readable_end());
         let subscription = &mut topic.subscriptions[index];
         if subscription.cursor.floor() < end {
             if reason == DropReason::BacklogLimit {

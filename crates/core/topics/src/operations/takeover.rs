@@ -10,10 +10,12 @@ use ledger::meta::Cause;
 use ledger::protocol::Class;
 use ledger::{LedgerId, Time};
 
+use super::transactions::{sends, settle};
 use crate::api::Events;
 use crate::backlog::Size;
 use crate::entries::{Fetched, Offset, body_of, metadata_of};
 use crate::log::{Read, Reader};
+use crate::participant::Membership;
 use crate::places::PLACE_BYTES;
 use crate::settings::{RETURN_AFTER_TAKEOVER, TIMER_RESOLUTION};
 use crate::shard::Shard;
@@ -54,7 +56,6 @@ impl Tails {
         }
         self.resume_at = None;
         while let Some((ledger, fetched)) = self.waiting.front_mut() {
-            let topic = &mut shard.table[*ledger];
             while let Some((offset, payload)) = fetched.peek() {
                 let (appended, body) = (payload.time, body_of(payload.clone()));
                 let metadata = metadata_of(&body);
@@ -68,13 +69,20 @@ impl Tails {
                     self.resume_at = Some(cx.now.time + TIMER_RESOLUTION);
                     return;
                 }
+                let topic = &mut shard.table[*ledger];
+                let batch_size_before = topic.entries.last_batch_size;
                 topic.entries.replay(offset, appended, &metadata);
                 topic.sizes.push(Size::by_metadata(&metadata, body.bytes.len()));
                 topic.producers.names.replay(offset, &metadata, &body);
                 topic.note_chunk(offset, &metadata);
+                if let Some(member) = Membership::of(&metadata)
+                    .filter(|_| !probe::planted(probe::Bug::ReplayIgnoresTransactions))
+                {
+                    sends::withhold(shard, member.id, (*ledger, offset), batch_size_before, cx);
+                }
                 fetched.next();
             }
-            shard.writer.touch(topic.ledger, cx.now);
+            shard.writer.touch(*ledger, cx.now);
             replay_from(shard, *ledger, fetched.offsets().end, cx);
             self.waiting.pop_front();
         }
@@ -136,6 +144,7 @@ impl Phase {
                 Phase::Replaying(_) => {
                     *self = Phase::Ready;
                     open_names(shard, cx);
+                    settle::take_over(shard, cx);
                 }
                 Phase::Ready | Phase::Failed(_) | Phase::Unreadable(_) => return,
             }

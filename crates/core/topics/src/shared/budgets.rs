@@ -50,13 +50,17 @@ pub struct Budgets {
     pub(crate) fixed: Budget,
     /// Counts again what readers' places take of `fixed`. They outlast their clients by hours, and may have only half.
     places: Budget,
-    /// These four are one budget, the elastic one. A namespace has a share for each, so that its consumers'
+    /// These six are one budget, the elastic one. A namespace has a share for each, so that its consumers'
     /// prefetch, which takes all that it is given, leaves room for their acks and their attaches.
     pub(crate) loans: Budget,
     pub(crate) gaps: Budget,
     pub(crate) waiting: Budget,
     /// It lasts for minutes, so it must not count against the attaches that wait.
     pub(crate) relayed_requests: Budget,
+    /// What transactions keep in a namespace's topics, and what a subject's keep in their coordinators.
+    pub(crate) transactions: Budget,
+    /// Each subject's calls to coordinators that are under way.
+    pub calls: Budget,
     pub(crate) effort: Effort,
     pub(crate) limits_hit: LimitCounts,
     /// For every line that a client can cause.
@@ -72,6 +76,8 @@ impl Budgets {
             loans: elastic.with_new_accounts(),
             gaps: elastic.with_new_accounts(),
             relayed_requests: elastic.with_new_accounts(),
+            transactions: elastic.with_new_accounts(),
+            calls: elastic.with_new_accounts(),
             waiting: elastic,
             effort: Effort::new(tuning.steps_per_turn),
             limits_hit: LimitCounts::default(),
@@ -123,6 +129,17 @@ impl Budgets {
         Err(self.out_of_memory(&format!(
             "the readers of {namespace}, with those that have left without closing, have used up their share of this \
              broker's memory; close readers before their programs end, add brokers"
+        )))
+    }
+
+    /// Whether a transaction may keep more in a namespace's topics.
+    pub(crate) fn admit_to_transaction(&mut self, namespace: &str) -> Result<(), Refusal> {
+        if !self.transactions.account(namespace).is_overdrawn() {
+            return Ok(());
+        }
+        Err(self.out_of_memory(&format!(
+            "the open transactions and the aborted messages of {namespace} have used up their share of this \
+             broker's memory; end transactions sooner, set a retention"
         )))
     }
 

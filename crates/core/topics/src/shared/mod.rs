@@ -43,6 +43,7 @@ pub use self::stats::TopicStats;
 pub use self::top_ten::{BusyTopic, HotProducer, Laggard, TopTen};
 pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
+use crate::api::transactions::Letter;
 use crate::api::{Address, Attach, ClientId, Event, Events, Handle, Request, Role};
 use crate::connections::Connections;
 use crate::deduplication::Leftovers;
@@ -61,6 +62,8 @@ pub struct Shared {
     pub rests: Rests,
     /// The answers to an operator's requests.
     pub outcomes: Vec<(RequestId, Outcome)>,
+    /// What the lane must take to other shards, or to other lanes.
+    pub letters: Vec<Letter>,
     /// What consumers have asked between two attachments.
     pub relayed_requests: RelayedRequests,
     /// How long publishes take.
@@ -80,6 +83,8 @@ pub struct Shared {
     pub(crate) tuning: TopicTuning,
     /// How many the cluster has.
     pub(crate) shards: u32,
+    /// The shard of each coordinator of transactions.
+    coordinators: Vec<ShardId>,
     pub(crate) stats: TopicStats,
     pub(crate) background: Background,
     /// What each shard has appended to its state ledger and not had confirmed.
@@ -104,6 +109,11 @@ impl Shared {
             hang_up: Vec::new(),
             rests: Rests::default(),
             outcomes: Vec::new(),
+            letters: Vec::new(),
+            coordinators: (0..)
+                .map_while(records::TopicName::of_coordinator)
+                .map(|name| ShardId::of_topic(name.as_str(), shards))
+                .collect(),
             relayed_requests: RelayedRequests::default(),
             latencies: Latencies::default(),
             top_ten: TopTen::default(),
@@ -129,6 +139,11 @@ impl Shared {
     /// requests must bring that handle. One without has ended, or was refused. Call this after every call on a shard.
     pub fn take_route_changes(&mut self) -> impl Iterator<Item = (Address, Option<Handle>)> {
         self.attachments.take_changes()
+    }
+
+    /// The shard that has a coordinator of transactions. For an index that none has, it is one that will say so.
+    pub fn shard_of_coordinator(&self, index: u64) -> ShardId {
+        self.coordinators[(index % records::COORDINATORS) as usize]
     }
 
     /// Call this several times a second.

@@ -35,6 +35,14 @@ pub struct TopicStats {
     pub state_bytes: u64,
     /// Snapshots written to state ledgers.
     pub snapshots: u64,
+    /// Transactions that its coordinators have committed.
+    pub transactions_committed: u64,
+    /// Those that they have aborted.
+    pub transactions_aborted: u64,
+    /// Those of them whose time was up.
+    pub transactions_timed_out: u64,
+    /// Acks in transactions that were refused, because their messages were acked or held.
+    pub transaction_conflicts: u64,
 
     /// Topics that exist.
     pub topics: usize,

@@ -250,6 +250,7 @@ impl Remains {
             | Record::Properties(..)
             | Record::Stored(_)
             | Record::Quirk(_)
+            | Record::Transaction(_)
             | Record::Entries(_)
             | Record::Postponed(..) => {}
         }
@@ -281,6 +282,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
         topic.entries.chain.start_at(0);
         topic.entries.checkpoint = topic.entries.chain.stored_end();
         topic.entries.anchor = None;
+        topic.forget_withheld();
         topic.sizes = Default::default();
         topic.entries.timeline = Timeline::default();
         topic.entries.recovered = Recovered::default();

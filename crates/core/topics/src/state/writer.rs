@@ -3,7 +3,7 @@
 //! A change takes effect in memory at once, and whoever must hear that it is durable waits here for
 //! the next commit. One commit is in flight at a time, so the busier a shard is the more each one
 //! carries, and during an outage changes merge in memory instead of queueing. Only an attach has a commit follow others that
-//! are in flight, because its client gives up on it after a while.
+//! are in flight, because its client gives up on it after a while, and so does a step of a transaction.
 //!
 //! A commit can be as large as the shard's state. So its entries are appended only as the lane's window for them has
 //! room, and a snapshot is made only as fast as it is appended.
@@ -85,6 +85,8 @@ pub struct Writer {
     commit_at: Option<Time>,
     delay: Duration,
     waiting: Vec<Action>,
+    /// Those that wait for the next commit without bringing it forward.
+    patient: Vec<Action>,
     commit: Option<Commit>,
     /// How many commits have begun and are not confirmed in full, and whether the last is a snapshot.
     in_flight: usize,
@@ -135,6 +137,18 @@ impl Writer {
         self.waiting.push(action);
     }
 
+    /// The same, by a commit that need not wait for those in flight. A transaction would otherwise wait for more syncs.
+    pub fn when_durable_soon(&mut self, action: Action) {
+        self.is_urgent = true;
+        self.waiting.push(action);
+    }
+
+    /// The same, whenever the next commit is due anyway.
+    pub fn after_next_commit(&mut self, action: Action, now: Now) {
+        self.patient.push(action);
+        self.commit_at.get_or_insert_with(|| now.time + self.delay);
+    }
+
     /// The first topics that the next commit will visit.
     #[inline]
     pub fn first_unsaved(&self) -> &[LedgerId] {
@@ -159,7 +173,7 @@ impl Writer {
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting.len()
+        self.waiting.len() + self.patient.len()
     }
 
     /// Gives back the memory of a burst.
@@ -212,6 +226,9 @@ impl Writer {
         pending: &mut Pending,
         cx: &mut Context<impl Log, impl Events>,
     ) {
+        if !self.patient.is_empty() {
+            self.waiting.append(&mut self.patient);
+        }
         let confirmation = pending.next();
         if self.commit_at.is_some() && (self.in_flight == 0 || self.may_follow()) {
             self.begin_commit(table, cx);

@@ -8,6 +8,7 @@ use ledger::{LedgerId, ShardId, Time};
 use records::TopicName;
 
 use crate::api::{ClientId, Events, PingNumber};
+use crate::cursor::Acked;
 use crate::entries::{Chain, Offset, Timeline, Window};
 use crate::log::{Pending, Reads};
 use crate::quirks::Turn;
@@ -21,6 +22,8 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     pub name: &'a TopicName,
     pub chain: &'a Chain,
     pub tail: &'a Window,
+    /// The entries that are never shown, if the topic may have any.
+    pub void: Option<&'a Acked>,
     pub timeline: &'a Timeline,
     /// The topic's time to live.
     pub ttl: Option<Duration>,

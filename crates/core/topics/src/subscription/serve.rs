@@ -18,6 +18,10 @@ impl Subscription {
         if let Some(search) = self.seek.search() {
             return search.advance(self.id, self.dispatcher.fetcher(), round);
         }
+        if round.void.is_some() {
+            let (dispatcher, mut parts) = self.split();
+            dispatcher.pass_void(&mut parts, round);
+        }
         if !self.consumers.is_empty() {
             let (dispatcher, mut parts) = self.split();
             dispatcher.dispatch(&mut parts, round);

@@ -40,7 +40,8 @@ impl Topic {
     pub fn expiry(&self, now: WallTime) -> Expiry {
         let Some(ttl) = self.ttl_millis() else { return Expiry::default() };
         let (entries, limit) = (&self.entries, WallTime(now.0.saturating_sub(ttl)));
-        let (sure, end) = (entries.stored_before(limit, now), entries.chain.readable_end());
+        let end = entries.chain.readable_end();
+        let sure = entries.stored_before(limit, now).min(end);
         let outlived_end = sure.max(entries.recovered.appended_before(limit).min(end));
         let is_given_up = outlived_end > sure && outlived_end < end && {
             let takeover = entries.timeline.stored_by(outlived_end - 1).unwrap_or_default();

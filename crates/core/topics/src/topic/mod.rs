@@ -11,6 +11,7 @@ mod room;
 mod subscriptions;
 mod table;
 mod throttles;
+mod transactions;
 mod uploads;
 
 use std::ops::Range;
@@ -35,6 +36,7 @@ use self::subscriptions::Subscriptions;
 pub use self::table::Table;
 use crate::api::{Refusal, RefusalKind};
 use crate::backlog::Sizes;
+use crate::coordinator::Coordinator;
 use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
 use crate::expected_clients::ExpectedClients;
@@ -42,6 +44,7 @@ use crate::places::Places;
 use crate::quirks::Known;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
 use crate::subscription::Subscription;
+use crate::withheld::Withheld;
 
 /// Whether a topic exists, and if not, how much of it is left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,10 +68,14 @@ pub struct Topic {
     pub is_persistent: bool,
     pub life: Life,
     pub entries: Entries,
+    /// Only while some of its entries are undecided or void.
+    pub withheld: Option<Box<Withheld>>,
     pub sizes: Sizes,
     pub producers: Producers,
     pub subscriptions: Subscriptions,
     pub places: Places,
+    /// Only if it stands for a coordinator of transactions.
+    pub coordinator: Option<Box<Coordinator>>,
     pub meter: Meter,
     /// Of its producers and readers.
     pub expected_clients: ExpectedClients,
@@ -107,6 +114,8 @@ impl Topic {
             is_persistent: true,
             life: Life::Deleted,
             entries: Entries::default(),
+            withheld: None,
+            coordinator: None,
             sizes: Sizes::default(),
             producers: Producers::default(),
             subscriptions: Subscriptions::default(),
@@ -173,7 +182,7 @@ impl Topic {
 
     /// Where its last whole message ends. A reader would wait for the chunks after that, and might never get them.
     pub fn whole_end(&self) -> Offset {
-        let end = self.entries.chain.readable_end();
+        let end = self.last_shown().0;
         self.producers.uploads.as_ref().map_or(end, |uploads| uploads.whole_end(end))
     }
 

@@ -148,6 +148,7 @@ impl Table {
         let past = std::mem::take(&mut topic.producers);
         topic.producers.names = names;
         topic.places = Places::default();
+        topic.forget_withheld();
         topic.subscriptions.own_unacked_max = None;
         past
     }

@@ -27,7 +27,7 @@ pub fn admit(
     metadata: &Metadata,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
-    let Incoming { address, ledger, producer, send } = incoming;
+    let Incoming { address, ledger, producer, send, .. } = incoming;
     let (topic, name) = (&mut shard.table[ledger], producer.name);
     if let Some(piece) = Piece::of(metadata) {
         let uploads = topic.producers.uploads.get_or_insert_default();

@@ -22,7 +22,7 @@ pub fn carry_out(
     metadata: &Metadata,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let Incoming { address, ledger, producer, send } = incoming;
+    let Incoming { address, ledger, producer, send, .. } = incoming;
     let (topic, name) = (&mut shard.table[ledger], producer.name);
     match verdict {
         Verdict::New(_) => unreachable!("a new send is stored"),

@@ -12,4 +12,6 @@ pub struct Incoming {
     pub ledger: LedgerId,
     pub producer: Producer,
     pub send: SendId,
+    /// Whether it has waited for word of its transaction.
+    pub has_waited: bool,
 }

@@ -19,12 +19,14 @@ use records::TopicName;
 pub use self::incoming::Incoming;
 pub use self::receipts::{answer, answer_new};
 pub use self::refusals::{fail_send, refuse_resumably, refuse_send, resume};
+use super::transactions::sends;
 use super::{blocked_attach, detach, postponed_receipts};
-use crate::api::{Delivery, Event, Events, MessageId, RefusalKind};
+use crate::api::{Delivery, Event, Events, MessageId, RefusalKind, Request};
 use crate::backlog::Size;
 use crate::deduplication::Verdict;
 use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
 use crate::log::{Action, Publish};
+use crate::participant::Membership;
 use crate::quirks::{Presence, SendDigest};
 use crate::shard::Shard;
 use crate::shared::{Context, Policies};
@@ -33,7 +35,7 @@ use crate::topic::Topic;
 /// Appends a send to its topic's ledger, unless it is a duplicate or is refused.
 #[inline]
 pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Context<impl Log, impl Events>) {
-    let Incoming { address, ledger, producer, send } = incoming;
+    let Incoming { address, ledger, producer, send, .. } = incoming;
     if !producer.is_steady() && !steady(shard, incoming, &body, cx) {
         return;
     }
@@ -45,6 +47,9 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
         return publish(shard, incoming, body, cx);
     }
     let summary = Summary::of(&metadata);
+    if summary.has_transaction && !admit_to_transaction(shard, incoming, &metadata, &body, cx) {
+        return;
+    }
     if summary.is_chunk && chunks::lacks_room(shard, incoming, &metadata, cx.shared) {
         return refuse_send(shard, address, cx);
     }
@@ -70,6 +75,9 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
             throttles.count_publish(summary.messages().into(), body.bytes.len() as u64, cx.now.time)
     {
         cx.shared.rests.begin(address.client, until, cx.now.time);
+    }
+    if let Some(member) = Membership::of(&metadata) {
+        sends::appended(shard, member.id, cx);
     }
     let body = shard.table[ledger].producers.names.mark(producer.name, stamp, body);
     append(
@@ -100,7 +108,13 @@ pub fn published(
     let entry = CachedEntry { body: body_of(payload), summary: publish.summary };
     let is_early_chunk = entry.is_early_chunk();
     count(shard, publish, &entry, cx);
+    let member = publish.summary.has_transaction.then(|| {
+        (Membership::of(&metadata_of(&entry.body)), shard.table[publish.ledger].entries.last_batch_size)
+    });
     let offset = store(&mut shard.table[publish.ledger], publish, position, entry, cx);
+    if let Some((Some(member), batch_size_before)) = member {
+        sends::confirmed(shard, member.id, (publish.ledger, offset), batch_size_before, cx);
+    }
     shard.writer.touch(publish.ledger, cx.now);
     shard.agenda.wake(publish.ledger);
     if must_wait {
@@ -179,6 +193,29 @@ fn steady(
     false
 }
 
+/// Returns whether a send in a transaction may be judged now. If not, it waits or has been refused.
+#[inline(never)]
+fn admit_to_transaction(
+    shard: &mut Shard,
+    incoming: Incoming,
+    metadata: &Metadata,
+    body: &Body,
+    cx: &mut Context<impl Log, impl Events>,
+) -> bool {
+    let Incoming { address, ledger, send, has_waited, .. } = incoming;
+    let Some(member) = Membership::of(metadata) else { return true };
+    if !has_waited && sends::must_wait(shard, member) {
+        sends::enqueue(shard, address, Request::Send(send, Ok(body.clone())), cx);
+    } else if sends::is_mislabelled(shard, member) {
+        publish(shard, incoming, body.without_transaction(), cx);
+    } else if let Err(reason) = sends::check(shard, (address, ledger), member, metadata, cx.shared) {
+        turn_down(shard, incoming, Unfit::Refused(reason), cx);
+    } else {
+        return true;
+    }
+    false
+}
+
 /// Why a send is not stored, whatever else its producer has sent.
 enum Unfit {
     /// One of Pulsar's brokers has written it for another, and no consumer may see it.
@@ -191,9 +228,9 @@ enum Unfit {
 fn inspect<'a>(body: &'a Body, topic: &TopicName, policies: &Policies) -> Result<Metadata<'a>, Unfit> {
     let metadata = body.metadata().map_err(|error| Unfit::Refused(error.to_string()))?;
     let payload = body.payload().map_err(|error| Unfit::Refused(error.to_string()))?;
-    if metadata.in_transaction {
+    if metadata.in_transaction && metadata.transaction.is_none() {
         return Err(Unfit::Refused(
-            "txnid is set, but transactions are not supported; do without them".into(),
+            "txnid is set in the message, but not in the command that sends it".into(),
         ));
     }
     if metadata.marker_type.is_some() {
@@ -206,7 +243,7 @@ fn inspect<'a>(body: &'a Body, topic: &TopicName, policies: &Policies) -> Result
 
 #[cold]
 fn turn_down(shard: &mut Shard, incoming: Incoming, unfit: Unfit, cx: &mut Context<impl Log, impl Events>) {
-    let Incoming { address, ledger, producer, send } = incoming;
+    let Incoming { address, ledger, producer, send, .. } = incoming;
     match unfit {
         // Its receipt must not overtake those of the sends that were ignored.
         Unfit::Marker if shard.table[ledger].producers.names.is_paused(producer.name) => {}

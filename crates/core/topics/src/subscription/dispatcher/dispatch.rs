@@ -192,6 +192,7 @@ impl Dispatcher {
 
     fn send_new(&mut self, parts: &mut Parts, round: &mut Round<impl Log, impl Events>) {
         loop {
+            self.pass_void(parts, round);
             let offset = parts.cursor.next_unacked(self.next);
             let is_spare = self.chunks.is_some() && !round.cx.shared.are_reads_tight();
             let wanted = if is_spare { self.oldest_wanted(parts.consumers, offset) } else { offset };
@@ -200,6 +201,7 @@ impl Dispatcher {
             }
             if self.awaits_first_deliveries(parts, round)
                 || offset >= round.chain.readable_end()
+                || self.holds().bars(offset)
                 || parts.is_in_doubt(offset, round)
                 || (self.is_clogged(round) && !self.forget_stalled_keys(parts, offset, round))
                 || round.is_spent()

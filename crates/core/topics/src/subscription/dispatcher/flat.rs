@@ -35,6 +35,8 @@ impl Dispatcher {
             && self.delays.is_none()
             && self.stall.is_none()
             && self.chunks.is_none()
+            && self.holds.is_none()
+            && round.void.is_none_or(|void| void.end() <= parts.cursor.next_unacked(self.next))
             && self.postponed.stretches().is_empty()
             && self.fetcher.as_ref().is_none_or(|fetcher| fetcher.window.is_empty())
             && !parts.is_in_doubt(parts.cursor.floor(), round)

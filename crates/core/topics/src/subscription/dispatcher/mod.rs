@@ -7,6 +7,7 @@
 //! - `send_delayed.rs` holds entries back until their time, and `stalled_keys.rs` reads on past a consumer that hangs.
 //! - `send.rs` sends or parks one entry, and `send_chunks.rs` a chunked message.
 //! - `choose.rs` picks the consumer, and `emit.rs` writes to it.
+//! - `held.rs` ends the holds of transactions.
 //! - `acks.rs` settles entries and takes them back.
 //! - `footprint.rs` charges for all this, and says when there is no room for more.
 
@@ -16,6 +17,7 @@ mod dispatch;
 mod emit;
 mod flat;
 mod footprint;
+mod held;
 mod parts;
 mod send;
 mod send_chunks;
@@ -32,6 +34,7 @@ use super::consumers::Consumers;
 use super::costs::Charges;
 use super::delays::Delays;
 use super::fetch::Fetcher;
+use super::holds::Holds;
 use super::postponed::Postponed;
 use super::sharing::Sharing;
 use super::stall::Stall;
@@ -56,6 +59,8 @@ pub struct Dispatcher {
     stall: Option<Box<Stall>>,
     /// Only while there are consumers, and a chunk has been met.
     chunks: Option<Box<Chunks>>,
+    /// Only while transactions hold acks.
+    holds: Option<Box<Holds>>,
     /// Where a subscription that is not durable began, if earlier entries may still be owed to a consumer that is away.
     began_at: Offset,
     /// The confirmation for which a wake-up is queued.
@@ -70,6 +75,7 @@ impl Dispatcher {
         assert!(self.delays.is_none(), "delays go with the last consumer");
         self.sharing = Sharing::default();
         self.postponed = Postponed::default();
+        self.holds = None;
         self.next = 0;
         self.began_at = 0;
         self.delayed_end = 0;
@@ -228,6 +234,7 @@ impl Dispatcher {
     pub(super) fn check_invariants(&self, cursor: &Cursor, consumers: &Consumers) {
         self.sharing.check_invariants(|slot| Some(consumers[consumers.claimant_of(slot)?].handle));
         self.delays.iter().for_each(|delays| delays.check_invariants());
+        self.holds().check_invariants();
         self.check_charges(cursor);
         for consumer in consumers.iter() {
             let lent = self.sharing.lent_to(consumer.handle).len();

@@ -93,7 +93,23 @@ impl Dispatcher {
         }
     }
 
+    /// Acks the void entries that would be offered next, without reading them.
+    pub fn pass_void(&mut self, parts: &mut Parts, round: &mut Round<impl Log, impl Events>) {
+        let Some(void) = round.void else { return };
+        loop {
+            let next = parts.cursor.next_unacked(self.next);
+            let end = void.next_absent(next);
+            if end == next {
+                return;
+            }
+            parts.cursor.pass(next..end);
+            self.update_charges(parts.cursor);
+            round.has_expired_any = true;
+        }
+    }
+
     /// Acks an entry instead of sending it, if an operator has given it up as lost, or it goes with a later chunk.
+    /// Leaves it out if it is void, or transactions hold it. Returns whether it is not to be sent.
     pub(super) fn pass_over(
         &mut self,
         parts: &mut Parts,
@@ -101,6 +117,16 @@ impl Dispatcher {
         entry: &CachedEntry,
         round: &mut Round<impl Log, impl Events>,
     ) -> bool {
+        if round.void.is_some_and(|void| void.contains(offset)) {
+            self.ack(parts, offset, &[]);
+            return true;
+        } else if self
+            .holds
+            .as_mut()
+            .is_some_and(|holds| holds.pass(offset, entry.summary.messages(), parts.cursor))
+        {
+            return true;
+        }
         if entry.is_lost() {
             self.ack(parts, offset, &[]);
             round.lost += 1;

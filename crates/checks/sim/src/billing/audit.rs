@@ -1,0 +1,198 @@
+//! The promises of transactions, checked against what the billing service is told.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledger::Time;
+use message::TransactionId;
+use pulsar_wire::TransactionAction::{self as Ending, Abort, Commit};
+
+use super::paper::{Paper, Scan};
+use crate::check::{ensure, violated};
+use crate::scenario::Scenario;
+
+/// A message id. Those of one topic rise.
+pub type Place = (i64, i64);
+
+pub struct Audit {
+    pub is_winding_down: bool,
+    has_true_clocks: bool,
+    keeps_everything: bool,
+    memory: Duration,
+    transactions: BTreeMap<TransactionId, Transaction>,
+    /// The scans that have been sent.
+    pub scans: Scan,
+    books: [Book; 2],
+    readings: Vec<Reading>,
+}
+
+struct Transaction {
+    /// It cannot have begun earlier.
+    asked_at: Time,
+    timeout: Duration,
+    wishes: Vec<Ending>,
+    /// Its ending, and who has shown that.
+    known: Option<(Ending, &'static str)>,
+}
+
+/// One topic of invoices.
+#[derive(Default)]
+struct Book {
+    stored: BTreeMap<Place, Paper>,
+    billed: BTreeMap<Scan, Place>,
+    /// When each place was first heard of.
+    heard_at: BTreeMap<Place, Time>,
+}
+
+/// What one subscription has been sent of a book, in order.
+struct Reading {
+    book: usize,
+    seen: BTreeSet<Place>,
+    /// Whether it began before retention could take anything.
+    is_whole: bool,
+    awaits_last: bool,
+}
+
+#[derive(Debug)]
+#[allow(dead_code, reason = "its fields are only ever printed")]
+pub enum Lack {
+    Invoice(Scan),
+    LastOfBook(usize),
+}
+
+impl Audit {
+    pub fn new(scenario: &Scenario) -> Self {
+        let reading = |book| Reading { book, seen: BTreeSet::new(), is_whole: true, awaits_last: false };
+        Self {
+            is_winding_down: false,
+            has_true_clocks: scenario.has_true_clocks(),
+            keeps_everything: scenario.retention.is_none(),
+            memory: Duration::from_secs(scenario.tuning.topics.transaction_memory_seconds),
+            transactions: BTreeMap::new(),
+            scans: 0,
+            books: Default::default(),
+            readings: vec![reading(0), reading(1)],
+        }
+    }
+
+    pub fn read_again(&mut self, book: usize) {
+        self.readings.push(Reading {
+            book,
+            seen: BTreeSet::new(),
+            is_whole: self.keeps_everything,
+            awaits_last: true,
+        });
+    }
+
+    pub fn on_begun(&mut self, id: TransactionId, asked_at: Time, timeout: Duration) {
+        let earlier =
+            self.transactions.insert(id, Transaction { asked_at, timeout, wishes: Vec::new(), known: None });
+        ensure!(earlier.is_none(), Transactions, "{id} is begun twice");
+    }
+
+    pub fn on_wish(&mut self, id: TransactionId, ending: Ending) {
+        self.transactions.get_mut(&id).expect("it has begun").wishes.push(ending);
+    }
+
+    /// Somebody has learnt how a transaction has ended.
+    pub fn learn(&mut self, id: TransactionId, ending: Ending, witness: &'static str, now: Time) {
+        let transaction = self.transactions.get_mut(&id).expect("it has begun");
+        let (known, first) = *transaction.known.get_or_insert((ending, witness));
+        ensure!(
+            known == ending,
+            Transactions,
+            "{id} ends in {known:?} by {first}, and in {ending:?} by {witness}"
+        );
+        let is_overdue = !self.has_true_clocks || now - transaction.asked_at >= transaction.timeout;
+        ensure!(
+            transaction.wishes.contains(&ending) || (ending == Abort && is_overdue),
+            Transactions,
+            "{id} ends in {ending:?} by {witness}, which nobody has asked for"
+        );
+    }
+
+    pub fn on_not_found(&self, id: TransactionId, now: Time) {
+        let age = now - self.transactions[&id].asked_at;
+        ensure!(!self.has_true_clocks || age >= self.memory, Transactions, "{id} is not found after {age:?}");
+    }
+
+    pub fn on_stored(&mut self, book: usize, place: Place, paper: Paper, now: Time) {
+        ensure!(place.0 >= 0, Transactions, "{paper:?} is acknowledged and dropped");
+        self.books[book].heard_at.entry(place).or_insert(now);
+        let first = *self.books[book].stored.entry(place).or_insert(paper);
+        ensure!(first == paper, Transactions, "{place:?} is given to {first:?} and to {paper:?}");
+        if self.readings.iter().any(|reading| reading.book == book && reading.has_passed(place)) {
+            self.on_passed(paper, now);
+        }
+    }
+
+    pub fn on_read(&mut self, reading: usize, place: Place, paper: Paper, now: Time) {
+        let Reading { book, seen, awaits_last, .. } = &mut self.readings[reading];
+        let (book, from) = (*book, seen.last().copied().unwrap_or_default().min(place));
+        seen.insert(place);
+        *awaits_last &= paper != Paper::Last;
+        self.on_stored(book, place, paper, now);
+        if let Paper::Invoice(_, id) | Paper::Late(id) = paper {
+            self.learn(id, Commit, "a delivery", now);
+        }
+        if let Paper::Invoice(scan, _) = paper {
+            let first = *self.books[book].billed.entry(scan).or_insert(place);
+            ensure!(first == place, Transactions, "scan {scan} is billed at {first:?} and at {place:?}");
+        }
+        let between = self.books[book].stored.range(from..place);
+        let passed =
+            between.filter(|(place, _)| self.readings[reading].has_passed(**place)).map(|(_, &paper)| paper);
+        for paper in passed.collect::<Vec<_>>() {
+            self.on_passed(paper, now);
+        }
+    }
+
+    fn on_passed(&mut self, paper: Paper, now: Time) {
+        match paper {
+            Paper::Invoice(_, id) => self.learn(id, Abort, "a message that is passed over", now),
+            Paper::Late(_) => {}
+            Paper::Mislabelled(_) | Paper::Scan(_) | Paper::Last => {
+                violated!(Transactions, "{paper:?} is acknowledged, and passed over")
+            }
+        }
+    }
+
+    /// The last invoice of a book that is known to have been committed, and that no open transaction can hold back.
+    pub fn last_committed(&self, book: usize) -> Option<Place> {
+        let has_committed = |id| matches!(self.transactions[id].known, Some((Commit, _)));
+        let undecided = self.transactions.values().filter(|transaction| transaction.known.is_none());
+        let free_until = undecided.map(|transaction| transaction.asked_at).min().unwrap_or(Time::NEVER);
+        let Book { stored, heard_at, .. } = &self.books[book];
+        let mut stored = stored.iter().rev().filter(|(place, _)| heard_at[place] < free_until);
+        stored
+            .find(|(_, paper)| matches!(paper, Paper::Invoice(_, id) if has_committed(id)))
+            .map(|(&place, _)| place)
+    }
+
+    /// A book is said to end at `last`. When that was asked, it was known to reach `at_least`.
+    pub fn on_last_id(&mut self, book: usize, last: Place, at_least: Option<Place>, now: Time) {
+        ensure!(
+            Some(last) >= at_least || !self.keeps_everything,
+            Transactions,
+            "the last id is {last:?}, although {at_least:?} had been committed"
+        );
+        if let Some(&Paper::Invoice(_, id)) = self.books[book].stored.get(&last) {
+            self.learn(id, Commit, "the last id", now);
+        }
+    }
+
+    pub fn unfinished(&self) -> Option<Lack> {
+        let unbilled =
+            (0..self.scans).rfind(|scan| self.books.iter().any(|book| !book.billed.contains_key(scan)));
+        let unread = self.readings.iter().find(|reading| reading.awaits_last);
+        unbilled.map(Lack::Invoice).or(unread.map(|reading| Lack::LastOfBook(reading.book)))
+    }
+}
+
+impl Reading {
+    fn has_passed(&self, place: Place) -> bool {
+        !self.seen.contains(&place)
+            && self.seen.last() > Some(&place)
+            && (self.is_whole || self.seen.first() < Some(&place))
+    }
+}

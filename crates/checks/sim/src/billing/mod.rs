@@ -1,0 +1,106 @@
+//! A billing service that uses transactions, beside a seed's usual clients.
+//!
+//! An office publishes scans. Workers take them, and in one transaction ack each and publish an invoice to two topics.
+//! They also abort, walk away, repeat themselves and send too late. The office reads the invoices, and an [`Audit`] holds
+//! all that anybody is told against what the others have been.
+
+mod audit;
+mod endpoints;
+mod office;
+mod paper;
+mod worker;
+
+use std::time::Duration;
+
+use ledger::ClusterSettings;
+use pulsar_wire::SubType;
+use topics::TopicTuning;
+
+use self::audit::Audit;
+use self::office::Office;
+pub use self::paper::{FIRST_HOST, is_billing};
+use self::worker::Worker;
+use crate::client::Kind;
+use crate::dice::Dice;
+use crate::env::{Env, Event};
+use crate::host::{Address, Host};
+use crate::network::Socket;
+use crate::scenario::Scenario;
+
+pub struct Billing {
+    dice: Dice,
+    audit: Audit,
+    office: Office,
+    workers: Vec<Worker>,
+}
+
+impl Billing {
+    /// Adds billing to a scenario, unless that loses data on purpose or has a script of its own.
+    pub fn draw(scenario: &mut Scenario, mut dice: Dice) -> Option<Self> {
+        if scenario.drill.is_some()
+            || scenario.is_doomed
+            || scenario.has_turnover
+            || scenario.restores_metadata()
+        {
+            return None;
+        }
+        scenario.settings = ClusterSettings { shards: dice.pick(&[1, 4, 4, 8]), ..scenario.settings };
+        scenario.brokers = scenario.brokers.max(2);
+        scenario.duration = scenario.duration.max(Duration::from_secs(5));
+        scenario.retention.take_if(|retention| retention.ttl_seconds.or(retention.backlog_bytes).is_some());
+        let (tuning, usual) = (&mut scenario.tuning.topics, TopicTuning::default());
+        tuning.producer_memory_seconds = usual.producer_memory_seconds;
+        tuning.transaction_block = dice.pick(&[1, 1, 3, usual.transaction_block]);
+        tuning.transaction_memory_seconds = dice.pick(&[0, 0, 2, usual.transaction_memory_seconds]);
+
+        let kind = dice.pick(&[Kind::Java, Kind::Java, Kind::Go]);
+        let sharing = dice.pick(&[SubType::Shared, SubType::Shared, SubType::KeyShared, SubType::Failover]);
+        let workers =
+            (1..=dice.within(1..=3)).map(|number| Worker::new(number, kind, sharing, scenario, dice.fork()));
+        Some(Self {
+            workers: workers.collect(),
+            office: Office::new(kind == Kind::Java, scenario, dice.fork()),
+            audit: Audit::new(scenario),
+            dice,
+        })
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = Host> + use<> {
+        (FIRST_HOST..=FIRST_HOST + self.workers.len()).map(Host::Client)
+    }
+
+    pub fn tick(&mut self, env: &mut Env, host: Host) {
+        match host.number() - FIRST_HOST {
+            0 => self.office.tick(env, &mut self.audit),
+            number => self.workers[number - 1].tick(env, &mut self.audit),
+        }
+        let pause = if self.audit.unfinished().is_some() { 1..=40 } else { 100..=300 };
+        env.agenda.after(self.dice.millis(pause), Event::Wake(Address { host, port: 0 }));
+    }
+
+    pub fn on_arrival(&mut self, env: &mut Env, host: Host, socket: Socket) {
+        match host.number() - FIRST_HOST {
+            0 => self.office.on_arrival(env, socket, &mut self.audit),
+            number => {
+                if self.workers[number - 1].on_arrival(env, socket, &mut self.audit) && self.dice.chance(0.3)
+                {
+                    self.office.ask_for_end(env, &self.audit);
+                }
+            }
+        }
+    }
+
+    /// No more scans are published, and the workers stop misbehaving.
+    pub fn wind_down(&mut self) {
+        self.audit.is_winding_down = true;
+    }
+
+    /// Has the office read the invoices again, under new subscriptions.
+    pub fn read_back(&mut self, env: &mut Env) {
+        self.office.read_back(env, &mut self.audit);
+    }
+
+    pub fn unfinished(&self) -> Option<String> {
+        self.audit.unfinished().map(|lack| format!("billing lacks {lack:?}"))
+    }
+}

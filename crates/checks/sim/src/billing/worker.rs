@@ -1,0 +1,306 @@
+//! A worker, which bills a few scans in each transaction. It goes on with what it has been sent however stale that is.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ledger::Time;
+use message::{Body, TransactionId};
+use pulsar_wire::TransactionAction::{self as Ending, Abort, Commit};
+use pulsar_wire::{
+    Ack, AckId, AddPartitions, Command, EndTransaction, Message, MessageId, NewTransaction, Redeliver,
+    ServerError, SubType, TransactionResponse,
+};
+
+use super::audit::{Audit, Place};
+use super::endpoints::{Endpoints, Form, News};
+use super::paper::{FIRST_HOST, INVOICES, Paper, SCANS, Scan};
+use crate::client::Kind;
+use crate::dice::Dice;
+use crate::env::{Env, Moment};
+use crate::host::Host;
+use crate::network::Socket;
+use crate::scenario::Scenario;
+
+/// The endpoints are a producer for each book, and then this consumer.
+const CONSUMER: usize = 2;
+const CALL_PATIENCE: Duration = Duration::from_millis(1_500);
+
+pub struct Worker {
+    endpoints: Endpoints,
+    kind: Kind,
+    inbox: VecDeque<Item>,
+    job: Option<Job>,
+    /// Under Pulsar's rule it uses the sequence ids of an aborted transaction again.
+    repeats_numbers: bool,
+    sequence_id: u64,
+}
+
+/// A scan, with its entry, and its index in that entry's batch and the batch's size.
+#[derive(Clone, Copy)]
+struct Item(Scan, Place, Option<(u32, u32)>);
+
+struct Job {
+    items: Vec<Item>,
+    id: TransactionId,
+    timeout: Duration,
+    first_sequence_id: u64,
+    stage: Stage,
+    /// When the stage began, or its call was last made.
+    since: Time,
+    /// The request ids of the stage's calls, with when each was made.
+    calls: BTreeMap<u64, Time>,
+    /// The acks that are not known to be held, by their request ids.
+    acks: BTreeMap<u64, Place>,
+    unanswered: usize,
+    has_failed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Beginning,
+    Working,
+    Ending(Ending),
+}
+
+impl Worker {
+    pub fn new(number: usize, kind: Kind, sharing: SubType, scenario: &Scenario, dice: Dice) -> Self {
+        let mut endpoints = Endpoints::new(Host::Client(FIRST_HOST + number), kind, scenario.brokers, dice);
+        for topic in INVOICES {
+            endpoints.add(topic, None);
+        }
+        endpoints.add(SCANS, Some(("billing", sharing)));
+        Self {
+            endpoints,
+            kind,
+            inbox: VecDeque::new(),
+            job: None,
+            repeats_numbers: scenario.is_by_number,
+            sequence_id: 0,
+        }
+    }
+
+    pub fn tick(&mut self, env: &mut Env, audit: &mut Audit) {
+        self.endpoints.tick(env);
+        let Some(job) = &self.job else { return self.begin(env, audit) };
+        let (waited, dice) = (env.now() - job.since, &mut self.endpoints.dice);
+        let mut misbehaves = |chance| !audit.is_winding_down && dice.chance(chance);
+        match job.stage {
+            Stage::Working if job.unanswered > 0 && waited < job.timeout => {
+                if misbehaves(0.01) {
+                    let index = self.endpoints.dice.index(CONSUMER + 1);
+                    self.endpoints.reconnect(env, index);
+                }
+            }
+            Stage::Working if misbehaves(0.7) => {}
+            Stage::Working if misbehaves(0.05) => self.finish(env),
+            Stage::Working if job.unanswered > 0 || job.has_failed || misbehaves(0.2) => {
+                self.end(env, Abort, audit)
+            }
+            Stage::Working => self.end(env, Commit, audit),
+            Stage::Beginning | Stage::Ending(_) if waited > CALL_PATIENCE => self.call(env),
+            Stage::Beginning | Stage::Ending(_) => {}
+        }
+    }
+
+    fn begin(&mut self, env: &mut Env, audit: &Audit) {
+        let dice = &mut self.endpoints.dice;
+        let count = self.inbox.len().min(if audit.is_winding_down { 8 } else { dice.within(1..=3) });
+        if count == 0 {
+            return;
+        }
+        self.job = Some(Job {
+            items: self.inbox.drain(..count).collect(),
+            id: TransactionId { coordinator: dice.within(0..=2), number: 0 },
+            timeout: if audit.is_winding_down { Duration::from_secs(15) } else { dice.millis(300..=8_000) },
+            first_sequence_id: self.sequence_id,
+            stage: Stage::Beginning,
+            since: env.now(),
+            calls: BTreeMap::new(),
+            acks: BTreeMap::new(),
+            unanswered: 0,
+            has_failed: false,
+        });
+        self.call(env);
+    }
+
+    /// Makes the call of the job's stage, for the first time or again.
+    fn call(&mut self, env: &mut Env) {
+        let (job, request_id) = (self.job.as_mut().expect("only a job calls"), self.endpoints.request_id());
+        job.since = env.now();
+        job.calls.insert(request_id, env.now());
+        let TransactionId { coordinator, number } = job.id;
+        if let Stage::Ending(ending) = job.stage {
+            let end = EndTransaction {
+                request_id,
+                txn_id_high: coordinator,
+                txn_id_low: number,
+                action: ending.into(),
+            };
+            self.endpoints.call(env, end)
+        } else {
+            let timeout_millis = job.timeout.as_millis() as u64 + 1;
+            self.endpoints.call(env, NewTransaction { request_id, coordinator, timeout_millis })
+        }
+    }
+
+    fn work(&mut self, env: &mut Env) {
+        let job = self.job.as_mut().expect("it has just begun");
+        let (id, items) = (job.id, job.items.clone());
+        job.stage = Stage::Working;
+        job.since = env.now();
+        job.unanswered = items.len() * (INVOICES.len() + 1);
+        let (request_id, topics) = (self.endpoints.request_id(), INVOICES.map(String::from).into());
+        self.endpoints.call(
+            env,
+            AddPartitions { request_id, txn_id_high: id.coordinator, txn_id_low: id.number, topics },
+        );
+        for &Item(_, place, index) in &items {
+            let mut acked = AckId::new(place.0, place.1);
+            if let Some((index, size @ 2..)) = index {
+                acked.ack_set = vec![(1 << size) - 1 - (1 << index)];
+                acked.batch_size = Some(size.cast_signed());
+            }
+            let request_id = self.endpoints.request_id();
+            job.acks.insert(request_id, place);
+            let ack = Ack {
+                consumer_id: CONSUMER as u64,
+                ids: [acked].into_iter().collect(),
+                txn_id_high: id.coordinator as u32,
+                txn_id_low: Some(id.number),
+                request_id: Some(request_id),
+                ..Default::default()
+            };
+            self.endpoints.tell(env, CONSUMER, ack);
+        }
+        let is_batch = self.endpoints.dice.chance(0.3);
+        for Item(scan, ..) in items {
+            self.publish(env, Paper::Invoice(scan, id), Form { transaction: Some(id), is_batch });
+        }
+    }
+
+    fn publish(&mut self, env: &mut Env, paper: Paper, form: Form) {
+        for book in 0..INVOICES.len() {
+            self.endpoints.publish(env, book, self.sequence_id, &[paper], form);
+        }
+        self.sequence_id += 1;
+    }
+
+    fn end(&mut self, env: &mut Env, ending: Ending, audit: &mut Audit) {
+        let job = self.job.as_mut().expect("only a job ends");
+        job.stage = Stage::Ending(ending);
+        job.calls.clear();
+        audit.on_wish(job.id, ending);
+        self.call(env);
+    }
+
+    /// Drops the job. What is known to be held must come again by itself, if it is aborted.
+    fn finish(&mut self, env: &mut Env) {
+        let job = self.job.take().expect("only a job finishes");
+        let ids: Vec<_> = job.acks.values().map(|&(ledger, entry)| MessageId::new(ledger, entry)).collect();
+        if !ids.is_empty() {
+            self.endpoints.tell(
+                env,
+                CONSUMER,
+                Redeliver { consumer_id: CONSUMER as u64, ids, consumer_epoch: None },
+            );
+        }
+    }
+
+    /// Returns whether it has heard of a commit.
+    pub fn on_arrival(&mut self, env: &mut Env, socket: Socket, audit: &mut Audit) -> bool {
+        let mut has_committed = false;
+        for news in self.endpoints.on_arrival(env, socket) {
+            match news {
+                News::Delivered(_, message, body) => self.on_delivery(&message, &body),
+                News::Sent(book, paper, place) => {
+                    place.inspect(|&place| audit.on_stored(book, place, paper, env.now()));
+                    if let Some(job) =
+                        self.job.as_mut().filter(|job| matches!(paper, Paper::Invoice(_, id) if id == job.id))
+                    {
+                        job.unanswered -= 1;
+                        job.has_failed |= place.is_none();
+                    }
+                }
+                News::Answer(Command::AckResponse(answer)) => {
+                    if let Some(job) =
+                        self.job.as_mut().filter(|job| job.acks.contains_key(&answer.request_id))
+                    {
+                        job.unanswered -= 1;
+                        job.has_failed |= answer.error.is_some();
+                        job.acks.retain(|&request_id, _| {
+                            request_id != answer.request_id || answer.error.is_some()
+                        });
+                    }
+                }
+                News::Answer(Command::TransactionResponse(_, answer)) => {
+                    has_committed |= self.on_response(env, &answer, audit) == Some(Commit);
+                }
+                News::Answer(_) => {}
+            }
+        }
+        if has_committed {
+            env.pass(Moment::AckAcknowledged, env.network.address(socket.peer()).host);
+        }
+        has_committed
+    }
+
+    fn on_delivery(&mut self, message: &Message, body: &Body) {
+        let (papers, place) = (Paper::all_in(body), (message.message_id.ledger, message.message_id.entry));
+        for (index, &paper) in (0..).zip(&papers) {
+            let Paper::Scan(scan) = paper else { unreachable!("only scans are published there") };
+            let is_wanted = message.ack_set.first().is_none_or(|unacked| unacked >> index & 1 == 1);
+            if is_wanted && !self.inbox.iter().any(|item| item.0 == scan) {
+                self.inbox.push_back(Item(scan, place, Some((index, papers.len() as u32))));
+            }
+        }
+    }
+
+    fn on_response(
+        &mut self,
+        env: &mut Env,
+        answer: &TransactionResponse,
+        audit: &mut Audit,
+    ) -> Option<Ending> {
+        let job = self.job.as_mut()?;
+        let asked_at = *job.calls.get(&answer.request_id)?;
+        let ending = match (job.stage, answer.error.map(|_| answer.error())) {
+            (Stage::Beginning, None) => {
+                job.id.number = answer.txn_id_low;
+                job.calls.clear();
+                audit.on_begun(job.id, asked_at, job.timeout);
+                self.work(env);
+                return None;
+            }
+            (Stage::Ending(wish), None) => Some(wish),
+            (Stage::Ending(wish), Some(ServerError::InvalidTransactionStatus)) => {
+                Some(if wish == Commit { Abort } else { Commit })
+            }
+            (Stage::Ending(_), Some(ServerError::TransactionNotFound)) => None,
+            _ => return None,
+        };
+        match ending {
+            Some(ending) => audit.learn(job.id, ending, "its coordinator", env.now()),
+            None => audit.on_not_found(job.id, env.now()),
+        }
+        self.follow_up(env, ending, audit);
+        ending
+    }
+
+    /// Now and then it ends the transaction again, or sends under its ID.
+    fn follow_up(&mut self, env: &mut Env, ending: Option<Ending>, audit: &mut Audit) {
+        let Job { id, first_sequence_id, .. } = *self.job.as_ref().expect("it has just ended");
+        if self.repeats_numbers && ending == Some(Abort) && !self.endpoints.has_pending() {
+            self.sequence_id = first_sequence_id;
+        }
+        match if audit.is_winding_down { usize::MAX } else { self.endpoints.dice.index(10) } {
+            0 => return self.end(env, Commit, audit),
+            1 => return self.end(env, Abort, audit),
+            2 => self.publish(env, Paper::Late(id), Form { transaction: Some(id), is_batch: false }),
+            3 | 4 if self.kind == Kind::Go => {
+                self.publish(env, Paper::Mislabelled(id), Form { transaction: Some(id), is_batch: true })
+            }
+            _ => {}
+        }
+        self.finish(env);
+    }
+}

@@ -1,0 +1,188 @@
+//! What clients ask of a transaction's coordinator, and what shards write to each other about it.
+//!
+//! A *coordinator* decides transactions, and a *participant* is a shard with entries or acks of one. They exchange
+//! *letters*, of which any may be lost, repeated or overtaken. Whoever needs an answer asks again.
+
+use ledger::{GenerationId, Incarnation, ShardId, WallTime};
+pub use message::TransactionId;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use super::message_id::MessageId;
+
+/// How a transaction ends. The state ledger numbers these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    /// All of its sends and acks take effect.
+    Commit,
+    /// None does.
+    Abort,
+}
+
+/// What a client asks of a coordinator. A bare `u64` is the transaction's number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// Begins a transaction.
+    Begin {
+        /// It is aborted unless it has ended after this long. Zero stands for a minute.
+        timeout_millis: u64,
+    },
+    /// It will publish to these topics. They are only shown to operators: participants make themselves known.
+    AddTopics(u64, Vec<SmolStr>),
+    /// The same for acks, with a topic and a subscription each.
+    AddSubscriptions(u64, Vec<(SmolStr, SmolStr)>),
+    /// Ends it. That may be repeated.
+    End(u64, Ending),
+}
+
+impl Call {
+    /// The memory that its names take.
+    pub fn name_bytes(&self) -> usize {
+        match self {
+            Self::Begin { .. } | Self::End(..) => 0,
+            Self::AddTopics(_, topics) => topics.iter().map(SmolStr::len).sum(),
+            Self::AddSubscriptions(_, pairs) => {
+                pairs.iter().map(|(topic, name)| topic.len() + name.len()).sum()
+            }
+        }
+    }
+}
+
+/// Why a coordinator has refused a call. Each is certain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum Fault {
+    #[error("the transaction has been committed")]
+    Committed,
+    #[error("the transaction has been aborted, or has timed out")]
+    Aborted,
+    #[error("there is no such transaction: it was never begun, is another subject's, or ended hours ago")]
+    Unknown,
+    #[error("a transaction's timeout may be six hours at most")]
+    TimeoutTooLong,
+    #[error(
+        "this subject has too many open transactions; end some, or raise the brokers' {}",
+        budget::Limit::Memory
+    )]
+    TooMany,
+}
+
+/// The transaction's number, or why the call was refused.
+pub type Answer = Result<u64, Fault>;
+
+/// One lane of one run of a broker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LaneId {
+    /// The broker's run.
+    pub broker: Incarnation,
+    /// The lane's index there.
+    pub lane: u16,
+}
+
+/// The lane that waits for the answer to a call, and its number for that call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Caller(pub LaneId, pub u64);
+
+/// One message between lanes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Letter {
+    /// For whichever lane owns the shard.
+    ToShard(ShardId, Note),
+    /// For the lane that has passed on a client's call.
+    ToCaller(Caller, Answer),
+}
+
+/// What a shard can be told.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    /// A client's call, from whichever lane has its connection.
+    Call {
+        /// Where the answer goes.
+        caller: Caller,
+        /// The coordinator's index.
+        coordinator: u64,
+        /// The subject of the client's token.
+        subject: SmolStr,
+        /// What it asks.
+        call: Call,
+    },
+    /// A participant asks how a transaction stands, and to be told when it ends.
+    Ask(TransactionId, Query),
+    /// The answer to that.
+    Status(TransactionId, Query, Status),
+    /// A coordinator announces an ending that is durable.
+    Ended(TransactionId, Ending),
+    /// This participant has saved a commit, and no successor of it will ask again.
+    Settled(TransactionId, ShardId),
+}
+
+/// Who asks about a transaction, and when. The answer repeats it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    pub(crate) shard: ShardId,
+    /// A generation that the asking owner has had open, as no other has.
+    pub(crate) owner: GenerationId,
+    /// It rises with each query of that owner.
+    pub(crate) serial: u64,
+    /// Whether the coordinator must show that it has not been deposed, before it says that the transaction is open.
+    pub(crate) wants_proof: bool,
+}
+
+/// How a transaction stands.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Status {
+    /// It is open, for this subject.
+    Open(SmolStr),
+    /// It has ended.
+    Ended(Ending),
+    /// It has not been begun, or no participant can need its ending any more.
+    Unknown,
+}
+
+/// What an operator can ask about transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// Asks a coordinator for its oldest open transactions.
+    Open,
+    /// Asks it for the one with this number.
+    One(u64),
+    /// Has it abort that one.
+    Abort(u64),
+    /// Asks a topic what holds it back.
+    Undecided,
+}
+
+/// The answer to an [`Inquiry`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// How many transactions are open there.
+    pub open: u64,
+    /// The oldest of them, or the one that was asked for.
+    pub transactions: Vec<TransactionReport>,
+    /// A topic's last entry that consumers may reach.
+    pub readable_through: Option<MessageId>,
+}
+
+/// A transaction, as its coordinator sees it. A topic knows less, and so does a coordinator's successor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionReport {
+    /// Which it is.
+    pub id: TransactionId,
+    /// How it has ended, if it has.
+    pub ending: Option<Ending>,
+    /// When it began, or else when this broker first heard of it.
+    pub began: WallTime,
+    /// After how long it is aborted.
+    pub timeout_millis: u64,
+    /// The topics that its client has named, each with the subscription if it acks there.
+    pub places: Vec<(SmolStr, Option<SmolStr>)>,
+}
+
+impl From<Ending> for Fault {
+    fn from(ending: Ending) -> Self {
+        match ending {
+            Ending::Commit => Self::Committed,
+            Ending::Abort => Self::Aborted,
+        }
+    }
+}

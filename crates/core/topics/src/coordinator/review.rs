@@ -1,0 +1,88 @@
+//! What time does to a coordinator: transactions time out, blocks retire, and old endings are forgotten.
+//!
+//! A wrong clock can make any of these early or late. That costs an abort, or an answer of "unknown", and no more.
+
+use budget::Budget;
+use ledger::{Now, ShardId, Time, WallTime};
+
+use super::block::Stage;
+use super::{Coordinator, REVIEW_INTERVAL};
+use crate::settings::TopicTuning;
+use crate::stored::CoordinatorRecord;
+
+/// Retired blocks may take this much, which is some millions of endings however they are mixed.
+const RETIRED_BYTES_MAX: usize = 4 << 20;
+/// A block that is not used retires after this part of the time for which endings are kept.
+const IDLE_SHARE: u64 = 36;
+
+impl Coordinator {
+    /// Gives the blocks that have been loaded their timeouts anew, unless an earlier successor has.
+    pub fn take_over(&mut self, budget: &mut Budget, now: WallTime) {
+        let mut changes = Vec::new();
+        for (&first, block) in &mut self.blocks {
+            let Stage::Inherited(until) = block.stage else { continue };
+            block.charge = Some(budget.account(block.subject.as_str()).charge(block.bytes()));
+            let is_hasty = probe::planted(probe::Bug::SuccessorAbortsAtOnce);
+            let latest = WallTime(now.0 + if is_hasty { 0 } else { u64::from(block.timeout_seconds) * 1000 });
+            if until.is_none_or(|until| until > latest) {
+                changes.push(CoordinatorRecord::Inherited(first, latest));
+            }
+        }
+        for record in changes {
+            self.change(record);
+        }
+    }
+
+    /// An open transaction whose time is up.
+    pub fn overdue(&self, now: Time) -> Option<u64> {
+        self.deadlines.first().filter(|(deadline, _)| *deadline <= now).map(|&(_, number)| number)
+    }
+
+    /// When a transaction will next be overdue, or a review is due.
+    pub fn deadline(&self) -> Time {
+        let review = self.reviewed_at.map_or(Time::default(), |time| time + REVIEW_INTERVAL);
+        self.deadlines.first().map_or(review, |&(deadline, _)| deadline.min(review))
+    }
+
+    /// Looks over the blocks, if that is due. Returns the commits of which a participant must be reminded.
+    pub fn review(&mut self, tuning: &TopicTuning, now: Now) -> Vec<(u64, ShardId)> {
+        let mut reminders = Vec::new();
+        if self.reviewed_at.is_some_and(|time| now.time < time + REVIEW_INTERVAL) {
+            return reminders;
+        }
+        self.reviewed_at = Some(now.time);
+        for record in self.aged_blocks(tuning.transaction_memory_seconds * 1000, now.wall) {
+            self.change(record);
+        }
+        for (&number, (participants, due)) in self.owed.iter_mut().filter(|(_, (_, due))| *due <= now.time) {
+            *due = now.time + REVIEW_INTERVAL;
+            reminders.extend(participants.iter().map(|&shard| (number, shard)));
+        }
+        reminders
+    }
+
+    fn aged_blocks(&self, memory_millis: u64, now: WallTime) -> Vec<CoordinatorRecord> {
+        let (mut changes, mut retired_bytes) = (Vec::new(), 0);
+        let age = |time: WallTime| now.0.saturating_sub(time.0);
+        for (&first, block) in self.blocks.iter().rev() {
+            let is_over = match block.stage {
+                Stage::Own { next, used_at } => {
+                    next == block.numbers.end || age(used_at) > memory_millis / IDLE_SHARE
+                }
+                Stage::Inherited(until) => until.is_some_and(|until| until <= now),
+                Stage::Retired(since) => {
+                    retired_bytes += block.bytes();
+                    if age(since) >= memory_millis || retired_bytes > RETIRED_BYTES_MAX {
+                        probe::reached("transactions: a block is forgotten");
+                        changes.push(CoordinatorRecord::Forgotten(first));
+                    }
+                    false
+                }
+            };
+            if is_over && self.open.range(block.numbers.clone()).next().is_none() {
+                changes.push(CoordinatorRecord::Retired(first, now));
+            }
+        }
+        changes
+    }
+}

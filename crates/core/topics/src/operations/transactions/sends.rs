@@ -1,0 +1,140 @@
+//! A send in a transaction, from its arrival until its entry is withheld.
+//!
+//! A send that must wait for the coordinator takes its producer's later requests with it, so that they keep their order.
+
+use ledger::LedgerId;
+use ledger::log::Log;
+use message::{Metadata, TransactionId};
+
+use super::queries::{self, WAITING_BYTES};
+use super::settle;
+use crate::api::transactions::{Ending, Fault, Status};
+use crate::api::{Address, Events, Request};
+use crate::entries::Offset;
+use crate::operations::detach;
+use crate::participant::{Membership, Queued};
+use crate::shard::Shard;
+use crate::shared::{Context, Shared};
+use crate::stored::Record;
+use crate::topic::Life;
+
+const UNBATCH: &str = "create the producer with DisableBatching";
+
+/// Whether a send must wait for word from its coordinator. One that may be a plain message needs fresh word: after an
+/// abort it would be lost without an error.
+pub fn must_wait(shard: &Shard, Membership { id, is_doubtful }: Membership) -> bool {
+    let share = shard.participant.as_ref().and_then(|participant| participant.shares.get(&id));
+    share.is_none_or(|share| share.status.is_none() || (is_doubtful && !share.has_ended()))
+}
+
+/// Whether it is a plain message after all. A client commits only when all of the transaction's sends have receipts.
+pub fn is_mislabelled(shard: &Shard, Membership { id, is_doubtful }: Membership) -> bool {
+    is_doubtful
+        && shard.participant.as_ref().and_then(|participant| participant.status(id))
+            == Some(&Status::Ended(Ending::Commit))
+}
+
+/// Puts a request at the end of its producer's queue.
+pub fn enqueue(
+    shard: &mut Shard,
+    address: Address,
+    request: Request,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let handle = shard.roster.get(address).expect("a detach ends the queue");
+    let ledger = cx.shared.attachments[handle].ledger;
+    let body = if let Request::Send(_, Ok(body)) = &request { Some(body) } else { None };
+    let membership = body.and_then(|body| Membership::of(&body.metadata().ok()?));
+    let account = cx.shared.budgets.waiting.account(shard.table[ledger].name.namespace());
+    let is_too_much = account.is_overdrawn();
+    let _charge = account.charge(WAITING_BYTES + body.map_or(0, |body| body.bytes.len()));
+    let need = membership.map(|member| queries::find_out(shard, member.id, member.is_doubtful, cx));
+    let queued = Queued { handle, request, need, since: cx.now.time, _charge };
+    let participant = shard.participant(cx.log);
+    if let Some(need) = need.filter(|_| !participant.queues.contains_key(&address)) {
+        participant.share(need.id, cx.now).await_by(address);
+    }
+    participant.queues.entry(address).or_default().push_back(queued);
+    if is_too_much {
+        detach::evict(shard, address, cx);
+    }
+}
+
+/// Whether a send of a transaction whose status is known may be stored. The error says why not.
+pub fn check(
+    shard: &Shard,
+    (address, ledger): (Address, LedgerId),
+    Membership { id, is_doubtful }: Membership,
+    metadata: &Metadata,
+    shared: &mut Shared,
+) -> Result<(), String> {
+    let topic = &shard.table[ledger];
+    if !topic.is_persistent {
+        return Err("a non-persistent topic takes no part in transactions".into());
+    }
+    let status = shard.participant.as_ref().and_then(|participant| participant.status(id));
+    let fault = match status.expect("the send has waited for it") {
+        Status::Open(subject) if *subject != shared.connections.subject(address.client) => Fault::Unknown,
+        Status::Open(_) if is_doubtful && metadata.message_count() > 1 => {
+            return Err(format!(
+                "this client may have batched a transaction's message with others; {UNBATCH}"
+            ));
+        }
+        Status::Open(_) => {
+            return shared.budgets.admit_to_transaction(topic.name.namespace()).map_err(|it| it.to_string());
+        }
+        // It is void from the start, just as if it had come before the abort.
+        Status::Ended(Ending::Abort)
+            if !is_doubtful && shared.connections.client(address.client).repeats_refused_sends() =>
+        {
+            return Ok(());
+        }
+        &Status::Ended(ending) => ending.into(),
+        Status::Unknown => Fault::Unknown,
+    };
+    probe::reached("transactions: a late send is refused");
+    Err(match is_doubtful {
+        true => format!(
+            "{fault}; if this message is not in {id}, the client has mislabelled its batch: {UNBATCH}"
+        ),
+        false => format!("{fault}; send the message in a new one"),
+    })
+}
+
+/// An entry of the transaction has been appended. The transaction is not settled before that is confirmed.
+pub fn appended(shard: &mut Shard, id: TransactionId, cx: &mut Context<impl Log, impl Events>) {
+    shard.participant(cx.log).share(id, cx.now).unconfirmed += 1;
+}
+
+/// Withholds an entry that has just been confirmed.
+#[inline(never)]
+pub fn confirmed(
+    shard: &mut Shard,
+    id: TransactionId,
+    (ledger, offset): (LedgerId, Offset),
+    batch_size_before: Option<u32>,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    withhold(shard, id, (ledger, offset), batch_size_before, cx);
+    shard.participant(cx.log).share(id, cx.now).unconfirmed -= 1;
+    settle::settle(shard, id, cx);
+}
+
+/// Withholds an entry that has been confirmed, or that a takeover has found beyond the checkpoint.
+pub fn withhold(
+    shard: &mut Shard,
+    id: TransactionId,
+    (ledger, offset): (LedgerId, Offset),
+    batch_size_before: Option<u32>,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let topic = &mut shard.table[ledger];
+    if topic.life != Life::Live {
+        return;
+    }
+    for record in topic.withhold(id, offset, batch_size_before) {
+        shard.writer.record(ledger, &Record::Transaction(record), cx.now);
+    }
+    topic.charge_transactions(&mut cx.shared.budgets.transactions);
+    shard.participant(cx.log).share(id, cx.now).add_ledger(ledger);
+}

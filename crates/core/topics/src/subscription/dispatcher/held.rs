@@ -1,0 +1,66 @@
+//! The entries that transactions hold: they are not sent, and an abort gives them back.
+
+use message::TransactionId;
+
+use super::Dispatcher;
+use super::parts::Parts;
+use crate::api::transactions::Ending;
+use crate::entries::Offset;
+use crate::subscription::holds::{Holds, all_but};
+
+impl Dispatcher {
+    #[inline]
+    pub fn holds(&self) -> &Holds {
+        self.holds.as_deref().unwrap_or(Holds::NONE)
+    }
+
+    pub fn holds_mut(&mut self) -> &mut Holds {
+        self.holds.get_or_insert_default()
+    }
+
+    /// Forgets a transaction's holds, as the state ledger says.
+    pub fn drop_holds(&mut self, id: TransactionId) {
+        self.holds.take_if(|holds| {
+            holds.release(id);
+            holds.is_empty()
+        });
+    }
+
+    /// Acks what a transaction holds, or has it sent again. As in Pulsar, what a cumulative ack covered comes again only
+    /// if its consumer asks.
+    pub fn end_holds(&mut self, parts: &mut Parts, id: TransactionId, ending: Ending) {
+        let Some(holds) = &mut self.holds else { return };
+        for (hold, is_passed) in holds.release(id) {
+            match ending {
+                Ending::Commit => {
+                    if hold.is_cumulative {
+                        self.ack_before(parts, hold.offset);
+                    }
+                    let unacked =
+                        if hold.taken.is_empty() { Vec::new() } else { all_but(&hold.taken, hold.messages) };
+                    self.ack(parts, hold.offset, &unacked);
+                }
+                Ending::Abort if hold.is_cumulative || parts.cursor.is_acked(hold.offset) => {}
+                Ending::Abort => self.give_back(parts, hold.offset, is_passed),
+            }
+        }
+        self.holds.take_if(|holds| holds.is_empty());
+        self.update_charges(parts.cursor);
+    }
+
+    fn give_back(&mut self, parts: &mut Parts, offset: Offset, is_passed: bool) {
+        let borrower =
+            parts.consumers.iter().position(|consumer| self.sharing.is_lent_to(offset, consumer.handle));
+        if offset >= self.next {
+            // It has yet to be offered.
+        } else if !parts.consumers.are_shared() {
+            self.rewind(parts);
+        } else if let Some(index) = borrower {
+            self.sharing.take_back(offset, parts.consumers[index].handle, true);
+            parts.consumers[index].unacked -= 1;
+        } else if is_passed && !self.sharing.is_pending(offset) {
+            self.sharing.park(offset, None);
+            self.sharing.may_unpark = true;
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! What transactions do to one topic. The same calls serve its owner, and a successor that loads their records.
+
+use budget::{Budget, Charge};
+use message::TransactionId;
+
+use super::Topic;
+use crate::api::transactions::Ending;
+use crate::entries::Offset;
+use crate::stored::{SavedSet, TransactionRecord};
+
+impl Topic {
+    /// Withholds a new entry until its transaction is decided. Returns the records that say so. `batch_size_before` is
+    /// that of the topic's last message before this one.
+    pub fn withhold(
+        &mut self,
+        id: TransactionId,
+        offset: Offset,
+        batch_size_before: Option<u32>,
+    ) -> impl Iterator<Item = TransactionRecord> + use<> {
+        let withheld = self.withheld.get_or_insert_default();
+        let edge = withheld.add(id, offset..offset + 1).then(|| {
+            withheld.add_edge(offset, batch_size_before);
+            TransactionRecord::Edge(offset, batch_size_before)
+        });
+        self.entries.chain.set_stable_end(withheld.stable_end());
+        [TransactionRecord::Sent(id, offset..offset + 1)].into_iter().chain(edge)
+    }
+
+    /// Carries out a transaction's ending.
+    pub fn end_transaction(&mut self, id: TransactionId, ending: Ending) {
+        self.decide_entries(id, ending);
+        for subscription in self.subscriptions.iter_mut() {
+            subscription.end_holds(id, ending);
+        }
+        self.tidy_withheld();
+    }
+
+    fn decide_entries(&mut self, id: TransactionId, ending: Ending) {
+        if let Some(withheld) = &mut self.withheld {
+            withheld.end(id, ending);
+            self.entries.chain.set_stable_end(withheld.stable_end());
+        }
+    }
+
+    /// Forgets what no longer matters of the entries that are withheld.
+    pub fn tidy_withheld(&mut self) {
+        let chain = &self.entries.chain;
+        self.withheld.take_if(|withheld| {
+            withheld.tidy(chain.start()..chain.readable_end());
+            let bytes = withheld.bytes();
+            if let Some(charge) = &mut withheld.charge {
+                charge.set(bytes);
+            }
+            withheld.is_empty()
+        });
+    }
+
+    /// Withholds nothing any more, because its entries or their offsets are gone.
+    pub fn forget_withheld(&mut self) {
+        self.withheld = None;
+        self.entries.chain.set_stable_end(None);
+    }
+
+    /// Whether consumers may see this entry.
+    pub fn shows(&self, offset: Offset) -> bool {
+        offset < self.entries.chain.readable_end()
+            && self.withheld.as_ref().is_none_or(|withheld| !withheld.void().contains(offset))
+    }
+
+    /// Where its last message that is shown ends, and that one's batch size.
+    pub fn last_shown(&self) -> (Offset, Option<u32>) {
+        let chain = &self.entries.chain;
+        let last = self.withheld.as_ref().and_then(|withheld| withheld.last_shown(chain.readable_end()));
+        let (end, batch_size) = last.unwrap_or((chain.readable_end(), self.entries.last_batch_size));
+        (end.max(chain.start()), batch_size)
+    }
+
+    /// The transactions that have entries or acks here. One may come several times.
+    pub fn transactions(&self) -> impl Iterator<Item = TransactionId> {
+        let senders = self.withheld.iter().flat_map(|withheld| withheld.transactions()).map(|(id, _)| id);
+        senders.chain(self.subscriptions.iter().flat_map(|each| each.dispatcher.holds().transactions()))
+    }
+
+    /// Charges its namespace for what transactions keep here, whether or not there is room.
+    pub fn charge_transactions(&mut self, budget: &mut Budget) {
+        let mut set = |charge: &mut Option<Charge>, bytes| {
+            charge.get_or_insert_with(|| budget.account(self.name.namespace()).charge(0)).set(bytes)
+        };
+        if let Some(withheld) = &mut self.withheld {
+            let bytes = withheld.bytes();
+            set(&mut withheld.charge, bytes);
+        }
+        for subscription in self.subscriptions.iter_mut().filter(|each| !each.dispatcher.holds().is_empty()) {
+            let holds = subscription.dispatcher.holds_mut();
+            let bytes = holds.bytes();
+            set(&mut holds.charge, bytes);
+        }
+    }
+
+    /// All that it knows of transactions, for a snapshot. Its subscriptions must have been written.
+    pub fn save_transactions(&self) -> impl Iterator<Item = TransactionRecord> {
+        let holds = self.subscriptions.iter().flat_map(|subscription| {
+            let holds = subscription.dispatcher.holds().iter();
+            holds.map(|(id, hold)| TransactionRecord::Holds(*id, subscription.id, hold.clone()))
+        });
+        let coordinator =
+            self.coordinator.iter().flat_map(|it| it.save()).map(TransactionRecord::Coordinator);
+        self.withheld.iter().flat_map(|withheld| withheld.save()).chain(holds).chain(coordinator)
+    }
+
+    /// `None` if the record contradicts those before it.
+    pub fn load_transactions(&mut self, record: TransactionRecord) -> Option<()> {
+        match record {
+            TransactionRecord::Sent(id, offsets) => {
+                let withheld = self.withheld.get_or_insert_default();
+                withheld.add(id, offsets);
+                self.entries.chain.set_stable_end(withheld.stable_end());
+            }
+            TransactionRecord::Edge(offset, batch_size) => {
+                self.withheld.get_or_insert_default().add_edge(offset, batch_size)
+            }
+            TransactionRecord::Holds(..) if probe::planted(probe::Bug::TakeoverLosesHolds) => {}
+            TransactionRecord::Holds(id, subscription, hold) => {
+                self.subscriptions.with_id(subscription)?.dispatcher.holds_mut().add(id, hold)
+            }
+            TransactionRecord::Ended(id, ending) => {
+                self.decide_entries(id, ending);
+                for subscription in self.subscriptions.iter_mut() {
+                    subscription.dispatcher.drop_holds(id);
+                }
+            }
+            TransactionRecord::Void(offsets) => self.load_void(&offsets),
+            TransactionRecord::Coordinator(record) => {
+                self.coordinator.get_or_insert_default().apply(&record)?
+            }
+        }
+        Some(())
+    }
+
+    fn load_void(&mut self, offsets: &SavedSet) {
+        self.withheld.get_or_insert_default().void_mut().load(offsets);
+    }
+}

@@ -1,0 +1,131 @@
+//! The entries of a topic that consumers may not see.
+//!
+//! An entry is *undecided* while its transaction is open, and consumers stop at the first such: the *stable end*. It is
+//! *void* if it will never be shown, and consumers then pass over it unread. The topic's ledgers hold no markers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use budget::Charge;
+use message::TransactionId;
+use smallvec::SmallVec;
+
+use crate::api::transactions::Ending;
+use crate::cursor::{Acked, RANGE_BYTES};
+use crate::entries::Offset;
+use crate::stored::TransactionRecord;
+
+/// What a transaction costs a topic, beside its ranges.
+const UNDECIDED_BYTES: usize = 384;
+
+#[derive(Debug, Default)]
+pub struct Withheld {
+    undecided: BTreeMap<TransactionId, SmallVec<[Range<Offset>; 1]>>,
+    /// The first entry of each of those.
+    firsts: BTreeSet<Offset>,
+    void: Acked,
+    /// Where each undecided or void range begins that may yet follow the last message which is shown. The last message
+    /// id needs the batch size of the entry before it.
+    edges: BTreeMap<Offset, Option<u32>>,
+    /// What its namespace pays. It has none while the state ledger is being loaded.
+    pub charge: Option<Charge>,
+}
+
+impl Withheld {
+    /// The first undecided entry.
+    pub fn stable_end(&self) -> Option<Offset> {
+        self.firsts.first().copied()
+    }
+
+    #[inline]
+    pub fn void(&self) -> &Acked {
+        &self.void
+    }
+
+    /// The transactions that have undecided entries here, each with its first.
+    pub fn transactions(&self) -> impl Iterator<Item = (TransactionId, Offset)> {
+        self.undecided.iter().map(|(&id, ranges)| (id, ranges[0].start))
+    }
+
+    /// Adds entries that lie beyond the transaction's others. Returns whether they begin a range, which needs an edge.
+    pub fn add(&mut self, id: TransactionId, offsets: Range<Offset>) -> bool {
+        let ranges = self.undecided.entry(id).or_default();
+        match ranges.last_mut() {
+            Some(last) if last.end == offsets.start => {
+                last.end = offsets.end;
+                return false;
+            }
+            Some(_) => {}
+            None => _ = self.firsts.insert(offsets.start),
+        }
+        ranges.push(offsets);
+        true
+    }
+
+    pub fn add_edge(&mut self, offset: Offset, batch_size_before: Option<u32>) {
+        self.edges.insert(offset, batch_size_before);
+    }
+
+    pub fn void_mut(&mut self) -> &mut Acked {
+        &mut self.void
+    }
+
+    /// Shows a transaction's entries, or makes them void.
+    pub fn end(&mut self, id: TransactionId, ending: Ending) {
+        let Some(ranges) = self.undecided.remove(&id) else { return };
+        self.firsts.remove(&ranges[0].start);
+        for range in ranges {
+            match ending {
+                Ending::Commit => _ = self.edges.remove(&range.start),
+                Ending::Abort => self.void.insert(&range),
+            }
+        }
+    }
+
+    /// Where the last message that is shown ends, and its batch size, unless nothing is withheld after it.
+    pub fn last_shown(&self, readable_end: Offset) -> Option<(Offset, Option<u32>)> {
+        let mut edges = self.edges.range(..=readable_end);
+        let (&end, &batch_size) = edges.find(|(edge, _)| self.void.next_absent(**edge) >= readable_end)?;
+        Some((end, batch_size))
+    }
+
+    /// Forgets the edges that a message which is shown has passed, and the void entries that retention has let go.
+    pub fn tidy(&mut self, readable: Range<Offset>) {
+        while let Some(edge) = self.edges.first_entry()
+            && self.void.next_absent(*edge.key()) < readable.end
+        {
+            edge.remove();
+        }
+        if !self.void.contains(readable.start) {
+            self.void.remove_before(readable.start);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.undecided.is_empty() && self.void.len() == 0
+    }
+
+    /// What it costs in its namespace's budget. Each undecided range has an edge.
+    pub fn bytes(&self) -> usize {
+        self.undecided.len() * UNDECIDED_BYTES + self.edges.len() * 2 * RANGE_BYTES + self.void.footprint()
+    }
+
+    /// All of it, for a snapshot.
+    pub fn save(&self) -> impl Iterator<Item = TransactionRecord> {
+        let sent = self.undecided.iter().flat_map(|(&id, ranges)| {
+            ranges.iter().map(move |range| TransactionRecord::Sent(id, range.clone()))
+        });
+        let edges =
+            self.edges.iter().map(|(&offset, &batch_size)| TransactionRecord::Edge(offset, batch_size));
+        let is_saved = self.void.len() > 0 && !probe::planted(probe::Bug::SnapshotForgetsAborts);
+        sent.chain(edges).chain(is_saved.then(|| TransactionRecord::Void(self.void.save())))
+    }
+
+    /// Panics if its indexes disagree.
+    pub fn check_invariants(&self) {
+        assert_eq!(self.firsts, self.transactions().map(|(_, first)| first).collect());
+        for range in self.undecided.values().flatten() {
+            assert!(self.edges.contains_key(&range.start), "each undecided range has an edge");
+        }
+    }
+}

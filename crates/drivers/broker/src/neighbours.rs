@@ -1,0 +1,40 @@
+//! The sockets and mailboxes through which a lane reaches other lanes.
+//!
+//! A neighbour calls the port for clients, and is known by its first bytes. Where there are credentials, it must have
+//! shown a node's certificate, as on a link to a storage node.
+
+use lane::{Mail, Post};
+use transport::{ConnectionId, Network};
+
+use crate::ports::{Peer, Wiring};
+
+/// Whether a caller whose bytes are no client's frame is another lane.
+pub fn is_neighbour<T>(network: &Network<T>, id: ConnectionId, bytes: &[u8]) -> bool {
+    bytes.starts_with(&Mail::MAGIC)
+        && (transport::credentials::installed().is_none() || network.peer_is_node(id))
+}
+
+pub fn carry_out(post: Post, network: &mut Network<Peer>, wiring: &mut Wiring) {
+    match post {
+        Post::Open(link, address) => {
+            _ = wiring.links.insert(link, network.connect(&address, Peer::ToNeighbour(link)))
+        }
+        Post::Send(link, mail) => {
+            let Some(&id) = wiring.links.get(&link) else { return };
+            if network.queued_bytes(id) <= wiring.limits.link_queue_bytes {
+                network.write(id, |output| mail.encode(output));
+                network.flush_one(id);
+            }
+        }
+        Post::Close(link) => {
+            if let Some(id) = wiring.links.remove(&link) {
+                network.close(id);
+            }
+        }
+        Post::Pass(index, mail) => {
+            if let Some(lane) = wiring.siblings.get(usize::from(index)) {
+                lane.offer(mail);
+            }
+        }
+    }
+}
