@@ -41,7 +41,7 @@ impl Payload {
     /// Computes the checksum. A message already has one, and does not come this way.
     pub fn new(bytes: impl Into<Bytes>) -> Self {
         let bytes = bytes.into();
-        Self::with_crc(crc32c::crc32c(&bytes), bytes)
+        Self::with_crc(crc_fast::crc32_iscsi(&bytes), bytes)
     }
 
     /// For bytes that have their checksum already.
@@ -62,7 +62,7 @@ impl Payload {
 
     /// Checksums all the bytes again.
     pub fn is_intact(&self) -> bool {
-        crc32c::crc32c(&self.bytes) == self.crc
+        crc_fast::crc32_iscsi(&self.bytes) == self.crc
     }
 }
 
@@ -114,7 +114,7 @@ impl EntryRef<'_> {
 
     /// Checksums all the bytes again.
     pub fn is_intact(&self) -> bool {
-        crc32c::crc32c(self.bytes) == self.crc
+        crc_fast::crc32_iscsi(self.bytes) == self.crc
     }
 }
 

@@ -1,7 +1,7 @@
 //! A storage node's whole logic, without threads, clock or sockets, behind a disk interface.
 //!
 //! An entry is first written to the `journal`, where one sync covers many entries of many shards. In the `store` it waits
-//! in a `buffer`, still in its frame, until a `flush` writes the whole buffer to the `archive` as one sorted file. Once that
+//! in a `buffer` until a `flush` writes the whole buffer to the `archive` as one sorted file. Once that
 //! file is synced, the journal's space is reused. These are BookKeeper's journal, write cache
 //! and entry logs.
 //!

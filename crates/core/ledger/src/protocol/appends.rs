@@ -12,6 +12,10 @@ use smallvec::SmallVec;
 use super::encoding::{put, take};
 use crate::{Entry, EntryRef, Extent, GenerationId, Key, LedgerId, ShardId, Tenure};
 
+/// By these a frame's appends are guessed, so that their list seldom grows.
+const USUAL_APPEND_BYTES: usize = 200;
+const USUAL_APPENDS_MAX: usize = 256;
+
 /// Appends for any number of shards, in the order in which each shard's owner made them.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Appends(Bytes);
@@ -61,7 +65,7 @@ impl Appends {
 
     /// All the appends, or an error: if one does not decode, those before it may have been misread too.
     pub fn read(&self) -> postcard::Result<Vec<AppendRef<'_>>> {
-        let mut appends = Vec::new();
+        let mut appends = Vec::with_capacity((self.0.len() / USUAL_APPEND_BYTES).min(USUAL_APPENDS_MAX));
         let mut rest = &self.0[..];
         while !rest.is_empty() {
             let ((key, entries, confirmed_ends), after) = take(rest)?;

@@ -10,6 +10,7 @@ pub fn put(value: &impl Serialize, buffer: &mut Vec<u8>) {
 }
 
 /// The value at the start of `bytes`, and the rest.
+#[inline]
 pub(super) fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<(T, &'a [u8])> {
     let mut reader = postcard::Deserializer::from_flavor(CappedSizeHint(Slice::new(bytes)));
     let value = T::deserialize(&mut reader)?;

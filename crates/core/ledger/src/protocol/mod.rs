@@ -398,7 +398,7 @@ pub fn encode(message: &impl Message, buffer: &mut Vec<u8>) {
     put(message, buffer);
     let (header, body) = buffer[start..].split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&crc32c::crc32c(body).to_le_bytes());
+    header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
 }
 
 /// The first frame of `buffer` and its length, or `None` until all of it has arrived.
@@ -409,7 +409,7 @@ pub fn decode<M: Message>(buffer: &[u8]) -> Result<Option<(M, usize)>, FrameErro
         return Err(FrameError::TooLarge(length));
     }
     let Some(body) = rest.get(..length) else { return Ok(None) };
-    if crc32c::crc32c(body) != u32::from_le_bytes([c0, c1, c2, c3]) {
+    if crc_fast::crc32_iscsi(body) != u32::from_le_bytes([c0, c1, c2, c3]) {
         return Err(FrameError::Checksum);
     }
     if let Some(version) = M::announced_version(body).filter(|&version| version != VERSION) {

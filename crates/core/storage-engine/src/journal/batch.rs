@@ -155,12 +155,14 @@ impl<'a> Found<'a> {
 
 fn checksum(cluster: ClusterId, place: Place, version: u8, bytes: &[u8]) -> u32 {
     let context = [cluster.0.to_le_bytes(), place.offset.to_le_bytes()];
-    let mut crc = crc32c::crc32c(context.as_flattened());
+    let mut crc = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    crc.update(context.as_flattened());
     // Version 1 left its number out. Its batches must still be recognised, in order to be refused.
     if version != 1 {
-        crc = crc32c::crc32c_append(crc, &[version]);
+        crc.update(&[version]);
     }
-    crc32c::crc32c_append(crc, bytes)
+    crc.update(bytes);
+    crc.finalize() as u32
 }
 
 #[cfg(test)]

@@ -1,12 +1,10 @@
 //! Taking a frame of appends, which is nearly all that a busy node does.
 
-use bytes::Bytes;
 use ledger::protocol::{AppendRef, Appended, Frame, FrameError, Refusal, Reply, Room};
 use ledger::{EntryId, EntryRef, Incarnation};
 use probe::Bug;
 
 use super::{AfterSave, Node};
-use crate::store::Framed;
 use crate::{ConnectionId, Key};
 
 impl Node {
@@ -29,7 +27,7 @@ impl Node {
                 }
                 Ok(_) => {
                     has_entries |= !append.entries.is_empty();
-                    self.take(append, frame.appends.as_bytes());
+                    self.take(append);
                 }
                 Err(refusal) => refused.push((append.key, refusal)),
             }
@@ -55,7 +53,7 @@ impl Node {
         entries.iter().all(is_sound).then_some(()).ok_or(Refusal::Damaged)
     }
 
-    fn take(&mut self, append: &AppendRef, frame: &Bytes) {
+    fn take(&mut self, append: &AppendRef) {
         let AppendRef { key, entries, confirmed_ends, .. } = append;
         // On a full disk, what room the journal has left is kept for recoveries' copies.
         if !entries.is_empty() || !self.space.is_exhausted() {
@@ -66,7 +64,7 @@ impl Node {
         for &entry in entries {
             self.stats.entries_appended += 1;
             self.stats.bytes_appended += entry.bytes.len() as u64;
-            self.keep(*key, Framed { entry, frame });
+            self.keep(*key, entry);
         }
         for &(ledger, end) in confirmed_ends {
             self.store.raise_confirmed_end(*key, ledger, end);
@@ -75,10 +73,10 @@ impl Node {
 
     /// Hands the store what has just been put in the journal.
     #[inline]
-    pub(super) fn keep(&mut self, key: Key, framed: Framed) {
-        self.unsynced.push_back((self.journal.wanted(), key, (framed.entry.ledger, framed.entry.id)));
-        self.space.consume(cost(&framed.entry));
-        self.store.insert(key, framed, self.journal.pin());
+    pub(super) fn keep(&mut self, key: Key, entry: EntryRef) {
+        self.unsynced.push_back((self.journal.wanted(), key, (entry.ledger, entry.id)));
+        self.space.consume(cost(&entry));
+        self.store.insert(key, entry, self.journal.pin());
     }
 }
 

@@ -12,7 +12,7 @@ use probe::Bug;
 use super::appends::{cost, is_sound};
 use super::{AfterSave, Node};
 use crate::job::Work;
-use crate::store::{Framed, Tail};
+use crate::store::Tail;
 use crate::{ConnectionId, Key, Output};
 
 /// Few enough that the reads of one request spread over several threads.
@@ -134,8 +134,8 @@ impl Node {
         if !entries.is_empty() {
             self.journal.record(fence.key(), &borrowed, &[]);
         }
-        for entry in entries {
-            self.keep(fence.key(), Framed::alone(&entry));
+        for entry in borrowed {
+            self.keep(fence.key(), entry);
         }
         let reply = Reply::CopiedPart(part, Copied { fence });
         if probe::planted(Bug::CopyAckedEarly) {

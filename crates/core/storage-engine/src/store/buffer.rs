@@ -1,14 +1,14 @@
 //! Entries and confirmed ends in memory, in the order in which they came.
 //!
 //! Nearly every record of a frame is for another generation, and to file each under its own would cost a chain of cache
-//! misses. So an entry stays in its frame, and gets one *slot* at the end of a list. The list is sorted in small
+//! misses. So an entry goes to the end of a *slab*, and gets one *slot* at the end of a list. The list is sorted in small
 //! *sections*, each as it fills and while it is still in the cache. A read searches those, and a flush merges them.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use ledger::{AppendTime, Entry, EntryId, EntryRef, Extent, Key, LedgerId, Payload};
 use rustc_hash::FxHashMap;
 
@@ -17,8 +17,14 @@ use crate::journal::SegmentId;
 
 const INDEX_BITS: u32 = 12;
 const SECTION_SLOTS: usize = 1 << INDEX_BITS;
+/// A section of large entries is closed at this size, since memory is freed a section at a time.
+const SECTION_BYTES: u64 = 2 << 20;
+/// Blocks of one size are reused as they are freed. Frames, of every size, would scatter cold memory all over the heap.
+const SLAB_BYTES: usize = 256 << 10;
+/// A larger entry gets a slab to itself, so that little is wasted at the end of one.
+const SHARING_BYTES_MAX: usize = SLAB_BYTES / 8;
 pub(super) const ALL_LEDGERS: RangeInclusive<LedgerId> = LedgerId(0)..=LedgerId(u32::MAX);
-/// What an entry or a confirmed end takes in memory, besides its frame.
+/// What an entry or a confirmed end takes in memory, besides its payload.
 const SLOT_BYTES: u64 = (size_of::<Slot>() + size_of::<u64>()) as u64;
 
 /// How many slots before its turn a merge asks for one from memory.
@@ -27,15 +33,16 @@ const FETCH_AHEAD: usize = 16;
 /// What a slot stands for.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Item<'a> {
-    Entry(Framed<'a>),
+    Entry(Held<'a>),
     ConfirmedEnd(LedgerId, Extent),
 }
 
-/// An entry whose bytes lie somewhere in `frame`.
+/// An entry in a buffer.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Framed<'a> {
+pub(super) struct Held<'a> {
     pub entry: EntryRef<'a>,
-    pub frame: &'a Bytes,
+    /// Where its bytes lie, unless that slab is still filling.
+    slab: Option<&'a Bytes>,
 }
 
 /// One line of the cache.
@@ -47,17 +54,20 @@ struct Slot {
     kind: Kind,
 }
 
-/// An entry names its frame by number. A counted reference would cost two atomic operations, each of which waits for
+/// An entry names its slab by number. A counted reference would cost two atomic operations, each of which waits for
 /// every write to cold memory before it.
 #[derive(Clone, Copy, Debug)]
 enum Kind {
-    Entry { id: EntryId, crc: u32, time: AppendTime, frame: u16, start: u32, length: u32 },
+    Entry { id: EntryId, crc: u32, time: AppendTime, slab: u16, start: u32, length: u32 },
     ConfirmedEnd(Extent),
 }
 
 #[derive(Clone, Debug, Default)]
 struct Section {
-    frames: Vec<Bytes>,
+    slabs: Vec<Bytes>,
+    /// The slab after those. It is empty once the section is closed.
+    filling: BytesMut,
+    bytes: u64,
     slots: Vec<Slot>,
     /// For each slot its [`rank`], with its index in the low bits. They are sorted when the section is closed.
     order: Vec<u64>,
@@ -70,7 +80,7 @@ pub(crate) struct Buffer {
     open: Section,
     /// In so many of the first sections, only these of a generation's ledgers still count.
     given_up: FxHashMap<Key, (usize, Vec<LedgerId>)>,
-    /// The memory that its frames and slots take.
+    /// The memory that its payloads and slots take.
     pub(super) bytes: u64,
     /// The first segment of the journal that may hold any of its entries.
     pub(super) pin: Option<SegmentId>,
@@ -82,28 +92,29 @@ fn rank(key: Key, ledger: LedgerId) -> u64 {
 }
 
 impl<'a> Item<'a> {
-    pub fn framed(self) -> Option<Framed<'a>> {
+    pub fn held(self) -> Option<Held<'a>> {
         match self {
-            Self::Entry(framed) => Some(framed),
+            Self::Entry(held) => Some(held),
             Self::ConfirmedEnd(..) => None,
         }
     }
 }
 
-impl<'a> Framed<'a> {
-    /// An entry that has its bytes to itself.
-    pub fn alone(entry: &'a Entry) -> Self {
-        Self { entry: entry.to_ref(), frame: &entry.payload.bytes }
-    }
-
-    /// Shares the frame, and copies nothing.
-    pub(super) fn to_entry(self) -> Entry {
+impl Held<'_> {
+    /// Shares the slab if it can.
+    pub fn to_entry(self) -> Entry {
+        let Some(slab) = self.slab else { return self.entry.to_entry() };
         let EntryRef { ledger, id, crc, time, bytes } = self.entry;
-        Entry { ledger, id, payload: Payload { crc, time, bytes: self.frame.slice_ref(bytes) } }
+        Entry { ledger, id, payload: Payload { crc, time, bytes: slab.slice_ref(bytes) } }
     }
 }
 
 impl Section {
+    /// The room that is left in it begins the next.
+    fn close_slab(&mut self) {
+        self.slabs.push(self.filling.split().freeze());
+    }
+
     fn slot(&self, place: u64) -> &Slot {
         &self.slots[place as usize % SECTION_SLOTS]
     }
@@ -111,10 +122,10 @@ impl Section {
     #[inline]
     fn item(&self, &Slot { ledger, kind, .. }: &Slot) -> Item<'_> {
         match kind {
-            Kind::Entry { id, crc, time, frame, start, length } => {
-                let frame = &self.frames[usize::from(frame)];
-                let bytes = &frame[start as usize..][..length as usize];
-                Item::Entry(Framed { entry: EntryRef { ledger, id, crc, time, bytes }, frame })
+            Kind::Entry { id, crc, time, slab, start, length } => {
+                let slab = self.slabs.get(usize::from(slab));
+                let bytes = &slab.map_or(&self.filling[..], |slab| slab)[start as usize..][..length as usize];
+                Item::Entry(Held { entry: EntryRef { ledger, id, crc, time, bytes }, slab })
             }
             Kind::ConfirmedEnd(end) => Item::ConfirmedEnd(ledger, end),
         }
@@ -122,24 +133,27 @@ impl Section {
 }
 
 impl Buffer {
-    /// The whole frame stays in memory, and counts, for as long as the buffer does.
     #[inline]
-    pub(super) fn push_entry(&mut self, key: Key, Framed { entry, frame }: Framed) {
-        let is_same = |last: &Bytes| std::ptr::eq(&**last, &**frame);
-        if !self.open.frames.last().is_some_and(is_same) {
-            let is_counted = self.open.frames.is_empty()
-                && self.closed.last().and_then(|section| section.frames.last()).is_some_and(is_same);
-            self.bytes += if is_counted { 0 } else { (frame.len() + size_of::<Bytes>()) as u64 };
-            self.open.frames.push(frame.clone());
+    pub(super) fn push_entry(&mut self, key: Key, EntryRef { ledger, id, crc, time, bytes }: EntryRef) {
+        let open = &mut self.open;
+        let (mut slab, mut start) = (open.slabs.len(), open.filling.len());
+        if bytes.len() <= open.filling.capacity() - start {
+            open.filling.extend_from_slice(bytes);
+        } else {
+            open.close_slab();
+            slab += 1;
+            start = 0;
+            if bytes.len() > SHARING_BYTES_MAX {
+                open.slabs.push(Bytes::copy_from_slice(bytes));
+            } else {
+                open.filling = BytesMut::with_capacity((self.bytes as usize + bytes.len()).min(SLAB_BYTES));
+                open.filling.extend_from_slice(bytes);
+            }
         }
-        let EntryRef { ledger, id, crc, time, bytes } = entry;
-        let start = (bytes.as_ptr().addr() - frame.as_ptr().addr()) as u32;
-        let frame = (self.open.frames.len() - 1) as u16;
-        self.push(Slot {
-            key,
-            ledger,
-            kind: Kind::Entry { id, crc, time, frame, start, length: bytes.len() as u32 },
-        });
+        open.bytes += bytes.len() as u64;
+        self.bytes += bytes.len() as u64;
+        let (slab, start, length) = (slab as u16, start as u32, bytes.len() as u32);
+        self.push(Slot { key, ledger, kind: Kind::Entry { id, crc, time, slab, start, length } });
     }
 
     #[inline]
@@ -152,17 +166,30 @@ impl Buffer {
         self.open.order.push(rank(slot.key, slot.ledger) | self.open.slots.len() as u64);
         self.open.slots.push(slot);
         self.bytes += SLOT_BYTES;
-        if self.open.slots.len() == SECTION_SLOTS {
+        self.open.bytes += SLOT_BYTES;
+        let slots = self.open.slots.len();
+        if slots == SECTION_SLOTS || self.open.bytes >= SECTION_BYTES {
             self.close_section();
-            self.open.slots.reserve_exact(SECTION_SLOTS);
-            self.open.order.reserve_exact(SECTION_SLOTS);
+            self.open.slots.reserve_exact(slots.next_power_of_two());
+            self.open.order.reserve_exact(slots.next_power_of_two());
         }
     }
 
     pub(super) fn close_section(&mut self) {
         if !self.open.slots.is_empty() {
             self.open.order.sort_unstable();
-            self.closed.push(Arc::new(std::mem::take(&mut self.open)));
+            self.open.close_slab();
+            let next = Section { filling: std::mem::take(&mut self.open.filling), ..Section::default() };
+            self.closed.push(Arc::new(std::mem::replace(&mut self.open, next)));
+        }
+    }
+
+    /// Frees closed sections, of a buffer that is no longer read, until it takes no more than this.
+    pub(super) fn shrink_to(&mut self, bytes: u64) {
+        while self.bytes > bytes
+            && let Some(section) = self.closed.pop()
+        {
+            self.bytes -= section.bytes;
         }
     }
 
@@ -187,7 +214,7 @@ impl Buffer {
     }
 
     pub(super) fn entries(&self, key: Key) -> impl Iterator<Item = EntryRef<'_>> {
-        self.items(key, ALL_LEDGERS).filter_map(|item| Some(item.framed()?.entry))
+        self.items(key, ALL_LEDGERS).filter_map(|item| Some(item.held()?.entry))
     }
 
     /// The generations of which it has entries. This visits every slot.
@@ -237,7 +264,7 @@ impl Buffer {
                     branches::prefetch_read_data::<Slot, 0>(slot_at(later));
                 }
                 match self.closed[place.1].item(slot_at(place)) {
-                    Item::Entry(framed) => share.entries.push(framed.entry),
+                    Item::Entry(held) => share.entries.push(held.entry),
                     Item::ConfirmedEnd(ledger, end) => {
                         let known = share.confirmed_ends.entry(ledger).or_default();
                         *known = end.max(*known);
@@ -264,6 +291,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn entries_of_every_size_come_back_as_they_were() {
+        let sizes = [0, 1, 300, SHARING_BYTES_MAX, SHARING_BYTES_MAX + 1, 7, SLAB_BYTES + 1, 0, 20_000];
+        let make =
+            |(id, size)| Entry { ledger: LedgerId(1), id, payload: Payload::new(vec![id as u8; size]) };
+        let entries: Vec<_> = (0..90).zip(sizes.into_iter().cycle()).map(make).collect();
+        let mut buffer = Buffer::default();
+        for (index, entry) in entries.iter().enumerate() {
+            buffer.push_entry(Key::default(), entry.to_ref());
+            let held = buffer.items(Key::default(), ALL_LEDGERS).filter_map(Item::held);
+            assert!(held.map(Held::to_entry).eq(entries[..=index].iter().cloned()));
+        }
+        buffer.close_section();
+        buffer.shrink_to(0);
+        assert_eq!(buffer.bytes, 0);
+    }
+
+    #[test]
     fn a_search_and_a_merge_find_the_same_entries_in_closed_sections_and_in_the_open_one() {
         let key = |shard, generation| Key {
             shard: ShardId(shard),
@@ -276,7 +320,7 @@ mod tests {
         let all = 0..3 * SECTION_SLOTS + 100;
         for id in all.clone() {
             let entry = Entry { ledger: ledgers[id % 3], id: id as u64, payload: Payload::new("") };
-            buffer.push_entry(keys[id % 4], Framed::alone(&entry));
+            buffer.push_entry(keys[id % 4], entry.to_ref());
         }
         let mut closed = buffer.clone();
         closed.close_section();
@@ -287,7 +331,7 @@ mod tests {
             assert!(
                 buffer
                     .items(key, ledger..=ledger)
-                    .filter_map(|item| Some(item.framed()?.entry))
+                    .filter_map(|item| Some(item.held()?.entry))
                     .map(|entry| entry.id)
                     .eq(expected())
             );

@@ -14,15 +14,12 @@ use crate::{Access, Disk};
 #[derive(Debug)]
 pub(crate) struct Flush {
     pub(super) buffer: Buffer,
-    /// What the flush before it wrote. To free that takes a millisecond, which is better spent on this job's thread.
-    pub(super) stale: Buffer,
     /// How many bytes it should have written by now. The store raises this as the next buffer fills.
     pub(super) due_bytes: Arc<AtomicU64>,
 }
 
 impl Flush {
     pub fn run(self, archive: &Archive, disk: &dyn Disk) -> Result<(), WriteError> {
-        drop(self.stale);
         let pace =
             |written| if written < self.due_bytes.load(Relaxed) { Access::Prompt } else { Access::Unhurried };
         archive.add_flushed(disk, self.buffer.contents(), &pace)

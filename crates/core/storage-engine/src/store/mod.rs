@@ -15,13 +15,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledger::protocol::{EntryKey, Read};
-use ledger::{Entry, Extent, LedgerId, Payload, Time};
+use ledger::{Entry, EntryRef, Extent, LedgerId, Payload, Time};
 
 use self::answers::SpanRead;
 pub(crate) use self::answers::Tail;
 pub(crate) use self::archive::{Archive, RangeSets, Tidy, check_format};
-use self::buffer::{ALL_LEDGERS, Item};
-pub(crate) use self::buffer::{Buffer, Framed};
+pub(crate) use self::buffer::Buffer;
+use self::buffer::{ALL_LEDGERS, Held, Item};
 pub(crate) use self::flush::Flush;
 use crate::error::fitted;
 use crate::journal::{Record, SegmentId};
@@ -40,6 +40,9 @@ pub(crate) struct Store {
     frozen: Option<Buffer>,
     /// What the last flush wrote. It stays until the next begins, so that a takeover seldom needs the disk.
     written: Buffer,
+    /// What the flush before that wrote. It is freed as the next buffer fills, so that the allocator reuses its memory
+    /// at once. Freed sooner, that would go back to the system, and cost a page fault each time.
+    stale: Buffer,
     /// The size at which the filling buffer is frozen.
     freeze_at: u64,
     /// The [due bytes](Flush::due_bytes) of the flush that is under way, if one is.
@@ -70,6 +73,7 @@ impl Store {
             filling: Buffer::default(),
             frozen: None,
             written: Buffer::default(),
+            stale: Buffer::default(),
             freeze_at: settings.buffer_bytes - random % (settings.buffer_bytes * 3 / 4).max(1),
             flushing: None,
             tidying: Tidying::Idle,
@@ -92,7 +96,7 @@ impl Store {
         for (key, entries, confirmed_ends) in records {
             for entry in entries {
                 if !filed[&key].get(&entry.ledger).is_some_and(|ids| ids.contains(&entry.id)) {
-                    self.insert(key, Framed::alone(&entry), segment);
+                    self.insert(key, entry.to_ref(), segment);
                 }
             }
             for (ledger, end) in confirmed_ends {
@@ -113,7 +117,7 @@ impl Store {
 
     /// Takes an entry that is journaled in `segment` or later.
     #[inline]
-    pub fn insert(&mut self, key: Key, entry: Framed, segment: SegmentId) {
+    pub fn insert(&mut self, key: Key, entry: EntryRef, segment: SegmentId) {
         self.filling.pin.get_or_insert(segment);
         self.filling.push_entry(key, entry);
     }
@@ -128,9 +132,9 @@ impl Store {
         let ledger = read.span.ledger;
         let mut answer = SpanRead::new(&read.span);
         let items = self.buffers().flat_map(|buffer| buffer.items(read.key(), ledger..=ledger));
-        for framed in items.filter_map(Item::framed) {
+        for held in items.filter_map(Item::held) {
             match answer.next() {
-                Some(next) if next == framed.entry.id => answer.extend(std::iter::once(framed.to_entry())),
+                Some(next) if next == held.entry.id => answer.extend(std::iter::once(held.to_entry())),
                 Some(_) => {}
                 None => break,
             }
@@ -148,11 +152,11 @@ impl Store {
                 tail.raise_confirmed_end(*ledger, *end);
             }
         }
-        for framed @ Framed { entry, .. } in items.into_iter().filter_map(Item::framed) {
+        for held @ Held { entry, .. } in items.into_iter().filter_map(Item::held) {
             if let Some(copies @ 1..) = left_out.get_mut(&(entry.ledger, entry.id)) {
                 *copies -= 1;
             } else if tail.lacks(entry.ledger, entry.id) {
-                tail.insert(framed.to_entry());
+                tail.insert(held.to_entry());
             }
         }
         self.archive.adds_nothing_to(key, tail)
@@ -214,6 +218,8 @@ impl Store {
     /// Sets the pace of the flush that is under way, or else starts one if it is due. It is due at once if entries pin
     /// `overdue` or an earlier segment, or if the journal or a scrub `is_waiting` for it.
     pub fn start_flush(&mut self, overdue: Option<SegmentId>, is_waiting: bool) -> Option<Flush> {
+        let taken = self.buffered_bytes() + self.written.bytes;
+        self.stale.shrink_to((2 * self.settings.buffer_bytes).saturating_sub(taken));
         let is_overdue = self.oldest_pin().is_some_and(|pin| Some(pin) <= overdue);
         if let Some(due_bytes) = &self.flushing {
             // It is then over when the next buffer is about half full, which leaves the other half for its syncs.
@@ -229,11 +235,8 @@ impl Store {
             self.filling.close_section();
             self.frozen = Some(std::mem::take(&mut self.filling));
         }
-        Some(Flush {
-            buffer: self.frozen.clone()?,
-            stale: std::mem::take(&mut self.written),
-            due_bytes: self.flushing.insert(Arc::default()).clone(),
-        })
+        self.stale = std::mem::take(&mut self.written);
+        Some(Flush { buffer: self.frozen.clone()?, due_bytes: self.flushing.insert(Arc::default()).clone() })
     }
 
     pub fn finish_flush(&mut self, fitted: bool) {
