@@ -13,7 +13,7 @@
 //!   and its copies never count as surviving. Every node has a turn at being the bad one.
 //!
 //! [`histories`] is a second model, of which generations may follow which when the metadata store goes backwards.
-//! [`rebuilds`] is a third, of what is left when the store is lost.
+//! [`rebuilds`] is a third, of what is left when the store is lost, and [`transactions`] a fourth.
 
 mod bits;
 mod flaw;
@@ -26,6 +26,7 @@ mod search;
 mod shape;
 mod state;
 mod steps;
+pub mod transactions;
 
 pub use flaw::Flaw;
 pub use invariants::Violation;

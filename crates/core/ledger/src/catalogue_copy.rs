@@ -71,7 +71,8 @@ pub struct Saved {
 pub fn is_keeper(roll: &Roll, me: &str) -> bool {
     let Some(own) = roll.nodes.get(me) else { return true };
     let goes_first = |(name, node): &(&NodeName, &StorageRecord)| {
-        name.as_str() < me && node.rack == own.rack && counts(node) && roll.present.contains(*name)
+        let stays = counts(node) && node.state == StorageState::Active;
+        name.as_str() < me && node.rack == own.rack && stays && roll.present.contains(*name)
     };
     roll.nodes.iter().filter(goes_first).count() <= 2 * roll.ack_quorum
 }

@@ -8,7 +8,7 @@ use ledger::{
 use records::Retention;
 
 use crate::kv::{Op, Store, Txn, revision_of};
-use crate::{Error, checksum, in_force, key, limits, lineage, roll_call};
+use crate::{Error, checksum, in_force, key, limits, roll_call};
 
 /// Writes a new cluster's settings, unless it has some. Returns those in force.
 pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
