@@ -110,7 +110,7 @@ fn nothing_is_lost_by_first_running_on_an_old_backup() {
     cluster.roll_back(&backup);
     cluster.start_all();
     assert_eq!(cluster.admin("PUT tenants/later", "{}").status, 204);
-    assert_eq!(cluster.admin("PUT tenants/fleet", "{}").status, 204);
+    assert_eq!(cluster.admin("POST tenants/fleet", "{}").status, 204);
     assert_eq!(cluster.admin("DELETE tenants/earlier", "").status, 204);
     cluster.restart("storage");
     assert_eq!(cluster.admin("PUT tenants/last", "{}").status, 204);
