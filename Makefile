@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
-.PHONY: build dist chart check test long lint test-programs scenarios crate-tests ci-cases cases known-issues
+.PHONY: build profile dist chart check test long lint test-programs scenarios crate-tests ci-cases cases known-issues
 .PHONY: drills promises promises-self-test soak fingerprint replay model fuzz
 .PHONY: fuzz-guided mutants golden settings fixture demo example bench audit client-suites pulsar calls peers yardstick plots advisories help tools
 
@@ -10,7 +10,11 @@ SHELL := bash
 
 ## Build target/release/ledgerline.
 build: tools
-	cargo build --release --locked -p ledgerline
+	cargo build --release --locked -p ledgerline --config tools/profile/config.toml
+
+## Record the profile by which `make build` optimises, after a change to the path of a message.
+profile: tools
+	tools/profile/record
 
 ## Write a stripped binary and a Debian package, with its units and etcd, into target/dist.
 dist: build
