@@ -31,13 +31,13 @@ pub struct Body {
 impl Body {
     /// Wraps bytes that are already laid out, and computes their checksum.
     pub fn new(bytes: Bytes) -> Self {
-        Self { crc: crc32c::crc32c(&bytes), bytes }
+        Self { crc: crc_fast::crc32_iscsi(&bytes), bytes }
     }
 
     /// The same for a copy. The checksum is taken of the original, which is in the cache.
     #[inline]
     pub fn copy_of(bytes: &[u8]) -> Self {
-        Self { bytes: Bytes::copy_from_slice(bytes), crc: crc32c::crc32c(bytes) }
+        Self { bytes: Bytes::copy_from_slice(bytes), crc: crc_fast::crc32_iscsi(bytes) }
     }
 
     /// Lays out a message as a producer does.
@@ -117,8 +117,8 @@ impl Body {
             put_bytes(CHUNK_UUID, uuid, out);
         });
         bytes.extend_from_slice(payload);
-        let damage = self.crc ^ crc32c::crc32c(&self.bytes);
-        Self { crc: crc32c::crc32c(&bytes) ^ damage, bytes: bytes.into() }
+        let damage = self.crc ^ crc_fast::crc32_iscsi(&self.bytes);
+        Self { crc: crc_fast::crc32_iscsi(&bytes) ^ damage, bytes: bytes.into() }
     }
 
     /// What follows the metadata, still compressed or batched if it was sent so.

@@ -28,6 +28,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     crate::process::return_large_buffers_at_once();
+    crate::warm_memory::keep()?;
     Ok(::broker::run(args.sources.load(defaults(), args)?)?)
 }
 

@@ -19,6 +19,7 @@ mod terminal;
 mod tests;
 mod version;
 mod waiting;
+mod warm_memory;
 
 use std::process::ExitCode;
 

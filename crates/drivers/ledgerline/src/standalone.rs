@@ -57,6 +57,7 @@ pub fn run(args: &Args) -> Result<()> {
     let is_for_meta = args.set.iter().any(|set| set.role() == Role::Meta);
     ensure!(!is_for_meta, "standalone has no etcd member, so `--set meta:...` would have no effect");
     crate::process::return_large_buffers_at_once();
+    crate::warm_memory::keep()?;
     let (mut broker, mut storage) = (args.broker()?, args.storage()?);
     std::fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
     let replication = Replication::new(1, 1, 1)?;

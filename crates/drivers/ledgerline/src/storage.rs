@@ -41,6 +41,7 @@ enum Command {
 }
 
 pub fn run(args: &Args) -> Result<()> {
+    crate::warm_memory::keep()?;
     match &args.command {
         Some(Command::Drain(args)) => drain::run(args),
         Some(Command::Forget(args)) => forget::run(args),

@@ -1,0 +1,70 @@
+//! Having the system supply memory just before a busy node needs it.
+//!
+//! The first touch of a huge page can take 10 ms, if the kernel must make room for it or a hypervisor has yet to back it.
+//! A lane or a journal that is held up for that long misses the gate. So a thread of no importance finds out where the
+//! allocator will go next, and takes those faults itself. That keeps up to 20 MB more resident. See
+//! `journal/warm-memory.md`.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+use std::{io, ptr, thread};
+
+use rustix::mm::{Advice, madvise};
+use rustix::time::{ClockId, clock_gettime};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A process that has worked less than this since the last look is left alone.
+const BUSY: Duration = Duration::from_millis(5);
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const PAGES_AHEAD: usize = 2;
+/// The allocator takes small, medium and large blocks from different places. These are the size and number of the blocks
+/// that show where each will come from, once the nearest holes are filled.
+const PROBES: [(usize, usize); 3] = [(8 << 10, 128), (64 << 10, 12), (256 << 10, 1)];
+
+/// Starts the thread.
+pub fn keep() -> io::Result<()> {
+    let worked = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    let run = move || {
+        loop {
+            let before = worked();
+            thread::sleep(LOOK_EVERY);
+            if worked() >= before + BUSY {
+                transport::own_core::keep_clear_of_lanes();
+                next_pages().into_iter().for_each(populate);
+            }
+        }
+    };
+    thread::Builder::new().name("warm-memory".into()).spawn(run).map(drop)
+}
+
+/// The numbers of the huge pages that the allocator will use next.
+fn next_pages() -> BTreeSet<usize> {
+    let sizes = PROBES.into_iter().flat_map(|(bytes, count)| std::iter::repeat_n(bytes, count));
+    let blocks: Vec<Vec<u8>> = sizes.map(Vec::with_capacity).collect();
+    let reached = blocks.into_iter().map(|block| block.as_ptr().addr() / HUGE_PAGE_BYTES);
+    let pages = reached.flat_map(|page| page..=page + PAGES_AHEAD).collect();
+    // Otherwise this thread would keep some of them for its own next blocks.
+    mimalloc::collect(false);
+    pages
+}
+
+/// A page that is not there to be had, or a kernel before 5.14, only leaves the fault to whoever touches it first.
+#[allow(unsafe_code, reason = "`madvise` is unsafe for the sake of its other kinds of advice")]
+fn populate(page: usize) {
+    let start = ptr::without_provenance_mut(page * HUGE_PAGE_BYTES);
+    // SAFETY: this advice changes no byte and no mapping, at any address.
+    _ = unsafe { madvise(start, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memory_that_is_in_use_keeps_its_bytes() {
+        let in_use = vec![7_u8; 3 * HUGE_PAGE_BYTES];
+        next_pages().into_iter().chain([in_use.as_ptr().addr() / HUGE_PAGE_BYTES + 1]).for_each(populate);
+        assert!(std::hint::black_box(in_use).iter().all(|&byte| byte == 7));
+    }
+}
