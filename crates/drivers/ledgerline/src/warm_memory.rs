@@ -2,7 +2,7 @@
 //!
 //! The first touch of a huge page can take 10 ms, if the kernel must make room for it or a hypervisor has yet to back it.
 //! A lane or a journal that is held up for that long misses the gate. So a thread of no importance finds out where the
-//! allocator will go next, and takes those faults itself. That keeps up to 20 MB more resident. See
+//! allocator will go next, and takes those faults itself. That keeps up to 25 MB more resident. See
 //! `journal/warm-memory.md`.
 
 use std::collections::BTreeSet;
@@ -20,7 +20,7 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const PAGES_AHEAD: usize = 2;
 /// The allocator takes small, medium and large blocks from different places. These are the size and number of the blocks
 /// that show where each will come from, once the nearest holes are filled.
-const PROBES: [(usize, usize); 3] = [(8 << 10, 128), (64 << 10, 12), (256 << 10, 1)];
+const PROBES: [(usize, usize); 3] = [(8 << 10, 128), (64 << 10, 12), (256 << 10, 32)];
 
 /// Starts the thread.
 pub fn keep() -> io::Result<()> {
