@@ -19,6 +19,8 @@ pub(super) struct Context {
     pub rng: SmallRng,
     pub roster: Roster,
     pub generations: BTreeMap<Key, GenerationState>,
+    /// Generations on the disk that are not in that table, and whose turn to be read has yet to come.
+    pub unread: BTreeSet<Key>,
     /// The generations that may have a question for the metadata store.
     pub to_ask: BTreeSet<Key>,
     /// The generations that may have work for the disk.
@@ -45,6 +47,7 @@ impl Context {
 
     /// Has the record read again, unless the copy here is as new as `revision`.
     pub fn refresh(&mut self, key: Key, revision: Option<Revision>) {
+        self.unread.remove(&key);
         let state = self.generations.entry(key).or_default();
         let known = state.record.as_ref().map(|record| record.revision);
         if revision.is_none() || revision > known {

@@ -56,6 +56,7 @@ impl Reconciler {
             tuning,
             roster: Roster::new(Duration::from_secs(tuning.repair_after_seconds)),
             generations: Default::default(),
+            unread: Default::default(),
             to_ask: Default::default(),
             to_work: Default::default(),
             counts: Progress::default(),
