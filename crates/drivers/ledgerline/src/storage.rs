@@ -41,11 +41,18 @@ enum Command {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    crate::warm_memory::keep()?;
     match &args.command {
         Some(Command::Drain(args)) => drain::run(args),
         Some(Command::Forget(args)) => forget::run(args),
-        None => Ok(storage_node::run(args.sources.load(defaults(), args)?)?),
+        None => {
+            let config: storage_node::Config = args.sources.load(defaults(), args)?;
+            if config.affords_huge_pages() {
+                crate::warm_memory::keep()?;
+            } else {
+                crate::process::use_memory_sparingly();
+            }
+            Ok(storage_node::run(config)?)
+        }
     }
 }
 
