@@ -121,13 +121,6 @@ impl Job {
                 archive.complete_tail(disk, fence.key(), &mut tail)?;
                 answer(Output::Reply(to, tail.into_reply(fence, watermark)))
             }
-            Work::Read { to, reads, .. } if reads.len() > 4 => {
-                let found = archive.read_spans(disk, reads[0].key(), &reads)?;
-                let results = reads.iter().zip(found);
-                let results =
-                    results.map(|(read, payloads)| ReadResult { id: read.id, shard: read.shard, payloads });
-                answer(Output::Reply(to, Reply::Read(results.collect())))
-            }
             Work::Read { to, class, reads } => {
                 let access = if class == Class::Backlog { Access::Background } else { Access::Prompt };
                 let results = reads.into_iter().map(|read| {

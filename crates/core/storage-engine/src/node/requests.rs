@@ -147,9 +147,6 @@ impl Node {
 
     /// A span that starts in memory is answered from memory alone, and any other from the archive alone.
     fn read(&mut self, from: ConnectionId, class: Class, reads: Vec<Read>) {
-        if reads.len() > 4 {
-            return self.start(Work::Read { to: from, class, reads });
-        }
         let mut results = Vec::new();
         let mut misses = Vec::new();
         for read in reads {

@@ -11,7 +11,6 @@ mod binding;
 mod cache;
 mod chunk;
 mod file;
-mod gather;
 #[cfg(test)]
 mod golden;
 mod groups;
