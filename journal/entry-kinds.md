@@ -1,6 +1,6 @@
 # An entry's kind
 
-**Verdict: an entry's first byte is its kind, and a message has kind 0 without any change to its bytes. No other kind exists yet. This stands.**
+**Verdict: an entry's first byte is its kind, and a message has kind 0 without any change to its bytes. Kind 1 is [a feed's pointer](feeds.md). This stands.**
 `cargo test -p pulsar kind` shows that no client can store another.
 
 **Problem.** Later features may store entries that are not messages, or more with each message. That must need no migration of what formats 2 and 3 have stored.

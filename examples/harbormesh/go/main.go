@@ -48,13 +48,12 @@ func trucks(client pulsar.Client) {
 func billing(client pulsar.Client) {
 	// Sequence IDs must rise under each name, so each truck's invoices have a name of their own.
 	var invoices []pulsar.Producer
-	var topics []string
 	for truck := range truckCount {
 		invoices = append(invoices, producer(client, "invoices", fmt.Sprint("billing-truck-", truck)))
-		topics = append(topics, fmt.Sprint(namespace, "truck-", truck))
 	}
 	scans := must(client.Subscribe(pulsar.ConsumerOptions{
-		Topics:                      topics,
+		Topic:                       namespace + "truck-*",
+		ReceiverQueueSize:           50,
 		SubscriptionName:            "billing",
 		Type:                        pulsar.Failover,
 		SubscriptionInitialPosition: pulsar.SubscriptionPositionEarliest,

@@ -57,7 +57,7 @@ public class Harbormesh {
             invoices.put(truck, producer(client, "invoices").producerName("billing-" + truck).create());
         }
         Consumer<String> scans = client.newConsumer(Schema.STRING)
-                .topics(TRUCKS.stream().map(truck -> NAMESPACE + truck).toList())
+                .topic(NAMESPACE + "truck-*")
                 .subscriptionName("billing")
                 .subscriptionType(SubscriptionType.Failover)
                 .subscriptionInitialPosition(SubscriptionInitialPosition.Earliest)

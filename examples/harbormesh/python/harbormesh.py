@@ -28,14 +28,14 @@ def billing(client: pulsar.Client) -> None:
     # Sequence IDs must rise under each name, so each truck's invoices have a name of their own.
     invoices = {truck: producer(client, "invoices", f"billing-{truck}") for truck in TRUCKS}
     scans = client.subscribe(
-        [f"{NAMESPACE}/{truck}" for truck in TRUCKS],
+        f"{NAMESPACE}/truck-*",
         "billing",
         consumer_type=pulsar.ConsumerType.Failover,
         initial_position=pulsar.InitialPosition.Earliest,
     )
     while True:
         scan = scans.receive()
-        truck, number = scan.data().decode().split()
+        truck, number = scan.producer_name().split("/")[0], scan.data().split()[1]
         invoices[truck].send(scan.data(), sequence_id=int(number))
         scans.acknowledge(scan)
 

@@ -18,6 +18,8 @@ use crate::world::World;
 
 /// So small that a few entries fill a namespace's share, and a few gaps between acks overdraw it.
 const SHORT_OF_MEMORY_BYTES: usize = 1024;
+/// The share of seeds that have a feed, unless they are drills or restore the metadata.
+const FEED_SHARE: f64 = 0.3;
 
 /// One seed in so many has a billing service, if its scenario allows.
 const BILLING_EVERY: u64 = 8;
@@ -98,8 +100,12 @@ impl Run {
 
     pub fn execute(self) -> Report {
         let mut dice = Dice::new(self.seed);
+        // With dice of its own, a seed without a feed runs as if there were no such thing.
+        let mut feed_dice = Dice::new(!self.seed.rotate_left(32));
+        let has_feed = feed_dice.chance(FEED_SHARE);
         let mut scenario = match self.drill {
             Some(drill) => Scenario::draw_drill(drill, &mut dice.fork()),
+            None if has_feed && feed_dice.chance(0.15) => Scenario::draw_for_feed(&mut dice.fork()),
             None => Scenario::draw(&mut dice.fork()),
         };
         if self.faults == Some(&[Fault::RestoreMetadata]) || self.script.is_some() {
@@ -124,6 +130,9 @@ impl Run {
             (self.seed % BILLING_EVERY == 3).then(|| Billing::draw(&mut scenario, Dice::new(!self.seed)));
         let mut world = World::new(scenario, &mut dice, self.traced);
         world.billing = billing.flatten();
+        if has_feed {
+            world.add_feed(&mut feed_dice);
+        }
         if self.bug.is_some() && self.drill.is_none() {
             // A run that a planted bug wedges proves nothing, and would take most of the search's time.
             world.events_max /= 10;

@@ -109,6 +109,17 @@ impl Scenario {
         scenario
     }
 
+    /// What tries a feed hardest. Its pointers go to other seats than their entries, owners fail with entries on few of
+    /// those, and only the feed keeps its sources' messages from being deleted.
+    pub fn draw_for_feed(dice: &mut Dice) -> Self {
+        let mut usual = Self::draw_usual(dice);
+        usual.settings.replication = Replication::new(5, 3, 2).expect("these are in order");
+        usual.storage_nodes = usual.storage_nodes.max(6);
+        usual.retention = Some(Retention { age_seconds: Some(0), ..Retention::default() });
+        usual.faults = vec![Fault::KillBroker, Fault::MoveShard, Fault::PauseStorage, Fault::RivalRecoveries];
+        usual.into_turnover(dice)
+    }
+
     pub fn all_storage_nodes(&self) -> usize {
         self.storage_nodes + usize::from(self.layout.has_stray)
     }

@@ -140,6 +140,27 @@ impl Workload {
         client
     }
 
+    /// The consumers of every partition of the feed. Only its readers seek.
+    pub fn feed_client(&mut self, number: usize, env: &mut Env, scenario: &Scenario) -> Client {
+        let mut client = self.client(number, env, scenario);
+        for partition in records::partitions::members(crate::check::FEED, scenario.settings.shards) {
+            let mut roles = Vec::new();
+            for number in 0..self.dice.pick(&[0, 1, 1, 1, 2]) {
+                let mut plan = self.consumer_plan(0, Some(format!("service-{number}")), false);
+                plan.habits.seek = 0.0;
+                roles.extend(self.consumers(&ConsumerPlan { is_of_feed: true, ..plan }));
+            }
+            if self.dice.chance(0.3) {
+                let plan = ConsumerPlan { is_of_feed: true, ..self.consumer_plan(0, None, true) };
+                roles.push(Role::Consumer(Consumer::new(plan)));
+            }
+            for role in roles {
+                client.add(self.next_id(), partition.clone(), role, Time(0));
+            }
+        }
+        client
+    }
+
     /// A stranger who reads every topic from its beginning.
     pub fn auditor(&mut self, number: usize, env: &mut Env, scenario: &Scenario) -> Client {
         let mut client = self.client(number, env, scenario);
@@ -260,6 +281,7 @@ impl Workload {
             may_seek_by_time,
             may_unsubscribe: false,
             is_forgetful: false,
+            is_of_feed: false,
             habits: Habits {
                 receipt: dice.pick(&[0.0, 0.5, 1.0, 1.0]),
                 cumulative: dice.pick(&[0.0, 0.2, 1.0]),

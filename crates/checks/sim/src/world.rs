@@ -148,6 +148,7 @@ impl World {
             billing.read_back(&mut self.env);
         }
         self.demand("after the last power cut", Self::unserved);
+        self.demand_as(Promise::NeverLost, "at the end", |world| world.env.checker.first_unfed());
         self.demand("with all acked", Self::untrimmed);
         self.demand("while draining", Self::undrained);
         self.demand("at the end", Self::unrepaired);
@@ -187,6 +188,7 @@ impl World {
             .find_map(|client| client.unfinished(&self.env))
             .or_else(|| self.env.checker.first_owed())
             .or_else(|| self.billing.as_ref()?.unfinished())
+            .or_else(|| self.unfed())
     }
 
     pub fn run_for(&mut self, duration: Duration) {

@@ -118,13 +118,14 @@ impl<P: Protocol> Attaching<'_, P> {
             }
             return;
         };
-        for waiting in owned.waitlist.take_arriving(is_answered) {
+        for mut waiting in owned.waitlist.take_arriving(is_answered) {
             let Attach { address, request_id, .. } = waiting.attach;
             match &answer {
                 Answer::Admitted { is_partition: true, .. } if self.may_lack_its_rule(&waiting.attach) => {
                     self.hold(shard, waiting, Wait::Shard);
                 }
-                Answer::Admitted { version, watchers, .. } => {
+                Answer::Admitted { version, watchers, translation, .. } => {
+                    waiting.translation.clone_from(translation);
                     self.catalogue.head_starts.begin(&waiting.attach.topic, *watchers, self.now.time);
                     self.pass(shard, waiting, *version);
                 }

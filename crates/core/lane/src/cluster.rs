@@ -2,7 +2,7 @@
 
 use ledger::owner::Env;
 use ledger::{Now, ShardId};
-use records::TopicName;
+use records::{Sharding, TopicName};
 
 use crate::config::LaneConfig;
 use crate::directory::Directory;
@@ -16,6 +16,7 @@ pub struct Cluster {
     pub lane: u16,
     /// Set whenever a shard may have got another owner, so that the lookups that wait are tried again.
     pub has_news: bool,
+    pub sharding: Sharding,
     shards: u32,
 }
 
@@ -27,12 +28,13 @@ impl Cluster {
             directory: Directory::new(config.me.clone(), settings.shards, tuning.timeouts.shun()),
             lane: config.lane,
             has_news: false,
+            sharding: Sharding::new(settings.shards),
             shards: settings.shards,
         }
     }
 
     pub fn shard_of(&self, topic: &TopicName) -> ShardId {
-        ShardId::of_topic(topic.as_str(), self.shards)
+        self.sharding.shard_of(topic)
     }
 
     /// Whether this lane could serve the shard but for a roll call, its links to storage, or its broker's joining.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::owner::{Env, Node};
-use ledger::protocol::{Class, Hello, Reply, Request, VERSION};
+use ledger::protocol::{Class, Gather, Hello, Reply, Request, VERSION};
 use ledger::{ClusterId, LEASE, NodeName, ShardId, StorageRecord, Time};
 use rustc_hash::FxHashMap;
 
@@ -253,9 +253,9 @@ impl Links {
             for (class, reads) in
                 [(Class::Tail, outgoing.tail_reads), (Class::Backlog, outgoing.backlog_reads)]
             {
-                if !reads.is_empty() {
+                for request in Gather::into_requests(reads) {
                     let id = self.open(name, node, class, now, out);
-                    self.send(id, Request::Read(reads), now, out);
+                    self.send(id, request, now, out);
                 }
             }
         });

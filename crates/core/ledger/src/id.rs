@@ -86,7 +86,21 @@ pub type NodeName = SmolStr;
 
 impl ShardId {
     /// The shard of the topic with this full name. Changing the function would strand every topic.
+    ///
+    /// A feed has a partition in each shard, under that shard's number.
     pub fn of_topic(name: &str, shards: u32) -> Self {
+        if let Some((_, digits)) =
+            name.rsplit_once("*-partition-").filter(|_| name.starts_with("persistent:"))
+            && let Some(index) =
+                digits.parse().ok().filter(|&index: &u32| index < shards && index.to_string() == digits)
+        {
+            return Self(index);
+        }
+        Self::by_hash(name, shards)
+    }
+
+    /// The same for a topic that is known to be no feed's partition.
+    pub fn by_hash(name: &str, shards: u32) -> Self {
         // CRC32C is linear, so names that differ in a counter would fall into a pattern without the mix.
         let mixed = u64::from(crc32c::crc32c(name.as_bytes())).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         Self(((mixed * u64::from(shards)) >> 32) as u32)

@@ -7,8 +7,8 @@
 pub use crate::id::Ticket;
 
 use crate::meta::Cause;
-use crate::protocol::{Class, ReadId, Span};
-use crate::{ClosedGeneration, GenerationId, LedgerId, Payload, Position};
+use crate::protocol::{Class, MoreEntries, ReadId, Span};
+use crate::{ClosedGeneration, Entry, GenerationId, LedgerId, Payload, Position};
 
 /// What the topics ask of storage. Every call returns at once, and the results come later as [`LogEvent`]s.
 pub trait Log {
@@ -22,6 +22,9 @@ pub trait Log {
 
     /// Fetches the first entries of a span, which must be confirmed. It tries for as long as it takes.
     fn read(&mut self, span: Span, class: Class) -> ReadId;
+
+    /// Like [`Log::read`], but it also brings any of `more` that the same storage node has.
+    fn gather(&mut self, span: Span, more: MoreEntries, class: Class) -> ReadId;
 
     /// Gives up a read. No more events come for it.
     fn cancel_read(&mut self, read: ReadId);
@@ -65,6 +68,13 @@ pub enum LogEvent {
         id: ReadId,
         /// At least the span's first entry. All are intact, unless they are [lost](Payload::is_lost).
         payloads: Vec<Payload>,
+    },
+    /// A gather has ended.
+    Gathered {
+        /// What [`Log::gather`] returned.
+        id: ReadId,
+        /// The span's first entry, and any others, in order. All are intact, unless they are [lost](Payload::is_lost).
+        entries: Vec<Entry>,
     },
     /// Every holder has answered, and none has the span's first entry. The read goes on.
     Unreadable {

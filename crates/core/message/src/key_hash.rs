@@ -24,6 +24,9 @@ pub fn key_slot(key: &[u8]) -> u16 {
 impl Metadata<'_> {
     /// The slot of the entry's key. A batch has one key, in its own metadata, whatever its messages say.
     pub fn key_slot(&self) -> u16 {
+        if let Some(slot) = self.source_slot {
+            return slot;
+        }
         let key = self.routing_key().unwrap_or(NO_KEY);
         if self.partition_key_is_base64
             && self.ordering_key.is_none()

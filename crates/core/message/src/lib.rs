@@ -12,6 +12,7 @@ mod content;
 pub mod fields;
 mod key_hash;
 mod metadata;
+mod source;
 mod token;
 mod transaction;
 

@@ -7,7 +7,7 @@ use crate::fields::{Fields, Value, put_bytes, put_number, put_sized, split_sized
 /// The most messages that one batch may hold.
 pub const BATCH_MESSAGES_MAX: u32 = 1 << 20;
 
-const PRODUCER_NAME: u64 = 1;
+pub(crate) const PRODUCER_NAME: u64 = 1;
 const SEQUENCE_ID: u64 = 2;
 pub(crate) const PUBLISH_TIME: u64 = 3;
 const REPLICATED_FROM: u64 = 5;
@@ -32,6 +32,8 @@ const CHUNK_INDEX: u64 = 29;
 pub(crate) const TOKEN: u64 = 2046;
 /// Nor has it this one.
 pub(crate) const TRANSACTION: u64 = 2045;
+/// Nor this one, which only a feed's deliveries have.
+pub(crate) const SOURCE_SLOT: u64 = 2044;
 
 /// In the header of each message inside a batch.
 pub(crate) const BATCHED_PROPERTIES: u64 = 1;
@@ -86,6 +88,8 @@ pub struct Metadata<'a> {
     pub schema_version: &'a [u8],
     /// The [token](crate::with_token) of the attachment on which it was first sent, once that has been moved here.
     pub token: Option<&'a [u8]>,
+    /// In a feed, the key slot of the topic that it came from.
+    pub source_slot: Option<u16>,
 }
 
 /// One piece of a message that was too large to send whole.
@@ -131,6 +135,7 @@ impl<'a> Metadata<'a> {
                 (SCHEMA_VERSION, Value::Bytes(version)) => metadata.schema_version = version,
                 (TOKEN, Value::Bytes(token)) => metadata.token = Some(token),
                 (TRANSACTION, Value::Bytes(id)) => metadata.transaction = id.try_into().ok(),
+                (SOURCE_SLOT, Value::Number(slot)) => metadata.source_slot = Some(slot as u16),
                 (ORDERING_KEY, Value::Bytes(key)) => metadata.ordering_key = Some(key),
                 (DELIVER_AT, Value::Number(time)) => metadata.deliver_at = Some(time as i64),
                 (COMPRESSION, Value::Number(kind)) => metadata.compression = kind as u32,

@@ -5,6 +5,7 @@ use message::*;
 #[test]
 fn every_field_of_the_metadata_survives() {
     let metadata = Metadata {
+        source_slot: None,
         producer_name: "p",
         sequence_id: u64::MAX,
         highest_sequence_id: 2,

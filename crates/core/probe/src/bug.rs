@@ -23,6 +23,29 @@ pub enum Bug {
     /// The flat path stores a send whose producer may still be resending.
     #[strum(props(caught_by = "a_flat_path_that_differs_is_caught"))]
     FlatPathStoresResends,
+    /// A source's checkpoint passes entries whose pointers are not confirmed, and nothing says so.
+    #[strum(props(caught_by = "a_checkpoint_that_is_ahead_of_its_pointers_says_so"))]
+    CheckpointAheadOfPointers,
+    /// A takeover gives new pointers to entries that have recovered ones.
+    RecoveredPointersIgnored,
+    /// An entry that is recovered without its pointer never gets one.
+    RecoveredEntryGetsNoPointer,
+    /// A pointer that is recovered without its entry leads to whichever takes that offset.
+    #[strum(props(caught_by = "a_pointer_whose_entry_was_lost_does_not_lead_to_the_resend"))]
+    DanglingPointerStands,
+    /// All the entries of one read of a feed are looked for in the generation of the first.
+    GatherIgnoresGenerations,
+    /// Retention takes entries that a feed's subscription has not acked.
+    SourceIgnoresFeed,
+    /// So does a topic's deletion.
+    DeletedSourceIgnoresFeed,
+    /// A snapshot leaves out the name of a deleted topic that a feed still shows.
+    DeletedSourceLosesName,
+    /// A feed shows the chunks of different topics under the uuids that their producers chose.
+    FeedKeepsUuid,
+    /// A feed shows a message under its topic's number for its schema.
+    #[strum(props(caught_by = "an_older_topics_schema_versions_are_translated"))]
+    FeedKeepsSchemaVersion,
     /// A storage node answers a recovery's copy before the journal is synced.
     CopyAckedEarly,
     /// A new chunk is synced, but the directory that names it is not.

@@ -122,6 +122,8 @@ pub enum Answer {
         watchers: u32,
         /// Whether it is one of a topic's partitions, and not merely named like one.
         is_partition: bool,
+        /// If a producer's topic had schemas before it shared a feed's, that feed's number for each of them.
+        translation: Vec<u32>,
     },
     /// The topics that are selected.
     Topics(TopicList),

@@ -83,6 +83,12 @@ pub enum Call {
     Forget(IntentId),
     /// Every deletion that is under way, of whichever topic.
     AllDeletions,
+    /// Has a feed's sources share its schemas from now on. Returns the revision of that, unless the feed is listed already.
+    ReserveFeed,
+    /// Adds to a feed's schemas those of some of its sources, from this path on.
+    AdoptSchemas(TopicPath),
+    /// Lists a feed with so many partitions, and says whether it is. It is not if the reservation at that revision is outdated.
+    ListFeed(u32, Revision),
 }
 
 /// What a [`Call`] returns.
@@ -95,6 +101,8 @@ pub enum Reply {
     Whether(bool),
     Growth(Option<Growth>),
     Start(Start),
+    Reservation(Option<Revision>),
+    OlderTopics(crate::feed::OlderTopics),
     Deletion(Option<Deletion>),
     Deletions(Vec<(TopicPath, Versioned<Deletion>)>),
 }

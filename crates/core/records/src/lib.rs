@@ -10,6 +10,7 @@ mod caps;
 pub mod catalogue;
 mod change;
 pub mod compatibility;
+pub mod feed;
 mod grants;
 pub mod intents;
 mod layout;
@@ -22,6 +23,7 @@ mod protobuf;
 pub mod quota;
 mod retention;
 mod schema;
+mod sharding;
 mod shown;
 mod steps;
 mod topic_name;
@@ -36,6 +38,7 @@ pub use layout::Layout;
 pub use policies::{AutoCreation, Notes, Policies, Settings, Tenant, bytes_of};
 pub use retention::{BacklogPolicy, LIMITS_LEASE, LIMITS_LEASE_AT_MOST, LimitKinds, Retention};
 pub use schema::{Compatibility, Schema, SchemaVersion};
+pub use sharding::Sharding;
 pub use topic_name::{
     COORDINATORS, DEFAULT_NAMESPACE, PARTITION_INFIX, TopicName, TopicNameError, TopicPath, namespace_of,
 };

@@ -64,7 +64,9 @@ impl Filter {
         // Matching leaves megabytes in a pattern that has many groups. They go with this copy, at the end of the step.
         let filter = self.clone();
         for event in events {
-            let Some(name) = filter.name_of(&event.path) else { continue };
+            // A pattern that matched a feed and its sources would get every message twice.
+            let is_feed = event.partitions > 0 && crate::feed::is_feed(&event.path);
+            let Some(name) = filter.name_of(&event.path).filter(|_| !is_feed) else { continue };
             for member in partitions::members(name.as_str(), event.partitions) {
                 names.set(member, event.exists)?;
             }

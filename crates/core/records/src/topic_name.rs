@@ -31,6 +31,12 @@ pub fn namespace_of(topic: &str) -> &str {
     topic.rsplit_once('/').map_or(topic, |(namespace, _)| namespace)
 }
 
+/// Whether a path or a full name is a persistent topic's.
+pub(crate) fn is_persistent(name: &str) -> bool {
+    let local = name.rsplit_once('/').map_or(name, |(_, local)| local);
+    !name.starts_with(NON_PERSISTENT) && !local.starts_with(NON_PERSISTENT_MARK)
+}
+
 /// A valid, full name: `persistent://tenant/namespace/topic`, or `non-persistent://` likewise. Cloning shares the text.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TopicName(Arc<str>);

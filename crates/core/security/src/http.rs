@@ -57,7 +57,8 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
     };
     let on_topic = |at: usize, rights| {
         let (tenant, namespace) = (segments[at - 2], segments[at - 1]);
-        let domain = if segments[at - 3] == "schemas" { "persistent" } else { segments[at - 3] };
+        let domain =
+            if matches!(segments[at - 3], "schemas" | "feeds") { "persistent" } else { segments[at - 3] };
         let scope = |name: &str| {
             let topic = TopicName::parse(&format!("{domain}://{tenant}/{namespace}/{name}")).ok()?;
             // A partition's schema and policies are those of the whole topic.
@@ -107,8 +108,10 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
         ["admin", "v2", "persistent" | "non-persistent", tenant, namespace, "partitioned"] if only_reads => {
             within(tenant, namespace, ADMIN)
         }
-        ["admin", "v2", "persistent" | "non-persistent" | "schemas", _, _, _, ..] => on_topic(5, ADMIN),
-        ["admin", "v2", "namespaces" | "persistent" | "non-persistent", tenant, namespace, ..] => {
+        ["admin", "v2", "persistent" | "non-persistent" | "schemas" | "feeds", _, _, _, ..] => {
+            on_topic(5, ADMIN)
+        }
+        ["admin", "v2", "namespaces" | "persistent" | "non-persistent" | "feeds", tenant, namespace, ..] => {
             within(tenant, namespace, ADMIN)
         }
         _ => everywhere(ADMIN),

@@ -31,6 +31,8 @@ pub struct Rights(BTreeMap<String, BTreeSet<Right>>);
 
 impl Rights {
     fn allow(&self, scope: &str, rights: &[Right]) -> bool {
+        // A feed's name is the scope of all its sources.
+        let scope = records::feed::of_partition(scope).unwrap_or(scope);
         let holds =
             |key: &str| self.0.get(key).is_some_and(|held| rights.iter().any(|right| held.contains(right)));
         let namespace = scope.match_indices('/').nth(1).map(|(end, _)| &scope[..end]);

@@ -10,7 +10,7 @@ use crate::error::fitted;
 use crate::journal::{Commit, Preparation};
 use crate::maintenance::Buffered;
 use crate::space::Free;
-use crate::store::{Archive, Flush, Tail, Tidy};
+use crate::store::{Archive, Flush, Harvest, Tail, Tidy};
 use crate::watermarks::Save;
 use crate::{Access, ConnectionId, Disk, Key, Maintenance, MaintenanceId, MaintenanceResult, Result};
 
@@ -61,6 +61,7 @@ pub(crate) enum Work {
     SaveWatermarks(Save),
     Fence { to: ConnectionId, fence: Fence, watermark: Key, tail: Tail },
     Read { to: ConnectionId, class: Class, reads: Vec<Read> },
+    Gather { to: ConnectionId, class: Class, harvest: Harvest },
     Maintenance { id: MaintenanceId, task: Maintenance, buffered: Buffered },
 }
 
@@ -99,8 +100,12 @@ impl Job {
             Work::Flush(..) => Queue::Flush,
             Work::Tidy(_) => Queue::Tidy,
             Work::Prepare(_) | Work::Measure | Work::Probe => Queue::Upkeep,
-            Work::Read { class: Class::Backlog, .. } => Queue::Backlog,
-            Work::Read { .. } | Work::Fence { .. } | Work::SaveWatermarks(_) => Queue::Prompt,
+            Work::Read { class: Class::Backlog, .. } | Work::Gather { class: Class::Backlog, .. } => {
+                Queue::Backlog
+            }
+            Work::Read { .. } | Work::Gather { .. } | Work::Fence { .. } | Work::SaveWatermarks(_) => {
+                Queue::Prompt
+            }
             Work::Maintenance { .. } => Queue::Maintenance,
         }
     }
@@ -122,12 +127,16 @@ impl Job {
                 answer(Output::Reply(to, tail.into_reply(fence, watermark)))
             }
             Work::Read { to, class, reads } => {
-                let access = if class == Class::Backlog { Access::Background } else { Access::Prompt };
+                let access = access_for(class);
                 let results = reads.into_iter().map(|read| {
                     let payloads = archive.read(disk, read.key(), &read.span, access)?;
                     Ok(ReadResult { id: read.id, shard: read.shard, payloads })
                 });
                 answer(Output::Reply(to, Reply::Read(results.collect::<Result<_>>()?)))
+            }
+            Work::Gather { to, class, mut harvest } => {
+                archive.complete_harvest(disk, &mut harvest, access_for(class))?;
+                answer(Output::Reply(to, Reply::Read(vec![harvest.into_result()])))
             }
             Work::Maintenance { id, task, buffered } => {
                 answer(Output::Maintenance(id, task.run(buffered, archive, disk)?))
@@ -135,4 +144,8 @@ impl Job {
         };
         Ok(Done { outcome, fitted: fitted(written)? })
     }
+}
+
+fn access_for(class: Class) -> Access {
+    if class == Class::Backlog { Access::Background } else { Access::Prompt }
 }

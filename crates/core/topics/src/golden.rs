@@ -23,6 +23,11 @@ fn state_ledger() {
         bytes
     };
     golden.binary(encode, |bytes| STATE_LEDGER.decode(bytes).unwrap());
+    golden.heading("An entry of a feed's own ledger");
+    golden.binary(
+        |pointer: &crate::stored::Pointer| pointer.wrap_in(&mut Default::default()).bytes.to_vec(),
+        |bytes| crate::stored::Pointer::of(&ledger::Payload::new(bytes.to_vec())).unwrap(),
+    );
     golden.heading("The fingerprint of an entry, under the key 0, 1, 2 and so on");
     let key = HashKey(std::array::from_fn(|index| index as u8));
     golden.value("metadata, then payload", key.fingerprint(&[b"metadata", b"payload"]));

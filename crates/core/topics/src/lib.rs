@@ -22,6 +22,7 @@
 //! - `deduplication/` tells a resend from a new message, with the help of `connections.rs`.
 //! - `quirks/` has the workarounds for stock clients, one in each file.
 //! - `cursor/` is what a subscription has acked, and `places.rs` where each reader is.
+//! - `feed/` is what a feed's partition and its sources know of each other.
 //! - `entries/` knows where a topic's entries are and when they were stored.
 //! - `api/`, `settings.rs` and `stored.rs` are plain values, and `prefetch.rs` asks for memory early.
 
@@ -36,6 +37,7 @@ mod cursor;
 mod deduplication;
 mod entries;
 mod expected_clients;
+mod feed;
 #[cfg(test)]
 mod golden;
 mod ledger_list;

@@ -5,6 +5,7 @@
 
 mod backlog;
 mod entries;
+mod feed;
 mod quirks;
 mod subscription_id;
 mod transactions;
@@ -20,6 +21,7 @@ use smol_str::SmolStr;
 
 pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
+pub use self::feed::{FeedRecord, Pointer};
 pub use self::quirks::{PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 pub use self::transactions::{CoordinatorRecord, SavedHold, SavedSet, TransactionRecord};
@@ -118,6 +120,8 @@ pub enum Record {
     Entries(EntriesRecord),
     /// What transactions keep.
     Transaction(TransactionRecord),
+    /// Feeds and their sources.
+    Feed(FeedRecord),
 }
 
 /// A chunked message that lacks its last chunk.

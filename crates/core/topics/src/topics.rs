@@ -66,6 +66,9 @@ impl Topics {
             }
             LogEvent::Passed(ticket) => log_events::on_confirmed(shard, ticket, None, cx),
             LogEvent::Read { id, payloads } => log_events::on_read(shard, &mut self.phase, id, payloads, cx),
+            LogEvent::Gathered { id, entries } => {
+                log_events::on_gathered(shard, &mut self.phase, id, entries, cx)
+            }
             LogEvent::Unreadable { id, reason } => log_events::on_unreadable(shard, id, &reason),
             LogEvent::Rolled => {}
             LogEvent::LossAccepted => self.phase.salvage(shard, cx),

@@ -11,6 +11,7 @@ mod cluster;
 mod decoded;
 mod deduplication;
 mod failure;
+mod feeds;
 mod handshake;
 mod input;
 mod listing;
@@ -56,6 +57,7 @@ fn routes() -> Routes {
         quota::routes(),
         retention::routes(),
         topics::routes(),
+        feeds::routes(),
         subscriptions::routes(),
         owners::routes(),
         peek::routes(),

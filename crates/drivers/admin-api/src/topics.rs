@@ -219,7 +219,7 @@ pub struct Force {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
-struct Deletion {
+pub struct Deletion {
     #[serde(default)]
     force: bool,
     delete_schema: Option<bool>,
@@ -240,7 +240,7 @@ async fn remove(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Don
     DONE
 }
 
-async fn remove_partitioned(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Done {
+pub async fn remove_partitioned(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Done {
     revoking(&api, delete_partitioned(Author(&api.to_the_end()), &names.topic, deletion.is_forced()?))
         .await??;
     DONE

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use ledger::{BrokerRecord, ShardId};
+use ledger::BrokerRecord;
 use metadata::catalogue::Service;
 use records::Change;
 use tokio::sync::oneshot;
@@ -24,6 +24,7 @@ pub struct Desk {
     pauses: admin_api::Pauses,
     /// The namespaces of which the lanes have been told that they require encryption.
     encrypted: Mutex<BTreeSet<String>>,
+    sharding: Mutex<Option<records::Sharding>>,
     /// The revision of the newest change of limits that they have been told of, and since when.
     limits_heard: Mutex<(u64, Instant)>,
 }
@@ -37,6 +38,7 @@ impl Desk {
             config: config.clone(),
             pauses: admin_api::Pauses::default(),
             encrypted: Mutex::default(),
+            sharding: Mutex::default(),
             limits_heard: Mutex::new((0, Instant::now())),
         }
     }
@@ -48,6 +50,11 @@ impl Desk {
             if let Change::LimitsChanged(revision) = change {
                 *self.limits_heard.lock().expect("a panic ends the process") = (revision.0, Instant::now());
             }
+            if let Change::Partitions(topic, partitions) = change
+                && let Some(sharding) = &mut *self.sharding.lock().expect("a panic ends the process")
+            {
+                sharding.set_partitions(topic, *partitions);
+            }
             let Change::Policies(namespace, policies) = change else { continue };
             if policies.is_some_and(|policies| policies.encryption_required) {
                 encrypted.insert(namespace.to_string());
@@ -58,6 +65,8 @@ impl Desk {
     }
 
     pub fn open(&self, catalogue: Service, lanes: Vec<LaneHandle>) {
+        let shards = catalogue.client().settings().shards;
+        *self.sharding.lock().expect("a panic ends the process") = Some(records::Sharding::new(shards));
         self.started.get_or_init(|| (catalogue, lanes));
     }
 }
@@ -69,9 +78,10 @@ impl admin_api::Broker for Desk {
 
     fn ask(&self, request: Request) -> oneshot::Receiver<Outcome> {
         let (sender, outcome) = oneshot::channel();
-        if let Some((catalogue, lanes)) = self.started.get() {
-            let lane = ShardId::of_topic(request.topic.as_str(), catalogue.client().settings().shards)
-                .lane(lanes.len() as u16);
+        if let Some((_, lanes)) = self.started.get()
+            && let Some(sharding) = &*self.sharding.lock().expect("a panic ends the process")
+        {
+            let lane = sharding.shard_of(&request.topic).lane(lanes.len() as u16);
             lanes[usize::from(lane)].ask(
                 RequestId(self.requests.fetch_add(1, Ordering::Relaxed)),
                 request,

@@ -61,6 +61,8 @@ enum Command {
     Consume(terminal::consume::Args),
     /// List, create, inspect and delete topics.
     Topics(rest::Args<rest::topics::Verb>),
+    /// List, create and delete feeds, through which one subscription reads many topics.
+    Feeds(rest::Args<rest::feeds::Verb>),
     /// List, create, move and delete subscriptions.
     Subscriptions(rest::Args<rest::subscriptions::Verb>),
     /// List, create and delete namespaces, and set their policies.
@@ -98,6 +100,7 @@ pub fn main() -> ExitCode {
         Command::Produce(args) => terminal::produce::run(args),
         Command::Consume(args) => terminal::consume::run(args),
         Command::Topics(args) => args.run(rest::topics::run),
+        Command::Feeds(args) => args.run(rest::feeds::run),
         Command::Subscriptions(args) => args.run(rest::subscriptions::run),
         Command::Namespaces(args) => args.run(rest::namespaces::run),
         Command::Tenants(args) => args.run(rest::tenants::run),

@@ -52,6 +52,8 @@ pub const SKIPS: &str = "/ledgerline/skip/";
 /// Each namespace's grants, and a key that is rewritten with those and with each tenant.
 pub const GRANTS: &str = "/ledgerline/grants/";
 pub const GRANTS_CHANGED: &str = "/ledgerline/grants-changed";
+/// Each namespace's feeds. One that exists is under [`TOPICS`] as well.
+const FEEDS: &str = "/ledgerline/feeds/";
 const NOTES: &str = "/ledgerline/notes/";
 const SCHEMAS: &str = "/ledgerline/schema/";
 pub const SCHEMA_INDEXES: &str = "/ledgerline/schema-index/";
@@ -131,6 +133,10 @@ pub fn unconfirmed(scope: &str) -> String {
 /// The notes on a namespace or on a topic.
 pub fn notes(scope: &str) -> String {
     format!("{NOTES}{scope}")
+}
+
+pub fn feeds(namespace: &str) -> String {
+    format!("{FEEDS}{namespace}")
 }
 
 pub fn grants(namespace: &str) -> String {

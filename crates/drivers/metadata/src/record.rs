@@ -63,6 +63,7 @@ records! {
     "mark, limits-saved" => u64,
     "deletion" => records::intents::Deletion,
     "growth" => records::intents::Growth,
+    "feeds" => records::feed::Feeds,
     "vacant" => Vec<ledger::NodeName>,
     "checksum" => crate::checksum::Checksum,
 }

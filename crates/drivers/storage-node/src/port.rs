@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledger::Time;
-use ledger::protocol::{self, Class, Reply, Request};
+use ledger::protocol::{self, Class, Gather, Reply, Request};
 use storage_engine::{Done, Job, Unhurried};
 use transport::{ConnectionId, Event, Network};
 
@@ -224,7 +224,9 @@ impl Port {
 
     fn start_reads(&mut self) {
         let started = self.reads.start(|id| !self.network.is_congested(id, ANSWERS_BYTES_MAX));
-        self.inputs.extend(started.into_iter().map(|(id, reads)| Input::Request(id, Request::Read(reads))));
+        for (id, reads) in started {
+            self.inputs.extend(Gather::into_requests(reads).map(|request| Input::Request(id, request)));
+        }
     }
 
     fn reply(&mut self, id: ConnectionId, reply: &Reply) {
@@ -265,6 +267,7 @@ fn decode(
             (hello @ Request::Hello(_), false) => inputs.push(Input::Request(id, hello)),
             (Request::Hello(_), true) | (_, false) => return Err("a connection opens with one hello".into()),
             (Request::Read(more), true) => reads.receive(id, more),
+            (Request::Gather(more), true) => reads.receive(id, more),
             (request, true) => inputs.push(Input::Request(id, request)),
         }
         consumed += length;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ledger::protocol::Read;
+use ledger::protocol::Gather;
 use transport::ConnectionId;
 
 /// One connection gets one part in so many of the bound.
@@ -27,7 +27,7 @@ pub struct Reads {
 
 #[derive(Default)]
 struct Reader {
-    waiting: VecDeque<Read>,
+    waiting: VecDeque<Gather>,
     /// What each running read may bring. Answers come in any order, but the sum comes out the same.
     charges: VecDeque<u64>,
 }
@@ -37,8 +37,8 @@ impl Reads {
         Self { bytes_max, ..Self::default() }
     }
 
-    pub fn receive(&mut self, from: ConnectionId, reads: Vec<Read>) {
-        self.readers.entry(from).or_default().waiting.extend(reads);
+    pub fn receive(&mut self, from: ConnectionId, reads: Vec<impl Into<Gather>>) {
+        self.readers.entry(from).or_default().waiting.extend(reads.into_iter().map(Into::into));
     }
 
     pub fn is_flooded_by(&self, id: ConnectionId) -> bool {
@@ -62,7 +62,7 @@ impl Reads {
     pub fn start(
         &mut self,
         mut have_room: impl FnMut(ConnectionId) -> bool,
-    ) -> Vec<(ConnectionId, Vec<Read>)> {
+    ) -> Vec<(ConnectionId, Vec<Gather>)> {
         let waiting = self.readers.iter().filter(|(_, reader)| !reader.waiting.is_empty());
         let mut order: Vec<_> = waiting.map(|(&id, _)| id).filter(|&id| have_room(id)).collect();
         let served = order.partition_point(|&id| Some(id) <= self.last);
@@ -74,13 +74,13 @@ impl Reads {
             let mut own_bytes: u64 = reader.charges.iter().sum();
             while self.running_bytes < self.bytes_max
                 && own_bytes < self.bytes_max / CONNECTION_PARTS
-                && let Some(read) = reader.waiting.pop_front()
+                && let Some(gather) = reader.waiting.pop_front()
             {
-                let charge = u64::from(read.span.bytes_max).clamp(CHARGE_MIN, CHARGE_MAX);
+                let charge = u64::from(gather.read.span.bytes_max).clamp(CHARGE_MIN, CHARGE_MAX);
                 reader.charges.push_back(charge);
                 own_bytes += charge;
                 self.running_bytes += charge;
-                reads.push(read);
+                reads.push(gather);
             }
             if !reads.is_empty() {
                 self.last = Some(id);
@@ -93,7 +93,7 @@ impl Reads {
 
 #[cfg(test)]
 mod tests {
-    use ledger::protocol::{ReadId, Span};
+    use ledger::protocol::{Read, ReadId, Span};
 
     use super::*;
 
@@ -110,7 +110,7 @@ mod tests {
         reads
     }
 
-    fn counts(started: Vec<(ConnectionId, Vec<Read>)>) -> Vec<(u64, usize)> {
+    fn counts(started: Vec<(ConnectionId, Vec<Gather>)>) -> Vec<(u64, usize)> {
         started.into_iter().map(|(id, reads)| (id.0, reads.len())).collect()
     }
 

@@ -46,6 +46,7 @@ pub enum Step {
     Request(RequestId, Host),
     Outcome(RequestId, Outcome),
     GiveUp(RequestId),
+    DeclareFeed,
 }
 
 impl Step {
@@ -150,6 +151,7 @@ impl World {
                 }
             }
             Step::Outcome(id, outcome) => self.on_owners_outcome(id, outcome),
+            Step::DeclareFeed => self.declare_feed(),
             Step::GiveUp(id) => {
                 if let Some(asking) = self.changes.asking.remove(&id) {
                     self.conclude_asking(asking, Err(unanswered()));

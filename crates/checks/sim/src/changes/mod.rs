@@ -4,6 +4,7 @@
 //! Once all is quiet, its partitions must be alike, and as the answers have said.
 
 mod calls;
+mod feed;
 mod task;
 mod verdict;
 
@@ -35,6 +36,7 @@ enum Change {
     Unsubscribe(usize),
     Grow(u32),
     Delete,
+    DeclareFeed(u32),
     /// Not a request, but the broker's watch over abandoned deletions.
     Janitor,
     /// The operator's last look at every partition.
@@ -61,6 +63,7 @@ pub struct Changes {
     /// So many calls are held up somewhere.
     held_up: usize,
     audit: verdict::Audit,
+    has_feed: bool,
 }
 
 fn topic() -> TopicName {
@@ -81,6 +84,10 @@ impl Change {
             }
             Self::Grow(partitions) => growth::grow(author, topic, partitions).await,
             Self::Delete => deletion::delete_partitioned(author, topic, false).await,
+            Self::DeclareFeed(shards) => {
+                let name = TopicName::parse(crate::check::FEED).expect("the name is well formed");
+                control::changes::feed::declare(author, &name, shards).await
+            }
             Self::Janitor => {
                 let mut janitor = Janitor::default();
                 loop {
@@ -145,6 +152,7 @@ impl World {
         let record = &mut self.changes.history[number];
         record.ended = Some((self.changes.clock, outcome.is_ok()));
         match (record.change, outcome) {
+            (Change::DeclareFeed(_), Ok(())) => self.env.checker.on_feed_declared(),
             (Change::Grow(_), Ok(())) => probe::reached("change: a growth succeeds"),
             (Change::Delete, Ok(())) => probe::reached("change: a deletion succeeds"),
             (Change::Grow(_) | Change::Delete, Err(_)) => {

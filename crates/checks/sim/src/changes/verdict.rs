@@ -47,7 +47,12 @@ impl Record {
 
 impl World {
     pub fn judge_changes(&mut self) {
-        if self.changes.history.is_empty() {
+        if self
+            .changes
+            .history
+            .iter()
+            .all(|record| matches!(record.change, Change::DeclareFeed(_) | Change::Janitor))
+        {
             return;
         }
         // Until then the catalogue rightly refuses a growth, and every attempt could fall into that moment.

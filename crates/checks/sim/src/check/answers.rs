@@ -35,6 +35,9 @@ impl Checker {
             );
             return;
         }
+        if self.take_feeds_answer(socket, command, body) {
+            return;
+        }
         let line = Line { broker, socket };
         let shard = self.topic_in(socket, command).map(|topic| self.topics[topic].shard);
         if let Some(shard) = shard {

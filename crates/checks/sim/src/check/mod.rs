@@ -8,6 +8,7 @@ mod answers;
 mod attachment;
 mod chunks;
 mod duplicates;
+mod feed;
 mod histories;
 mod ids;
 mod label;
@@ -37,6 +38,7 @@ pub use self::attachment::DRAWN_NAME;
 use self::attachment::{Attachment, Career};
 pub use self::chunks::is_early_chunk;
 use self::duplicates::Patience;
+pub use self::feed::FEED;
 use self::histories::Histories;
 pub use self::histories::Recollection;
 pub use self::ids::position_of;
@@ -95,6 +97,7 @@ pub struct Checker {
     ledgers: Ledgers,
     histories: Histories,
     topics: Vec<Topic>,
+    feed: feed::Feed,
     subscriptions: BTreeMap<(usize, String), Subscription>,
     asked: BTreeMap<(Socket, u64), (Step, Asked)>,
     /// Each producer's topic.
@@ -142,6 +145,7 @@ impl Checker {
             has_true_clocks: scenario.has_true_clocks(),
             histories: Histories::new(scenario),
             rivals: Rivals::default(),
+            feed: feed::Feed::new(settings.shards),
             named: FxHashMap::default(),
             fences: BTreeMap::new(),
             ledgers: Ledgers::new(settings.replication),
@@ -227,6 +231,10 @@ impl Checker {
                 continue;
             }
             let chain = (append.shard, entry.ledger);
+            if topics::stored::Pointer::of(&entry.payload).is_some() {
+                self.on_pointer(append.shard, entry.ledger);
+                continue;
+            }
             let Some(Label { topic: index, .. }) = Label::of(&entry.payload.bytes) else {
                 violated!(RightAnswer, "{:?} is written, but no producer sent it", entry.payload)
             };

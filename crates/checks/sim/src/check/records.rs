@@ -52,6 +52,7 @@ impl Checker {
         if has_strayed {
             return;
         }
+        self.close_feed(swap, generation);
         for topic in self.topics.iter_mut().filter(|topic| topic.shard == swap.shard && !topic.is_forgotten) {
             let extent = swap.closed.as_ref().and_then(|closed| closed.ledgers.get(&topic.ledger?));
             topic.close(now, &mut self.ledgers, generation, extent.map_or(0, |extent| extent.entries));

@@ -17,6 +17,9 @@ impl Checker {
             return;
         }
         let now = self.step();
+        if self.feed.take_request(socket, &frame.command) {
+            return;
+        }
         if let Command::Ack(ack) = &frame.command
             && let Some(attachment) = self.attachments.get(&(socket, ack.consumer_id))
             && let Some(career) = self.careers.get_mut(&(attachment.topic, ack.consumer_id))

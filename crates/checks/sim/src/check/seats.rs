@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::protocol::{Appended, Fence, FrameId, Read, ReadId, ReadResult, Reply, Request, TailPart};
+use ledger::protocol::{Appended, Fence, FrameId, Gather, ReadId, ReadResult, Reply, Request, TailPart};
 use ledger::{EntryId, GenerationId, Key, LedgerId, Position, ShardId};
 
 use super::{Checker, ensure};
@@ -16,7 +16,7 @@ type Names = BTreeSet<(Key, LedgerId, EntryId)>;
 pub struct Word {
     offered: BTreeMap<(Socket, FrameId), Names>,
     taken: BTreeMap<(ShardId, GenerationId), BTreeSet<(LedgerId, EntryId)>>,
-    reads: BTreeMap<(Socket, ShardId, ReadId), Read>,
+    reads: BTreeMap<(Socket, ShardId, ReadId), Gather>,
 }
 
 impl Word {
@@ -31,9 +31,12 @@ impl Word {
                 let offered = self.offered.entry((socket, frame.id)).or_insert_with(|| names.clone());
                 offered.retain(|name| names.contains(name));
             }
-            Request::Read(reads) => {
-                self.reads.extend(reads.iter().map(|read| ((socket, read.shard, read.id), read.clone())))
-            }
+            Request::Read(reads) => self
+                .reads
+                .extend(reads.iter().map(|read| ((socket, read.shard, read.id), read.clone().into()))),
+            Request::Gather(gathers) => self.reads.extend(
+                gathers.iter().map(|gather| ((socket, gather.read.shard, gather.read.id), gather.clone())),
+            ),
             _ => {}
         }
     }
@@ -92,16 +95,15 @@ impl Checker {
     }
 
     fn check_read(&self, word: &Word, socket: Socket, result: &ReadResult) {
-        let read = &word.reads[&(socket, result.shard, result.id)];
+        let Gather { read, more } = &word.reads[&(socket, result.shard, result.id)];
         let span = &read.span;
-        for (entry, payload) in (span.entries.start..).zip(&result.payloads) {
+        for ((ledger, entry), payload) in span.with(more).zip(&result.payloads) {
             let position = Position { generation: span.generation, entry };
-            let written = self.written(read.key(), span.ledger, entry);
+            let written = self.written(read.key(), ledger, entry);
             ensure!(
-                written == Some(payload),
+                written == Some(payload) || (payload.is_lost() && !more.is_empty()),
                 RightAnswer,
-                "a node returns other bytes than were written at {position:?} of ledger {}",
-                span.ledger
+                "a node returns other bytes than were written at {position:?} of ledger {ledger}"
             );
         }
     }

@@ -31,6 +31,8 @@ pub struct ConsumerPlan {
     pub may_unsubscribe: bool,
     /// A reader as pulsar-rs makes it by default: it draws its name, repeats its first subscribe, and answers an eviction with a close.
     pub is_forgetful: bool,
+    /// It reads a partition of the feed, and `topic` means nothing.
+    pub is_of_feed: bool,
     pub habits: Habits,
 }
 
@@ -135,7 +137,7 @@ impl Consumer {
 
     /// A subscription's progress is for the checker to judge, since its consumers share the work.
     pub fn unfinished(&self, env: &Env, is_attached: bool) -> Option<String> {
-        if self.plan.subscription.is_some() {
+        if self.plan.subscription.is_some() || self.plan.is_of_feed {
             return (!is_attached && self.plan.kind != SubType::Exclusive).then(|| "cannot subscribe".into());
         }
         let end = env.checker.end_of(self.plan.topic);

@@ -48,6 +48,8 @@ replied!(
     Whether(bool),
     Growth(Option<Growth>),
     Start(Start),
+    Reservation(Option<Revision>),
+    OlderTopics(records::feed::OlderTopics),
     Deletion(Option<Deletion>),
     Deletions(Vec<(TopicPath, Versioned<Deletion>)>)
 );

@@ -1,4 +1,4 @@
-//! Changes to topics that take several steps: those of all a topic's partitions, growth and deletion.
+//! Changes to topics that take several steps: those of all a topic's partitions, growth, deletion and feeds.
 //!
 //! These are long sequences of calls, so they are written as `async` functions, of which the compiler makes the state
 //! machines. They have no runtime, no clock and no I/O: each wait is for one of the [`Surroundings`]' answers.
@@ -10,6 +10,7 @@ mod at_once;
 mod author;
 pub mod deletion;
 mod failure;
+pub mod feed;
 pub mod growth;
 mod marked;
 mod surroundings;

@@ -521,6 +521,8 @@ impl Lane {
                 shards.shared.policies.set_deduplication(namespace, policies.deduplication == Some(true));
             }
             Change::Partitions(topic, partitions) => {
+                cluster.sharding.set_partitions(&topic, partitions);
+                shards.shared.sharding.set_partitions(&topic, partitions);
                 shards.shared.policies.set_partitions(topic.clone(), partitions);
                 self.catalogue.set_partitions(topic, partitions);
             }

@@ -11,7 +11,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::delays::{self, Delays, Peers};
 use super::window::Window;
-use crate::protocol::{Class, Copy, Frame, Hold, Read, Room, Status, TailRead, Welcome};
+use crate::protocol::{Class, Copy, Frame, Gather, Hold, Room, Status, TailRead, Welcome};
 use crate::racks::{Rack, Racks};
 use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time};
 
@@ -49,9 +49,9 @@ pub struct Outgoing {
     /// Recovered entries that need another copy, each lot with its number among the parts of that copy.
     pub copies: Vec<(u64, Copy)>,
     /// For the [`Class::Tail`] connection.
-    pub tail_reads: Vec<Read>,
+    pub tail_reads: Vec<Gather>,
     /// For the [`Class::Backlog`] connection.
-    pub backlog_reads: Vec<Read>,
+    pub backlog_reads: Vec<Gather>,
 }
 
 /// One storage node, as one lane knows it.
@@ -215,7 +215,7 @@ impl Node {
         self.outgoing.frames.push(frame);
     }
 
-    pub(super) fn ask(&mut self, read: Read, class: Class, now: Time) {
+    pub(super) fn ask(&mut self, read: Gather, class: Class, now: Time) {
         self.reads_out[class as usize].push_back(now);
         match class {
             Class::Backlog => self.outgoing.backlog_reads.push(read),

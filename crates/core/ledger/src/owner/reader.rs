@@ -9,10 +9,10 @@ use smallvec::SmallVec;
 
 use super::{Env, Health};
 use crate::log::LogEvent;
-use crate::protocol::{Class, Read, ReadId, ReadResult, Span};
+use crate::protocol::{Class, Gather, MoreEntries, Read, ReadId, ReadResult, Span};
 use crate::{
-    ClosedGeneration, Epoch, GenerationId, Holder, NodeName, OpenGeneration, Payload, Replication, Seat,
-    ShardId, Tenure, Time,
+    ClosedGeneration, Entry, Epoch, GenerationId, Holder, NodeName, OpenGeneration, Payload, Replication,
+    Seat, ShardId, Tenure, Time,
 };
 
 /// Stand-ins for lost entries weigh no bytes, so their number needs a bound of its own.
@@ -23,6 +23,8 @@ type Names = SmallVec<[NodeName; 3]>;
 #[derive(Debug)]
 struct Outstanding {
     span: Span,
+    /// Only a gather has them.
+    more: Option<MoreEntries>,
     class: Class,
     asked: Names,
     denied: Names,
@@ -34,6 +36,14 @@ struct Outstanding {
 }
 
 impl Outstanding {
+    /// What the topics are told of these payloads, of which the first is the span's first entry.
+    fn report(&self, id: ReadId, payloads: Vec<Payload>, is_sound: impl Fn(&Payload) -> bool) -> LogEvent {
+        let Some(more) = &self.more else { return LogEvent::Read { id, payloads } };
+        let named = self.span.with(more).zip(payloads).filter(|(_, payload)| is_sound(payload));
+        let entries = named.map(|((ledger, id), payload)| Entry { ledger, id, payload }).collect();
+        LogEvent::Gathered { id, entries }
+    }
+
     /// Whether `awaited` is still answering reads that were asked no later than this one, and no other holder is much
     /// quicker. Asking again would then only lengthen the queues, and each read in them would be asked again in turn.
     fn is_in_line(&self, awaited: &NodeName, waited: Duration, holders: &[Holder], env: &Env) -> bool {
@@ -79,13 +89,14 @@ impl Reader {
         Self { shard, next_id, reads: BTreeMap::new(), schedule: BTreeSet::new(), wants_fresh_holders: false }
     }
 
-    pub fn start(&mut self, span: Span, class: Class) -> ReadId {
+    pub fn start(&mut self, span: Span, more: Option<MoreEntries>, class: Class) -> ReadId {
         assert!(!span.entries.is_empty(), "a read asks for at least one entry");
         let id = ReadId(self.next_id);
         self.next_id += 1;
         let due = Time::default();
         let read = Outstanding {
             span,
+            more,
             class,
             asked: Names::new(),
             denied: Names::new(),
@@ -133,12 +144,17 @@ impl Reader {
         let Some(read) = self.reads.get_mut(&id) else { return };
         read.awaited.take_if(|(awaited, _)| awaited == node);
         let wanted = read.span.entries.end - read.span.entries.start;
-        payloads.truncate(
-            payloads.iter().take(wanted as usize).take_while(|payload| payload.is_intact()).count(),
-        );
+        let is_sound = |payload: &Payload| !payload.is_lost() && payload.is_intact();
+        if read.more.is_none() {
+            payloads.truncate(
+                payloads.iter().take(wanted as usize).take_while(|payload| payload.is_intact()).count(),
+            );
+        } else if !payloads.first().is_some_and(is_sound) {
+            payloads.clear();
+        }
         if !payloads.is_empty() {
+            events.push(read.report(id, payloads, is_sound));
             self.cancel(id);
-            events.push(LogEvent::Read { id, payloads });
         } else if !read.denied.contains(node) {
             probe::reached("reader: a holder lacked the entry");
             read.denied.push(node.clone());
@@ -165,8 +181,8 @@ impl Reader {
                     self.reschedule(id, env.now.time + wait);
                 }
                 lost => {
+                    events.push(self.reads[&id].report(id, vec![Payload::lost(); lost as usize], |_| true));
                     self.cancel(id);
-                    events.push(LogEvent::Read { id, payloads: vec![Payload::lost(); lost as usize] });
                 }
             }
         }
@@ -182,7 +198,11 @@ impl Reader {
         let read = self.reads.get_mut(&id).expect("a scheduled read is outstanding");
         let mut holders = generations.holders(&read.span, env.replication);
         // Ledgers start at different holders, so that reads spread, but each keeps to one, which caches it.
-        let first = read.span.ledger.0 as usize % holders.len().max(1);
+        let spread_by = if read.more.is_some() { self.shard.0 } else { read.span.ledger.0 };
+        let first = spread_by as usize % holders.len().max(1);
+        if let Some(more) = &mut read.more {
+            generations.keep_to_write_set(&read.span, more, env.replication);
+        }
         holders.rotate_left(first);
         let unasked = holders.iter().map(|holder| &holder.node).filter(|name| !read.asked.contains(name));
         let is_lost = |holder: &Holder| {
@@ -207,7 +227,12 @@ impl Reader {
                 probe::reached("reader: did not hedge to a holder that is behind");
             } else {
                 let tenure = generations.tenure_of(read.span.generation).expect("it has a holder");
-                node.ask(Read { id, shard: self.shard, tenure, span: read.span.clone() }, read.class, now);
+                let first = Read { id, shard: self.shard, tenure, span: read.span.clone() };
+                node.ask(
+                    Gather { read: first, more: read.more.clone().unwrap_or_default() },
+                    read.class,
+                    now,
+                );
                 read.asked.push(name.clone());
                 read.awaited = Some((name.clone(), now));
             }
@@ -262,6 +287,14 @@ impl<'a> Generations<'a> {
         let ranges = self.find_closed(*generation).and_then(|closed| closed.lost.get(ledger));
         let lost = ranges.into_iter().flatten().find(|lost| lost.contains(&entries.start));
         lost.map_or(0, |lost| lost.end.min(entries.end) - entries.start)
+    }
+
+    /// Drops the entries that are striped to other seats than the span, since a node would search all its files for them.
+    fn keep_to_write_set(self, span: &Span, more: &mut MoreEntries, replication: Replication) {
+        let seats =
+            self.find_closed(span.generation).map_or(self.open.seats.len(), |closed| closed.seats.len());
+        let number = |ledger, entry| replication.for_seats(seats).write_set_number(ledger, entry);
+        more.retain(|(ledger, ids)| number(*ledger, ids.start) == number(span.ledger, span.entries.start));
     }
 
     /// Everyone who should have the span's first entry.

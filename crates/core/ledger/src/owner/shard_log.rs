@@ -12,7 +12,7 @@ use super::writer::Writer;
 use super::{Env, Loss, Notice};
 use crate::log::{Log, LogEvent, Ticket};
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
-use crate::protocol::{Class, ReadId, ReadResult, Refusal, Span};
+use crate::protocol::{Class, MoreEntries, ReadId, ReadResult, Refusal, Span};
 use crate::{
     ClosedGeneration, GenerationId, Key, LedgerId, NodeName, OpenGeneration, Payload, RollCallId, ShardId,
     ShardRecord, Time, Versioned,
@@ -291,7 +291,11 @@ impl Log for ShardLog {
     }
 
     fn read(&mut self, span: Span, class: Class) -> ReadId {
-        self.reader.start(span, class)
+        self.reader.start(span, None, class)
+    }
+
+    fn gather(&mut self, span: Span, more: MoreEntries, class: Class) -> ReadId {
+        self.reader.start(span, Some(more), class)
     }
 
     fn cancel_read(&mut self, read: ReadId) {

@@ -8,6 +8,7 @@
 
 mod appends;
 mod encoding;
+mod gather;
 
 use std::ops::Range;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::appends::{Append, AppendRef, Appends};
 pub use self::encoding::put;
+pub use self::gather::{Gather, MoreEntries};
 use crate::{
     ClusterId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, Key, LedgerId, NodeName, Payload,
     RollCallId, Seat, ShardId, Tenure,
@@ -82,6 +84,8 @@ pub enum Request {
     CopyPart(u64, Copy),
     /// Changes which shards the sender holds, in this order. It gets no reply.
     Hold(Vec<Hold>),
+    /// Each gets a [`ReadResult`], as a read does.
+    Gather(Vec<Gather>),
 }
 
 /// What a storage node sends back. Replies need not come in the order of their requests.

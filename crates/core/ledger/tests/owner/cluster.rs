@@ -439,7 +439,14 @@ impl Cluster {
                 let requests = [
                     Request::FenceInParts(outgoing.fences),
                     Request::Hold(outgoing.holds),
-                    Request::Read([outgoing.tail_reads, outgoing.backlog_reads].concat()),
+                    Request::Read(
+                        outgoing
+                            .tail_reads
+                            .into_iter()
+                            .chain(outgoing.backlog_reads)
+                            .map(|gather| gather.read)
+                            .collect(),
+                    ),
                 ];
                 let requests = requests
                     .into_iter()

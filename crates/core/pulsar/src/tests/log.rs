@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use ledger::log::{Log, LogEvent, Ticket};
 use ledger::meta::Cause;
-use ledger::protocol::{Class, ReadId, Span};
+use ledger::protocol::{Class, MoreEntries, ReadId, Span};
 use ledger::{AppendTime, ClosedGeneration, Extent, GenerationId, LedgerId, Payload, Position, WallTime};
 
 #[derive(Default)]
@@ -24,6 +24,8 @@ pub struct MemoryLog {
     pub untrimmed: Option<LedgerId>,
     /// What the next entries are dated.
     pub time: AppendTime,
+    /// What each of the reads that is a gather wants besides its span.
+    gathers: BTreeMap<ReadId, MoreEntries>,
     rolls: u64,
     tickets: u64,
 }
@@ -51,6 +53,15 @@ impl MemoryLog {
 
     pub fn answer_one(&mut self) -> Option<LogEvent> {
         let (id, (span, _)) = self.reads.pop_first()?;
+        if let Some(more) = self.gathers.remove(&id) {
+            let entry = |(ledger, id)| {
+                let entries = self.ledgers.get(&(span.generation, ledger)).expect("nothing trimmed is read");
+                ledger::Entry { ledger, id, payload: entries[id as usize].clone() }
+            };
+            let entries =
+                span.with(&more).take(self.read_entries_max.unwrap_or(usize::MAX)).map(entry).collect();
+            return Some(LogEvent::Gathered { id, entries });
+        }
         let entries = self.ledgers.get(&(span.generation, span.ledger)).expect("nothing trimmed is read");
         let wanted = &entries[span.entries.start as usize..span.entries.end as usize];
         let mut bytes = 0;
@@ -131,6 +142,12 @@ impl Log for MemoryLog {
         self.reads_started += 1;
         self.reads.insert(ReadId(self.reads_started), (span, class));
         ReadId(self.reads_started)
+    }
+
+    fn gather(&mut self, span: Span, more: MoreEntries, class: Class) -> ReadId {
+        let id = self.read(span, class);
+        self.gathers.insert(id, more);
+        id
     }
 
     fn cancel_read(&mut self, read: ReadId) {

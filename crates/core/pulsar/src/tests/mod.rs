@@ -18,6 +18,7 @@ mod deletion;
 mod early_sends;
 mod encryption;
 mod failures;
+mod feeds;
 mod flat_path;
 mod forged;
 mod holds;

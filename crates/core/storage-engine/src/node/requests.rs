@@ -12,7 +12,7 @@ use probe::Bug;
 use super::appends::{cost, is_sound};
 use super::{AfterSave, Node};
 use crate::job::Work;
-use crate::store::Tail;
+use crate::store::{Harvest, Tail};
 use crate::{ConnectionId, Key, Output};
 
 /// Few enough that the reads of one request spread over several threads.
@@ -26,6 +26,11 @@ impl Node {
         match (request, self.connections.get(&from).copied()) {
             (Request::Hello(hello), _) => self.greet(from, &hello),
             (Request::Read(reads), Some(class)) => self.read(from, class, reads),
+            (Request::Gather(gathers), Some(class)) => {
+                for gather in gathers {
+                    self.gather(from, class, Harvest::new(&gather));
+                }
+            }
             (Request::Ping, Some(_)) => self.pong(from),
             (Request::Append { incarnation, frame }, WRITER) => self.append(from, incarnation, &frame),
             (Request::Hold(holds), WRITER) => {
@@ -142,6 +147,17 @@ impl Node {
             self.reply(from, reply);
         } else {
             self.once_synced(Output::Reply(from, reply));
+        }
+    }
+
+    fn gather(&mut self, from: ConnectionId, class: Class, mut harvest: Harvest) {
+        self.store.add_to_harvest(&mut harvest);
+        if harvest.is_complete() {
+            self.stats.reads_from_memory += 1;
+            self.reply(from, Reply::Read(vec![harvest.into_result()]));
+        } else {
+            self.stats.reads_from_disk += 1;
+            self.start(Work::Gather { to: from, class, harvest });
         }
     }
 

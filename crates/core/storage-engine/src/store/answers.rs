@@ -10,7 +10,7 @@ use ledger::{Entry, EntryId, Extent, Key, LedgerId, Payload};
 use probe::Bug;
 
 /// Whatever a reader asks for, an answer stops here.
-const ANSWER_BYTES_MAX: u64 = 4 << 20;
+pub(super) const ANSWER_BYTES_MAX: u64 = 4 << 20;
 /// About what one takes in a reply.
 const CONFIRMED_END_BYTES: u64 = 8;
 

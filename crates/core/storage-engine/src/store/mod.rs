@@ -8,6 +8,7 @@ mod answers;
 mod archive;
 mod buffer;
 mod flush;
+mod harvest;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub(crate) use self::archive::{Archive, RangeSets, Tidy, check_format};
 pub(crate) use self::buffer::Buffer;
 use self::buffer::{ALL_LEDGERS, Held, Item};
 pub(crate) use self::flush::Flush;
+pub(crate) use self::harvest::Harvest;
 use crate::error::fitted;
 use crate::journal::{Record, SegmentId};
 use crate::{Disk, Key, Result, Settings, Stats};
@@ -140,6 +142,14 @@ impl Store {
             }
         }
         Some(answer.payloads).filter(|payloads| !payloads.is_empty())
+    }
+
+    /// Offers what is in memory.
+    pub fn add_to_harvest(&self, harvest: &mut Harvest) {
+        let key = harvest.key;
+        for held in self.buffers().flat_map(|buffer| buffer.items(key, ALL_LEDGERS)).filter_map(Item::held) {
+            harvest.offer((held.entry.ledger, held.entry.id), || held.to_entry());
+        }
     }
 
     /// Adds what is in memory to `tail`, but for so many copies of each entry as are to be `left_out`. Returns

@@ -162,6 +162,10 @@ pub enum Verb {
     HoldsLookup(super::Host),
     /// A question about transactions, or an order to abort one.
     Transactions(super::transactions::Inquiry),
+    /// Creates a feed's partition if it is new, and answers once every later message of its sources is sure to join it.
+    BeginFeed,
+    /// Tells a topic the numbers that feeds have for the versions of its own schema.
+    TranslateSchemas(Vec<u32>),
 }
 
 /// A request for bookmarks.
@@ -207,7 +211,12 @@ impl Verb {
     pub fn may_create_topic(&self) -> bool {
         matches!(
             self.bare(),
-            Self::Subscribe { .. } | Self::Terminate | Self::LimitUnacked(_) | Self::NoteGrowth(_)
+            Self::Subscribe { .. }
+                | Self::Terminate
+                | Self::LimitUnacked(_)
+                | Self::NoteGrowth(_)
+                | Self::BeginFeed
+                | Self::TranslateSchemas(_)
         )
     }
 }

@@ -23,7 +23,7 @@ pub use self::late::Late;
 pub use self::numbering::{Numbering, is_stand_in, packed, position_of};
 pub use self::recovered::Recovered;
 pub use self::timeline::{Candidates, Timeline, tolerance_millis};
-pub use self::window::{CachedEntry, Summary, Window, body_of, metadata_of};
+pub use self::window::{CachedEntry, Summary, Window, body_of, is_vacancy, metadata_of, vacancy};
 
 /// What a topic knows of its entries. An entry that is not confirmed yet is in none of these.
 #[derive(Debug, Default)]
@@ -54,11 +54,12 @@ impl Entries {
     pub fn push(
         &mut self,
         position: Position,
+        stored_bytes: usize,
         entry: CachedEntry,
         now: WallTime,
         cached: &mut usize,
     ) -> Offset {
-        let offset = self.chain.push(position, entry.body.bytes.len(), now);
+        let offset = self.chain.push(position, stored_bytes, now);
         let published = entry.summary.published;
         let stored_at = if probe::planted(probe::Bug::TrustProducersClock) { published } else { now };
         self.timeline.record(offset + 1, stored_at, published);

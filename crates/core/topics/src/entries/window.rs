@@ -58,14 +58,30 @@ impl CachedEntry {
         Self { body, summary }
     }
 
-    /// An operator has given it up, and this only keeps its place.
+    /// An operator has given it up, or it is a [vacancy]. This only keeps its place.
     pub fn is_lost(&self) -> bool {
         self.body.bytes.is_empty()
+    }
+
+    pub fn is_vacancy(&self) -> bool {
+        is_vacancy(&self.body)
     }
 
     fn size(&self) -> usize {
         self.body.bytes.len() + size_of::<Self>()
     }
+}
+
+/// Stands in a feed for an entry that has been deleted by right, or was never stored. It is passed over like a lost one,
+/// from which its checksum tells it, but is not counted as a loss.
+pub fn vacancy() -> Payload {
+    Payload { crc: VACANCY_CRC, ..Payload::lost() }
+}
+
+const VACANCY_CRC: u32 = u32::MAX;
+
+pub fn is_vacancy(body: &Body) -> bool {
+    body.bytes.is_empty() && body.crc == VACANCY_CRC
 }
 
 pub fn body_of(payload: Payload) -> Body {

@@ -4,6 +4,6 @@ mod pending;
 mod reads;
 mod waiting_charges;
 
-pub use self::pending::{Action, Confirmation, HeldReceipts, Pending, Publish, Resend};
+pub use self::pending::{Action, Confirmation, HeldReceipts, Indexing, Pending, Publish, Resend};
 pub use self::reads::{Read, Reader, Reads};
 pub use self::waiting_charges::WaitingCharges;

@@ -9,14 +9,16 @@ use std::time::Duration;
 
 use ledger::log::{Log, Ticket};
 use ledger::{LedgerId, Now, WallTime};
+use message::TransactionId;
 use records::SchemaVersion;
 
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::transactions::Letter;
 use crate::api::{Address, ClientId, Event, Handle, Redeliver, Refusal, SeekTarget, SendId};
 use crate::deduplication::{NameId, Stamp};
-use crate::entries::{LedgerStart, Offset, Summary};
+use crate::entries::{CachedEntry, LedgerStart, Offset, Summary};
 use crate::prefetch::{prefetch, prefetch_back, rewind_if_empty};
+use crate::stored::Pointer;
 
 /// Numbers the appends and barriers that the topics have asked for. Once a confirmation has arrived, this broker is
 /// known to have owned the shard at some time after it was asked for. Tickets would not do: the next one cannot be
@@ -29,6 +31,10 @@ pub struct Confirmation(u64);
 pub enum Action {
     /// Answers a send whose entry this is.
     Publish(Publish),
+    /// Adds the message whose pointer this is to its feed.
+    Index(Indexing),
+    /// The creation of a feed's partition is confirmed. An operator may wait for it to have its sources.
+    BeginFeed(LedgerId, Option<RequestId>),
     /// Answers a send whose bytes are stored already.
     Resent(Resend),
     /// Answers a send whose entry is at this offset, and may be a chunk that others follow.
@@ -91,6 +97,11 @@ pub enum Action {
 }
 
 impl Action {
+    #[inline]
+    fn is_for_publish(&self) -> bool {
+        matches!(self, Self::Publish(_) | Self::Index(_))
+    }
+
     /// Whom it tells something, if that may be a producer.
     pub fn addressee(&self) -> Option<Address> {
         match *self {
@@ -116,6 +127,8 @@ impl Action {
             | Self::Receipt(Publish { address, .. }, ..)
             | Self::Resent(Resend { address, .. }) => Some(address.client),
             Self::Publish(_)
+            | Self::Index(_)
+            | Self::BeginFeed(..)
             | Self::AwaitCommit(_)
             | Self::DropHeldReceipts(_)
             | Self::State
@@ -193,7 +206,7 @@ impl Pending {
             "the log confirms tickets in order"
         );
         self.asked = self.next();
-        self.publishes += usize::from(matches!(action, Action::Publish(_)));
+        self.publishes += usize::from(action.is_for_publish());
         self.queue.push_back((ticket, self.asked, action));
     }
 
@@ -221,6 +234,8 @@ impl Pending {
         self.arrived = confirmation;
         if let Action::Publish(publish) = &action {
             self.owned_at = self.owned_at.max(publish.arrived.wall);
+        }
+        if action.is_for_publish() {
             self.publishes -= 1;
         } else {
             self.finished_requests += 1;
@@ -232,10 +247,7 @@ impl Pending {
     pub fn check_invariants(&self) {
         assert!(self.queue.iter().is_sorted_by_key(|&(ticket, confirmation, _)| (ticket, confirmation)));
         assert!(self.arrived <= self.asked, "only what was asked for is confirmed");
-        assert_eq!(
-            self.publishes,
-            self.actions().filter(|action| matches!(action, Action::Publish(_))).count()
-        );
+        assert_eq!(self.publishes, self.actions().filter(|action| action.is_for_publish()).count());
     }
 
     #[inline]
@@ -278,6 +290,16 @@ pub struct Publish {
     pub stamp: Stamp,
     pub summary: Summary,
     pub arrived: Now,
+}
+
+/// A pointer that is not confirmed yet.
+#[derive(Debug)]
+pub struct Indexing {
+    pub feed: LedgerId,
+    pub pointer: Pointer,
+    /// Its message, as the feed shows it.
+    pub entry: CachedEntry,
+    pub transaction: Option<TransactionId>,
 }
 
 /// A send whose bytes are stored already, at `offset`.

@@ -8,6 +8,7 @@ use ledger::{LedgerId, Payload};
 
 use crate::api::admin::RequestId;
 use crate::entries::{Fetched, Offset};
+use crate::feed::Resolution;
 use crate::shared::SubscriptionKey;
 
 /// Who waits for a read.
@@ -15,6 +16,8 @@ use crate::shared::SubscriptionKey;
 pub enum Reader {
     StateLoader,
     Replay(LedgerId),
+    /// A takeover, for entries that lack their pointers.
+    Indexer,
     Subscription(SubscriptionKey),
     Operator(RequestId),
 }
@@ -25,12 +28,17 @@ pub struct Read {
     /// The offset of the span's first entry.
     pub offset: Offset,
     pub span: Span,
+    pub class: Class,
     /// Set while no holder has the entry. The read goes on: nothing is ever skipped.
     pub alert: Option<String>,
 }
 
 #[derive(Debug, Default)]
-pub struct Reads(BTreeMap<ReadId, Read>);
+pub struct Reads {
+    all: BTreeMap<ReadId, Read>,
+    /// Those of feeds that have their pointers.
+    resolutions: BTreeMap<ReadId, Resolution>,
+}
 
 impl Reads {
     pub fn start(
@@ -42,43 +50,63 @@ impl Reads {
         log: &mut impl Log,
     ) -> ReadId {
         let id = log.read(span.clone(), class);
-        self.0.insert(id, Read { reader, offset, span, alert: None });
+        self.all.insert(id, Read { reader, offset, span, class, alert: None });
         id
     }
 
     pub fn get_mut(&mut self, id: ReadId) -> Option<&mut Read> {
-        self.0.get_mut(&id)
+        self.all.get_mut(&id)
     }
 
     /// Ends a read, unless it has been cancelled, and gives each of its entries its offset.
     pub fn finish(&mut self, id: ReadId, payloads: Vec<Payload>) -> Option<(Read, Fetched)> {
-        let read = self.0.remove(&id)?;
+        let read = self.all.remove(&id)?;
         let fetched = Fetched::new(read.offset, payloads);
         Some((read, fetched))
     }
 
+    /// Puts a read that has just finished back in flight, under the same id, until its gather is answered.
+    pub fn await_gather(&mut self, id: ReadId, read: Read, resolution: Resolution) {
+        self.all.insert(id, Read { alert: None, ..read });
+        self.resolutions.insert(id, resolution);
+    }
+
+    /// The read for which a gather was made, unless that has been cancelled.
+    pub fn read_behind(&self, gather: ReadId) -> Option<ReadId> {
+        self.resolutions.iter().find(|(_, resolution)| resolution.gather == Some(gather)).map(|(&id, _)| id)
+    }
+
+    pub fn finish_gather(&mut self, gather: ReadId) -> Option<(ReadId, Read, Resolution)> {
+        let id = self.read_behind(gather)?;
+        Some((id, self.all.remove(&id)?, self.resolutions.remove(&id)?))
+    }
+
+    pub fn resolutions(&self) -> impl Iterator<Item = &Resolution> {
+        self.resolutions.values()
+    }
+
     pub fn cancel(&mut self, id: ReadId, log: &mut impl Log) {
-        self.0.remove(&id);
-        log.cancel_read(id);
+        self.all.remove(&id);
+        log.cancel_read(self.resolutions.remove(&id).and_then(|resolution| resolution.gather).unwrap_or(id));
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.all.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.all.is_empty()
     }
 
     /// The reads that an operator waits for.
     pub fn peeks(&self) -> impl Iterator<Item = (ReadId, RequestId, LedgerId)> {
-        self.0.iter().filter_map(|(&id, read)| match read.reader {
+        self.all.iter().filter_map(|(&id, read)| match read.reader {
             Reader::Operator(request) => Some((id, request, read.span.ledger)),
-            Reader::StateLoader | Reader::Replay(_) | Reader::Subscription(_) => None,
+            Reader::StateLoader | Reader::Replay(_) | Reader::Indexer | Reader::Subscription(_) => None,
         })
     }
 
     pub fn alerts(&self) -> impl Iterator<Item = &str> {
-        self.0.values().filter_map(|read| read.alert.as_deref())
+        self.all.values().filter_map(|read| read.alert.as_deref())
     }
 }

@@ -3,7 +3,7 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::{attach_consumer, attach_producer, blocked_attach, conditions, detach};
+use super::{attach_consumer, attach_producer, blocked_attach, conditions, detach, feed_life};
 use crate::api::{
     Access, Attach, Attachment, ConsumerOptions, Event, Events, Handle, ProducerOptions, Refusal, Role,
 };
@@ -167,6 +167,9 @@ fn accept(
     match &waiting.attach.role {
         Role::Producer(options) => {
             let (ledger, producer) = attach_producer::admit_producer(shard, &waiting.attach, options, cx)?;
+            if !waiting.translation.is_empty() {
+                feed_life::translate(shard, ledger, std::mem::take(&mut waiting.translation), cx.now);
+            }
             let handle = enrol(shard, waiting, ledger, Party::Producer(producer), cx);
             let Attach { address, request_id, schema_version, .. } = waiting.attach;
             shard.writer.when_durable(Action::ProducerAttached {

@@ -61,6 +61,11 @@ pub fn validate(attach: &Attach, request: &ProducerOptions, shared: &Shared) -> 
     if names.into_iter().flatten().any(|name| name.len() > NAME_BYTES_MAX) {
         return Err(RefusalKind::NotAllowed.because(format!("names may have {NAME_BYTES_MAX} bytes at most")));
     }
+    if let Some(feed) = attach.topic.parent().filter(|_| shared.sharding.is_feeds(&attach.topic)) {
+        return Err(
+            RefusalKind::NotAllowed.because(format!("{feed} is a feed; publish to one of its topics"))
+        );
+    }
     let encryption = shared.policies.check_encryption(&attach.topic, request.encrypts);
     encryption.map_err(|message| RefusalKind::NotAllowed.because(message))
 }
@@ -87,6 +92,9 @@ pub fn admit_producer(
     let retention = cx.shared.policies.retention_of(&shard.table[ledger].name);
     shard.table[ledger].producers.check_intake(request)?;
     shard.table[ledger].check_backlog(retention.unwrap_or_default())?;
+    if let Some(feed) = shard.table[ledger].source.as_ref().map(|source| &shard.table[source.feed]) {
+        feed.check_backlog(cx.shared.policies.retention_of(&feed.name).unwrap_or_default())?;
+    }
     let subject = cx.shared.connections.subject(client);
     let text = match request.name.as_deref() {
         None => previous.filter(|(was, _)| *was == ledger).map(|(_, text)| text),

@@ -4,7 +4,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use records::TopicName;
 
-use super::bookmarks;
+use super::{bookmarks, feed_life};
 use crate::api::admin::Outcome;
 use crate::api::{Event, Events, Refusal, RefusalKind};
 use crate::entries::Offset;
@@ -30,6 +30,10 @@ pub fn topic_for(
         );
         return Err(RefusalKind::NotAllowed.because(reason));
     };
+    let is_feeds = cx.shared.sharding.is_feeds(name);
+    if is_feeds {
+        feed_life::check_overlap(shard, name)?;
+    }
     shard.topic_budget.check(name, &mut cx.shared.budgets)?;
     let ledger = shard.table.create(name.clone(), ordinal);
     let topic = &mut shard.table[ledger];
@@ -40,6 +44,7 @@ pub fn topic_for(
     if let Some(record) = Record::ordinal_of(topic) {
         shard.writer.record(ledger, &record, cx.now);
     }
+    feed_life::on_created(shard, ledger, is_feeds, cx.now);
     cx.shared.stats.topics += 1;
     Ok(ledger)
 }

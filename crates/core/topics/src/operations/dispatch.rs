@@ -43,6 +43,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         tail: &topic.entries.tail,
         void: topic.withheld.as_ref().map(|withheld| withheld.void()),
         timeline: &topic.entries.timeline,
+        feed: topic.feed.as_deref(),
         ttl: topic.ttl_seconds.map(Duration::from_secs),
         expired_end: expiry.outlived_end,
         may_expire: may_expire && expiry.expired_end == expiry.outlived_end,

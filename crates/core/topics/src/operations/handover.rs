@@ -118,13 +118,16 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         // A close has taken effect even if the shard is lost.
         Action::Emit(address, closed @ Event::Closed(_)) => events.emit(address, closed),
         Action::Outcome(id, Outcome::Done) => shared.outcomes.push((id, Outcome::Interrupted)),
-        Action::Outcome(id, _) => shared.outcomes.push((id, Outcome::NotNow)),
+        Action::Outcome(id, _) | Action::BeginFeed(_, Some(id)) => {
+            shared.outcomes.push((id, Outcome::NotNow))
+        }
         Action::AnnounceEviction(address) => shared.announce_eviction(address, next_address, events),
         Action::Postponed(_, action) => give_up(*action, next_address, events, shared),
         // A producer resends what it has no answer to.
         Action::Emit(_, Event::Stored(..) | Event::SendRefused(..))
         | Action::Refuse(..)
         | Action::Publish(_)
+        | Action::Index(_)
         | Action::Receipt(..)
         | Action::Resent(_) => {}
         // These events are emitted at once, and never wait for the log.
@@ -141,6 +144,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         | Action::Wake(_)
         | Action::Post(_)
         | Action::Reserved(..)
+        | Action::BeginFeed(_, None)
         | Action::Deleted(_)
         | Action::Terminated(_) => {}
     }

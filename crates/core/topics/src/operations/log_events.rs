@@ -2,15 +2,16 @@
 
 use ledger::log::{Log, Ticket};
 use ledger::protocol::ReadId;
-use ledger::{Payload, Position};
+use ledger::{Entry, Payload, Position};
 
 use super::takeover::Phase;
 use super::{
-    acknowledge, attach_consumer, attach_producer, operator, peek, postponed_receipts, publish, questions,
-    seek,
+    acknowledge, attach_consumer, attach_producer, feed, feed_life, operator, postponed_receipts, publish,
+    questions, read_entries, seek,
 };
 use crate::api::{Event, Events};
-use crate::log::{Action, Reader};
+use crate::entries::Fetched;
+use crate::log::{Action, Read, Reader};
 use crate::shard::Shard;
 use crate::shared::Context;
 use crate::topic::Life;
@@ -29,6 +30,8 @@ pub fn on_confirmed(
             || entry.take().filter(|_| ticket == confirmed).expect("every append is reported");
         match action {
             Action::Publish(publish) => publish::published(shard, &publish, own_entry(), cx),
+            Action::Index(indexing) => feed::index::join(shard, indexing, own_entry(), cx),
+            Action::BeginFeed(ledger, asker) => feed_life::begin(shard, ledger, asker, cx.now),
             Action::Resent(resend) => {
                 shard.table[resend.ledger].producers.names.release_receipt(resend.name);
                 publish::answer(shard, &resend, cx)
@@ -97,33 +100,50 @@ pub fn on_read(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     // The answer may have been on its way when the read was cancelled.
-    let Some((read, fetched)) = shard.reads.finish(id, payloads) else { return };
+    if let Some((read, fetched)) = feed::resolve::on_read(shard, id, payloads, cx) {
+        end_read(shard, phase, (id, read, fetched), cx);
+    }
+}
+
+/// The same for the entries that a feed's pointers name.
+pub fn on_gathered(
+    shard: &mut Shard,
+    phase: &mut Phase,
+    id: ReadId,
+    entries: Vec<Entry>,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if let Some(ended) = feed::resolve::on_gathered(shard, id, entries, cx.log) {
+        end_read(shard, phase, ended, cx);
+    }
+}
+
+fn end_read(
+    shard: &mut Shard,
+    phase: &mut Phase,
+    (id, read, fetched): (ReadId, Read, Fetched),
+    cx: &mut Context<impl Log, impl Events>,
+) {
     match read.reader {
         Reader::StateLoader => phase.on_state_read(shard, &read, fetched, cx),
         Reader::Replay(ledger) => phase.on_tail_read(shard, ledger, fetched, cx),
-        Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, read.span.ledger, fetched))),
-        Reader::Subscription(key) => {
-            let topic = &mut shard.table[key.ledger];
-            let subscription = topic.subscriptions.with_id(key.id).expect("a removal cancels the reads");
-            let will_ack = subscription.durable && !subscription.seek.is_under_way();
-            let offsets = fetched.offsets();
-            let fetcher = subscription.dispatcher.fetchers_mut().find(|fetcher| fetcher.awaits(id));
-            let fetcher = fetcher.expect("a read that is given up is cancelled");
-            fetcher.on_read(fetched, cx.shared);
-            if will_ack {
-                topic.sizes.learn(&offsets, &fetcher.window);
-            }
-            shard.agenda.wake(key.ledger);
+        Reader::Indexer => {
+            feed::recovery::on_read(shard, read.span.ledger, fetched, cx);
+            phase.advance(shard, cx);
+        }
+        Reader::Operator(_) | Reader::Subscription(_) => {
+            read_entries::hand_over(shard, id, &read, fetched, cx)
         }
     }
 }
 
 /// Raises an alert for an entry that no storage node has. The read goes on.
 pub fn on_unreadable(shard: &mut Shard, id: ReadId, reason: &str) {
+    let id = shard.reads.read_behind(id).unwrap_or(id);
     let Some(read) = shard.reads.get_mut(id).filter(|read| read.alert.is_none()) else { return };
     let what = match read.reader {
         Reader::StateLoader => format!("the state ledger of shard {}", shard.id),
-        Reader::Replay(_) | Reader::Subscription(_) | Reader::Operator(_) => {
+        Reader::Replay(_) | Reader::Indexer | Reader::Subscription(_) | Reader::Operator(_) => {
             shard.table[read.span.ledger].name.to_string()
         }
     };

@@ -7,7 +7,9 @@ use ledger::{LedgerId, WallTime};
 use records::TopicName;
 
 use super::transactions::{inquiries, queries};
-use super::{bookmarks, conditions, create, detach, peek, relayed_requests, report, retention, seek, unload};
+use super::{
+    bookmarks, conditions, create, detach, feed_life, peek, relayed_requests, report, retention, seek, unload,
+};
 use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
 use crate::api::{DropReason, Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
@@ -101,6 +103,11 @@ fn apply_verb(
             return Err(Outcome::UnusedTopic);
         }
         Verb::Delete => delete(shard, ledger?, cx),
+        Verb::Terminate if cx.shared.sharding.is_feeds(topic) => {
+            return Err(Outcome::Refused(
+                "a feed goes on for as long as it exists; terminate its topics".into(),
+            ));
+        }
         Verb::Terminate => {
             let ledger = create::topic_for(shard, topic, cx)?;
             terminate(shard, ledger, cx);
@@ -112,6 +119,18 @@ fn apply_verb(
         Verb::NoteGrowth(added) => {
             let ledger = create::topic_for(shard, topic, cx)?;
             bookmarks::note_growth(shard, ledger, added, cx.now);
+        }
+        Verb::BeginFeed if !cx.shared.sharding.is_feeds(topic) => {
+            return Err(Outcome::Refused("it is not named as a feed's partition".into()));
+        }
+        Verb::BeginFeed => {
+            let ledger = create::topic_for(shard, topic, cx)?;
+            shard.writer.when_durable(Action::BeginFeed(ledger, Some(id)));
+            return Ok(None);
+        }
+        Verb::TranslateSchemas(versions) => {
+            let ledger = create::topic_for(shard, topic, cx)?;
+            feed_life::translate(shard, ledger, versions, cx.now);
         }
         Verb::Bookmark(bookmark) => bookmarks::set(shard, ledger?, &bookmark, cx)?,
         Verb::Subscribe { name, start, properties } => {
@@ -315,6 +334,7 @@ fn delete(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl E
     for key in shard.table[ledger].subscription_keys() {
         create::remove_subscription(shard, key, cx);
     }
+    feed_life::on_deleted(shard, ledger, cx.now);
     cx.shared.leftovers.take(&mut shard.table.delete(ledger).names);
     shard.changes.absent_at = shard.changes.note();
     shard.writer.record(ledger, &Record::Deleted, cx.now);

@@ -47,11 +47,15 @@ pub fn prefetch(shard: &Shard, pass: Pass, errand: Errand, shared: &Shared, even
         }
         (Errand::Confirmation(end), _) => {
             for action in shard.pending.actions_before(end).take(ACTIONS_MAX) {
-                if let Action::Publish(publish) = action {
-                    shard.table[publish.ledger].prefetch_for_entry(pass, publish.name);
-                    if pass == Pass::Details {
-                        events.prefetch(publish.address.client);
+                match action {
+                    Action::Publish(publish) => {
+                        shard.table[publish.ledger].prefetch_for_entry(pass, publish.name);
+                        if pass == Pass::Details {
+                            events.prefetch(publish.address.client);
+                        }
                     }
+                    Action::Index(indexing) => shard.table[indexing.feed].prefetch_for_delivery(pass),
+                    _ => {}
                 }
             }
         }

@@ -7,7 +7,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use records::Retention;
 
-use super::{detach, peek};
+use super::{detach, feed, feed_life, peek, read_entries};
 use crate::api::{DropReason, Events};
 use crate::entries::{LedgerStart, Offset};
 use crate::log::Action;
@@ -83,7 +83,9 @@ pub fn limit_backlog(
     if let Some(limit) = skipping_limit(retention) {
         skip_backlog(shard, ledger, limit, cx);
     } else if shard.table[ledger].check_backlog(retention).is_err() {
-        detach::evict_producers(shard, ledger, cx);
+        for ledger in shard.table.sources_of(ledger).into_iter().chain([ledger]) {
+            detach::evict_producers(shard, ledger, cx);
+        }
     }
 }
 
@@ -104,6 +106,7 @@ pub fn apply_retention(
     retention: Retention,
     cx: &mut Context<impl Log, impl Events>,
 ) -> u64 {
+    feed_life::review(shard, ledger, cx);
     tidy_uploads(shard, ledger, retention, cx);
     let start = expired_start(&shard.table[ledger], retention, cx.now.wall);
     if start > shard.table[ledger].entries.chain.start() {
@@ -175,5 +178,10 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: LedgerStart, cx: &mut Contex
     shard.writer.record(ledger, &Record::trimmed(start), cx.now);
     shard.writer.release_closed(cx.log);
     peek::cancel_peeks(shard, ledger, cx);
+    for gather in feed::resolve::cancel_gathers(shard, ledger, cx.log) {
+        if let Some((id, read, fetched)) = feed::resolve::on_gathered(shard, gather, Vec::new(), cx.log) {
+            read_entries::hand_over(shard, id, &read, fetched, cx);
+        }
+    }
     shard.writer.when_durable(Action::Trim { ledger, keep_from: start });
 }

@@ -10,10 +10,11 @@ use ledger::meta::Cause;
 use ledger::protocol::Class;
 use ledger::{LedgerId, Time};
 
+use super::feed;
 use super::transactions::{sends, settle};
 use crate::api::Events;
 use crate::backlog::Size;
-use crate::entries::{Fetched, Offset, body_of, metadata_of};
+use crate::entries::{Fetched, Offset, body_of, is_vacancy, metadata_of};
 use crate::log::{Read, Reader};
 use crate::participant::Membership;
 use crate::places::PLACE_BYTES;
@@ -69,10 +70,15 @@ impl Tails {
                     self.resume_at = Some(cx.now.time + TIMER_RESOLUTION);
                     return;
                 }
+                if is_vacancy(&body) {
+                    feed::recovery::make_void(shard, *ledger, offset, cx.now);
+                }
                 let topic = &mut shard.table[*ledger];
                 let batch_size_before = topic.entries.last_batch_size;
-                topic.entries.replay(offset, appended, &metadata);
-                topic.sizes.push(Size::by_metadata(&metadata, body.bytes.len()));
+                let publish_time = fetched.publish_time(payload).map_or(metadata.publish_time, |time| time.0);
+                topic.entries.replay(offset, appended, &message::Metadata { publish_time, ..metadata });
+                let size = Size::by_metadata(&metadata, body.bytes.len());
+                topic.sizes.push(if is_vacancy(&body) { Size { messages: 0, ..size } } else { size });
                 topic.producers.names.replay(offset, &metadata, &body);
                 topic.note_chunk(offset, &metadata);
                 if let Some(member) = Membership::of(&metadata)
@@ -141,6 +147,7 @@ impl Phase {
                     Err(error) => self.fail(shard, &error, cx.log),
                 },
                 Phase::Replaying(tails) if !tails.waiting.is_empty() => return,
+                Phase::Replaying(_) if !feed::recovery::advance(shard, cx) => return,
                 Phase::Replaying(_) => {
                     *self = Phase::Ready;
                     open_names(shard, cx);
@@ -182,7 +189,8 @@ impl Phase {
                 subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
             }
             topic.places.charge_with(|| cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES));
-            if topic.entries.restore_lost_times() {
+            let was_behind = topic.source.as_mut().is_some_and(|source| source.resume(&topic.entries));
+            if topic.entries.restore_lost_times() || was_behind {
                 shard.writer.touch(topic.ledger, cx.now);
             }
             replay_from(shard, ledger, shard.table[ledger].entries.checkpoint, cx);

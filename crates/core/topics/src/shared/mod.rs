@@ -85,6 +85,8 @@ pub struct Shared {
     pub(crate) shards: u32,
     /// The shard of each coordinator of transactions.
     coordinators: Vec<ShardId>,
+    /// Which of them has each topic.
+    pub sharding: records::Sharding,
     pub(crate) stats: TopicStats,
     pub(crate) background: Background,
     /// What each shard has appended to its state ledger and not had confirmed.
@@ -105,6 +107,7 @@ impl Shared {
         let mut secrets = StdRng::from_seed(secret);
         Self {
             shards,
+            sharding: records::Sharding::new(shards),
             attachments: Attachments::default(),
             hang_up: Vec::new(),
             rests: Rests::default(),
@@ -210,7 +213,7 @@ impl Shared {
 
     /// The shard of a consumer that is between two attachments.
     pub fn shard_of_absentee(&self, address: Address) -> Option<ShardId> {
-        Some(ShardId::of_topic(self.relayed_requests.identity(address)?.topic.as_str(), self.shards))
+        Some(self.sharding.shard_of(&self.relayed_requests.identity(address)?.topic))
     }
 
     /// Call it first for every close. It gives the request back, unless that has become a relayed request.

@@ -39,6 +39,8 @@ pub struct WaitingAttach {
     pub until: Time,
     /// The partitions below this number have the bookmarks that it needs.
     pub bookmarked: u32,
+    /// What the catalogue has said of a feed's numbers for its topic's schemas.
+    pub translation: Vec<u32>,
     /// What its namespace pays until it is answered.
     pub(crate) charge: Charge,
     /// Once it has reached its topic, the room that is reserved for the producer or consumer.
@@ -49,7 +51,15 @@ impl WaitingAttach {
     /// Charges an attach to its namespace, or refuses it if too many of the namespace's requests wait.
     pub fn new(attach: Attach, until: Time, budgets: &mut Budgets) -> Result<Self, Refusal> {
         let charge = budgets.charge_waiting(attach.topic.namespace(), size_of::<Self>() + attach.bytes())?;
-        Ok(Self { attach, wait: Wait::Shard, until, bookmarked: 0, charge, reserved: None })
+        Ok(Self {
+            attach,
+            wait: Wait::Shard,
+            until,
+            bookmarked: 0,
+            translation: Vec::new(),
+            charge,
+            reserved: None,
+        })
     }
 
     /// Answers it with a refusal.

@@ -11,8 +11,9 @@ use records::TopicName;
 use smol_str::SmolStr;
 
 use super::format::StateError;
-use crate::entries::{Recovered, Timeline};
-use crate::stored::{Header, Record, SubscriptionId};
+use crate::entries::{Offset, Recovered, Timeline};
+use crate::feed::{Source, Translation};
+use crate::stored::{FeedRecord, Header, Record, SubscriptionId};
 use crate::subscription::Subscription;
 use crate::topic::{Table, Topic};
 
@@ -25,6 +26,8 @@ struct Remains {
     unproven: Option<(GenerationId, Tenure)>,
     ordinal: Option<u64>,
     exclusive_epoch: Option<u64>,
+    is_feed: bool,
+    translation: Vec<u32>,
     subscriptions: BTreeMap<SubscriptionId, SmolStr>,
 }
 
@@ -211,6 +214,9 @@ impl Gathering {
             }
             fill_up_to(&mut table, ledger, namer);
             table.get_mut(ledger).into_iter().for_each(|topic| remains.restore(topic));
+            if remains.is_feed && remains.name.is_some_and(|name| table.find(&name) == Some(ledger)) {
+                table.make_feed(ledger);
+            }
         }
         Ok(table)
     }
@@ -227,6 +233,8 @@ impl Remains {
             Record::ExclusiveEpoch(epoch) => self.exclusive_epoch = Some(epoch),
             Record::Subscribed(id, name) => drop(self.subscriptions.insert(id, name)),
             Record::Unsubscribed(id) => drop(self.subscriptions.remove(&id)),
+            Record::Feed(FeedRecord::Partition) => self.is_feed = true,
+            Record::Feed(FeedRecord::Translation(versions)) => self.translation = versions,
             Record::Trimmed(_)
             | Record::Checkpoint { .. }
             | Record::Aged(_)
@@ -252,6 +260,7 @@ impl Remains {
             | Record::Quirk(_)
             | Record::Transaction(_)
             | Record::Entries(_)
+            | Record::Feed(_)
             | Record::Postponed(..) => {}
         }
     }
@@ -259,6 +268,7 @@ impl Remains {
     fn restore(&self, topic: &mut Topic) {
         topic.ordinal = self.ordinal.unwrap_or(topic.ordinal);
         topic.producers.exclusive_epoch = self.exclusive_epoch;
+        topic.translation = Translation(self.translation.as_slice().into());
         for (&id, name) in &self.subscriptions {
             if topic.subscriptions.named(name).is_none() {
                 topic.subscriptions.add(Subscription::new(id, name.clone(), true));
@@ -277,23 +287,38 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
         }
     }
     separate_ordinals(table);
-    for topic in table.iter_mut().filter(|topic| !(is_whole && fits(topic))) {
-        tracing::warn!(topic = %topic.name, "its subscriptions go back to the start");
-        topic.entries.chain.start_at(0);
-        topic.entries.checkpoint = topic.entries.chain.stored_end();
-        topic.entries.anchor = None;
-        topic.forget_withheld();
-        topic.sizes = Default::default();
-        topic.entries.timeline = Timeline::default();
-        topic.entries.recovered = Recovered::default();
-        topic.producers.names.forget_entries();
-        topic.places.rewind(topic.entries.chain.start());
-        topic.producers.uploads.get_or_insert_default().forget_progress();
-        topic
-            .subscriptions
-            .iter_mut()
-            .for_each(|subscription| subscription.reset(topic.entries.chain.start()));
+    let doubtful: BTreeSet<_> =
+        table.ledgers().filter(|&ledger| !(is_whole && fits(&table[ledger]))).collect();
+    for &ledger in &doubtful {
+        rewind(&mut table[ledger], 0);
     }
+    for feed in table.feeds().map(|(ledger, _)| ledger).collect::<Vec<_>>() {
+        let sources: Vec<_> = table.covered_by(feed).chain(table.sources_of(feed)).collect();
+        // Its pointers may name other entries now. So it leaves them behind, and every entry gets a new one.
+        if sources.iter().chain([&feed]).any(|ledger| doubtful.contains(ledger)) {
+            let end = table[feed].entries.chain.stored_end();
+            rewind(&mut table[feed], end);
+            for ledger in sources {
+                table[ledger].source = Some(Source::load(feed, Some(table[ledger].entries.chain.start())));
+            }
+        }
+    }
+}
+
+/// Forgets all that depends on offsets, and has the topic and its subscriptions begin at `start` or its first ledger.
+fn rewind(topic: &mut Topic, start: Offset) {
+    tracing::warn!(topic = %topic.name, "its subscriptions go back to the start");
+    topic.entries.chain.start_at(start);
+    topic.entries.checkpoint = topic.entries.chain.stored_end();
+    topic.entries.anchor = None;
+    topic.forget_withheld();
+    topic.sizes = Default::default();
+    topic.entries.timeline = Timeline::default();
+    topic.entries.recovered = Recovered::default();
+    topic.producers.names.forget_entries();
+    topic.places.rewind(topic.entries.chain.start());
+    topic.producers.uploads.get_or_insert_default().forget_progress();
+    topic.subscriptions.iter_mut().for_each(|subscription| subscription.reset(topic.entries.chain.start()));
 }
 
 /// A topic whose ordinal is lost goes by its ledger id. If that is another topic's ordinal, the two would share ids.

@@ -70,9 +70,9 @@ impl Fetcher {
         }
         let cached = round.tail.first().filter(|&first| first > offsets.start).unwrap_or(chain.stored_end());
         offsets.end = offsets.end.min(cached);
-        let mut span = chain.span(round.ledger, offsets.clone(), cx.shared.tuning.read_bytes);
-        let mean_bytes = chain.mean_bytes(offsets.start);
-        let behind_bytes = (chain.stored_end() - offsets.start - 1).saturating_mul(mean_bytes);
+        let mut span = round.span(offsets.clone(), round.cx.shared.tuning.read_bytes);
+        let mean_bytes = round.mean_bytes(offsets.start);
+        let behind_bytes = (round.chain.stored_end() - offsets.start - 1).saturating_mul(mean_bytes);
         let (class, budget) = if behind_bytes > TAIL_BYTES || round.lag() > TAIL_LAG {
             (Class::Backlog, round.cx.shared.tuning.read_budget_bytes / 2)
         } else {
@@ -93,7 +93,7 @@ impl Fetcher {
                 return;
             }
             if entries < wanted {
-                span = round.chain.span(round.ledger, offsets.start..offsets.start + entries, span.bytes_max);
+                span = round.span(offsets.start..offsets.start + entries, span.bytes_max);
             }
         }
         let cx = &mut *round.cx;
@@ -156,7 +156,7 @@ impl Fetcher {
     /// A read reserves what its entries are likely to take, and a producer can make that guess very wrong by
     /// hiding a large entry among small ones. If the budget has no room for the difference, the entries are
     /// dropped, and are read again once there is room for their true size.
-    pub fn on_read(&mut self, fetched: Fetched, shared: &mut Shared) {
+    pub fn on_read(&mut self, mut fetched: Fetched, shared: &mut Shared) {
         let reserved = self.read.map_or(0, |(_, reserved)| reserved as usize);
         self.release(shared);
         let total = &mut shared.stats.read_bytes;
@@ -168,8 +168,8 @@ impl Fetcher {
             self.dropped_bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
             return;
         }
-        for (offset, payload) in fetched {
-            self.window.push(offset, CachedEntry::parse(payload), total);
+        while let Some((offset, entry)) = fetched.next_parsed() {
+            self.window.push(offset, entry, total);
         }
     }
 

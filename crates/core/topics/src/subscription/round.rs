@@ -1,15 +1,18 @@
 //! One round of dispatch over a topic's subscriptions.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use budget::Limit;
 use ledger::log::Log;
+use ledger::protocol::Span;
 use ledger::{LedgerId, ShardId, Time};
 use records::TopicName;
 
 use crate::api::{ClientId, Events, PingNumber};
 use crate::cursor::Acked;
 use crate::entries::{Chain, Offset, Timeline, Window};
+use crate::feed::FeedPartition;
 use crate::log::{Pending, Reads};
 use crate::quirks::Turn;
 use crate::settings::MEMORY_POLL;
@@ -25,6 +28,8 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     /// The entries that are never shown, if the topic may have any.
     pub void: Option<&'a Acked>,
     pub timeline: &'a Timeline,
+    /// Set if the topic is a feed's partition.
+    pub feed: Option<&'a FeedPartition>,
     /// The topic's time to live.
     pub ttl: Option<Duration>,
     /// The entries before this have outlived their time to live.
@@ -79,6 +84,19 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
     pub fn lag(&self) -> Duration {
         let since = self.timeline.stored_at(self.chain.stored_end() - self.backlog);
         Duration::from_millis(since.map_or(0, |since| self.cx.now.wall.0.saturating_sub(since.0)))
+    }
+
+    /// About the size of the entries around `offset`, once they have been read.
+    pub fn mean_bytes(&self, offset: Offset) -> u64 {
+        self.feed.map_or_else(|| self.chain.mean_bytes(offset), FeedPartition::mean_bytes)
+    }
+
+    /// What to read of the start of `offsets`. A feed's limit on bytes is that of the entries which its pointers name.
+    pub fn span(&self, offsets: Range<Offset>, bytes_max: u32) -> Span {
+        let Some(feed) = self.feed else { return self.chain.span(self.ledger, offsets, bytes_max) };
+        let entries = (offsets.end - offsets.start).min(u64::from(bytes_max) / feed.mean_bytes() + 1);
+        let bytes_max = (2 * entries * feed.mean_bytes()).min(bytes_max.into()) as u32;
+        Span { bytes_max, ..self.chain.span(self.ledger, offsets.start..offsets.start + entries, 0) }
     }
 
     /// Whether the rest must wait for another round, which then follows by itself.

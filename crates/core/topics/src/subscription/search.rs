@@ -96,8 +96,9 @@ impl Search {
     ) -> Option<Offset> {
         let Range { start, end } = &mut self.candidates;
         *start = (*start).max(round.chain.start());
-        // A lost entry has no time. To stop short of it skips nothing.
-        let is_before = |entry: &CachedEntry, time| entry.summary.published < time && !entry.is_lost();
+        // A lost entry has no time, unless its pointer has. To stop short of it skips nothing.
+        let is_dated = |entry: &CachedEntry| !entry.is_lost() || entry.summary.published > WallTime(0);
+        let is_before = |entry: &CachedEntry, time| entry.summary.published < time && is_dated(entry);
         while start < end {
             let middle = start.midpoint(*end);
             match fetcher.get(middle, round.tail) {

@@ -28,7 +28,8 @@ pub use self::obstacle::Obstacle;
 use self::producers::Producers;
 pub use self::producers::{AccessGrant, Intake};
 pub use self::retention::{
-    ROLL_BYTES_MIN, expired_links, expired_start, is_outgrown, overdue, skipping_limit, unwanted_end,
+    ROLL_BYTES_MIN, expired_links, expired_start, is_outgrown, overdue, released, skipping_limit,
+    unwanted_end,
 };
 pub use self::room::TopicBudget;
 use self::room::TopicCharge;
@@ -40,6 +41,7 @@ use crate::coordinator::Coordinator;
 use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
 use crate::expected_clients::ExpectedClients;
+use crate::feed::{FeedPartition, Source, Translation};
 use crate::places::Places;
 use crate::quirks::Known;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
@@ -77,6 +79,11 @@ pub struct Topic {
     /// Only if it stands for a coordinator of transactions.
     pub coordinator: Option<Box<Coordinator>>,
     pub meter: Meter,
+    /// Set if it is a feed's partition.
+    pub feed: Option<Box<FeedPartition>>,
+    /// Set if it is a feed's source. That lasts beyond its deletion.
+    pub source: Option<Box<Source>>,
+    pub translation: Translation,
     /// Of its producers and readers.
     pub expected_clients: ExpectedClients,
     /// The deletion for which its attaches go to the catalogue.
@@ -121,6 +128,9 @@ impl Topic {
             subscriptions: Subscriptions::default(),
             places: Places::default(),
             meter: Meter::default(),
+            feed: None,
+            source: None,
+            translation: Translation::default(),
             expected_clients: ExpectedClients::default(),
             held_for: None,
             grown: 0..0,

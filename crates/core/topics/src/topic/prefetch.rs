@@ -15,6 +15,13 @@ impl Topic {
         if pass == Pass::Topic {
             prefetch(&self.producers);
             prefetch(&self.subscriptions.throttles);
+            prefetch(&self.source);
+        } else if let (Pass::Parties, Some(source)) = (pass, &self.source) {
+            prefetch(&**source);
+            prefetch(&self.name);
+            prefetch(&self.translation);
+        } else if pass == Pass::Details && self.source.is_some() {
+            prefetch(self.name.as_str().as_bytes().as_ptr_range().end);
         }
         self.producers.names.prefetch(pass, name);
     }
@@ -22,13 +29,19 @@ impl Topic {
     /// For an entry that is confirmed, answered and delivered.
     #[inline(always)]
     pub fn prefetch_for_entry(&self, pass: Pass, name: NameId) {
+        self.prefetch_for_delivery(pass);
+        self.producers.names.prefetch(pass, name);
+    }
+
+    /// The same for a feed's, which has no producer.
+    #[inline(always)]
+    pub fn prefetch_for_delivery(&self, pass: Pass) {
         self.prefetch_whole(pass);
         match pass {
             Pass::Parties => self.entries.tail.prefetch_newest(),
             Pass::Details => self.first_subscriptions().for_each(Subscription::prefetch_details),
             Pass::Shard | Pass::Lists | Pass::Topic => {}
         }
-        self.producers.names.prefetch(pass, name);
     }
 
     /// For an ack, or a grant of permits.
@@ -80,6 +93,9 @@ impl Topic {
             prefetch_end(self.entries.chain.links());
             self.entries.timeline.prefetch_newest();
             self.sizes.prefetch_newest();
+            if let Some(source) = &self.source {
+                prefetch(&**source);
+            }
             self.first_subscriptions().for_each(|subscription| prefetch(subscription));
         }
     }

@@ -10,7 +10,7 @@ use ledger::WallTime;
 use ledger::log::Log;
 use records::{BacklogPolicy, Retention};
 
-use super::Topic;
+use super::{Life, Topic};
 use crate::api::{Refusal, RefusalKind};
 use crate::cursor::Cursor;
 use crate::entries::{Link, Offset};
@@ -29,6 +29,11 @@ pub fn skipping_limit(retention: Retention) -> Option<u64> {
 impl Topic {
     /// The end of the oldest ledgers that could go and still leave at least `limit` bytes.
     fn beyond_backlog(&self, limit: u64) -> Offset {
+        if self.feed.is_some() {
+            let mut all = Cursor::default();
+            all.ack_before(self.entries.chain.start());
+            return self.end_leaving(&all, limit);
+        }
         let mut left = self.entries.chain.bytes_from(0);
         let beyond = self.entries.chain.links().iter().take_while(|link| {
             left -= link.bytes;
@@ -56,6 +61,9 @@ impl Topic {
 
     /// The end of the oldest ledgers up to `closed_end` that a subscription could skip, and still have `limit` bytes unacked.
     pub fn excess_end(&self, cursor: &Cursor, limit: u64, closed_end: Offset) -> Offset {
+        if self.feed.is_some() {
+            return self.end_leaving(cursor, limit);
+        }
         let mut left = self.sizes.backlog(cursor).bytes;
         let mut end = cursor.floor();
         let links = self.entries.chain.links();
@@ -72,6 +80,20 @@ impl Topic {
             end = link.end;
         }
         end
+    }
+
+    /// The latest offset from which on `limit` bytes are unacked. It is for feeds, whose ledgers say nothing of sizes.
+    fn end_leaving(&self, cursor: &Cursor, limit: u64) -> Offset {
+        let (mut enough, mut too_late) = (cursor.floor(), self.entries.chain.readable_end());
+        while enough + 1 < too_late {
+            let middle = enough.midpoint(too_late);
+            if self.sizes.unacked_in(cursor, &(middle..self.sizes.end())).bytes >= limit {
+                enough = middle;
+            } else {
+                too_late = middle;
+            }
+        }
+        enough
     }
 
     /// Refuses to move a subscription back to `offset`, if its limits would at once drop what is there.
@@ -165,7 +187,7 @@ pub fn is_outgrown(open: &Link, retention: Retention) -> bool {
 }
 
 /// No subscription holds on to anything before this. A reader holds on to no more than a durable one could.
-fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
+pub fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
     let beyond_backlog = skipping_limit(retention).map_or(0, |limit| topic.beyond_backlog(limit));
     let beyond_limits = beyond_backlog.max(topic.expiry(now).expired_end);
     let floors = topic
@@ -173,5 +195,15 @@ fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
         .iter()
         .map(|each| each.cursor.floor().max(if each.durable { 0 } else { beyond_limits }));
     let awaited = topic.places.awaited_floors().map(|floor| floor.max(beyond_limits));
-    floors.chain(awaited).fold(topic.entries.chain.readable_end(), Offset::min)
+    floors.chain(awaited).chain(released_by_feed(topic)).fold(topic.entries.chain.readable_end(), Offset::min)
+}
+
+/// A deleted topic no longer knows which of its chunks belong together, so it keeps all its entries or none.
+fn released_by_feed(topic: &Topic) -> Option<Offset> {
+    let released = topic.source.as_ref()?.released();
+    match topic.life {
+        Life::Live => Some(released).filter(|_| !probe::planted(probe::Bug::SourceIgnoresFeed)),
+        _ if released >= topic.entries.chain.stored_end() => None,
+        _ => Some(0).filter(|_| !probe::planted(probe::Bug::DeletedSourceIgnoresFeed)),
+    }
 }

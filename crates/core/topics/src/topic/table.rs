@@ -1,11 +1,11 @@
 //! The table of a shard's topics, by ledger id and by name.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Index, IndexMut};
+use std::ops::{Bound, Index, IndexMut};
 
 use ledger::meta::LimitsVersion;
 use ledger::{LedgerId, ShardId};
-use records::TopicName;
+use records::{TopicName, feed};
 
 use super::meter::Meter;
 use super::producers::Producers;
@@ -25,6 +25,8 @@ pub struct Table {
     /// It is no hash table, because clients choose the names, and could make them all hash alike.
     by_name: BTreeMap<TopicName, LedgerId>,
     free: BTreeSet<LedgerId>,
+    /// The live topics that are feeds' partitions.
+    feeds: BTreeSet<LedgerId>,
 }
 
 impl Table {
@@ -39,6 +41,38 @@ impl Table {
 
     pub fn get_mut(&mut self, ledger: LedgerId) -> Option<&mut Topic> {
         self.topics.get_mut((ledger.0 as usize).checked_sub(1)?)
+    }
+
+    /// Each live partition of a feed, with the full name of that feed.
+    pub fn feeds(&self) -> impl Iterator<Item = (LedgerId, &str)> {
+        self.feeds
+            .iter()
+            .filter_map(|&ledger| Some((ledger, feed::of_partition(self[ledger].name.as_str())?)))
+    }
+
+    /// Says that a topic's entries are pointers.
+    pub fn make_feed(&mut self, ledger: LedgerId) {
+        self[ledger].feed.get_or_insert_default();
+        if self[ledger].life == Life::Live {
+            self.feeds.insert(ledger);
+        }
+    }
+
+    /// The live topics whose names a feed's partition covers.
+    pub fn covered_by(&self, partition: LedgerId) -> impl Iterator<Item = LedgerId> {
+        let name =
+            feed::of_partition(self[partition].name.as_str()).expect("it is named as a feed's partition");
+        let prefix = feed::prefix(name);
+        let later = self.by_name.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        let alike = later.take_while(move |(topic, _)| topic.as_str().starts_with(prefix));
+        alike.filter(move |(topic, _)| feed::covers(name, topic.as_str())).map(|(_, &ledger)| ledger)
+    }
+
+    /// None, unless this is a feed's partition.
+    pub fn sources_of(&self, ledger: LedgerId) -> Vec<LedgerId> {
+        let candidates = if self[ledger].feed.is_some() { &self.topics[..] } else { &[] };
+        let is_own = |topic: &&Topic| topic.source.as_ref().is_some_and(|source| source.feed == ledger);
+        candidates.iter().filter(is_own).map(|topic| topic.ledger).collect()
     }
 
     /// The newest limits that the shard has seen.
@@ -90,6 +124,7 @@ impl Table {
         for topic in &self.topics {
             live += usize::from(topic.life == Life::Live);
             assert_eq!(topic.life == Life::Free, self.free.contains(&topic.ledger));
+            assert!(topic.source.as_ref().is_none_or(|source| self.feeds.contains(&source.feed)));
             assert_eq!(topic.producers.count, topic.producers.names.attached().count());
             assert!(topic.subscriptions.is_sorted_by(|first, second| first.id < second.id));
         }
@@ -130,6 +165,9 @@ impl Table {
         topic.name = name;
         topic.life = Life::Live;
         topic.meter = Meter::default();
+        topic.feed = None;
+        topic.source = None;
+        topic.translation = Default::default();
         topic.ttl_seconds = None;
         topic.held_for = None;
         topic.named_until = None;
@@ -142,6 +180,7 @@ impl Table {
     pub fn delete(&mut self, ledger: LedgerId) -> Producers {
         let name = self[ledger].name.clone();
         self.by_name.remove(&name);
+        self.feeds.remove(&ledger);
         let topic = &mut self[ledger];
         topic.life = Life::Dying;
         let names = topic.producers.names.after_deletion();

@@ -1,6 +1,7 @@
 //! The commands that go through a broker's admin API, as `pulsar-admin`'s do.
 
 mod client;
+pub mod feeds;
 pub mod namespaces;
 mod output;
 pub mod subscriptions;

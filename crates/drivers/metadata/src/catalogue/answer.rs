@@ -44,6 +44,8 @@ async fn admit(store: &impl CatalogueStore, admission: Admission) -> Result<Answ
         Ok::<_, Failure>((Some(version), is_partition))
     };
     let count = async { if admission.is_new { watchers::count(store, topic).await } else { Ok(0) } };
-    let ((version, is_partition), watchers) = tokio::try_join!(register, count)?;
-    Ok(Answer::Admitted { version, watchers, is_partition })
+    let writes = matches!(admission.schema, Some((_, records::catalogue::SchemaUse::Write)));
+    let translate = async { if writes { schemas::translation(store, topic).await } else { Ok(Vec::new()) } };
+    let ((version, is_partition), watchers, translation) = tokio::try_join!(register, count, translate)?;
+    Ok(Answer::Admitted { version, watchers, is_partition, translation })
 }

@@ -9,6 +9,8 @@
 mod answer;
 pub mod deletions;
 mod failure;
+mod feed_record;
+pub mod feeds;
 pub mod grants;
 pub mod growths;
 pub mod intents;

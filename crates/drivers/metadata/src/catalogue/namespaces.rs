@@ -120,8 +120,13 @@ pub fn check_removable(namespace: &str) -> Result<(), Failure> {
 /// gone with them, but its limits have not.
 pub async fn remove(store: &impl CatalogueStore, namespace: &str, asked: Revision) -> Result<bool, Failure> {
     check_removable(namespace)?;
-    let keys =
-        [key::namespace(namespace), key::retention(namespace), key::notes(namespace), key::grants(namespace)];
+    let keys = [
+        key::namespace(namespace),
+        key::retention(namespace),
+        key::notes(namespace),
+        key::grants(namespace),
+        key::feeds(namespace),
+    ];
     loop {
         let read = store.transact(Txn::of(keys.clone().map(Op::Get))).await?;
         let revisions =

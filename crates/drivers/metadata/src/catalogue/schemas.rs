@@ -1,12 +1,17 @@
 //! A topic's schemas. Each version is a record, and one more small record lists their digests and sizes. So a schema that the
 //! topic has is recognised without reading any version, unless it has a [`Layout`]. Any other is read one at a time.
+//!
+//! A feed's sources share its schemas. One that had versions of its own keeps them, and numbers the feed's on from there.
+
+mod adoption;
 
 use ledger::Revision;
 use records::catalogue::{Refusal, SchemaUse};
 use records::partitions::{PARTITIONS_MAX, partition_of};
 use records::versions::{Summary, Versions, check_size, unfit};
-use records::{Compatibility, Layout, Schema, SchemaVersion, compatibility, namespace_of};
+use records::{Compatibility, Layout, Schema, SchemaVersion, TopicPath, compatibility, namespace_of};
 
+pub(super) use self::adoption::{Adoption, translation};
 use super::listing::Pages;
 use super::usage::Change;
 use super::{CatalogueStore, Failure};
@@ -17,16 +22,61 @@ use crate::kv::{Op, Store, Txn, revision_of};
 const SMALL_BYTES_MAX: usize = 4 << 10;
 
 /// The versions that a topic has had, in order.
-pub(super) struct Index<'a> {
+pub(super) struct Index {
     /// The name under which they are kept.
-    family: &'a str,
+    family: TopicPath,
     revision: Revision,
     versions: Versions,
+    /// The first so many versions are kept under this name instead. They are a topic's own, from before it shared a feed's.
+    own: Option<(TopicPath, usize)>,
+    /// That of the namespace's feeds, by which the family was chosen.
+    feeds_revision: Revision,
 }
 
-impl<'a> Index<'a> {
+impl Index {
+    async fn of_topic(store: &impl Store, topic: &str) -> Result<Self, Failure> {
+        let (own, (feeds, feeds_revision)) = tokio::try_join!(
+            Self::own_of(store, topic),
+            super::feed_record::read(store, namespace_of(topic))
+        )?;
+        let Some(family) = feeds.family_of(topic).filter(|&family| *family != own.family) else {
+            return Ok(Self { feeds_revision, ..own });
+        };
+        let shared = Self::read(store, family).await?;
+        let versions = Versions([&own.versions.0[..], &shared.versions.0].concat());
+        Ok(Self { own: Some((own.family, own.versions.0.len())), versions, feeds_revision, ..shared })
+    }
+
+    fn own_count(&self) -> usize {
+        self.own.as_ref().map_or(0, |&(_, count)| count)
+    }
+
+    /// Adds a version to the family.
+    fn add(&self, topic: &str, schema: &Schema, summary: Summary) -> Result<Change, Refusal> {
+        let before = Self {
+            versions: Versions(self.versions.0[self.own_count()..].into()),
+            family: self.family.clone(),
+            own: None,
+            ..*self
+        };
+        let put = Op::put(key::schema(&self.family, before.versions.0.len() as SchemaVersion), schema);
+        let Change { txn, charge } = before.replace(before.versions.with(topic, summary)?, [put].into_iter());
+        Ok(Change { txn: txn.guarded(key::feeds(namespace_of(topic)), self.feeds_revision), charge })
+    }
+
+    /// The index from which a request about this topic may delete.
+    async fn deletable(store: &impl Store, topic: &str) -> Result<Self, Failure> {
+        let index = Self::of_topic(store, topic).await?;
+        if index.own.is_some() {
+            let reason =
+                format!("{topic} shares the schemas of the feed {}; delete them there", index.family);
+            return Err(Refusal::Conflict(reason).into());
+        }
+        Ok(index)
+    }
+
     /// A partitioned topic's partitions share its schemas.
-    async fn of_topic(store: &impl Store, topic: &'a str) -> Result<Self, Failure> {
+    async fn own_of(store: &impl Store, topic: &str) -> Result<Self, Failure> {
         let Some((parent, _)) = partition_of(topic) else { return Self::read(store, topic).await };
         if !may_name_partition(topic) {
             // An earlier version made such a topic without an index, and wrote its messages under its namesake's.
@@ -39,15 +89,22 @@ impl<'a> Index<'a> {
         Self::read(store, parent).await
     }
 
-    /// Whether a plain topic that is named like a partition has written its messages under these versions too.
+    /// Whether a feed's source, or a plain topic that is named like a partition, may have written its messages under these versions too.
     pub async fn is_shared(&self, store: &impl CatalogueStore) -> Result<bool, Failure> {
         if self.versions.0.is_empty() {
             return Ok(false);
         }
+        if records::feed::is_feed(&self.family) {
+            return Ok(super::feed_record::read(store, namespace_of(&self.family))
+                .await?
+                .0
+                .0
+                .contains(&self.family));
+        }
         let mut namesakes = Pages::under(key::topic(&format!("{}-partition-", self.family)));
         while let Some(page) = namesakes.next(store).await? {
             for item in page.iter() {
-                if Index::of_topic(store, &item.key[key::TOPICS.len()..]).await?.family == self.family {
+                if Index::own_of(store, &item.key[key::TOPICS.len()..]).await?.family == self.family {
                     return Ok(true);
                 }
             }
@@ -57,16 +114,18 @@ impl<'a> Index<'a> {
 
     /// Adds to a topic's creation that it has an index, if only an empty one, and so shares no namesake's.
     pub fn keep_apart(&self, mut txn: Txn) -> Txn {
-        let key = key::schema_index(self.family);
+        let key = key::schema_index(&self.family);
         txn.then.push(Op::put(key.clone(), &self.versions.0));
         txn.guarded(key, self.revision)
     }
 
-    pub async fn read(store: &impl Store, family: &'a str) -> Result<Self, Failure> {
+    pub async fn read(store: &impl Store, family: &str) -> Result<Self, Failure> {
         let record = store.get(key::schema_index(family)).await?;
         let revision = revision_of(&record);
         Ok(Self {
-            family,
+            family: family.into(),
+            own: None,
+            feeds_revision: Revision::ABSENT,
             revision,
             versions: Versions(record.map(|record| record.value).unwrap_or_default()),
         })
@@ -74,22 +133,26 @@ impl<'a> Index<'a> {
 
     /// Replaces the index, along with `ops` on the versions' own records.
     fn replace(&self, versions: Versions, ops: impl Iterator<Item = Op>) -> Change {
-        let key = key::schema_index(self.family);
+        let key = key::schema_index(&self.family);
         let write =
             if versions.0.is_empty() { Op::Delete(key.clone()) } else { Op::put(key.clone(), &versions.0) };
         let txn = Txn::of(ops.chain([write])).guarded(key, self.revision);
-        Change { txn, charge: versions.cost(self.family) - self.versions.cost(self.family) }
+        Change { txn, charge: versions.cost(&self.family) - self.versions.cost(&self.family) }
     }
 
     /// Deletes every version, and leaves the first `numbers_kept` retired.
     pub fn clear(&self, numbers_kept: usize) -> Change {
-        let deletes = self.versions.live().map(|(version, _)| Op::Delete(key::schema(self.family, version)));
+        let deletes = self.versions.live().map(|(version, _)| Op::Delete(key::schema(&self.family, version)));
         self.replace(Versions(vec![None; numbers_kept]), deletes)
     }
 
     /// `None` if the version has been deleted since the index was read.
     async fn fetch(&self, store: &impl Store, version: SchemaVersion) -> Result<Option<Schema>, Failure> {
-        Ok(store.get(key::schema(self.family, version)).await?.map(|record| record.value))
+        let key = match (&self.own, version.checked_sub(self.own_count() as SchemaVersion)) {
+            (Some((own, _)), None) => key::schema(own, version),
+            (_, shared) => key::schema(&self.family, shared.unwrap_or(version)),
+        };
+        Ok(store.get(key).await?.map(|record| record.value))
     }
 
     /// The latest version that is this schema.
@@ -191,7 +254,7 @@ pub async fn is_compatible(
 /// Forgets what every version was, but not its number. Messages that name one can no longer be decoded by it.
 pub async fn retire(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
     loop {
-        let index = Index::of_topic(store, topic).await?;
+        let index = Index::deletable(store, topic).await?;
         if store.commit(namespace_of(topic), index.clear(index.versions.0.len())).await? {
             return Ok(());
         }
@@ -201,7 +264,7 @@ pub async fn retire(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
 /// Forgets every version. The numbers will be given out again, so no message should still name one.
 pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
     loop {
-        let index = Index::of_topic(store, topic).await?;
+        let index = Index::deletable(store, topic).await?;
         let mut change = index.clear(0);
         if index.family == topic
             && partition_of(topic).is_some()
@@ -252,9 +315,7 @@ pub async fn admit(
             return Ok(latest);
         }
         let next = index.versions.0.len() as SchemaVersion;
-        let versions = index.versions.with(topic, summary)?;
-        let put = Op::put(key::schema(index.family, next), schema);
-        if store.commit(namespace_of(topic), index.replace(versions, [put].into_iter())).await? {
+        if store.commit(namespace_of(topic), index.add(topic, schema, summary)?).await? {
             return Ok(next);
         }
     }

@@ -52,7 +52,7 @@ impl Standing {
 }
 
 /// Writes a topic's number of partitions in place of `before`, if that still stands and no deletion is under way.
-fn write(topic: &str, before: Option<Versioned<u32>>, partitions: u32) -> Change {
+pub(super) fn write(topic: &str, before: Option<Versioned<u32>>, partitions: u32) -> Change {
     // Brokers follow the second copy, so that clients can find partitions while the store does not answer.
     let keys = [Some(key::topic(topic)), (partitions > 0).then(|| key::partitioned(topic))];
     let puts = keys.into_iter().flatten().map(|key| Op::put(key, &partitions));
@@ -77,11 +77,26 @@ async fn try_create(store: &impl CatalogueStore, topic: &str, partitions: u32) -
 }
 
 async fn creation(store: &impl Store, topic: &str, partitions: u32) -> Result<Change, Failure> {
+    if records::feed::is_feed(topic) {
+        return Err(Refusal::Conflict(format!("only a feed's name may end in *, as {topic} does")).into());
+    }
     let mut change = write(topic, None, partitions);
     if partition_of(topic).is_some() && !may_name_partition(topic) {
         change.txn = Index::read(store, topic).await?.keep_apart(change.txn);
     }
     Ok(change)
+}
+
+/// Whether the name is taken. It fails while a deletion is under way.
+pub(super) async fn is_listed(store: &impl Store, topic: &str) -> Result<bool, Failure> {
+    Ok(Standing::settled(store, topic).await?.record.is_some())
+}
+
+/// Whether a topic of this name can come into being by being used.
+fn may_appear(topic: &str) -> bool {
+    !may_name_partition(topic)
+        && !records::feed::is_feed(topic)
+        && records::feed::of_partition(topic).is_none()
 }
 
 /// Creates a topic, which with zero partitions is a plain one.
@@ -158,7 +173,7 @@ pub async fn partitions(store: &impl CatalogueStore, topic: &str, may_create: bo
         }
         let AutoCreation { is_allowed: auto_create, partitions: auto_partitions } =
             standing.policies.auto_creation();
-        let may_create = may_create && auto_create && !may_name_partition(topic);
+        let may_create = may_create && auto_create && may_appear(topic);
         if may_create && auto_partitions == 0 {
             return Ok(0);
         }
@@ -185,6 +200,9 @@ pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result
         && let Standing { record: Some(count), policies, .. } = Standing::settled(store, parent).await?
         && index < count.value
     {
+        if admission.is_new && records::feed::is_feed(parent) {
+            super::feed_record::check_lookalike(store, parent, count.value).await?;
+        }
         return Ok((policies, true));
     }
     loop {
@@ -199,7 +217,7 @@ pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result
                 return Err(Refusal::Conflict(message).into());
             }
             // A broker without the store may have called it plain, but the namespace decides what it becomes.
-            None if *may_create && rule.is_allowed && !may_name_partition(topic) => {
+            None if *may_create && rule.is_allowed && may_appear(topic) => {
                 try_create(store, topic, rule.partitions).await? && rule.partitions == 0
             }
             None => return Err(missing(topic)),
@@ -339,5 +357,6 @@ pub(super) async fn remove_orphan(store: &impl CatalogueStore, name: &str) -> Re
 }
 
 fn missing(topic: &str) -> Failure {
-    Refusal::NotFound(format!("the topic {topic} does not exist; create it first")).into()
+    let kind = if records::feed::is_feed(topic) { "feed" } else { "topic" };
+    Refusal::NotFound(format!("the {kind} {topic} does not exist; create it first")).into()
 }

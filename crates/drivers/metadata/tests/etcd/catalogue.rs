@@ -133,7 +133,7 @@ async fn a_namespace_that_holds_all_that_it_may_keeps_no_other_waiting() {
     let others_carry_on = async {
         assert_eq!(
             admit(store.clone(), format!("{NAMESPACE}/t")).await,
-            Answer::Admitted { version: None, watchers: 0, is_partition: false }
+            Answer::Admitted { version: None, watchers: 0, is_partition: false, translation: Vec::new() }
         );
         assert_eq!(listed(&store).await.len(), 1);
     };

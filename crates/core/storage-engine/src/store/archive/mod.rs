@@ -11,6 +11,7 @@ mod binding;
 mod cache;
 mod chunk;
 mod file;
+mod gather;
 #[cfg(test)]
 mod golden;
 mod groups;

@@ -158,12 +158,13 @@ impl Archive {
         }
     }
 
-    /// Visits the intact entries of these runs, in the background. Returns whether all were intact.
+    /// Visits the intact entries of these runs. Returns whether all were intact.
     pub(super) fn read_runs(
         &self,
         disk: &dyn Disk,
         view: &View,
         mut runs: Vec<&Run>,
+        access: Access,
         mut visit: impl FnMut(Entry),
     ) -> bool {
         runs.sort_unstable_by_key(|run| (run.chunk, run.offset));
@@ -173,16 +174,11 @@ impl Archive {
         for neighbours in runs.chunk_by(|a, b| window(a) == window(b)) {
             let start = neighbours[0].offset;
             let end = neighbours.iter().map(|run| run.end()).max().unwrap_or(start);
-            let all = self.fetch(
-                disk,
-                view,
-                &Run { bytes: (end - start) as u32, ..*neighbours[0] },
-                Access::Background,
-            );
+            let all = self.fetch(disk, view, &Run { bytes: (end - start) as u32, ..*neighbours[0] }, access);
             for run in neighbours {
                 let range = (run.offset - start) as usize..(run.end() - start) as usize;
                 let shared = all.as_ref().and_then(|all| Some(all.slice_ref(all.get(range)?)));
-                let bytes = shared.or_else(|| self.fetch(disk, view, run, Access::Background));
+                let bytes = shared.or_else(|| self.fetch(disk, view, run, access));
                 let entries = self.verify(view, run, bytes.unwrap_or_default());
                 is_intact &= entries.len() == usize::from(run.entries);
                 entries.into_iter().for_each(&mut visit);

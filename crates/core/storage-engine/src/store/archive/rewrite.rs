@@ -81,7 +81,7 @@ impl Archive {
                 let (entries, _) = gathered.generations.entry(view.key).or_default();
                 // A copy, or each entry would keep the dead bytes that were read with it in memory.
                 let keep = |entry: Entry| entries.push(entry.to_ref().to_entry());
-                if !self.read_runs(disk, &view, neighbours.to_vec(), keep) {
+                if !self.read_runs(disk, &view, neighbours.to_vec(), Access::Background, keep) {
                     return Ok(false);
                 }
             }

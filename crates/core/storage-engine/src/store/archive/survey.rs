@@ -10,7 +10,7 @@ use rangemap::RangeSet;
 use super::file::File;
 use super::shared::{Archive, lock};
 use super::slice::Run;
-use crate::{Disk, Result};
+use crate::{Access, Disk, Result};
 
 pub(crate) type RangeSets = BTreeMap<LedgerId, RangeSet<EntryId>>;
 
@@ -63,9 +63,13 @@ impl Archive {
         for view in views.iter().rev().take(REPLAYED_PARTS) {
             let slice = self.slice(disk, view)?;
             let is_wanted = |run: &&Run| wanted.get(&run.ledger).is_some_and(|ids| ids.overlaps(&run.ids()));
-            self.read_runs(disk, view, view.live_runs(&slice).filter(is_wanted).collect(), |entry| {
-                intact.entry(entry.ledger).or_default().insert(entry.id..entry.id + 1)
-            });
+            self.read_runs(
+                disk,
+                view,
+                view.live_runs(&slice).filter(is_wanted).collect(),
+                Access::Background,
+                |entry| intact.entry(entry.ledger).or_default().insert(entry.id..entry.id + 1),
+            );
         }
         Ok(intact)
     }
@@ -85,7 +89,7 @@ impl Archive {
                 lock(&self.groups).close(view.group);
             }
             let slice = self.slice(disk, &view)?;
-            self.read_runs(disk, &view, view.live_runs(&slice).collect(), drop);
+            self.read_runs(disk, &view, view.live_runs(&slice).collect(), Access::Background, drop);
         }
         Ok(())
     }

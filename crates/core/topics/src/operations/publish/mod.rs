@@ -20,7 +20,7 @@ pub use self::incoming::Incoming;
 pub use self::receipts::{answer, answer_new};
 pub use self::refusals::{fail_send, refuse_resumably, refuse_send, resume};
 use super::transactions::sends;
-use super::{blocked_attach, detach, postponed_receipts};
+use super::{blocked_attach, detach, feed, postponed_receipts};
 use crate::api::{Delivery, Event, Events, MessageId, RefusalKind, Request};
 use crate::backlog::Size;
 use crate::deduplication::Verdict;
@@ -79,13 +79,15 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     if let Some(member) = Membership::of(&metadata) {
         sends::appended(shard, member.id, cx);
     }
-    let body = shard.table[ledger].producers.names.mark(producer.name, stamp, body);
-    append(
-        shard,
-        Publish { address, send, ledger, name: producer.name, stamp, summary, arrived: cx.now },
-        body,
-        cx,
-    );
+    let publish = Publish { address, send, ledger, name: producer.name, stamp, summary, arrived: cx.now };
+    let topic = &shard.table[ledger];
+    if topic.source.is_none() {
+        let body = topic.producers.names.mark(producer.name, stamp, body);
+        return append(shard, publish, body, cx);
+    }
+    let stored = topic.producers.names.mark(producer.name, stamp, body.clone());
+    append(shard, publish, stored.clone(), cx);
+    feed::index::append(shard, ledger, &stored, &metadata, cx);
 }
 
 fn append(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<impl Log, impl Events>) {
@@ -149,7 +151,13 @@ fn store(
     );
     topic.sizes.push(Size::of(&entry));
     let chunk = entry.summary.is_chunk.then(|| entry.body.clone());
-    let offset = topic.entries.push(position, entry, cx.now.wall, &mut cx.shared.stats.tail_cache_bytes);
+    let offset = topic.entries.push(
+        position,
+        entry.body.bytes.len(),
+        entry,
+        cx.now.wall,
+        &mut cx.shared.stats.tail_cache_bytes,
+    );
     if let Some(chunk) = chunk {
         topic.note_chunk(offset, &metadata_of(&chunk));
         topic.settle_uploads(&mut cx.shared.budgets);

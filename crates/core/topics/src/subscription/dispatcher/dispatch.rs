@@ -225,7 +225,7 @@ impl Dispatcher {
                 continue;
             }
             let Some(entry) = self.entry_at(offset, round.tail) else {
-                self.fetcher().request(parts.id, offset..offset + parts.read_ahead(), round);
+                self.fetcher().request(parts.id, offset..offset + parts.read_ahead(round), round);
                 return;
             };
             if entry.summary.deliver_at > WallTime(0) {

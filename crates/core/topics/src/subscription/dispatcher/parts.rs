@@ -16,6 +16,8 @@ use crate::subscription::sharing::Slot;
 
 /// Reading ahead follows the consumers' appetite, within these bounds.
 const READ_AHEAD_ENTRIES: (u64, u64) = (64, 16_384);
+/// Clients spread their permits over all of a feed's partitions, and a small gather costs three times as much for each entry.
+const FEED_READ_AHEAD_MIN: u64 = 1024;
 
 pub struct Parts<'a> {
     pub id: SubscriptionId,
@@ -81,12 +83,12 @@ impl Parts<'_> {
         self.consumers.kind() == SubscriptionKind::Exclusive && self.consumers.iter().any(is_unwanted)
     }
 
-    pub(super) fn read_ahead(&self) -> u64 {
+    pub(super) fn read_ahead(&self, round: &Round<impl Log, impl Events>) -> u64 {
         let permits = self.consumers.iter().map(|consumer| consumer.permits.total().max(0).cast_unsigned());
-        permits
-            .fold(0, u64::saturating_add)
-            .saturating_mul(4)
-            .clamp(READ_AHEAD_ENTRIES.0, READ_AHEAD_ENTRIES.1)
+        permits.fold(0, u64::saturating_add).saturating_mul(4).clamp(
+            if round.feed.is_some() { FEED_READ_AHEAD_MIN } else { READ_AHEAD_ENTRIES.0 },
+            READ_AHEAD_ENTRIES.1,
+        )
     }
 }
 

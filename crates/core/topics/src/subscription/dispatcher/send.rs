@@ -129,7 +129,7 @@ impl Dispatcher {
         }
         if entry.is_lost() {
             self.ack(parts, offset, &[]);
-            round.lost += 1;
+            round.lost += u64::from(!entry.is_vacancy());
             round.has_expired_any = true;
         }
         entry.is_lost() || self.pass_chunk(parts, offset, entry, round)

@@ -153,7 +153,7 @@ impl Dispatcher {
                 }
                 return stall.fetcher.request(
                     parts.id,
-                    offset..self.next.min(offset + parts.read_ahead()),
+                    offset..self.next.min(offset + parts.read_ahead(round)),
                     round,
                 );
             };

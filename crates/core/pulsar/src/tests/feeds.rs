@@ -1,0 +1,342 @@
+use ledger::{LedgerId, Payload};
+use message::{Chunk, Metadata};
+use pulsar_wire::{Command, GetLastMessageId, Producer, Seek, ServerError, SubType, Subscribe};
+use records::{BacklogPolicy, Retention, TopicName};
+use topics::ClientId;
+use topics::admin::{Outcome, Request, RequestId, SubscriptionReport, Verb};
+
+use super::loss::salvage;
+use super::rig::*;
+
+const FEED: &str = "van-*-partition-0";
+/// As [`fleet`] makes them.
+const POINTERS: LedgerId = LedgerId(1);
+const VAN_A: LedgerId = LedgerId(2);
+
+fn begin(rig: &mut Rig, topic: &str, verb: Verb) {
+    let request = Request { topic: TopicName::parse(topic).unwrap(), verb };
+    rig.with(|topics, cx| topics.administer(RequestId(1), request, cx));
+}
+
+fn run(rig: &mut Rig, topic: &str, verb: Verb) -> Outcome {
+    begin(rig, topic, verb);
+    rig.settle();
+    rig.shared.outcomes.pop().unwrap().1
+}
+
+fn on(topic: &str) -> Producer {
+    Producer { topic: topic.into(), ..producer("gps") }
+}
+
+fn attach_vans(rig: &mut Rig) {
+    for (client, topic) in [(A, "van-a"), (B, "van-b")] {
+        rig.heard(client);
+        rig.produce(client, on(topic));
+    }
+}
+
+/// A feed with a subscription, and producers on two of its topics.
+fn fleet() -> Rig {
+    let mut rig = Rig::new();
+    assert_eq!(run(&mut rig, FEED, Verb::BeginFeed), Outcome::Done);
+    assert_eq!(unacked(&mut rig), [0; 0]);
+    attach_vans(&mut rig);
+    rig
+}
+
+/// The first van sends the even numbers.
+fn drive(rig: &mut Rig, numbers: impl IntoIterator<Item = u64>) {
+    for number in numbers {
+        rig.ask(if number % 2 == 0 { A } else { B }, send("gps", number));
+    }
+}
+
+fn billing(kind: SubType) -> Subscribe {
+    Subscribe { topic: FEED.into(), ..subscribe(kind) }
+}
+
+/// What a new consumer gets, each message as `read` sees it.
+fn shown<T>(rig: &mut Rig, read: impl Fn(u64, Metadata) -> T) -> Vec<T> {
+    rig.consume(C, billing(SubType::Failover), 1_000);
+    let bodies: Vec<_> = rig.frames(C).into_iter().filter_map(|frame| frame.body).collect();
+    rig.disconnect(C);
+    bodies.iter().map(|body| read(number_in(body), body.metadata().unwrap())).collect()
+}
+
+fn unacked(rig: &mut Rig) -> Vec<u64> {
+    shown(rig, |number, _| number)
+}
+
+fn figures(rig: &mut Rig) -> SubscriptionReport {
+    rig.topics.inspect(&TopicName::parse(FEED).unwrap(), &rig.shared).unwrap().subscriptions.remove(0)
+}
+
+fn limit(rig: &mut Rig, scope: &str, retention: Retention) {
+    rig.shared.policies.set_retention(format!("public/default/{scope}").into(), Some(retention));
+}
+
+fn let_retention_work(rig: &mut Rig) {
+    for _ in 0..4 {
+        rig.roll();
+        rig.wait(5_000);
+    }
+}
+
+fn skip_all(rig: &mut Rig) {
+    assert_eq!(run(rig, FEED, Verb::Skip { name: "billing".into(), entries: u64::MAX }), Outcome::Done);
+}
+
+fn rewind(rig: &mut Rig) {
+    let verb = Verb::SeekId { name: "billing".into(), id: topics::MessageId::EARLIEST, unacked: Vec::new() };
+    assert_eq!(run(rig, FEED, verb), Outcome::Done);
+}
+
+#[test]
+fn a_feed_has_the_later_messages_of_its_present_and_future_topics_and_names_them() {
+    let mut rig = Rig::new();
+    rig.produce(A, on("van-a"));
+    drive(&mut rig, [0]);
+    begin(&mut rig, FEED, Verb::BeginFeed);
+    rig.tell(A, send("gps", 2));
+    rig.settle();
+    attach_vans(&mut rig);
+    drive(&mut rig, 3..6);
+    rig.fill(3);
+    let expected = [(3, "van-b/gps"), (4, "van-a/gps"), (5, "van-b/gps")]
+        .map(|(number, name)| (number, name.to_owned()));
+    for _ in 0..2 {
+        assert_eq!(shown(&mut rig, |number, metadata| (number, metadata.producer_name.to_owned())), expected);
+        rig.crash();
+    }
+    assert_eq!(error_in(&rig.ask(A, on(FEED))), Some(ServerError::NotAllowed));
+    assert!(matches!(run(&mut rig, "va*-partition-0", Verb::BeginFeed), Outcome::Refused(_)));
+}
+
+#[test]
+fn a_feed_that_keeps_up_takes_the_flat_path_and_reads_nothing() {
+    let mut rig = fleet();
+    rig.consume(C, billing(SubType::Failover), 1_000);
+    let reads = rig.log.reads_started;
+    drive(&mut rig, 0..10);
+    for (_, message) in rig.messages(C) {
+        rig.ask(C, ack(&[message.message_id]));
+    }
+    let stats = rig.shared.stats();
+    assert_eq!((stats.flat_deliveries, stats.flat_acks, rig.log.reads_started), (10, 10, reads));
+}
+
+#[test]
+fn a_backlog_takes_two_reads_however_many_topics_it_has() {
+    let mut rig = fleet();
+    for number in 0..50 {
+        rig.produce(ClientId(100 + number), on(&format!("van-{number}")));
+        rig.ask(ClientId(100 + number), send("gps", number));
+    }
+    let reads = rig.log.reads_started;
+    assert_eq!(unacked(&mut rig), Vec::from_iter(0..50));
+    assert_eq!(rig.log.reads_started, reads + 2);
+    rig.crash();
+    rig.log.read_entries_max = Some(3);
+    assert_eq!(unacked(&mut rig), Vec::from_iter(0..50));
+}
+
+#[test]
+fn a_message_is_in_the_feed_once_whatever_a_recovery_keeps_of_it_and_its_pointer() {
+    for kept in [&[][..], &[POINTERS], &[VAN_A], &[POINTERS, VAN_A]] {
+        let mut rig = fleet();
+        drive(&mut rig, [1]);
+        rig.tell(A, send("gps", 2));
+        rig.take_over(|ledger| kept.contains(&ledger));
+        rig.consume(C, billing(SubType::Failover), 1_000);
+        let last = rig.messages(C).pop().unwrap().1.message_id;
+        let [Command::GetLastMessageIdResponse(answer)] = &rig.ask(C, GetLastMessageId::default())[..] else {
+            panic!()
+        };
+        assert_eq!(answer.last_message_id.entry, last.entry, "{kept:?}");
+        attach_vans(&mut rig);
+        drive(&mut rig, [2, 4]);
+        rig.crash();
+        assert_eq!(figures(&mut rig).backlog_messages, 3, "{kept:?}");
+        assert_eq!(unacked(&mut rig), [1, 2, 4], "{kept:?}");
+        assert_eq!(figures(&mut rig).dropped, Default::default());
+    }
+}
+
+#[test]
+fn a_pointer_whose_entry_was_lost_does_not_lead_to_the_resend() {
+    for (bug, expected) in [(None, &[0][..]), (Some(probe::Bug::DanglingPointerStands), &[0, 0])] {
+        probe::plant(bug);
+        let mut rig = fleet();
+        rig.tell(A, send("gps", 0));
+        rig.take_over(|ledger| ledger == POINTERS);
+        attach_vans(&mut rig);
+        drive(&mut rig, [0]);
+        assert_eq!(unacked(&mut rig), expected);
+    }
+}
+
+#[test]
+fn a_checkpoint_that_is_ahead_of_its_pointers_says_so() {
+    for (bug, expected) in [(None, &[0][..]), (Some(probe::Bug::CheckpointAheadOfPointers), &[])] {
+        probe::plant(bug);
+        let mut rig = fleet();
+        rig.tell(A, send("gps", 0));
+        rig.confirm_one();
+        assert_eq!(rig.receipts(A).len(), 1);
+        rig.tick(1_000);
+        rig.take_over(|ledger| ledger != POINTERS);
+        assert_eq!(unacked(&mut rig), expected);
+    }
+}
+
+#[test]
+fn a_deleted_topics_messages_stay_under_its_name_until_the_feed_has_acked_them() {
+    let mut rig = fleet();
+    drive(&mut rig, 0..4);
+    assert_eq!(run(&mut rig, "van-a", Verb::Delete), Outcome::Done);
+    rig.crash_to(|tuning| tuning.snapshot_gap_bytes = 0);
+    attach_vans(&mut rig);
+    drive(&mut rig, [4]);
+    let_retention_work(&mut rig);
+    rig.crash();
+    let sources = shown(&mut rig, |_, metadata| metadata.producer_name[4..5].to_owned());
+    assert_eq!(sources.concat(), "ababa");
+
+    skip_all(&mut rig);
+    let_retention_work(&mut rig);
+    assert_eq!(rig.log.entries(VAN_A).count(), 0);
+    let_retention_work(&mut rig);
+    rig.fill(3);
+    rewind(&mut rig);
+    assert_eq!(unacked(&mut rig), [1, 3, 4]);
+}
+
+#[test]
+fn a_source_keeps_what_the_feed_has_not_acked_and_no_more_once_the_feed_is_deleted() {
+    let mut rig = fleet();
+    limit(&mut rig, "van-a", Retention { age_seconds: Some(0), ..Retention::default() });
+    drive(&mut rig, [0, 2]);
+    let_retention_work(&mut rig);
+    assert_eq!(unacked(&mut rig), [0, 2]);
+    skip_all(&mut rig);
+    drive(&mut rig, [4]);
+    let_retention_work(&mut rig);
+    assert_eq!((rig.log.entries(VAN_A).count(), unacked(&mut rig)), (1, vec![4]));
+
+    rig.tell(A, send("gps", 6));
+    assert_eq!(run(&mut rig, FEED, Verb::Delete), Outcome::Done);
+    drive(&mut rig, [8]);
+    rig.crash();
+    let_retention_work(&mut rig);
+    assert_eq!([VAN_A, POINTERS].map(|ledger| rig.log.entries(ledger).count()), [0, 0]);
+    assert_eq!(run(&mut rig, FEED, Verb::BeginFeed), Outcome::Done);
+    attach_vans(&mut rig);
+    drive(&mut rig, [9]);
+    assert_eq!(unacked(&mut rig), [9]);
+}
+
+#[test]
+fn a_gather_of_entries_that_are_trimmed_meanwhile_is_not_waited_for() {
+    let mut rig = fleet();
+    drive(&mut rig, 0..2);
+    skip_all(&mut rig);
+    rig.roll();
+    begin(&mut rig, FEED, Verb::PeekFrom { place: topics::MessageId::EARLIEST, steps: 0 });
+    assert!(rig.answer_one());
+    limit(&mut rig, "van-a", Retention { age_seconds: Some(0), ..Retention::default() });
+    rig.tick(5_000);
+    assert_eq!(rig.shared.outcomes.pop().unwrap().1, Outcome::NoEntry);
+    assert!(!rig.answer_one());
+}
+
+#[test]
+fn two_topics_chunks_with_one_uuid_are_sent_as_two_messages() {
+    let mut rig = fleet();
+    for index in 0..3 {
+        for (client, first) in [(A, 10), (B, 20)] {
+            let chunk = Some(Chunk { uuid: b"gps-0", index, count: 3 });
+            rig.ask(client, send_with(&Metadata { chunk, ..metadata("gps", 0) }, first + u64::from(index)));
+        }
+    }
+    for _ in 0..2 {
+        assert_eq!(unacked(&mut rig), [10, 11, 12, 20, 21, 22]);
+        assert_eq!(figures(&mut rig).backlog_messages, 2);
+        rig.crash();
+    }
+}
+
+#[test]
+fn an_older_topics_schema_versions_are_translated() {
+    let versions = || {
+        let mut rig = fleet();
+        assert_eq!(run(&mut rig, "van-a", Verb::TranslateSchemas(vec![1, 0])), Outcome::Done);
+        for (number, (client, version)) in (0..).zip([(A, 0_u64), (A, 1), (A, 2), (A, 4), (B, 2)]) {
+            let schema_version = &version.to_be_bytes();
+            rig.ask(client, send_with(&Metadata { schema_version, ..metadata("gps", number) }, number));
+        }
+        rig.crash();
+        shown(&mut rig, |_, metadata| metadata.schema_version[7])
+    };
+    assert_eq!(versions(), [1, 0, 0, 2, 2]);
+    probe::plant(Some(probe::Bug::FeedKeepsSchemaVersion));
+    assert_ne!(versions(), [1, 0, 0, 2, 2]);
+}
+
+#[test]
+fn a_seek_by_time_in_a_feed_goes_by_the_brokers_clock() {
+    let mut rig = fleet();
+    let mut times = Vec::new();
+    for number in 0..6 {
+        rig.wait(1_000);
+        times.push(rig.now.wall.0);
+        let publish_time = if number == 0 { u64::MAX / 2 } else { 0 };
+        rig.ask(
+            if number % 2 == 0 { A } else { B },
+            send_with(&Metadata { publish_time, ..metadata("gps", number) }, number),
+        );
+    }
+    skip_all(&mut rig);
+    run(&mut rig, "van-b", Verb::Delete);
+    let_retention_work(&mut rig);
+    rig.crash();
+    rig.consume(C, billing(SubType::Failover), 0);
+    rig.ask(C, Seek { publish_time: Some(times[4]), ..Seek::default() });
+    rig.wait(5_000);
+    rig.disconnect(C);
+    assert_eq!(unacked(&mut rig), [4]);
+}
+
+#[test]
+fn a_feeds_backlog_limit_goes_by_its_messages_and_not_by_its_pointers() {
+    for backlog_policy in [BacklogPolicy::Skip, BacklogPolicy::Fail] {
+        let mut rig = fleet();
+        drive(&mut rig, 0..10);
+        let backlog_bytes = Some(figures(&mut rig).backlog_bytes * 3 / 10);
+        let retention = Retention { backlog_bytes, backlog_policy, ..Retention::default() };
+        rig.shared.policies.set_retention("public/default".into(), Some(retention));
+        rig.wait(5_000);
+        if backlog_policy == BacklogPolicy::Skip {
+            assert_eq!(unacked(&mut rig), [7, 8, 9]);
+        } else {
+            assert!(matches!(rig.heard(A).last(), Some(Command::CloseProducer(_))));
+            assert!(error_in(&rig.ask(A, on("van-a"))).is_some());
+            skip_all(&mut rig);
+            attach_vans(&mut rig);
+        }
+    }
+}
+
+#[test]
+fn after_an_accepted_loss_of_state_a_feed_has_every_message_that_is_left() {
+    let mut rig = fleet();
+    limit(&mut rig, "van-a", Retention { age_seconds: Some(0), ..Retention::default() });
+    drive(&mut rig, [0, 2]);
+    skip_all(&mut rig);
+    let_retention_work(&mut rig);
+    drive(&mut rig, 3..7);
+    rig.wait(1_000);
+    let state = rig.log.ledgers.iter_mut().rfind(|((_, ledger), _)| *ledger == LedgerId::STATE).unwrap().1;
+    state.push(Payload::lost());
+    salvage(&mut rig);
+    assert_eq!(unacked(&mut rig), [4, 6, 3, 5]);
+}

@@ -1,0 +1,49 @@
+//! Which shard has a topic.
+//!
+//! That follows from its name, with one exception. Before there were feeds, a partitioned topic's name could end in `*`.
+//! Such a *lookalike* stays where its messages are. It is known by its number of partitions, which never changes.
+
+use std::collections::BTreeSet;
+
+use ledger::ShardId;
+
+use crate::{TopicName, TopicPath, feed};
+
+/// See the module.
+#[derive(Debug)]
+pub struct Sharding {
+    shards: u32,
+    lookalikes: BTreeSet<TopicPath>,
+}
+
+impl Sharding {
+    /// For a cluster with so many shards.
+    pub fn new(shards: u32) -> Self {
+        Self { shards, lookalikes: BTreeSet::new() }
+    }
+
+    /// Takes a change to a topic's number of partitions.
+    pub fn set_partitions(&mut self, topic: &TopicPath, partitions: Option<u32>) {
+        if feed::is_feed(topic) && partitions.is_some_and(|count| count != self.shards) {
+            self.lookalikes.insert(topic.clone());
+        } else {
+            self.lookalikes.remove(topic);
+        }
+    }
+
+    /// Whether it is a feed's partition, if it exists.
+    pub fn is_feeds(&self, topic: &TopicName) -> bool {
+        feed::of_partition(topic.as_str()).is_some() && !self.is_lookalikes(topic)
+    }
+
+    /// The shard of a plain topic, or of a partition.
+    pub fn shard_of(&self, topic: &TopicName) -> ShardId {
+        let place = if self.is_lookalikes(topic) { ShardId::by_hash } else { ShardId::of_topic };
+        place(topic.as_str(), self.shards)
+    }
+
+    fn is_lookalikes(&self, topic: &TopicName) -> bool {
+        !self.lookalikes.is_empty()
+            && feed::of_partition(&topic.path()).is_some_and(|whole| self.lookalikes.contains(whole))
+    }
+}

@@ -1,0 +1,94 @@
+//! Giving an entry its pointer.
+//!
+//! The pointer is appended right behind the entry, so that one sync serves both. Tickets are confirmed in order, so a
+//! confirmed pointer has a confirmed entry. The message is then delivered from memory, as that of any topic is.
+
+use ledger::log::Log;
+use ledger::{LedgerId, Payload, Position, WallTime};
+use message::{Body, Metadata};
+use probe::Bug;
+
+use crate::api::Events;
+use crate::backlog::Size;
+use crate::entries::{CachedEntry, Summary, metadata_of};
+use crate::log::{Action, Indexing};
+use crate::operations::transactions::sends;
+use crate::participant::Membership;
+use crate::shard::Shard;
+use crate::shared::Context;
+use crate::stored::Pointer;
+use crate::topic::Topic;
+
+/// A source's message as its feed shows it.
+#[inline]
+pub fn shown(source: &Topic, body: &Body, metadata: &Metadata) -> Body {
+    // An operator has given it up.
+    if body.bytes.is_empty() {
+        return body.clone();
+    }
+    let metadata =
+        Metadata { chunk: metadata.chunk.filter(|_| !probe::planted(Bug::FeedKeepsUuid)), ..*metadata };
+    body.with_source(&metadata, source.name.local_name(), source.translation.of(metadata.schema_version))
+}
+
+/// Appends the pointer to the first of a source's entries that has none. That entry must have been appended.
+#[inline]
+pub fn append(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    body: &Body,
+    metadata: &Metadata,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let topic = &mut shard.table[ledger];
+    let entry = CachedEntry { body: shown(topic, body, metadata), summary: Summary::of(metadata) };
+    let source = topic.source.as_mut().expect("only a source's entries have pointers");
+    let pointer =
+        Pointer { source: ledger, offset: source.next, bytes: body.bytes.len() as u32, crc: body.crc };
+    source.next += 1;
+    let transaction = Membership::of(metadata).map(|member| member.id);
+    let ticket = cx.log.append(source.feed, pointer.wrap_in(&mut cx.shared.commit_buffers.block));
+    shard.pending.push(ticket, Action::Index(Indexing { feed: source.feed, pointer, entry, transaction }));
+    if let Some(id) = transaction {
+        sends::appended(shard, id, cx);
+    }
+}
+
+/// A pointer is confirmed, and its message joins the feed.
+#[inline]
+pub fn join(
+    shard: &mut Shard,
+    Indexing { feed, pointer, mut entry, transaction }: Indexing,
+    (position, stored): (Position, Payload),
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if let Some(source) = shard.table[pointer.source].source.as_mut().filter(|source| source.feed == feed) {
+        assert_eq!(source.fed_end, pointer.offset, "a source's pointers are in order, and leave no gap");
+        source.fed_end += 1;
+        shard.writer.touch(pointer.source, cx.now);
+    }
+    let partition = &mut shard.table[feed];
+    let bytes = entry.body.bytes.len() as u64;
+    partition.meter.totals.messages_in += u64::from(entry.summary.messages());
+    partition.meter.totals.bytes_in += bytes;
+    partition.sizes.push(Size::of(&entry));
+    if let Some(feed) = &mut partition.feed {
+        feed.note_size(bytes);
+    }
+    // One producer's fast clock would otherwise drag back every seek in the feed.
+    entry.summary.published = WallTime(stored.time.0);
+    let chunk = entry.summary.is_chunk.then(|| entry.body.clone());
+    let batch_size_before = partition.entries.last_batch_size;
+    let cached = &mut cx.shared.stats.tail_cache_bytes;
+    let offset = partition.entries.push(position, stored.bytes.len(), entry, cx.now.wall, cached);
+    if let Some(chunk) = chunk {
+        partition.producers.uploads.get_or_insert_default().track_from(offset);
+        partition.note_chunk(offset, &metadata_of(&chunk));
+        partition.settle_uploads(&mut cx.shared.budgets);
+    }
+    if let Some(id) = transaction {
+        sends::confirmed(shard, id, (feed, offset), batch_size_before, cx);
+    }
+    shard.writer.touch(feed, cx.now);
+    shard.agenda.wake(feed);
+}

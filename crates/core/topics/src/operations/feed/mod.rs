@@ -1,0 +1,5 @@
+//! Writing, recovering and following a [feed's](crate::feed) pointers. Begin with `index.rs`.
+
+pub mod index;
+pub mod recovery;
+pub mod resolve;

@@ -1,0 +1,37 @@
+//! Handing what a read has brought to the subscription or the operator that waits for it.
+
+use ledger::log::Log;
+use ledger::protocol::ReadId;
+
+use super::peek;
+use crate::api::Events;
+use crate::entries::Fetched;
+use crate::log::{Read, Reader};
+use crate::shard::Shard;
+use crate::shared::Context;
+
+pub fn hand_over(
+    shard: &mut Shard,
+    id: ReadId,
+    read: &Read,
+    fetched: Fetched,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    match read.reader {
+        Reader::StateLoader | Reader::Replay(_) | Reader::Indexer => unreachable!("the shard is ready"),
+        Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, read.span.ledger, fetched))),
+        Reader::Subscription(key) => {
+            let topic = &mut shard.table[key.ledger];
+            let subscription = topic.subscriptions.with_id(key.id).expect("a removal cancels the reads");
+            let will_ack = subscription.durable && !subscription.seek.is_under_way();
+            let offsets = fetched.offsets();
+            let fetcher = subscription.dispatcher.fetchers_mut().find(|fetcher| fetcher.awaits(id));
+            let fetcher = fetcher.expect("a read that is given up is cancelled");
+            fetcher.on_read(fetched, cx.shared);
+            if will_ack {
+                topic.sizes.learn(&offsets, &fetcher.window);
+            }
+            shard.agenda.wake(key.ledger);
+        }
+    }
+}

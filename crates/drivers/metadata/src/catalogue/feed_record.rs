@@ -1,0 +1,36 @@
+//! Which feeds a namespace has. They are in one record, so that no two that overlap can be declared at once.
+//!
+//! Whatever adds a schema is guarded by that record too. So once a feed is in it, its sources' own versions never change.
+
+use ledger::Revision;
+use records::catalogue::Refusal;
+use records::feed::Feeds;
+use records::namespace_of;
+
+use super::Failure;
+use crate::key;
+use crate::kv::{Store, revision_of};
+
+pub(super) async fn read(store: &impl Store, namespace: &str) -> Result<(Feeds, Revision), Failure> {
+    let record = store.get::<Feeds>(key::feeds(namespace)).await?;
+    let revision = revision_of(&record);
+    Ok((record.map(|record| record.value).unwrap_or_default(), revision))
+}
+
+pub(super) async fn is_declared(store: &impl Store, topic: &str) -> Result<bool, Failure> {
+    let (Feeds(declared), _) = read(store, namespace_of(topic)).await?;
+    Ok(declared.iter().any(|feed| feed == topic))
+}
+
+/// Refuses a topic that has a feed's name and [cannot be told from one](records::Sharding).
+pub(super) async fn check_lookalike(store: &impl Store, topic: &str, partitions: u32) -> Result<(), Failure> {
+    let settings = async { store.get::<ledger::ClusterSettings>(key::CLUSTER.into()).await };
+    if is_declared(store, topic).await?
+        || settings.await?.is_some_and(|settings| settings.value.shards != partitions)
+    {
+        return Ok(());
+    }
+    let reason =
+        format!("{topic} would be taken for a feed; have the build that created it move its messages");
+    Err(Refusal::Conflict(reason).into())
+}
