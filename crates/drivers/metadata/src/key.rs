@@ -54,6 +54,8 @@ pub const SKIPS: &str = "/ledgerline/skip/";
 /// Each namespace's grants, and a key that is rewritten with those and with each tenant.
 pub const GRANTS: &str = "/ledgerline/grants/";
 pub const GRANTS_CHANGED: &str = "/ledgerline/grants-changed";
+/// Each namespace's feeds. One that exists is under [`TOPICS`] as well.
+pub(crate) const FEEDS: &str = "/ledgerline/feeds/";
 const NOTES: &str = "/ledgerline/notes/";
 pub const SCHEMAS: &str = "/ledgerline/schema/";
 pub const SCHEMA_INDEXES: &str = "/ledgerline/schema-index/";
@@ -94,6 +96,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
     GROWING,
     TENANTS,
     TOPICS,
+    FEEDS,
     DELETIONS,
     GROWTHS,
     SKIPS,
@@ -169,6 +172,10 @@ pub fn unconfirmed(scope: &str) -> String {
 /// The notes on a namespace or on a topic.
 pub fn notes(scope: &str) -> String {
     format!("{NOTES}{scope}")
+}
+
+pub fn feeds(namespace: &str) -> String {
+    format!("{FEEDS}{namespace}")
 }
 
 pub fn grants(namespace: &str) -> String {

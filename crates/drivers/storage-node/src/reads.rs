@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ledger::protocol::Read;
+use ledger::protocol::Gather;
 use transport::ConnectionId;
 
-const PORT_BYTES_MAX: u64 = 8 << 20;
-const CONNECTION_BYTES_MAX: u64 = 2 << 20;
+/// One connection gets one part in so many of the bound.
+const CONNECTION_PARTS: u64 = 4;
+const CHARGE_MAX: u64 = 2 << 20;
 /// However little a read asks for, it may fetch a whole run.
 const CHARGE_MIN: u64 = 64 << 10;
 /// A connection with this many reads waiting is not read from.
@@ -17,6 +18,7 @@ const WAITING_MAX: usize = 4096;
 
 #[derive(Default)]
 pub struct Reads {
+    bytes_max: u64,
     readers: BTreeMap<ConnectionId, Reader>,
     running_bytes: u64,
     /// The connection that was served last.
@@ -25,14 +27,18 @@ pub struct Reads {
 
 #[derive(Default)]
 struct Reader {
-    waiting: VecDeque<Read>,
+    waiting: VecDeque<Gather>,
     /// What each running read may bring. Answers come in any order, but the sum comes out the same.
     charges: VecDeque<u64>,
 }
 
 impl Reads {
-    pub fn receive(&mut self, from: ConnectionId, reads: Vec<Read>) {
-        self.readers.entry(from).or_default().waiting.extend(reads);
+    pub fn new(bytes_max: u64) -> Self {
+        Self { bytes_max, ..Self::default() }
+    }
+
+    pub fn receive(&mut self, from: ConnectionId, reads: Vec<impl Into<Gather>>) {
+        self.readers.entry(from).or_default().waiting.extend(reads.into_iter().map(Into::into));
     }
 
     pub fn is_flooded_by(&self, id: ConnectionId) -> bool {
@@ -56,7 +62,7 @@ impl Reads {
     pub fn start(
         &mut self,
         mut have_room: impl FnMut(ConnectionId) -> bool,
-    ) -> Vec<(ConnectionId, Vec<Read>)> {
+    ) -> Vec<(ConnectionId, Vec<Gather>)> {
         let waiting = self.readers.iter().filter(|(_, reader)| !reader.waiting.is_empty());
         let mut order: Vec<_> = waiting.map(|(&id, _)| id).filter(|&id| have_room(id)).collect();
         let served = order.partition_point(|&id| Some(id) <= self.last);
@@ -66,15 +72,15 @@ impl Reads {
             let reader = self.readers.get_mut(&id).expect("listed above");
             let mut reads = Vec::new();
             let mut own_bytes: u64 = reader.charges.iter().sum();
-            while self.running_bytes < PORT_BYTES_MAX
-                && own_bytes < CONNECTION_BYTES_MAX
-                && let Some(read) = reader.waiting.pop_front()
+            while self.running_bytes < self.bytes_max
+                && own_bytes < self.bytes_max / CONNECTION_PARTS
+                && let Some(gather) = reader.waiting.pop_front()
             {
-                let charge = u64::from(read.span.bytes_max).clamp(CHARGE_MIN, CONNECTION_BYTES_MAX);
+                let charge = u64::from(gather.read.span.bytes_max).clamp(CHARGE_MIN, CHARGE_MAX);
                 reader.charges.push_back(charge);
                 own_bytes += charge;
                 self.running_bytes += charge;
-                reads.push(read);
+                reads.push(gather);
             }
             if !reads.is_empty() {
                 self.last = Some(id);
@@ -87,7 +93,7 @@ impl Reads {
 
 #[cfg(test)]
 mod tests {
-    use ledger::protocol::{ReadId, Span};
+    use ledger::protocol::{Read, ReadId, Span};
 
     use super::*;
 
@@ -99,12 +105,12 @@ mod tests {
             bytes_max: 1 << 20,
         };
         let read = Read { id: ReadId(0), shard: Default::default(), tenure: Default::default(), span };
-        let mut reads = Reads::default();
+        let mut reads = Reads::new(8 << 20);
         (0..connections).for_each(|id| reads.receive(ConnectionId(id), vec![read.clone(); 100]));
         reads
     }
 
-    fn counts(started: Vec<(ConnectionId, Vec<Read>)>) -> Vec<(u64, usize)> {
+    fn counts(started: Vec<(ConnectionId, Vec<Gather>)>) -> Vec<(u64, usize)> {
         started.into_iter().map(|(id, reads)| (id.0, reads.len())).collect()
     }
 

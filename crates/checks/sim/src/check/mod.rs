@@ -8,6 +8,7 @@ mod answers;
 mod attachment;
 mod chunks;
 mod duplicates;
+mod feed;
 mod histories;
 mod ids;
 mod label;
@@ -38,6 +39,7 @@ pub use self::attachment::DRAWN_NAME;
 use self::attachment::{Attachment, Career};
 pub use self::chunks::is_early_chunk;
 use self::duplicates::Patience;
+pub use self::feed::FEED;
 use self::histories::Histories;
 pub use self::histories::Recollection;
 pub use self::ids::position_of;
@@ -97,6 +99,7 @@ pub struct Checker {
     histories: Histories,
     rebuilds: rebuilds::Rebuilds,
     topics: Vec<Topic>,
+    feed: feed::Feed,
     subscriptions: BTreeMap<(usize, String), Subscription>,
     asked: BTreeMap<(Socket, u64), (Step, Asked)>,
     /// Each producer's topic.
@@ -145,6 +148,7 @@ impl Checker {
             histories: Histories::new(scenario),
             rebuilds: Default::default(),
             rivals: Rivals::default(),
+            feed: feed::Feed::new(settings.shards),
             named: FxHashMap::default(),
             fences: BTreeMap::new(),
             ledgers: Ledgers::new(settings.replication),
@@ -230,6 +234,10 @@ impl Checker {
                 continue;
             }
             let chain = (append.shard, entry.ledger);
+            if topics::stored::Pointer::of(&entry.payload).is_some() {
+                self.on_pointer(append.shard, entry.ledger);
+                continue;
+            }
             let Some(Label { topic: index, .. }) = Label::of(&entry.payload.bytes) else {
                 violated!(RightAnswer, "{:?} is written, but no producer sent it", entry.payload)
             };

@@ -42,13 +42,13 @@ fn value<'a>(copy: &'a Catalogue, key: &str) -> Option<&'a [u8]> {
     copy.get(key)?.value.as_deref()
 }
 
-/// Writes back the partitioned topics and the schemas that the store has lost, unless they have been written since.
+/// Writes back the partitioned topics, feeds and schemas that the store has lost, unless they have been written since.
 /// Returns whether there were any.
 pub async fn reinstate(store: &impl Store, restore: Restore<'_>) -> Result<bool, Error> {
     let Restore { before, restored, .. } = restore;
     let mut has_any = false;
     // A version must be there before an index lists it.
-    for prefix in [key::SCHEMAS, key::SCHEMA_INDEXES, key::TOPICS] {
+    for prefix in [key::SCHEMAS, key::SCHEMA_INDEXES, key::FEEDS, key::TOPICS] {
         for item in copy::items(before, prefix) {
             let (key, path) = (&item.key, &item.key[prefix.len()..]);
             if !restore.has_lost(key) || restore.is_later(restored, key) {
@@ -67,8 +67,12 @@ pub async fn reinstate(store: &impl Store, restore: Restore<'_>) -> Result<bool,
             let change = [Change { txn, charge: cost(before, key)? - cost(restored, key)? }];
             // Every node that has a copy does the same.
             while store.transact(Txn::of([Op::Get(key.clone())])).await?.revision_at(0) == found {
-                let owner = if prefix == key::SCHEMAS { namespace_of(path) } else { path };
-                match usage::commit(store, namespace_of(owner), &change, false, 0).await {
+                let namespace = match prefix {
+                    key::FEEDS => path,
+                    key::SCHEMAS => namespace_of(namespace_of(path)),
+                    _ => namespace_of(path),
+                };
+                match usage::commit(store, namespace, &change, false, 0).await {
                     Err(Failure::Store(error)) => return Err(error),
                     Ok(verdicts) if verdicts[0].is_ok() => {}
                     // A quota that has no room for it has none for a client's version of it either.
