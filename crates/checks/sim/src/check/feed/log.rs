@@ -105,7 +105,7 @@ impl PartitionLog {
         };
         let newest: Vec<_> =
             (0..).map_while(in_open).map(|pointer| (pointer.source, pointer.offset)).collect();
-        let is_source = |ledger| ledger != LedgerId::STATE && Some(ledger) != self.ledger;
+        let is_source = |ledger: LedgerId| ledger.is_topic() && Some(ledger) != self.ledger;
         self.closed.iter().filter(|(ledger, _)| is_source(**ledger)).find_map(|(&ledger, positions)| {
             let is_due = |position| {
                 let written = ledgers.written((self.shard, ledger), position);

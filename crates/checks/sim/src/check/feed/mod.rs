@@ -82,9 +82,10 @@ impl Checker {
         self.feed.declared_at.is_some()
     }
 
-    /// After an accepted loss, only what each message says of its source is checked.
+    /// After an accepted loss, or a generation that a rebuild gave up, only what each message says of its source is checked.
     fn knows_feed_in(&self, partition: usize) -> bool {
-        !self.forgiven.contains(&ShardId(partition as u32))
+        let shard = ShardId(partition as u32);
+        !self.forgiven.contains(&shard) && !self.has_strayed(shard)
     }
 
     pub(super) fn on_pointer(&mut self, shard: ShardId, ledger: LedgerId) {
