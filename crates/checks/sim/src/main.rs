@@ -41,11 +41,20 @@ struct Args {
     /// Run each seed three times, with the flat path off, taken at random and on, and fail if the runs differ.
     #[arg(long)]
     compare_paths: bool,
+    /// Give every seed a billing service that uses transactions, and not only one in eight.
+    #[arg(long, conflicts_with = "compare_paths")]
+    billing: bool,
 }
 
 impl Args {
     fn way_to_run(&self) -> fn(Run) -> Report {
-        if self.compare_paths { Run::compare_paths } else { Run::execute }
+        if self.compare_paths {
+            Run::compare_paths
+        } else if self.billing {
+            |run| Run { bills: true, ..run }.execute()
+        } else {
+            Run::execute
+        }
     }
 
     fn faults(&self) -> Option<&'static [Fault]> {

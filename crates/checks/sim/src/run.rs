@@ -40,6 +40,8 @@ pub struct Run {
     pub drill: Option<Drill>,
     /// Every client is of this family, and every topic has a reader that seeks all the time.
     pub seekers: Option<Kind>,
+    /// Whether a billing service uses transactions, if the scenario allows. A bug that needs them has that effect too.
+    pub bills: bool,
     /// It must make no difference. The seeds take each way in turn.
     pub flat_path: FlatPath,
     /// Whether to keep a trace in words, which is many times slower.
@@ -77,6 +79,7 @@ impl Run {
             is_short_of_steps: false,
             drill: None,
             seekers: None,
+            bills: seed % BILLING_EVERY == 3,
             flat_path: flat_paths(seed)[(seed % 3) as usize],
             traced: false,
         }
@@ -126,8 +129,8 @@ impl Run {
         }
         scenario.seekers = self.seekers;
         // With dice of its own, so that the other seeds stay as they are.
-        let billing =
-            (self.seed % BILLING_EVERY == 3).then(|| Billing::draw(&mut scenario, Dice::new(!self.seed)));
+        let billing = (self.bills || self.bug.is_some_and(Bug::needs_transactions))
+            .then(|| Billing::draw(&mut scenario, Dice::new(!self.seed)));
         let mut world = World::new(scenario, &mut dice, self.traced);
         world.billing = billing.flatten();
         if has_feed {

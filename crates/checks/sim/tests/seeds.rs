@@ -50,7 +50,8 @@ fn every_planted_bug_is_caught() {
 fn assert_caught(bug: Bug) {
     let (seed, violation) = first_wrong_answer(bug).unwrap_or_else(|| panic!("{bug} escaped"));
     println!("{bug} is caught by seed {seed}: {violation}");
-    let without = Run { faults: faults_for(bug), ..Run::new(seed) };
+    let mut without = Run { faults: faults_for(bug), ..Run::new(seed) };
+    without.bills |= bug.needs_transactions();
     assert_eq!(without.execute().violation, None, "seed {seed} fails without {bug} too");
 }
 

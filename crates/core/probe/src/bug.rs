@@ -283,38 +283,58 @@ pub enum Bug {
     /// Repair leaves a generation that has all its copies in too few racks.
     NoRespread,
     /// A coordinator gives out a transaction's number before its block is confirmed.
+    #[strum(props(needs = "transactions"))]
     BeginInUnconfirmedBlock,
     /// A coordinator announces an ending before it is confirmed.
+    #[strum(props(needs = "transactions"))]
     AnnounceBeforeConfirmed,
     /// A coordinator says that it does not know a transaction, without making sure that it has not been deposed.
+    #[strum(props(needs = "transactions"))]
     RefuseWithoutBarrier,
     /// A coordinator may forget a commit that a participant has yet to save.
+    #[strum(props(needs = "transactions"))]
     ForgetUnsettledCommit,
     /// A coordinator's successor takes the participants that have asked it for all that there are.
+    #[strum(props(needs = "transactions"))]
     SuccessorTrustsItsList,
     /// A coordinator's successor aborts the transactions that are open.
+    #[strum(props(needs = "transactions"))]
     SuccessorAbortsAtOnce,
     /// A participant aborts a transaction of which it has heard nothing for a while.
+    #[strum(props(needs = "transactions"))]
     ParticipantTimesOut,
     /// A participant reports a commit before it has saved it.
+    #[strum(props(needs = "transactions"))]
     ReportBeforeSaving,
     /// A participant takes a transaction for open without asking its coordinator.
+    #[strum(props(needs = "transactions"))]
     AcceptWithoutAsking,
     /// A takeover shows the entries beyond the checkpoint, whatever their transactions.
+    #[strum(props(needs = "transactions"))]
     ReplayIgnoresTransactions,
     /// A snapshot leaves out which entries are aborted.
+    #[strum(props(needs = "transactions"))]
     SnapshotForgetsAborts,
     /// A takeover loses the acks that transactions hold.
+    #[strum(props(needs = "transactions"))]
     TakeoverLosesHolds,
     /// A transaction may ack a message that is acked, or that another holds.
+    #[strum(props(needs = "transactions"))]
     HoldsNeverConflict,
     /// The last message ID is told without asking whether the undecided transactions have committed.
+    #[strum(props(needs = "transactions"))]
     LastIdWithoutAsking,
     /// Pulsar's deduplication goes by the sequence numbers of transactions' sends too.
+    #[strum(props(needs = "transactions"))]
     NumberTransactionalSends,
 }
 
 impl Bug {
+    /// Whether only clients that use transactions can meet it.
+    pub fn needs_transactions(self) -> bool {
+        self.get_str("needs") == Some("transactions")
+    }
+
     /// The test that catches it, or `None` if that is the simulator's job.
     pub fn caught_by(self) -> Option<&'static str> {
         self.get_str("caught_by")

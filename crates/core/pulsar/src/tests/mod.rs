@@ -44,5 +44,6 @@ mod snapshots;
 mod state;
 mod stock_producers;
 mod stragglers;
+mod transactions;
 mod trims;
 mod unprocessed;

@@ -1,0 +1,193 @@
+// go-transactions CASE SERVICE_URL. Go's part of the cases of transactions.
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/apache/pulsar-client-go/pulsar"
+	"github.com/apache/pulsar-client-go/pulsar/log"
+)
+
+var (
+	client pulsar.Client
+	ever   = context.Background()
+)
+
+func main() {
+	client = must(pulsar.NewClient(pulsar.ClientOptions{
+		URL: os.Args[2], EnableTransaction: true, KeepAliveInterval: 3 * time.Second, Logger: log.DefaultNopLogger(),
+	}))
+	map[string]func(){
+		"work": work, "aborted": aborted, "plain-after-commit": plainAfterCommit, "mixed-batch": mixedBatch, "batch-acks": batchAcks,
+	}[os.Args[1]]()
+}
+
+func must[T any](value T, err error) T {
+	succeed(err)
+	return value
+}
+
+func succeed(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func verdict(seen []string, expected ...string) {
+	fmt.Println(map[bool]string{true: "ok", false: "BROKEN"}[slices.Equal(seen, expected)], seen)
+}
+
+func begin() pulsar.Transaction {
+	return must(client.NewTransaction(time.Hour))
+}
+
+func message(text string, transaction pulsar.Transaction) *pulsar.ProducerMessage {
+	return &pulsar.ProducerMessage{Payload: []byte(text), Transaction: transaction}
+}
+
+// All that a reader gets, up to a plain message that is published now.
+func invoices() (seen []string) {
+	must(must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices"})).Send(ever, message("end", nil)))
+	reader := must(client.CreateReader(pulsar.ReaderOptions{Topic: "invoices", StartMessageID: pulsar.EarliestMessageID()}))
+	patience, cancel := context.WithTimeout(ever, time.Minute)
+	defer cancel()
+	for !slices.Contains(seen, "end") {
+		seen = append(seen, string(must(reader.Next(patience)).Payload()))
+	}
+	return seen
+}
+
+// Bills until it is killed.
+func work() {
+	scans := must(client.Subscribe(pulsar.ConsumerOptions{
+		Topic: "scans", SubscriptionName: "billing", Type: pulsar.Shared, NackRedeliveryDelay: 200 * time.Millisecond,
+	}))
+	producer := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices", DisableBatching: true}))
+	for range 16 {
+		go func() {
+			for {
+				taken := []pulsar.Message{must(scans.Receive(ever))}
+				for more := true; more && len(taken) < 10; {
+					select {
+					case next := <-scans.Chan():
+						taken = append(taken, next.Message)
+					default:
+						more = false
+					}
+				}
+				if bill(taken, scans, producer) != nil {
+					for _, scan := range taken {
+						scans.Nack(scan)
+					}
+				}
+			}
+		}()
+	}
+	select {}
+}
+
+func bill(taken []pulsar.Message, scans pulsar.Consumer, producer pulsar.Producer) error {
+	transaction, err := client.NewTransaction(5 * time.Second)
+	if err != nil {
+		return err
+	}
+	defer transaction.Abort(ever)
+	for _, scan := range taken {
+		if err := scans.AckWithTxn(scan, transaction); err != nil {
+			return err
+		}
+	}
+	receipts := make(chan error, len(taken))
+	for _, scan := range taken {
+		producer.SendAsync(ever, message(string(scan.Payload()), transaction), func(_ pulsar.MessageID, _ *pulsar.ProducerMessage, err error) {
+			receipts <- err
+		})
+	}
+	for range taken {
+		if err := <-receipts; err != nil {
+			return err
+		}
+	}
+	if rand.Intn(100) == 0 {
+		return nil
+	}
+	return transaction.Commit(ever)
+}
+
+func aborted() {
+	for _, isUnbatched := range []bool{true, false} {
+		producer := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices", DisableBatching: isUnbatched}))
+		first, second := begin(), begin()
+		must(producer.Send(ever, message("aborted", first)))
+		must(producer.Send(ever, message("committed", second)))
+		succeed(first.Abort(ever))
+		succeed(second.Commit(ever))
+	}
+	verdict(invoices(), "committed", "committed", "end")
+}
+
+func plainAfterCommit() {
+	producer, transaction := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices"})), begin()
+	must(producer.Send(ever, message("committed", transaction)))
+	succeed(transaction.Commit(ever))
+	must(producer.Send(ever, message("plain", nil)))
+	verdict(invoices(), "committed", "plain", "end")
+}
+
+// Two transactions in one batch, and then a plain message after an abort. Each must fail, since it would be lost.
+func mixedBatch() {
+	options := pulsar.ProducerOptions{Topic: "invoices", BatchingMaxPublishDelay: time.Hour, SendTimeout: 2 * time.Second}
+	producer, first, second := must(client.CreateProducer(options)), begin(), begin()
+	receipts := make(chan string, 3)
+	send := func(transactions ...pulsar.Transaction) {
+		for _, transaction := range transactions {
+			producer.SendAsync(ever, message("lost", transaction), func(_ pulsar.MessageID, _ *pulsar.ProducerMessage, err error) {
+				receipts <- map[bool]string{true: "stored", false: "failed"}[err == nil]
+			})
+		}
+		producer.FlushWithCtx(ever)
+	}
+	send(first, second)
+	seen := []string{<-receipts, <-receipts}
+	// The client will not abort a transaction in which a send has failed.
+	fmt.Println("DO abort")
+	fmt.Scanln()
+	send(nil)
+	verdict(append(append(seen, <-receipts), invoices()...), "failed", "failed", "failed", "end")
+}
+
+// An ack must never commit a message of its batch whose own transaction was aborted.
+func batchAcks() {
+	producer := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "scans", BatchingMaxPublishDelay: time.Hour}))
+	for _, text := range []string{"a", "b", "c"} {
+		producer.SendAsync(ever, message(text, nil), func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
+	}
+	succeed(producer.FlushWithCtx(ever))
+	var seen []string
+	for index, plan := range []struct {
+		byIndex bool
+		aborted string
+	}{{true, ""}, {true, "b"}, {false, "b"}} {
+		consumer := must(client.Subscribe(pulsar.ConsumerOptions{
+			Topic: "scans", SubscriptionName: fmt.Sprint(index), Type: pulsar.Shared,
+			SubscriptionInitialPosition: pulsar.SubscriptionPositionEarliest, EnableBatchIndexAcknowledgment: plan.byIndex,
+		}))
+		for range 3 {
+			scan, transaction := must(consumer.Receive(ever)), begin()
+			if err := consumer.AckWithTxn(scan, transaction); err != nil {
+				seen = append(seen, fmt.Sprint(index, string(scan.Payload()), strings.Contains(err.Error(), "EnableBatchIndexAcknowledgment")))
+			} else if string(scan.Payload()) == plan.aborted {
+				succeed(transaction.Abort(ever))
+			} else {
+				succeed(transaction.Commit(ever))
+			}
+		}
+	}
+	verdict(seen, "1ctrue", "2ctrue")
+}
