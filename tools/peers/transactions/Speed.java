@@ -3,7 +3,6 @@ import static java.util.concurrent.TimeUnit.*;
 import java.nio.ByteBuffer;
 import java.util.*;
 import java.util.concurrent.*;
-import java.util.concurrent.atomic.*;
 import org.apache.pulsar.client.api.*;
 
 /**
@@ -14,7 +13,7 @@ public class Speed {
     record Sample(long endedAt, long whole) {}
 
     static final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
-    static final AtomicLong failures = new AtomicLong();
+    static final Map<String, Integer> failures = new ConcurrentHashMap<>();
     static PulsarClient client;
     static volatile boolean isOver;
 
@@ -40,6 +39,7 @@ public class Speed {
         Void work() throws Exception {
             while (!isOver) {
                 var scan = scans.receive();
+                wanted.release();
                 int number = ByteBuffer.wrap(scan.getData()).getInt();
                 long began = System.nanoTime();
                 var transaction = client.newTransaction().withTransactionTimeout(60, SECONDS).build().get();
@@ -48,7 +48,7 @@ public class Speed {
                     scans.acknowledgeAsync(scan.getMessageId(), transaction).get();
                     sent.get();
                 } catch (ExecutionException failure) {
-                    failures.incrementAndGet();
+                    failures.merge(failure.getCause().getClass().getSimpleName(), 1, Integer::sum);
                     transaction.abort();
                     scans.negativeAcknowledge(scan);
                     continue;
@@ -113,9 +113,9 @@ public class Speed {
             wrong += pair.wrong();
         }
         double[] millis = taken.stream().mapToDouble(sample -> sample.whole / 1e6).sorted().toArray();
-        System.out.printf("%.0f a second, p50 %.1f ms, p99 %.1f ms, slowest %.0f ms, longest pause %.0f ms, %d aborted, %d wrong%n",
+        System.out.printf("%.0f a second, p50 %.1f ms, p99 %.1f ms, slowest %.0f ms, longest pause %.0f ms, aborted for %s, %d wrong%n",
                 millis.length * 1e9 / (until - from), millis[millis.length / 2], millis[millis.length * 99 / 100], millis[millis.length - 1],
-                Math.max(pause, until - last) / 1e6, failures.get(), wrong);
+                Math.max(pause, until - last) / 1e6, failures, wrong);
         Runtime.getRuntime().halt(0);
     }
 }
