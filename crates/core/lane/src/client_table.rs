@@ -1,9 +1,15 @@
 //! What is kept for each connection, in a table that is indexed without a search.
 
+use std::time::Duration;
+
+use ledger::Time;
 use topics::ClientId;
 
 /// A driver gives each open connection its own number in these low bits of its id, and keeps the numbers small.
 const SLOT_BITS: u32 = 24;
+
+/// A sweep visits so many slots at its very beginning, which for most lanes is all of them.
+const FIRST_SLICE: usize = 512;
 
 /// One value for each open connection.
 #[derive(Debug)]
@@ -69,6 +75,59 @@ impl<T> ClientTable<T> {
     }
 }
 
+/// One visit to every connection, spread over some time. All of a fleet's at once would hold up the lane's messages.
+#[derive(Debug, Default)]
+pub struct Sweep {
+    began: Time,
+    length: Duration,
+    /// The first slot that it has not visited, until it is over.
+    next: Option<usize>,
+}
+
+impl Sweep {
+    /// A sweep that ends within `length`.
+    pub fn begin(now: Time, length: Duration) -> Self {
+        Self { began: now, length, next: Some(0) }
+    }
+
+    /// Whether it has visited every connection that was open throughout.
+    pub fn is_over(&self) -> bool {
+        self.next.is_none()
+    }
+
+    /// The connections whose visit has fallen due.
+    pub fn next_slice<'a, T>(
+        &mut self,
+        table: &'a mut ClientTable<T>,
+        now: Time,
+    ) -> impl Iterator<Item = (ClientId, &'a mut T)> + use<'a, T> {
+        let mut slice = 0..0;
+        if let Some(next) = self.next {
+            let (slots, part) = (table.slots.len(), (now - self.began).div_duration_f64(self.length));
+            slice = next..slots.min(FIRST_SLICE + (slots as f64 * part) as usize).max(next);
+            self.next = (slice.end < slots).then_some(slice.end);
+        }
+        table.slots[slice].iter_mut().flatten().map(|(client, value)| (*client, value))
+    }
+}
+
 fn slot(client: ClientId) -> usize {
     (client.0 & ((1 << SLOT_BITS) - 1)) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sweep_visits_every_connection_once_and_few_at_a_time() {
+        let mut table = ClientTable::default();
+        (0..25_000).for_each(|client| table.insert(ClientId(client), 0));
+        let mut sweep = Sweep::begin(Time(0), Duration::from_secs(1));
+        for millis in (0..=1000).step_by(10) {
+            let slice = sweep.next_slice(&mut table, Time(0) + Duration::from_millis(millis));
+            assert!(slice.map(|(_, visits)| *visits += 1).count() <= FIRST_SLICE);
+        }
+        assert!(sweep.is_over() && table.iter().all(|(_, &visits)| visits == 1));
+    }
 }

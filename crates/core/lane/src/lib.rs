@@ -38,7 +38,7 @@ pub mod turn;
 pub use topics::ClientId;
 
 pub use self::catalogue::WATCHERS_MAX;
-pub use self::client_table::ClientTable;
+pub use self::client_table::{ClientTable, Sweep};
 pub use self::config::{LaneConfig, Tuning};
 pub use self::failover::Reason;
 pub use self::lane::{Lane, LaneStats};

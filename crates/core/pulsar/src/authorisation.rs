@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ledger::WallTime;
 use pulsar_wire::{AuthChallenge, AuthData, Command, NO_REQUEST, ServerError};
 use records::TopicName;
-use security::{Pass, Right, TokenError, TokenKeys};
+use security::{Examined, Pass, Right, TokenError, TokenKeys};
 
 use crate::expected::Expected;
 
@@ -44,11 +44,20 @@ pub struct Authorisation {
     asked_at: WallTime,
 }
 
+fn token_of(first: &Command) -> &[u8] {
+    if let Command::Connect(connect) = first { connect.auth_data.as_deref().unwrap_or_default() } else { &[] }
+}
+
 impl Authorisation {
+    /// Checks the token of a connection's first command, on a thread that has the time.
+    pub fn examine(first: &Command, keys: &TokenKeys, now: WallTime) -> Examined {
+        keys.examine(token_of(first), now)
+    }
+
     /// Judges a connection's first command.
-    pub fn begin(first: &Command, keys: &TokenKeys, now: WallTime) -> Result<Self, TokenError> {
+    pub fn begin(first: &Command, examined: Option<Examined>, keys: &TokenKeys, now: WallTime) -> Result<Self, TokenError> {
         let Command::Connect(connect) = first else { return Err(TokenError::Missing) };
-        let pass = keys.verify(connect.auth_data.as_deref().unwrap_or_default(), now)?;
+        let pass = keys.verify_again(token_of(first), examined, now)?;
         let can_renew = connect.feature_flags.as_ref().is_some_and(|flags| flags.auth_refresh);
         Ok(Self { pass, can_renew, asked_at: now })
     }

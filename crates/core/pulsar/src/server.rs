@@ -191,7 +191,7 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
         for (client, judgement) in reviewed.into_iter().flatten() {
             self.carry_out(client, judgement, None, out);
         }
-        for (client, silence) in self.keep_alive.sweep(&self.sessions, lane_time) {
+        for (client, silence) in self.keep_alive.sweep(&mut self.sessions, lane_time) {
             match silence {
                 Silence::Ping => out.lane.ping(client, &mut Wire(out.driver, &mut self.sessions)),
                 Silence::Close => self.close(client, out),
@@ -231,6 +231,13 @@ impl Pulsar {
     pub fn alone(config: LaneConfig, token_keys: Option<KeySource>, now: Now) -> Server<Self> {
         let pulsar = Self::new(&config, token_keys);
         Server::new(Lane::new(config, now), pulsar)
+    }
+
+    /// Notes what another thread has found out about the token that a new connection is about to show.
+    pub fn note_examined(&mut self, client: ClientId, examined: Option<Box<security::Examined>>) {
+        if let Some(session) = self.sessions.get_mut(client) {
+            session.examined = examined;
+        }
     }
 
     #[cold]

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lane::{ClientId, ClientTable};
+use lane::{ClientId, ClientTable, Sweep};
 use ledger::{Now, Time, WallTime};
 use pulsar_wire::Command;
-use security::TokenKeys;
+use security::{Examined, TokenKeys};
 
 use crate::authorisation::{Authorisation, Judgement};
 use crate::quirks::Quirks;
@@ -27,6 +27,8 @@ pub struct Session {
     pub size_max: usize,
     /// Present if its client needs any workaround.
     pub quirks: Option<Box<Quirks>>,
+    /// What its driver has found out about its token, until its first command is judged.
+    pub examined: Option<Box<Examined>>,
     /// Present once it has shown a valid token.
     authorisation: Option<Box<Authorisation>>,
 }
@@ -37,6 +39,7 @@ pub struct Tokens {
     /// The keys as of the last review.
     keys: Arc<TokenKeys>,
     review_due: Time,
+    sweep: Sweep,
 }
 
 /// Finds the sessions that have fallen silent.
@@ -44,6 +47,7 @@ pub struct KeepAlive {
     /// A client that has been silent for this long is pinged, and after twice as long it is dropped.
     interval: Duration,
     swept_at: Time,
+    sweep: Sweep,
 }
 
 /// What to do about a silent client.
@@ -60,6 +64,7 @@ impl Session {
             commands: 0,
             quirks: None,
             size_max: 0,
+            examined: None,
             authorisation: None,
         }
     }
@@ -72,7 +77,7 @@ impl Session {
 
 impl Tokens {
     pub fn new(source: KeySource) -> Self {
-        Self { keys: source(), source, review_due: Time::default() }
+        Self { keys: source(), source, review_due: Time::default(), sweep: Sweep::default() }
     }
 
     /// Judges a command by the session's token. The first command must bring that token.
@@ -85,7 +90,8 @@ impl Tokens {
                 _ => self.judge_afresh(authorisation, command, now),
             };
         }
-        match Authorisation::begin(command, &(self.source)(), now) {
+        let examined = session.examined.take().map(|examined| *examined);
+        match Authorisation::begin(command, examined, &(self.source)(), now) {
             Ok(authorisation) => {
                 session.authorisation = Some(Box::new(authorisation));
                 Judgement::Allow
@@ -106,16 +112,16 @@ impl Tokens {
 
     /// Says what to do about the tokens that are running out or have lost their key, if a review is due.
     pub fn review(&mut self, sessions: &mut ClientTable<Session>, now: Now) -> Vec<(ClientId, Judgement)> {
-        if now.time < self.review_due {
-            return Vec::new();
+        if now.time >= self.review_due && self.sweep.is_over() {
+            self.review_due = now.time + TOKEN_REVIEW_INTERVAL;
+            self.keys = (self.source)();
+            self.sweep = Sweep::begin(now.time, TOKEN_REVIEW_INTERVAL);
         }
-        self.review_due = now.time + TOKEN_REVIEW_INTERVAL;
-        self.keys = (self.source)();
         let review = |(client, session): (ClientId, &mut Session)| {
             Some((client, session.authorisation.as_mut()?.review(&self.keys, now.wall)))
         };
-        sessions
-            .iter_mut()
+        self.sweep
+            .next_slice(sessions, now.time)
             .filter_map(review)
             .filter(|(_, judgement)| *judgement != Judgement::Done)
             .collect()
@@ -124,17 +130,17 @@ impl Tokens {
 
 impl KeepAlive {
     pub fn new(interval: Duration) -> Self {
-        Self { interval, swept_at: Time::default() }
+        Self { interval, swept_at: Time::default(), sweep: Sweep::default() }
     }
 
     /// The silent clients, if a sweep is due. A client has until the next sweep but one to send its `Connect`.
-    pub fn sweep(&mut self, sessions: &ClientTable<Session>, now: Time) -> Vec<(ClientId, Silence)> {
+    pub fn sweep(&mut self, sessions: &mut ClientTable<Session>, now: Time) -> Vec<(ClientId, Silence)> {
         let sweep_interval = self.interval / 3;
-        if now - self.swept_at < sweep_interval {
-            return Vec::new();
+        if now - self.swept_at >= sweep_interval && self.sweep.is_over() {
+            self.swept_at = now;
+            self.sweep = Sweep::begin(now, sweep_interval);
         }
-        self.swept_at = now;
-        let judge = |(client, session): (ClientId, &Session)| {
+        let judge = |(client, session): (ClientId, &mut Session)| {
             let silent_for = now - session.heard_at;
             let patience = if session.is_connected { 2 * self.interval } else { sweep_interval };
             if silent_for >= patience {
@@ -143,6 +149,6 @@ impl KeepAlive {
                 (silent_for >= self.interval).then_some((client, Silence::Ping))
             }
         };
-        sessions.iter().filter_map(judge).collect()
+        self.sweep.next_slice(sessions, now).filter_map(judge).collect()
     }
 }

@@ -36,7 +36,7 @@ impl Issuer {
             feature_flags,
             ..Default::default()
         };
-        Authorisation::begin(&connect.into(), &self.keys(), NOW).unwrap()
+        Authorisation::begin(&connect.into(), None, &self.keys(), NOW).unwrap()
     }
 }
 

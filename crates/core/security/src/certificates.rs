@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use ledger::WallTime;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyUsagePurpose,
-    PKCS_ED25519,
+    PKCS_ECDSA_P256_SHA256, PKCS_ED25519,
 };
 use time::OffsetDateTime;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate, X509Name};
@@ -99,13 +99,19 @@ impl KeyPair {
     }
 }
 
+/// Every handshake signs with a host's key, and its caller checks that and the authority's. With the library's choice,
+/// P-384, both cost over ten times as much. See `journal/returning-clients.md`.
+fn new_key() -> Result<rcgen::KeyPair, rcgen::Error> {
+    rcgen::KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
+}
+
 /// The cluster's own certificate authority. Whatever it signs is trusted as a node.
 pub struct Authority(Issuer<'static, rcgen::KeyPair>);
 
 impl Authority {
     /// Makes the key and the self-signed certificate of a new authority.
     pub fn create(validity: Validity) -> Result<KeyPair, rcgen::Error> {
-        let (key, mut params) = (rcgen::KeyPair::generate()?, Self::params());
+        let (key, mut params) = (new_key()?, Self::params());
         validity.apply(&mut params)?;
         Ok(KeyPair { public: params.self_signed(&key)?.pem(), private: key.serialize_pem() })
     }
@@ -137,7 +143,7 @@ impl Authority {
         // rcgen would derive it from the key, which a renewal keeps.
         let seed = ring::digest::digest(&ring::digest::SHA256, format!("{host} {validity:?}").as_bytes());
         params.serial_number = Some(seed.as_ref()[..16].to_vec().into());
-        let key = kept.map_or_else(rcgen::KeyPair::generate, rcgen::KeyPair::from_pem)?;
+        let key = kept.map_or_else(new_key, rcgen::KeyPair::from_pem)?;
         Ok(KeyPair { public: params.signed_by(&key, &self.0)?.pem(), private: key.serialize_pem() })
     }
 

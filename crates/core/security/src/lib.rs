@@ -7,6 +7,7 @@
 #![warn(missing_docs)]
 
 mod certificates;
+mod examined;
 mod http;
 mod provider;
 mod rights;
@@ -14,6 +15,7 @@ mod signatures;
 mod token;
 
 pub use certificates::{Authority, Description, KeyPair, Validity};
+pub use examined::Examined;
 pub use http::{Need, need_of};
 pub use provider::{Provider, PublishedKeys};
 pub use rights::{Grant, Holding, Right, Rights};

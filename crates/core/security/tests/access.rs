@@ -153,3 +153,19 @@ fn a_pass_gains_a_grant_and_ends_with_its_revocation_unless_the_token_has_that_r
     assert_eq!(granting("a/c=consume").recheck(&mut pass, NOW), Ok(()));
     assert_eq!(issuer.keys().recheck(&mut pass, NOW), Err(TokenError::Revoked));
 }
+
+#[test]
+fn an_earlier_examination_admits_nobody_who_would_be_refused_now() {
+    let (ours, theirs) = (Issuer::new(), Issuer::new());
+    let (good, forged) = (ours.token("a/b=produce", EXPIRY), theirs.token("a/b=produce", EXPIRY));
+    let judge = |examined: &str, shown: &str, keys: &TokenKeys, now| {
+        let examined = ours.keys().examine(examined.as_bytes(), NOW);
+        keys.verify_again(shown.as_bytes(), Some(examined), now).map(drop)
+    };
+    assert_eq!(judge(&good, &good, &ours.keys(), NOW), Ok(()));
+    assert_eq!(judge(&good, &forged, &ours.keys(), NOW), Err(TokenError::Forged));
+    assert_eq!(judge(&good, "", &ours.keys(), NOW), Err(TokenError::Missing));
+    assert_eq!(judge(&forged, &forged, &ours.keys(), NOW), Err(TokenError::Forged));
+    assert_eq!(judge(&good, &good, &ours.keys(), EXPIRY), Err(TokenError::Expired));
+    assert_eq!(judge(&good, &good, &theirs.keys(), NOW), Err(TokenError::Forged));
+}

@@ -17,7 +17,7 @@ use metadata::{Client, Location, Membership};
 use pulsar::Door;
 use tokio::sync::mpsc;
 use transport::browser::Hosts;
-use transport::{Clock, Network};
+use transport::{Clock, Descriptors, Handover, Network};
 use web_console::Console;
 
 use crate::event_loop::EventLoop;
@@ -28,7 +28,10 @@ use crate::relays::Relays;
 use crate::seat_polls::SeatPolls;
 use crate::shutdown::{self, Signals};
 use crate::status::Overview;
-use crate::{Config, Error, aside, door, memory, protocols, threads, watchdog};
+use crate::{Config, Error, aside, door, greeter, memory, protocols, threads, watchdog};
+
+/// The kernel takes eight bytes for each.
+const DESCRIPTORS_RESERVED_MAX: usize = 1_000_000;
 
 /// Runs a broker until it is told to stop. Its lanes end with the process.
 pub fn run(config: Config) -> Result<(), Error> {
@@ -108,6 +111,8 @@ async fn start(
     let catalogue =
         threads::start_catalogue(&thread, config.etcd.clone(), &client, config.catalogue()).await?;
     crate::grants::follow(client.clone()).await;
+    let connections_max = config.connections_max.min(Descriptors::of_process().clients);
+    Descriptors::reserve(connections_max.min(DESCRIPTORS_RESERVED_MAX))?;
     // The ports open only now, so that a broker without etcd refuses clients instead of holding them.
     let lanes = (0..config.threads()).map(|index| IdleLane::open(config, index, &console));
     let mut lanes = lanes.collect::<Result<Vec<_>, _>>()?;
@@ -128,13 +133,16 @@ async fn start(
     let watched = Arc::clone(overview);
     let membership = client.join(config.name.clone(), record, move || !watched.has_hung_lane()).await?;
     catalogue.joined(membership.clone());
-    let connections_max = config.connections_max.min(transport::Descriptors::of_process().clients);
     let connections = Arc::new(Mutex::new(Budget::new(connections_max)));
     let polls = Arc::new(SeatPolls::new(Seats::new(me.clone(), client.settings().replication.ack_quorum())));
     let timeouts = config.lane().0.timeouts;
     let mut doors = Vec::new();
+    if let Some(credentials) = transport::credentials::installed() {
+        let greeted = lanes.iter_mut().filter_map(|lane| Some((lane.listener.take()?, lane.handover())));
+        greeter::spawn(&greeted.collect::<Vec<_>>(), credentials, &failures)?;
+    }
     if let Some(listener) = listener {
-        let handovers: Vec<_> = lanes.iter_mut().map(|lane| lane.network.handover()).collect();
+        let handovers: Vec<_> = lanes.iter_mut().map(IdleLane::handover).collect();
         // A relay costs less than a lane spends on the same messages, so as many threads keep up with as many lanes.
         for _ in 0..config.threads() {
             let door = Door::new(client.settings().id, me.incarnation, timeouts);
@@ -212,6 +220,9 @@ fn bind(key: &'static str, address: SocketAddr) -> Result<TcpListener, Error> {
 struct IdleLane {
     index: u16,
     network: Network<Peer>,
+    /// Its port, unless the door or the greeters answer that.
+    listener: Option<TcpListener>,
+    handover: Option<Handover>,
     handle: LaneHandle,
     inbox: Receiver<Batch>,
 }
@@ -224,12 +235,14 @@ impl IdleLane {
         };
         port_from(config.advertised_port())?;
         let address = SocketAddr::new(config.listen.ip(), port_from(config.listen.port())?);
-        let mut network = Network::new()?;
-        if config.door != Some(address) {
-            network.listen(bind("listen", address)?, transport::Callers::Anyone)?;
-        }
+        let network = Network::new()?;
+        let listener = (config.door != Some(address)).then(|| bind("listen", address)).transpose()?;
         let (handle, inbox) = LaneHandle::new(network.waker(), console.timelines.clone());
-        Ok(Self { index, network, handle, inbox })
+        Ok(Self { index, network, listener, handover: None, handle, inbox })
+    }
+
+    fn handover(&mut self) -> Handover {
+        self.handover.get_or_insert_with(|| self.network.handover()).clone()
     }
 
     fn spawn(
@@ -241,7 +254,10 @@ impl IdleLane {
         metadata: Metadata,
         failures: mpsc::Sender<Error>,
     ) -> Result<(), Error> {
-        let Self { index, mut network, handle, inbox } = self;
+        let Self { index, mut network, listener, handle, inbox, .. } = self;
+        if let Some(listener) = listener {
+            network.listen(listener, transport::Callers::Anyone)?;
+        }
         let (tuning, limits) = config.lane();
         let lane =
             LaneConfig { me, lane: index, settings, tuning, seed: rand::random(), secret: rand::random() };

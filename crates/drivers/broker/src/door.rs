@@ -11,7 +11,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::thread;
 
 use budget::{Charge, LogRate};
-use pulsar::{Door, Origin, TurnedAway, Way};
+use pulsar::{Authorisation, Door, Origin, TurnedAway, Way};
 use pulsar_wire::DEFAULT_MAX_FRAME;
 use records::Change;
 use transport::{Callers, Clock, ConnectionId, Event, Handover, Network, Waker};
@@ -138,14 +138,15 @@ impl DoorLoop {
         let share_of =
             |holder: &str| self.connections.lock().expect("a panic ends the process").account(holder);
         let now = self.clock.now();
-        let way = self.door.admit(&mut first, origin_of(peer), keys.as_deref(), share_of, now);
+        let token = keys.map(|keys| Authorisation::examine(&first, &keys, now.wall));
+        let way = self.door.admit(&mut first, origin_of(peer), token.as_ref(), share_of, now);
         let mut bytes = Vec::new();
         if way.is_ok() {
             pulsar_wire::encode(&first, None, &mut bytes);
             bytes.extend(rest);
         }
         match way {
-            Ok(Way::HandOver(lane)) => self.network.hand_over(id, bytes, &self.lanes[usize::from(lane)]),
+            Ok(Way::HandOver(lane)) => self.network.hand_over(id, bytes, token, &self.lanes[usize::from(lane)]),
             Ok(Way::Relay(lane, charge)) => {
                 self.network.trust(id);
                 let (onward, relay) = (self.network.connect(&lane, ()), Arc::new((lane, charge)));

@@ -2,7 +2,7 @@
 //!
 //! Each lane is a thread with its own port, storage links and shards, so a message takes no lock and
 //! crosses no thread. One more thread, the control thread, speaks to etcd and serves HTTP. What clients ask
-//! of the catalogue and of the admin API runs on two threads of its own.
+//! of the catalogue and of the admin API runs on two threads of its own, and TLS handshakes run on the greeters.
 
 mod advertised;
 mod aside;
@@ -13,6 +13,7 @@ mod door;
 mod error;
 mod event_loop;
 mod grants;
+mod greeter;
 mod handle;
 mod memory;
 mod metrics;

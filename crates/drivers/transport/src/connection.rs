@@ -8,9 +8,11 @@ use budget::Charge;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use security::Examined;
 
 use crate::ConnectionId;
 use crate::buffers::Output;
+use crate::hello::Hello;
 use crate::stream::{Posted, Stream};
 use crate::tls::Tls;
 
@@ -19,15 +21,19 @@ use crate::tls::Tls;
 pub struct Socket {
     pub(crate) stream: Stream,
     tls: Option<Box<Tls>>,
+    /// It stands in for `tls` until the caller has said hello. Nothing is written before that.
+    pub(crate) hello: Option<Box<Hello>>,
     /// Its place among the callers that have yet to authenticate, until it is adopted.
     pub(crate) place: Option<Charge>,
     /// What another thread has read from it and left, until it is adopted.
     pub(crate) unread: Vec<u8>,
+    /// The token among those bytes, if that thread has checked it.
+    pub examined: Option<Box<Examined>>,
 }
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream, tls: Option<Box<Tls>>) -> Self {
-        Self { stream: Stream::new(stream), tls, place: None, unread: Vec::new() }
+        Self { stream: Stream::new(stream), tls, hello: None, place: None, unread: Vec::new(), examined: None }
     }
 
     #[inline]
@@ -80,6 +86,11 @@ impl Socket {
         self.stream.peer_addr()
     }
 
+    /// The address of this end.
+    pub fn local_address(&self) -> io::Result<SocketAddr> {
+        self.stream.local_addr()
+    }
+
     pub(crate) fn error(&self) -> Option<io::Error> {
         self.stream.take_error().unwrap_or_else(Some)
     }
@@ -88,6 +99,7 @@ impl Socket {
     pub(crate) fn read(&mut self, buffer: &mut [u8], has_ended: &mut bool) -> io::Result<usize> {
         let outcome = match &mut self.tls {
             Some(tls) => tls.read(&mut self.stream, buffer, has_ended),
+            None if self.hello.is_some() => self.read_hello(buffer, has_ended),
             None => self.stream.read(buffer),
         };
         match outcome {
@@ -95,6 +107,14 @@ impl Socket {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
             result => result,
         }
+    }
+
+    #[cold]
+    fn read_hello(&mut self, buffer: &mut [u8], has_ended: &mut bool) -> io::Result<usize> {
+        let hello = self.hello.as_mut().expect("the caller has checked");
+        let tls = self.tls.insert(Tls::new(hello.read(&mut self.stream, *has_ended)?));
+        self.hello = None;
+        tls.read(&mut self.stream, buffer, has_ended)
     }
 
     /// Zero means that the kernel has no room.
@@ -105,7 +125,7 @@ impl Socket {
         if let Some(tls) = &mut self.tls {
             return tls.write(&mut self.stream, bytes);
         }
-        if bytes.is_empty() {
+        if bytes.is_empty() || self.hello.is_some() {
             return Ok(0);
         }
         match self.stream.write(bytes) {

@@ -4,8 +4,13 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
 
 use mio::Waker;
+use security::Examined;
 
-use crate::{ConnectionId, Descriptors, Network, Socket};
+use crate::{ConnectionId, Descriptors, Event, Network, Socket};
+
+/// More sockets than this wait for the next turn, so that a crowd of them holds up nobody's messages.
+const ADOPTIONS_PER_TURN: usize = 48;
+const QUEUE_MAX: usize = 16_384;
 
 /// The way into one thread's [`Network`].
 #[derive(Clone)]
@@ -17,18 +22,27 @@ pub struct Handover {
 impl<T> Network<T> {
     /// Lets another thread cause [`Event::Incoming`](crate::Event::Incoming) here, in place of any earlier one.
     pub fn handover(&mut self) -> Handover {
-        let (sockets, handed_over) = mpsc::sync_channel(Descriptors::of_process().waiting_callers);
+        let (sockets, handed_over) = mpsc::sync_channel(Descriptors::of_process().waiting_callers.min(QUEUE_MAX));
         self.handed_over = Some(handed_over);
         Handover { sockets, waker: self.waker() }
     }
 
     /// Moves a connection that has nothing queued. Its new reader is offered `unread` first. If too many wait for
     /// that thread, the connection is closed.
-    pub fn hand_over(&mut self, id: ConnectionId, unread: Vec<u8>, to: &Handover) {
+    pub fn hand_over(&mut self, id: ConnectionId, unread: Vec<u8>, token: Option<Examined>, to: &Handover) {
         let Some(mut socket) = self.release(id) else { return };
         socket.unread = unread;
+        socket.examined = token.map(Box::new);
         if to.sockets.try_send(socket).is_ok() {
             to.waker.wake().expect("a waker stays usable");
+        }
+    }
+
+    pub(crate) fn take_handed_over(&mut self) {
+        let (sockets, before) = (self.handed_over.iter().flat_map(mpsc::Receiver::try_iter), self.events.len());
+        self.events.extend(sockets.take(ADOPTIONS_PER_TURN).map(Event::Incoming));
+        if self.events.len() - before == ADOPTIONS_PER_TURN {
+            self.waker().wake().expect("a waker stays usable");
         }
     }
 }

@@ -23,7 +23,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use crate::audit::Requester;
 use crate::credentials::{Callers, Credentials};
@@ -119,8 +119,12 @@ async fn attend(stream: TcpStream, place: Place) {
         let peer = stream.peer_addr().ok();
         let (reader, writer) = stream.into_split();
         let stream = tokio::io::join(TakingTurns { reader, bytes: 0 }, writer);
-        let Ok(config) = port.credentials.server(Callers::Anyone) else { return };
-        let accepted = TlsAcceptor::from(config).accept(stream).await;
+        let handshake = async {
+            let start = LazyConfigAcceptor::new(Default::default(), stream).await?;
+            let config = port.credentials.server(Callers::Anyone, &start.client_hello())?;
+            start.into_stream(config).await
+        };
+        let accepted = handshake.await;
         let Ok(stream) = accepted.inspect_err(|error| logins::fail_handshake(peer, error)) else { return };
         let is_node = stream.get_ref().1.peer_certificates().is_some();
         let router = TowerToHyperService::new(port.router.clone());

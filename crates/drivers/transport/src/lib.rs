@@ -39,6 +39,7 @@ mod descriptors;
 mod dial;
 mod entrance;
 mod handover;
+mod hello;
 mod host;
 mod https;
 mod input;

@@ -7,8 +7,6 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use socket2::{Domain, Type};
 
-use crate::Callers;
-
 /// When a broker dies, thousands of clients call its successor at once. The kernel caps this at
 /// `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
@@ -31,12 +29,11 @@ pub(crate) struct Listener {
     /// When to call `accept` next. The kernel will not remind us of callers that are already waiting.
     pub due: Option<Instant>,
     failing: bool,
-    pub callers: Callers,
 }
 
 impl Listener {
-    pub fn new(socket: mio::net::TcpListener, callers: Callers) -> Self {
-        Self { socket, due: None, failing: false, callers }
+    pub fn new(socket: mio::net::TcpListener) -> Self {
+        Self { socket, due: None, failing: false }
     }
 
     pub fn accept(&mut self) -> Option<(TcpStream, SocketAddr)> {

@@ -15,15 +15,16 @@ use rustix::io::Errno;
 use crate::buffers::Spares;
 use crate::connection::Connection;
 use crate::courier::Courier;
+use crate::hello::Hello;
 use crate::listener::Listener;
 use crate::resolver::Resolver;
 use crate::strangers::{STRANGER_BYTES_MAX, Strangers};
 use crate::table::Table;
-use crate::tls::Tls;
 use crate::{Callers, ConnectionId, OutputChange, Socket, credentials};
 
 const WAKER: Token = Token(usize::MAX);
-const LISTENER: Token = Token(usize::MAX - 1);
+/// The listeners' tokens count up from here.
+const FIRST_LISTENER: usize = usize::MAX - (1 << 17);
 
 /// The size of the one buffer into which all of a thread's connections are read.
 pub(crate) const SCRATCH_BYTES: usize = 256 << 10;
@@ -72,7 +73,8 @@ pub struct Network<T = ()> {
     distrusts_all: bool,
     /// The kernel's events. They are taken out of `self` while they are handled.
     readiness: Option<Events>,
-    listener: Option<Listener>,
+    listeners: Vec<Listener>,
+    callers: Callers,
     waker: Arc<Waker>,
 }
 
@@ -99,7 +101,8 @@ impl<T> Network<T> {
             handed_over: None,
             distrusts_all: false,
             readiness: None,
-            listener: None,
+            listeners: Vec::new(),
+            callers: Callers::Nodes,
         })
     }
 
@@ -108,15 +111,18 @@ impl<T> Network<T> {
         Arc::clone(&self.waker)
     }
 
-    /// Accepts from a socket made by [`bind`](crate::bind), in place of any earlier one.
+    /// Accepts from a socket made by [`bind`](crate::bind), beside any earlier ones for the same `callers`.
     pub fn listen(&mut self, socket: TcpListener, callers: Callers) -> io::Result<()> {
         let mut socket = mio::net::TcpListener::from_std(socket);
-        self.poll.registry().register(&mut socket, LISTENER, Interest::READABLE)?;
-        self.listener = Some(Listener::new(socket, callers));
+        assert!(self.listeners.is_empty() || self.callers == callers, "a thread has one kind of caller");
+        let token = Token(FIRST_LISTENER + self.listeners.len());
+        self.poll.registry().register(&mut socket, token, Interest::READABLE)?;
+        self.listeners.push(Listener::new(socket));
+        self.callers = callers;
         Ok(())
     }
 
-    /// Bounds callers in number, memory and time until they are [trusted](Self::trust), even without TLS.
+    /// Bounds callers in number, memory and time until they are [trusted](Self::trust), even nodes, and even without TLS.
     pub fn distrust_all(&mut self) {
         self.distrusts_all = true;
     }
@@ -236,14 +242,15 @@ impl<T> Network<T> {
             self.connections.prefetch(ConnectionId(event.token().0 as u64));
         }
         for event in &readiness {
-            match (event.token(), &mut self.listener) {
-                (WAKER, _) => {
+            match event.token() {
+                WAKER => {
                     self.dial_resolved();
-                    self.events
-                        .extend(self.handed_over.iter().flat_map(Receiver::try_iter).map(Event::Incoming));
+                    self.take_handed_over();
                 }
-                (LISTENER, Some(listener)) => listener.due = listener.due.or(Some(Instant::now())),
-                (Token(id), _) => self.note(ConnectionId(id as u64), event),
+                Token(token @ FIRST_LISTENER..) => {
+                    self.listeners[token - FIRST_LISTENER].due.get_or_insert_with(Instant::now);
+                }
+                Token(id) => self.note(ConnectionId(id as u64), event),
             }
         }
         self.readiness = Some(readiness);
@@ -306,9 +313,8 @@ impl<T> Network<T> {
         if self.has_work() {
             return Some(Duration::ZERO);
         }
-        let accept_due = self.listener.as_ref().and_then(|listener| listener.due);
+        let accept_due = self.listeners.iter().filter_map(|listener| listener.due);
         let due = accept_due
-            .into_iter()
             .chain(self.strangers.deadline())
             .chain(self.gathering.front().map(|&(due, _)| due));
         due.map(|due| due.saturating_duration_since(Instant::now())).chain(timeout).min()
@@ -339,12 +345,16 @@ impl<T> Network<T> {
         if mem::take(&mut self.strangers.has_free_place) {
             self.admit_strangers();
         }
-        let is_due = |listener: &Listener| listener.due.is_some_and(|due| due <= Instant::now());
-        if !self.listener.as_ref().is_some_and(is_due) {
-            return;
+        for index in 0..self.listeners.len() {
+            if self.listeners[index].due.is_some_and(|due| due <= Instant::now()) {
+                self.accept_from(index);
+            }
         }
+    }
+
+    fn accept_from(&mut self, listener: usize) {
         for _ in 0..ACCEPTS_PER_TURN {
-            let Some((stream, peer)) = self.listener.as_mut().and_then(Listener::accept) else { break };
+            let Some((stream, peer)) = self.listeners[listener].accept() else { break };
             if self.distrusts_all || credentials::installed().is_some() {
                 self.strangers.entrance.arrive(peer, stream);
                 self.admit_strangers();
@@ -355,16 +365,11 @@ impl<T> Network<T> {
     }
 
     fn admit_strangers(&mut self) {
-        let Some(listener) = &self.listener else { return };
         while let Some((stream, place)) = self.strangers.entrance.admit() {
-            match Tls::accept(listener.callers) {
-                Ok(tls) => {
-                    let mut socket = Socket::new(stream, tls);
-                    socket.place = Some(place);
-                    self.events.push_back(Event::Incoming(socket));
-                }
-                Err(error) => tracing::warn!(%error, "cannot begin a TLS handshake; check the credentials"),
-            }
+            let mut socket = Socket::new(stream, None);
+            socket.hello = credentials::installed().map(|credentials| Hello::new(credentials, self.callers));
+            socket.place = Some(place);
+            self.events.push_back(Event::Incoming(socket));
         }
     }
 
@@ -386,7 +391,7 @@ impl<T> Network<T> {
         else {
             return;
         };
-        if connection.socket.as_ref().is_some_and(|socket| socket.peer_is_node()) {
+        if !self.distrusts_all && connection.socket.as_ref().is_some_and(|socket| socket.peer_is_node()) {
             self.trust(id);
         } else if connection.unread.len() > STRANGER_BYTES_MAX {
             self.fail(id, io::Error::new(ErrorKind::InvalidData, "it sent too much before authenticating"));

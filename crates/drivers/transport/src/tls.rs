@@ -5,10 +5,9 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::mem;
 
-use rustls::{ClientConnection, Connection, ServerConnection};
+use rustls::{ClientConnection, Connection};
 
-use crate::credentials::{self, Callers};
-use crate::logins;
+use crate::{credentials, logins};
 use crate::read_ahead::ReadAhead;
 use crate::stream::Stream;
 
@@ -25,15 +24,8 @@ pub(crate) struct Tls {
 }
 
 impl Tls {
-    fn new(connection: impl Into<Connection>) -> Box<Self> {
+    pub fn new(connection: impl Into<Connection>) -> Box<Self> {
         Box::new(Self { connection: connection.into(), was_cut_short: false, undecrypted: Vec::new() })
-    }
-
-    /// `None` in a process without credentials.
-    pub fn accept(callers: Callers) -> io::Result<Option<Box<Self>>> {
-        let Some(credentials) = credentials::installed() else { return Ok(None) };
-        let connection = ServerConnection::new(credentials.server(callers)?).map_err(io::Error::other)?;
-        Ok(Some(Self::new(connection)))
     }
 
     /// `None` in a process without credentials.
@@ -163,7 +155,7 @@ mod tests {
     use rustix::event::{PollFd, PollFlags, poll};
     use rustls::pki_types::pem::PemObject;
     use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-    use rustls::{ClientConfig, RootCertStore, ServerConfig};
+    use rustls::{ClientConfig, RootCertStore, ServerConfig, ServerConnection};
     use security::{Authority, Validity};
 
     use super::*;

@@ -35,7 +35,8 @@ pub enum ServerInput<F> {
 pub struct Server<A, B = Absent> {
     /// The driver asks it directly about whatever does not involve clients.
     pub lane: Lane,
-    pub(crate) first: A,
+    /// The connections of its first protocol.
+    pub first: A,
     pub(crate) second: B,
 }
 

@@ -16,11 +16,10 @@ use control::deserted::Lanes;
 use ledger::{ClusterId, Incarnation, Now, Time, Timeouts};
 use pulsar_wire::{Command, NO_REQUEST, ServerError};
 use records::Change;
-use security::TokenKeys;
+use security::Examined;
 
 pub(crate) use self::mark::Mark;
 pub use self::mark::Origin;
-use crate::authorisation::Authorisation;
 use crate::events::not_allowed;
 
 /// What a door's relays share for bytes that one side has sent and the other has not taken.
@@ -68,21 +67,20 @@ impl Door {
 
     /// Judges a connection's first command, and makes of it the one that the lane must get.
     ///
-    /// `keys` are given if clients must show tokens. `share_of` gives a holder's share of the broker's connections.
+    /// Its `token` is given if clients must show one. `share_of` gives a holder's share of the broker's connections.
     pub fn admit(
         &self,
         first: &mut Command,
         origin: Origin,
-        keys: Option<&TokenKeys>,
+        token: Option<&Examined>,
         share_of: impl FnOnce(&str) -> Account,
         now: Now,
     ) -> Result<Way, TurnedAway> {
         let refuse = |refusal| TurnedAway::With(Box::new(refusal));
-        let authorisation = keys.map(|keys| Authorisation::begin(first, keys, now.wall));
         let Command::Connect(connect) = first else {
             return Err(refuse(not_allowed("the first command must be Connect")));
         };
-        let Ok(authorisation) = authorisation.transpose() else {
+        let Ok(subject) = token.map(Examined::subject).transpose() else {
             // A lane refuses it, and counts and logs that. Should the token be good by then, a lane that is not the one
             // which the client has named refuses it for want of a mark.
             if connect.proxy_to_broker_url.is_none() {
@@ -97,7 +95,7 @@ impl Door {
         }
         let was_relayed = earlier.is_some();
         let mark = earlier.unwrap_or(Mark { door: self.me, origin });
-        let holder = authorisation.as_ref().map_or(&*mark.origin.holder, Authorisation::subject);
+        let holder = subject.unwrap_or(&mark.origin.holder);
         mark.put(connect, self.cluster);
         connect.proxy_to_broker_url.clone_from(&wanted);
 

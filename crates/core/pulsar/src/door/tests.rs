@@ -6,6 +6,8 @@ use ledger::{
 };
 use pulsar_wire::Connect;
 
+use security::TokenKeys;
+
 use super::*;
 
 const CLUSTER: ClusterId = ClusterId(77);
@@ -47,7 +49,8 @@ fn asking_for(lane: &str) -> Command {
 
 fn admit(door: &Door, first: &mut Command, keys: Option<&TokenKeys>, time: Time) -> Result<Way, TurnedAway> {
     let share_of = |holder: &str| Budget::<String>::new(100).account(holder);
-    door.admit(first, origin(), keys, share_of, Now { time, ..Now::default() })
+    let token = keys.map(|keys| crate::Authorisation::examine(first, keys, Now::default().wall));
+    door.admit(first, origin(), token.as_ref(), share_of, Now { time, ..Now::default() })
 }
 
 fn relays(door: &Door, lane: &str, time: Time) -> bool {

@@ -6,10 +6,10 @@ use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
-    CipherSuite, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    CipherSuite, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, NamedGroup, ServerConfig,
     SignatureScheme, SupportedCipherSuite,
 };
 use security::Description;
@@ -34,12 +34,21 @@ pub(super) struct Configs {
     pub certificates: Arc<Certificates>,
     pub client: Arc<ClientConfig>,
     /// For nodes, and for anyone.
-    servers: Option<[Arc<ServerConfig>; 2]>,
+    servers: Option<[Servers; 2]>,
+}
+
+/// `rustls` exchanges keys by P-384 whenever both sides can, even if the caller has to begin again for that. It costs ten
+/// times what the other curves do. So only a caller that prefers it gets it. See `journal/returning-clients.md`.
+struct Servers {
+    with_p384: Arc<ServerConfig>,
+    without_p384: Arc<ServerConfig>,
 }
 
 impl Configs {
     pub fn new(certificates: Certificates) -> Result<Self, Error> {
-        let provider = Arc::new(preferring_unlimited_ciphers());
+        let mut provider = preferring_unlimited_ciphers();
+        provider.kx_groups.sort_by_key(|group| group.name() == NamedGroup::secp384r1);
+        let provider = Arc::new(provider);
         // This is for the etcd client. It fails only if one is installed already, which serves as well.
         provider.as_ref().clone().install_default().ok();
         let client =
@@ -51,7 +60,7 @@ impl Configs {
         };
         let mut client = client.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(node.key.clone())));
         client.alpn_protocols = vec![NODE_PROTOCOL.into(), HTTP_PROTOCOL.into()];
-        let server = |callers| {
+        let server = |callers, provider: &Arc<CryptoProvider>| {
             let name = certificates.name_of_nodes().map(String::from);
             let verifier = NodeVerifier { authorities: certificates.verifier()?, name, callers };
             let public = certificates.server.as_ref().filter(|_| callers == Callers::Anyone).unwrap_or(node);
@@ -63,16 +72,27 @@ impl Configs {
                     to_others: public.key.clone(),
                 }));
             config.ignore_client_order = true;
+            // Callers come in crowds only when another node has failed, whose tickets would be of no use here.
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
             Ok::<_, Error>(Arc::new(config))
         };
-        let servers = Some([server(Callers::Nodes)?, server(Callers::Anyone)?]);
+        let mut cheap = provider.clone();
+        Arc::make_mut(&mut cheap).kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+        let both = |callers| {
+            Ok::<_, Error>(Servers { with_p384: server(callers, &provider)?, without_p384: server(callers, &cheap)? })
+        };
+        let servers = Some([both(Callers::Nodes)?, both(Callers::Anyone)?]);
         Ok(Self { certificates: Arc::new(certificates), client: Arc::new(client), servers })
     }
 
-    pub fn server(&self, callers: Callers) -> Option<Arc<ServerConfig>> {
-        self.servers
-            .as_ref()
-            .map(|[nodes, anyone]| if callers == Callers::Nodes { nodes } else { anyone }.clone())
+    pub fn server(&self, callers: Callers, hello: &ClientHello) -> Option<Arc<ServerConfig>> {
+        use NamedGroup::{X25519, secp256r1, secp384r1};
+        let [nodes, anyone] = self.servers.as_ref()?;
+        let servers = if callers == Callers::Nodes { nodes } else { anyone };
+        let mut offered = hello.named_groups().unwrap_or_default().iter();
+        let preferred = offered.find(|group| [X25519, secp256r1, secp384r1].contains(group));
+        Some(if preferred == Some(&secp384r1) { &servers.with_p384 } else { &servers.without_p384 }.clone())
     }
 }
 

@@ -20,6 +20,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 use rustls::pki_types::ServerName;
+use rustls::server::ClientHello;
 use rustls::{ClientConfig, ServerConfig};
 use security::{TokenKeys, Validity};
 
@@ -202,8 +203,8 @@ impl Credentials {
         }
     }
 
-    pub(crate) fn server(&self, callers: Callers) -> io::Result<Arc<ServerConfig>> {
-        self.configs().server(callers).ok_or_else(|| io::Error::other("a server needs a node's certificate"))
+    pub(crate) fn server(&self, callers: Callers, hello: &ClientHello) -> io::Result<Arc<ServerConfig>> {
+        self.configs().server(callers, hello).ok_or_else(|| io::Error::other("a server needs a node's certificate"))
     }
 
     /// How to call `host:port`, and the name that its certificate must have.
