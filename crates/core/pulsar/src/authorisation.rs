@@ -55,7 +55,12 @@ impl Authorisation {
     }
 
     /// Judges a connection's first command.
-    pub fn begin(first: &Command, examined: Option<Examined>, keys: &TokenKeys, now: WallTime) -> Result<Self, TokenError> {
+    pub fn begin(
+        first: &Command,
+        examined: Option<Examined>,
+        keys: &TokenKeys,
+        now: WallTime,
+    ) -> Result<Self, TokenError> {
         let Command::Connect(connect) = first else { return Err(TokenError::Missing) };
         let pass = keys.verify_again(token_of(first), examined, now)?;
         let can_renew = connect.feature_flags.as_ref().is_some_and(|flags| flags.auth_refresh);

@@ -146,7 +146,9 @@ impl DoorLoop {
             bytes.extend(rest);
         }
         match way {
-            Ok(Way::HandOver(lane)) => self.network.hand_over(id, bytes, token, &self.lanes[usize::from(lane)]),
+            Ok(Way::HandOver(lane)) => {
+                self.network.hand_over(id, bytes, token, &self.lanes[usize::from(lane)])
+            }
             Ok(Way::Relay(lane, charge)) => {
                 self.network.trust(id);
                 let (onward, relay) = (self.network.connect(&lane, ()), Arc::new((lane, charge)));

@@ -74,7 +74,9 @@ impl Greeter {
         let mut greeting = None;
         self.network.read(id, |_, bytes| {
             // What is no command of Pulsar's is for the lane to make sense of.
-            let Some(first) = pulsar_wire::decode_request(bytes, DEFAULT_MAX_FRAME).transpose() else { return 0 };
+            let Some(first) = pulsar_wire::decode_request(bytes, DEFAULT_MAX_FRAME).transpose() else {
+                return 0;
+            };
             greeting = Some((first.ok(), bytes.to_vec()));
             bytes.len()
         });

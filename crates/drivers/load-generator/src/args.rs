@@ -99,6 +99,9 @@ pub struct Workload {
     /// Topics are named PREFIX-N, and must be new [default: bench-RANDOM]
     #[arg(long, value_name = "PREFIX", help_heading = "Traffic")]
     pub topic_prefix: Option<String>,
+    /// Have every producer and consumer bring a schema. The payloads stay random
+    #[arg(long, help_heading = "Traffic")]
+    pub schema: bool,
 
     /// A subscription on every topic. TYPE is exclusive, failover, shared or key-shared. The options are
     /// receipts, consumers=N, start=SECOND (catch up from then), pause=FROM..UNTIL (stop reading) and
@@ -110,6 +113,9 @@ pub struct Workload {
         help_heading = "Subscriptions"
     )]
     pub subscriptions: Vec<Subscription>,
+    /// Subscribe to the feed PREFIX-*, which must have been created, and not to each topic
+    #[arg(long, requires = "topic_prefix", help_heading = "Subscriptions")]
+    pub feed: bool,
     /// Only publish
     #[arg(long, conflicts_with = "subscriptions", help_heading = "Subscriptions")]
     pub no_subscriptions: bool,
@@ -136,6 +142,9 @@ pub struct Workload {
     /// Sockets that the producers share; each thread opens at least one to each broker
     #[arg(long, default_value_t = 192, help_heading = "Clients")]
     pub producer_sockets: usize,
+    /// Give each producer a socket of its own instead, as vehicles have
+    #[arg(long, help_heading = "Clients")]
+    pub socket_each: bool,
     /// Sockets for all the consumers; each subscription has its own [default: a third of the producers']
     #[arg(long, help_heading = "Clients")]
     pub consumer_sockets: Option<usize>,
@@ -158,7 +167,8 @@ pub struct Workload {
     /// Run only the INDEX-th of COUNT equal parts of the workload, from 0
     #[arg(long, default_value = "0/1", value_name = "INDEX/COUNT", value_parser = slice, help_heading = "Processes")]
     pub slice: (usize, usize),
-    /// Choose topic names that, at the start, only this many of the service URL's machines serve for each slice
+    /// Choose topic names that, at the start, only this many of the service URL's machines serve for each slice.
+    /// With --feed, give each slice the partitions of as few machines as possible; no shard may move while the slices start
     #[arg(long, value_name = "MACHINES", help_heading = "Processes")]
     pub neighbours: Option<NonZeroUsize>,
     /// Start the run at this time, so that several processes run in step

@@ -11,6 +11,7 @@
 
 mod args;
 mod check;
+mod feed;
 mod measure;
 mod payload;
 mod plan;

@@ -6,9 +6,11 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::thread::available_parallelism;
 
 use anyhow::{Result, ensure};
+use ledger::ShardId;
 use records::TopicName;
 
 use crate::args::Workload;
+use crate::feed::{Feed, Partition};
 use crate::schedule::Step;
 use crate::subscription::Subscription;
 
@@ -29,6 +31,8 @@ pub struct Plan {
 #[derive(Default)]
 pub struct Part {
     pub topics: Vec<Topic>,
+    /// If a feed is read, the partitions that have just these topics.
+    pub partitions: Vec<Partition>,
 }
 
 pub struct Topic {
@@ -38,6 +42,8 @@ pub struct Topic {
     /// Of the whole workload's messages.
     pub share: f64,
     pub producers: u32,
+    /// Which of the feed's partitions has it, if a feed is read.
+    pub partition: u32,
 }
 
 impl Part {
@@ -45,31 +51,55 @@ impl Part {
         self.topics.iter().map(|topic| topic.share).sum()
     }
 
-    /// Each topic, busiest first, goes to the part with the least traffic so far.
+    /// A feed's partition stays together with its topics.
     fn split(self, count: usize) -> Vec<Self> {
-        let mut parts: Vec<Self> = (0..count).map(|_| Self::default()).collect();
-        // The bits of a positive float are ordered as the float is.
-        let mut loads: BinaryHeap<_> = (0..count).map(|index| Reverse((0, index))).collect();
-        for topic in self.topics {
-            let Reverse((load, index)) = loads.pop().expect("there is at least one part");
-            loads.push(Reverse(((f64::from_bits(load) + topic.share).to_bits(), index)));
-            parts[index].topics.push(topic);
+        if self.partitions.is_empty() {
+            let hands = deal(self.topics, count, |topic| topic.share).into_iter();
+            return hands.map(|topics| Self { topics, partitions: Vec::new() }).collect();
         }
-        parts
+        let mut topics = self.topics;
+        let hands = deal(self.partitions, count, |partition| partition.share).into_iter();
+        hands.map(|partitions| Self::of_partitions(partitions, &mut topics)).collect()
+    }
+
+    /// Takes the partitions' own from among these `topics`.
+    fn of_partitions(partitions: Vec<Partition>, topics: &mut Vec<Topic>) -> Self {
+        let own: BTreeSet<_> = partitions.iter().map(|partition| partition.index).collect();
+        Self { topics: topics.extract_if(.., |topic| own.contains(&topic.partition)).collect(), partitions }
     }
 }
 
+/// Each item, busiest first, goes to the hand with the least traffic so far.
+fn deal<T>(mut items: Vec<T>, count: usize, share: impl Fn(&T) -> f64) -> Vec<Vec<T>> {
+    items.sort_by(|first, second| share(second).total_cmp(&share(first)));
+    let mut hands: Vec<_> = (0..count).map(|_| Vec::new()).collect();
+    // The bits of a positive float are ordered as the float is.
+    let mut loads: BinaryHeap<_> = (0..count).map(|index| Reverse((0, index))).collect();
+    for item in items {
+        let Reverse((load, index)) = loads.pop().expect("there is at least one hand");
+        loads.push(Reverse(((f64::from_bits(load) + share(&item)).to_bits(), index)));
+        hands[index].push(item);
+    }
+    hands
+}
+
 impl Plan {
-    pub fn new(workload: &Workload) -> Result<Self> {
+    pub fn new(workload: &Workload, feed: Option<&Feed>) -> Result<Self> {
         let (slice, slices) = workload.slice;
         ensure!(slices <= workload.topics.get(), "there must be a topic for each slice; raise --topics");
-        let own = topics(workload)?.split(slices).swap_remove(slice);
+        let own = match feed {
+            Some(feed) => slice_of_feed(feed, topics(workload)?.topics, workload.slice)?,
+            None => topics(workload)?.split(slices).swap_remove(slice),
+        };
+        ensure!(!own.topics.is_empty(), "this slice's partitions have no topic; use fewer slices");
         let steps = Step::of(workload)?;
         let peak_rate = steps.iter().map(|step| step.rate).max().unwrap_or(0) as f64 * own.share();
         let enough = ((peak_rate / RATE_PER_THREAD).ceil() as usize).clamp(1, available_parallelism()?.get());
         let threads = workload.threads.map_or(enough, |threads| threads.get()).min(own.topics.len());
         let subscriptions = subscriptions(workload)?;
-        Ok(Self { parts: own.split(threads), steps, subscriptions, threads_in_all: threads * slices })
+        let mut parts = own.split(threads);
+        parts.retain(|part| !part.topics.is_empty());
+        Ok(Self { threads_in_all: parts.len() * slices, parts, steps, subscriptions })
     }
 }
 
@@ -89,9 +119,33 @@ fn topics(workload: &Workload) -> Result<Part> {
         let share = weight(rank) / total;
         let producers = 1 + spare_up_to(share_before + share) - spare_up_to(share_before);
         share_before += share;
-        Ok(Topic { number: rank as u32, name: format!("{prefix}-{rank}").parse()?, share, producers })
+        Ok(Topic {
+            number: rank as u32,
+            name: format!("{prefix}-{rank}").parse()?,
+            share,
+            producers,
+            partition: 0,
+        })
     });
-    Ok(Part { topics: topics.collect::<Result<_>>()? })
+    Ok(Part { topics: topics.collect::<Result<_>>()?, partitions: Vec::new() })
+}
+
+/// One process's partitions, with those of the workload's `topics` that they have.
+fn slice_of_feed(feed: &Feed, mut topics: Vec<Topic>, (slice, slices): (usize, usize)) -> Result<Part> {
+    let mut shares = vec![0.0; feed.partitions as usize];
+    for topic in &mut topics {
+        topic.partition = ShardId::of_topic(topic.name.as_str(), feed.partitions).0;
+        shares[topic.partition as usize] += topic.share;
+    }
+    let own = match &feed.by_machine {
+        Some(order) => order[order.len() * slice / slices..order.len() * (slice + 1) / slices].to_vec(),
+        None => {
+            deal((0..feed.partitions).collect(), slices, |&index| shares[index as usize]).swap_remove(slice)
+        }
+    };
+    let describe =
+        |index| Ok(Partition { index, name: feed.name.partition(index)?, share: shares[index as usize] });
+    Ok(Part::of_partitions(own.into_iter().map(describe).collect::<Result<_>>()?, &mut topics))
 }
 
 fn subscriptions(workload: &Workload) -> Result<Vec<Subscription>> {
@@ -130,7 +184,7 @@ pub mod tests {
         let (mut numbers, mut producers) = (Vec::new(), 0);
         for slice in 0..3 {
             let arguments = format!("--topics 5000 --producers 12345 --threads 2 --slice {slice}/3");
-            for part in Plan::new(&workload(&arguments)).unwrap().parts {
+            for part in Plan::new(&workload(&arguments), None).unwrap().parts {
                 assert!((part.share() - 1.0 / 6.0).abs() < 0.001);
                 numbers.extend(part.topics.iter().map(|topic| topic.number));
                 producers += part.topics.iter().map(|topic| topic.producers).sum::<u32>();
@@ -139,6 +193,27 @@ pub mod tests {
         numbers.sort_unstable();
         assert_eq!(numbers, Vec::from_iter(0..5000));
         assert_eq!(producers, 12345);
+    }
+
+    #[test]
+    fn each_of_a_feeds_partitions_is_read_by_the_thread_that_has_its_topics() {
+        for by_machine in [None, Some((0..64).rev().collect())] {
+            let feed = Feed { name: "t-*".parse().unwrap(), partitions: 64, by_machine };
+            let (mut partitions, mut topics) = (Vec::new(), 0);
+            for slice in 0..3 {
+                let arguments =
+                    format!("--topics 5000 --feed --topic-prefix t --threads 2 --slice {slice}/3");
+                for part in Plan::new(&workload(&arguments), Some(&feed)).unwrap().parts {
+                    let own = Vec::from_iter(part.partitions.iter().map(|partition| partition.index));
+                    let shard_of = |topic: &Topic| ShardId::of_topic(topic.name.as_str(), 64).0;
+                    assert!(part.topics.iter().all(|topic| own.contains(&shard_of(topic))));
+                    partitions.extend(own);
+                    topics += part.topics.len();
+                }
+            }
+            partitions.sort_unstable();
+            assert_eq!((partitions, topics), (Vec::from_iter(0..64), 5000));
+        }
     }
 
     #[test]

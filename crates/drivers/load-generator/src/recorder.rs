@@ -90,6 +90,21 @@ impl<'a> Recorder<'a> {
         self.note_stall(topic, previous.max(due), now, |report| &mut report.delivery_stall);
     }
 
+    /// A producer or a consumer has been without a broker `since` then. Those of the read-back do not count.
+    pub fn returned(&mut self, topic: &TopicName, is_busy: bool, since: Nanos, now: Nanos) {
+        if self
+            .report
+            .steps
+            .last()
+            .is_some_and(|last| since < self.start.saturating_add(last.step.until * SECOND))
+        {
+            self.note_stall(topic, since, now, |report| &mut report.slowest_return);
+            if is_busy {
+                self.note_stall(topic, since, now, |report| &mut report.slowest_busy_return);
+            }
+        }
+    }
+
     pub fn ack_confirmed(&mut self, sent: Nanos, now: Nanos) {
         self.record(sent, now, |tally| &mut tally.ack);
     }

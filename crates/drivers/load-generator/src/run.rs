@@ -8,6 +8,7 @@ use pulsar_client::clock::{Clock, MILLISECOND, Nanos, SECOND};
 use pulsar_client::neighbours;
 
 use crate::args::{Args, Merge};
+use crate::feed::Feed;
 use crate::measure::{Second, Servers};
 use crate::plan::Plan;
 use crate::report::{Report, progress};
@@ -32,8 +33,10 @@ fn merge(reports: impl Iterator<Item = Result<Report>>) -> Result<Report> {
 }
 
 fn measure(args: &Args) -> Result<Report> {
-    let (manifest, mut plan) = (args.target.resolve()?, Plan::new(&args.workload)?);
-    if let Some(count) = args.workload.neighbours {
+    let manifest = args.target.resolve()?;
+    let feed = Feed::find(&args.workload, &manifest.service_url)?;
+    let mut plan = Plan::new(&args.workload, feed.as_ref())?;
+    if let Some(count) = args.workload.neighbours.filter(|_| feed.is_none()) {
         let topics = plan.parts.iter_mut().flat_map(|part| &mut part.topics);
         let mut names: Vec<_> = topics.map(|topic| &mut topic.name).collect();
         neighbours::move_near(&mut names, &manifest.service_url, args.workload.slice, count.get())?;

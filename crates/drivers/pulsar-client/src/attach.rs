@@ -84,6 +84,9 @@ impl Client {
         match command {
             Command::LookupResponse(response) => self.on_lookup(&response, notices),
             Command::ProducerSuccess(success) => {
+                if let Some(handle) = self.asker(success.request_id) {
+                    self.attachments[handle].schema_version = success.schema_version[..].into();
+                }
                 self.on_attached(success.request_id, success.last_sequence_id.try_into().ok(), notices);
             }
             Command::Success(success) => self.on_attached(success.request_id, None, notices),

@@ -20,6 +20,8 @@ pub struct Attachment {
     pub failures: u32,
     /// The broker that the last one named in closing it, to be tried once.
     pub hint: Option<Route>,
+    /// What a producer was last told to put in its messages.
+    pub schema_version: Box<[u8]>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -32,7 +34,15 @@ pub enum Stage {
 
 impl Attachment {
     pub fn new(pool: Pool, request: Request) -> Self {
-        Self { request, pool, stage: Stage::Waiting, requests: 0, failures: 0, hint: None }
+        Self {
+            request,
+            pool,
+            stage: Stage::Waiting,
+            requests: 0,
+            failures: 0,
+            hint: None,
+            schema_version: Box::default(),
+        }
     }
 
     pub fn attached_link(&self) -> Option<ConnectionId> {

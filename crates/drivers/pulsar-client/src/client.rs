@@ -11,7 +11,7 @@ use pulsar_wire::{Command, Frame, MessageId};
 use crate::attachment::{Attachment, Request};
 use crate::clock::{Clock, MILLISECOND, Nanos};
 use crate::hosts::Hosts;
-use crate::links::{Arrival, Handle, Links, Pool};
+use crate::links::{Arrival, Handle, Links, Pool, UNSHARED};
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Settings {
@@ -83,6 +83,11 @@ impl Client {
         self.links.add_pool(sockets)
     }
 
+    /// A pool in which nobody shares a socket.
+    pub fn add_unshared_pool(&mut self) -> Pool {
+        self.links.add_pool(UNSHARED)
+    }
+
     pub fn add(&mut self, pool: Pool, request: Request) -> Handle {
         let handle = self.attachments.len();
         self.attachments.push(Attachment::new(pool, request));
@@ -132,6 +137,11 @@ impl Client {
 
     pub fn is_attached(&self, handle: Handle) -> bool {
         self.attachments[handle].attached_link().is_some()
+    }
+
+    /// The version of its schema, which a producer puts in each message.
+    pub fn schema_version(&self, handle: Handle) -> &[u8] {
+        &self.attachments[handle].schema_version
     }
 
     pub fn unattached(&self) -> usize {

@@ -13,6 +13,7 @@ mod hosts;
 mod id;
 mod links;
 pub mod neighbours;
+mod questions;
 mod sharing;
 pub mod target;
 
@@ -20,4 +21,5 @@ pub use attachment::Request;
 pub use client::{Client, Notice, Settings};
 pub use id::Id;
 pub use links::{Handle, Pool};
+pub use questions::Questions;
 pub use sharing::Sharing;

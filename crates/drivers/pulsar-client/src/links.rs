@@ -16,6 +16,9 @@ use crate::clock::{Clock, Nanos};
 /// The first byte of what a TLS server answers to anything else.
 const TLS_ALERT: u8 = 21;
 
+/// The budget of a pool that has a socket for each user.
+pub const UNSHARED: usize = usize::MAX;
+
 /// Names a producer or a consumer, here and on the wire. They count from 0 in the order of [`Client::add`](crate::Client::add).
 pub type Handle = usize;
 
@@ -148,7 +151,9 @@ impl Links {
         self.send(id, &connect.into(), None);
         let sockets = &mut self.pools[pool.0];
         sockets.open += 1;
-        sockets.by_route.entry(route.clone()).or_default().push_back(id);
+        if sockets.budget != UNSHARED {
+            sockets.by_route.entry(route.clone()).or_default().push_back(id);
+        }
         let (users, held) = (FxHashSet::default(), Some(Vec::new()));
         self.links.insert(id, Link { route, users, pool, held, silent: true });
         self.pings.push_back((self.clock.now() + self.keep_alive, id));
@@ -266,14 +271,15 @@ impl Links {
         self.network.close(id);
         let sockets = &mut self.pools[link.pool.0];
         sockets.open -= 1;
-        sockets.by_route.get_mut(&link.route)?.retain(|&other| other != id);
+        if let Some(shared) = sockets.by_route.get_mut(&link.route) {
+            shared.retain(|&other| other != id);
+        }
         Some(link)
     }
 
     pub fn set_paused(&mut self, pool: Pool, paused: bool) {
-        let sockets = &mut self.pools[pool.0];
-        sockets.paused = paused;
-        for &id in sockets.by_route.values().flatten() {
+        self.pools[pool.0].paused = paused;
+        for (&id, _) in self.links.iter().filter(|(_, link)| link.pool == pool) {
             if paused { self.network.pause(id) } else { self.network.resume(id) }
         }
     }

@@ -33,7 +33,14 @@ pub struct Socket {
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream, tls: Option<Box<Tls>>) -> Self {
-        Self { stream: Stream::new(stream), tls, hello: None, place: None, unread: Vec::new(), examined: None }
+        Self {
+            stream: Stream::new(stream),
+            tls,
+            hello: None,
+            place: None,
+            unread: Vec::new(),
+            examined: None,
+        }
     }
 
     #[inline]

@@ -22,7 +22,8 @@ pub struct Handover {
 impl<T> Network<T> {
     /// Lets another thread cause [`Event::Incoming`](crate::Event::Incoming) here, in place of any earlier one.
     pub fn handover(&mut self) -> Handover {
-        let (sockets, handed_over) = mpsc::sync_channel(Descriptors::of_process().waiting_callers.min(QUEUE_MAX));
+        let (sockets, handed_over) =
+            mpsc::sync_channel(Descriptors::of_process().waiting_callers.min(QUEUE_MAX));
         self.handed_over = Some(handed_over);
         Handover { sockets, waker: self.waker() }
     }
@@ -39,7 +40,8 @@ impl<T> Network<T> {
     }
 
     pub(crate) fn take_handed_over(&mut self) {
-        let (sockets, before) = (self.handed_over.iter().flat_map(mpsc::Receiver::try_iter), self.events.len());
+        let (sockets, before) =
+            (self.handed_over.iter().flat_map(mpsc::Receiver::try_iter), self.events.len());
         self.events.extend(sockets.take(ADOPTIONS_PER_TURN).map(Event::Incoming));
         if self.events.len() - before == ADOPTIONS_PER_TURN {
             self.waker().wake().expect("a waker stays usable");

@@ -314,9 +314,8 @@ impl<T> Network<T> {
             return Some(Duration::ZERO);
         }
         let accept_due = self.listeners.iter().filter_map(|listener| listener.due);
-        let due = accept_due
-            .chain(self.strangers.deadline())
-            .chain(self.gathering.front().map(|&(due, _)| due));
+        let due =
+            accept_due.chain(self.strangers.deadline()).chain(self.gathering.front().map(|&(due, _)| due));
         due.map(|due| due.saturating_duration_since(Instant::now())).chain(timeout).min()
     }
 

@@ -7,9 +7,9 @@ use std::mem;
 
 use rustls::{ClientConnection, Connection};
 
-use crate::{credentials, logins};
 use crate::read_ahead::ReadAhead;
 use crate::stream::Stream;
+use crate::{credentials, logins};
 
 /// What a connection may take from its socket at one go, without yielding any data. Records need not carry data, so
 /// without a bound a peer could keep a thread to itself for as long as it liked. It is more than the largest record.

@@ -29,6 +29,12 @@ pub struct Report {
     pub gave_up: Option<String>,
     pub publish_stall: Stall,
     pub delivery_stall: Stall,
+    /// The longest that any producer or consumer was without a broker.
+    #[serde(default)]
+    pub slowest_return: Stall,
+    /// The same, among those of a feed and of the busiest topic in 500.
+    #[serde(default)]
+    pub slowest_busy_return: Stall,
     /// By subscription.
     pub catch_ups: BTreeMap<String, CatchUp>,
     /// The timed ones.
@@ -87,6 +93,8 @@ impl Report {
         self.gave_up = self.gave_up.or(other.gave_up);
         self.publish_stall.merge(other.publish_stall);
         self.delivery_stall.merge(other.delivery_stall);
+        self.slowest_return.merge(other.slowest_return);
+        self.slowest_busy_return.merge(other.slowest_busy_return);
         for (name, catch_up) in other.catch_ups {
             self.catch_ups.entry(name).or_default().merge(&catch_up);
         }

@@ -111,6 +111,12 @@ impl Summary<'_> {
                 out,
                 "Recovery     {detachments} detachments; {resent} messages resent, {redelivered} redelivered"
             )?;
+            let (busy, all) = (report.slowest_busy_return.seconds, report.slowest_return.seconds);
+            writeln!(
+                out,
+                "{:13}clients of busy topics and feeds were back in {busy:.3} s, and all in {all:.3} s",
+                ""
+            )?;
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Consumers. Like the Java client's, they top up their permits at half, and ack each entry in groups.
 
-use message::{BatchEntries, Body};
+use message::{BatchEntries, Body, Metadata};
 use pulsar_client::clock::{MILLISECOND, Nanos};
 use pulsar_client::{Handle, Request};
 use pulsar_wire::{
@@ -9,7 +9,7 @@ use pulsar_wire::{
 use smallvec::SmallVec;
 
 use super::Worker;
-use super::state::{Consumer, Group, SentAck};
+use super::state::{Consumer, Group, SentAck, schema};
 use crate::check::{Entry, Id, Kind};
 use crate::payload::{Payloads, Stamp};
 use crate::subscription::Subscription;
@@ -39,10 +39,12 @@ impl Worker<'_> {
         };
         let reading = spec.absence.is_none_or(|absence| absence.from.is_some());
         self.groups.push(Group { pool, reading, hanging: false, ack_requests: 0 });
-        for (topic, state) in self.topics.iter().enumerate() {
+        let schema = schema(workload);
+        for topic in self.consumed.clone() {
             for number in 0..spec.consumers {
                 let request = Subscribe {
-                    topic: state.check.name().to_string(),
+                    topic: self.topics[topic].check.name().to_string(),
+                    schema: schema.clone(),
                     subscription: spec.name.clone(),
                     sub_type: SubType::from(spec.sharing).into(),
                     consumer_name: format!("consumer-{number}"),
@@ -110,13 +112,13 @@ impl Worker<'_> {
             self.violation(Kind::Protocol, format_args!("{message:?} has no consumer or no id"));
             return;
         };
-        let topic = &self.topics[self.consumers[index].topic];
-        let count = match inspect(&mut self.payloads, topic.number, body) {
+        let count = match self.inspect(self.consumers[index].topic, body) {
             Some(sound) => {
                 self.take_delivery(index, id, &sound);
                 sound.entry.count
             }
             None => {
+                let topic = &self.topics[self.consumers[index].topic];
                 let example =
                     format_args!("{}: {id} is nothing that was published there", topic.check.name());
                 self.recorder.report.violations.add(Kind::Damaged, 1, example);
@@ -126,6 +128,20 @@ impl Worker<'_> {
         self.consumers[index].owed += count;
         self.grant(index);
         self.hold_ack(index, id);
+    }
+
+    /// `None` unless this was published to the topic, or to a source of the partition, that it has come from.
+    fn inspect(&mut self, topic: usize, body: &Body) -> Option<Sound> {
+        let metadata = body.metadata().ok()?;
+        let origin = match self.shared.workload.feed {
+            true => self.source_of(topic, metadata.producer_name)?,
+            false => &self.topics[topic],
+        };
+        let (number, first_producer) =
+            (origin.number, origin.in_feed.map_or(0, |place| place.first_producer));
+        let mut sound = verify(&mut self.payloads, number, &metadata, body.payload().ok()?)?;
+        sound.entry.producer += first_producer;
+        Some(sound)
     }
 
     fn take_delivery(&mut self, index: usize, id: Id, sound: &Sound) {
@@ -220,8 +236,7 @@ impl Worker<'_> {
     }
 }
 
-fn inspect(payloads: &mut Payloads, topic: u32, body: &Body) -> Option<Sound> {
-    let (metadata, payload) = (body.metadata().ok()?, body.payload().ok()?);
+fn verify(payloads: &mut Payloads, topic: u32, metadata: &Metadata, payload: &[u8]) -> Option<Sound> {
     let mut stamps = SmallVec::<[Stamp; 1]>::new();
     let mut payload_bytes = 0;
     let mut verify = |message: &[u8]| {

@@ -1,20 +1,23 @@
 //! One thread: an event loop that publishes, consumes and checks its own topics.
 
 mod consume;
+mod partitions;
 mod phases;
 mod publish;
 mod shared;
 mod state;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, bail, ensure};
 use pulsar_client::clock::{MILLISECOND, Nanos};
 use pulsar_client::{Client, Handle, Notice};
 use pulsar_wire::{Command, Frame};
+use rustc_hash::FxHashMap;
 pub use shared::Shared;
-use state::{Consumer, Group, Producer, key_period};
+use state::{Consumer, Group, Place, Producer, key_period};
 
 use crate::check::{Kind, TopicCheck};
 use crate::payload::Payloads;
@@ -30,12 +33,24 @@ const TICK: Nanos = 5 * MILLISECOND;
 /// The nap is counted in every latency.
 const BEAT: Nanos = 250_000;
 
+/// One topic in so many counts as busy.
+const TOPICS_PER_BUSY_TOPIC: usize = 500;
+
 struct Topic {
     number: u32,
     check: TopicCheck,
     last_receipt: Nanos,
     /// By subscription.
     last_delivery: Vec<Nanos>,
+    in_feed: Option<Place>,
+    /// Whether it is a feed's partition, or among the workload's busiest topics.
+    is_busy: bool,
+}
+
+impl Topic {
+    fn new(number: u32, check: TopicCheck, subscriptions: usize, is_busy: bool) -> Self {
+        Self { number, check, last_receipt: 0, last_delivery: vec![0; subscriptions], in_feed: None, is_busy }
+    }
 }
 
 pub struct Worker<'a> {
@@ -52,6 +67,12 @@ pub struct Worker<'a> {
     /// When the cluster last did something that brought the end nearer.
     last_progress: Nanos,
     topics: Vec<Topic>,
+    /// Those that have consumers.
+    consumed: Range<usize>,
+    /// Where each of a feed's sources is among them, by its number.
+    sources: FxHashMap<u32, usize>,
+    /// Since when each producer or consumer that has lost its broker has been without one.
+    detached_at: FxHashMap<Handle, Nanos>,
     /// Their handles come first, and the consumers' follow.
     producers: Vec<Producer>,
     consumers: Vec<Consumer>,
@@ -71,17 +92,16 @@ pub struct Worker<'a> {
 impl<'a> Worker<'a> {
     pub fn new(shared: &'a Shared<'a>, part: &Part) -> Result<Self> {
         let (workload, plan) = (shared.workload, shared.plan);
-        let subscriptions = plan.subscriptions.len();
-        let topics = part.topics.iter().map(|topic| Topic {
-            number: topic.number,
-            check: TopicCheck::new(
+        let subscriptions = if workload.feed { 0 } else { plan.subscriptions.len() };
+        let busy_topics = workload.topics.get().div_ceil(TOPICS_PER_BUSY_TOPIC);
+        let topics = part.topics.iter().map(|topic| {
+            let check = TopicCheck::new(
                 topic.name.clone(),
                 topic.producers as usize,
                 subscriptions,
                 key_period(workload),
-            ),
-            last_receipt: 0,
-            last_delivery: vec![0; subscriptions],
+            );
+            Topic::new(topic.number, check, subscriptions, (topic.number as usize) < busy_topics)
         });
         let shares = part.topics.iter().map(|topic| (topic.share, topic.producers));
         let seed = workload.seed << 32 | u64::from(part.topics[0].number);
@@ -96,6 +116,9 @@ impl<'a> Worker<'a> {
             now: 0,
             last_progress: 0,
             topics: topics.collect(),
+            consumed: 0..part.topics.len(),
+            sources: FxHashMap::default(),
+            detached_at: FxHashMap::default(),
             producers: Vec::new(),
             consumers: Vec::new(),
             groups: Vec::new(),
@@ -105,6 +128,9 @@ impl<'a> Worker<'a> {
             taken: Vec::new(),
             notices: Vec::new(),
         };
+        if workload.feed {
+            worker.add_partitions(part);
+        }
         worker.add_producers(part);
         for _ in plan.subscriptions.iter().filter(|subscription| subscription.durable) {
             worker.add_next_subscription();
@@ -151,6 +177,9 @@ impl<'a> Worker<'a> {
                     self.shared.attached.fetch_add(1, Relaxed);
                     self.last_progress = self.now;
                 }
+                if let Some(since) = self.detached_at.remove(&handle) {
+                    self.note_return(handle, since);
+                }
                 if handle < self.producers.len() {
                     self.on_producer_attached(handle, last_sequence_id)?;
                 } else {
@@ -162,12 +191,21 @@ impl<'a> Worker<'a> {
                     self.shared.attached.fetch_sub(1, Relaxed);
                 }
                 self.recorder.report.counts.detachments += 1;
+                self.detached_at.insert(handle, self.now);
                 self.on_detached(handle);
             }
             Notice::Fatal(why) if self.start.is_none() => bail!(why),
             Notice::Fatal(why) => self.violation(Kind::Protocol, format_args!("{why}")),
         }
         Ok(())
+    }
+
+    fn note_return(&mut self, handle: Handle, since: Nanos) {
+        let topic = &self.topics[match self.producers.get(handle) {
+            Some(producer) => producer.topic,
+            None => self.consumers[handle - self.producers.len()].topic,
+        }];
+        self.recorder.returned(topic.check.name(), topic.is_busy, since, self.now);
     }
 
     fn violation(&mut self, kind: Kind, example: std::fmt::Arguments<'_>) {

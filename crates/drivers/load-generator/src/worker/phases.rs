@@ -37,7 +37,7 @@ impl Worker<'_> {
         let report = &mut self.recorder.report;
         report.setup_seconds = seconds(self.now);
         report.counts.threads = 1;
-        report.counts.topics = self.topics.len() as u64;
+        report.counts.topics = self.producers.last().map_or(0, |last| last.topic as u64 + 1);
         report.counts.producers = self.producers.len() as u64;
         report.counts.consumers = self.consumers.len() as u64;
         report.counts.sockets = self.client.sockets() as u64;
@@ -134,7 +134,7 @@ impl Worker<'_> {
 
     fn missing(&self) -> u64 {
         let subscriptions = 0..self.groups.len();
-        self.topics
+        self.topics[self.consumed.clone()]
             .iter()
             .flat_map(|topic| subscriptions.clone().map(|index| topic.check.missing(index)))
             .sum()
@@ -171,7 +171,7 @@ impl Worker<'_> {
                 self.client.trouble()
             ));
         }
-        for topic in &self.topics {
+        for topic in &self.topics[self.consumed.clone()] {
             for subscriber in self.shared.plan.subscriptions[..self.groups.len()].iter().enumerate() {
                 topic.check.finish(subscriber, &mut self.recorder.report.violations);
             }

@@ -11,7 +11,7 @@ use pulsar_wire::{Command, SendMessage, SendReceipt};
 use smallvec::smallvec;
 
 use super::Worker;
-use super::state::{KEYS, Pending, Producer, key_period};
+use super::state::{KEYS, Pending, Producer, key_period, schema};
 use crate::check::{Entry, Id, Kind};
 use crate::payload::Stamp;
 use crate::plan::Part;
@@ -24,13 +24,18 @@ const SENDS_PER_TURN: usize = 2048;
 
 impl Worker<'_> {
     pub(super) fn add_producers(&mut self, part: &Part) {
-        let pool = self.client.add_pool(self.shared.per_thread(self.shared.workload.producer_sockets));
+        let (workload, schema) = (self.shared.workload, schema(self.shared.workload));
+        let pool = match workload.socket_each {
+            true => self.client.add_unshared_pool(),
+            false => self.client.add_pool(self.shared.per_thread(workload.producer_sockets)),
+        };
         for (index, topic) in part.topics.iter().enumerate() {
             for number in 0..topic.producers {
                 let name = format!("producer-{}-{number}", topic.number);
                 let request = pulsar_wire::Producer {
                     topic: topic.name.to_string(),
                     producer_name: Some(name.clone()),
+                    schema: schema.clone(),
                     ..Default::default()
                 };
                 self.client.add(pool, Request::Produce(Box::new(request)));
@@ -135,6 +140,7 @@ impl Worker<'_> {
             batch_size: batched.then_some(count),
             partition_key: Some(&KEYS[key..=key]),
             uncompressed_size: payload.len() as u32,
+            schema_version: if workload.schema { self.client.schema_version(handle) } else { &[] },
             ..Metadata::default()
         };
         let send = SendMessage {
@@ -144,7 +150,8 @@ impl Worker<'_> {
             num_messages: batched.then_some(count as i32),
             ..SendMessage::default()
         };
-        self.client.send(handle, &Command::Send(send), Some(&Body::compose(&metadata, payload)));
+        let body = Body::compose(&metadata, payload);
+        self.client.send(handle, &Command::Send(send), Some(&body));
         if sequence < producer.written {
             self.recorder.report.counts.resent += u64::from(count);
         }
@@ -199,5 +206,14 @@ impl Worker<'_> {
         self.pending -= dues.len();
         topic.last_receipt = self.now;
         self.last_progress = self.now;
+        if let Some(place) = topic.in_feed {
+            let entry = Entry { producer: place.first_producer + entry.producer, ..entry };
+            self.topics[place.partition].check.receipted(
+                entry,
+                None,
+                None,
+                &mut self.recorder.report.violations,
+            );
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use pulsar_client::Pool;
 use pulsar_client::clock::Nanos;
+use serde_json::json;
 use smallvec::SmallVec;
 
 use crate::args::Workload;
@@ -30,6 +31,15 @@ pub struct Pending {
     pub message_bytes: u32,
     /// The topic's highest known id before it was sent.
     pub floor: Option<Id>,
+}
+
+/// Where a feed has a topic's messages.
+#[derive(Clone, Copy)]
+pub struct Place {
+    /// Among the worker's topics.
+    pub partition: usize,
+    /// The number that the topic's first producer has there.
+    pub first_producer: u32,
 }
 
 /// All the consumers of one subscription, over this thread's topics.
@@ -62,7 +72,21 @@ pub struct SentAck {
 /// Each topic's messages have one of these keys.
 pub const KEYS: &[u8] = b"abcdefghijklmnop";
 
-/// A batch is routed whole, so with batching a producer keeps to one key.
+/// A batch is routed whole, and a feed by the source, so with either a producer keeps to one key.
 pub fn key_period(workload: &Workload) -> u64 {
-    if workload.batch_ms > 0 { 1 } else { KEYS.len() as u64 }
+    if workload.batch_ms > 0 || workload.feed { 1 } else { KEYS.len() as u64 }
+}
+
+/// What producers and consumers bring, if the workload has a schema. It is as large as a vehicle's might be.
+pub fn schema(workload: &Workload) -> Option<pulsar_wire::Schema> {
+    const AVRO: i32 = 4;
+    let fields =
+        Vec::from_iter((0..12).map(|index| json!({"name": format!("field{index}"), "type": "string"})));
+    let data = json!({"type": "record", "name": "Position", "fields": fields}).to_string().into();
+    workload.schema.then(|| pulsar_wire::Schema {
+        name: "position".into(),
+        data,
+        kind: AVRO,
+        properties: Vec::new(),
+    })
 }

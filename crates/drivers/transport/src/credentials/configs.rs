@@ -80,7 +80,10 @@ impl Configs {
         let mut cheap = provider.clone();
         Arc::make_mut(&mut cheap).kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
         let both = |callers| {
-            Ok::<_, Error>(Servers { with_p384: server(callers, &provider)?, without_p384: server(callers, &cheap)? })
+            Ok::<_, Error>(Servers {
+                with_p384: server(callers, &provider)?,
+                without_p384: server(callers, &cheap)?,
+            })
         };
         let servers = Some([both(Callers::Nodes)?, both(Callers::Anyone)?]);
         Ok(Self { certificates: Arc::new(certificates), client: Arc::new(client), servers })

@@ -204,7 +204,9 @@ impl Credentials {
     }
 
     pub(crate) fn server(&self, callers: Callers, hello: &ClientHello) -> io::Result<Arc<ServerConfig>> {
-        self.configs().server(callers, hello).ok_or_else(|| io::Error::other("a server needs a node's certificate"))
+        self.configs()
+            .server(callers, hello)
+            .ok_or_else(|| io::Error::other("a server needs a node's certificate"))
     }
 
     /// How to call `host:port`, and the name that its certificate must have.
