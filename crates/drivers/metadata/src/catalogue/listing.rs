@@ -11,37 +11,14 @@ use records::catalogue::{Answer, Refusal, Selection, TopicChanges, TopicList};
 use records::listing::{Filter, Names, Recent, TopicEvent};
 use records::pattern::Pattern;
 
+pub(super) use super::pages::Pages;
 use super::{CatalogueStore, Failure};
 use crate::key;
-use crate::kv::{Item, Op, Txn};
 
-/// etcd walks the rest of the range for every page, so small pages would cost it far more in all.
-const PAGE_RECORDS: usize = 2048;
 /// How much of the names one step tries a pattern on.
 const STEP_BYTES: usize = 4 << 10;
 /// News for a watcher with more bytes of names than this waits in a queue, as a whole list does.
 const SHORT_NEWS_BYTES: usize = 16 << 10;
-
-/// The records under a prefix, in the order of their keys.
-pub(super) struct Pages {
-    prefix: String,
-    /// Where the next page begins, if there may be one.
-    from: Option<String>,
-}
-
-impl Pages {
-    pub fn under(prefix: String) -> Self {
-        Self { from: Some(prefix.clone()), prefix }
-    }
-
-    pub async fn next(&mut self, store: &impl CatalogueStore) -> Result<Option<Vec<Item>>, Failure> {
-        let Some(from) = self.from.clone() else { return Ok(None) };
-        let page = Op::Page { prefix: self.prefix.clone(), from, limit: PAGE_RECORDS };
-        let items = store.transact(Txn::of([page])).await?.reads.swap_remove(0);
-        self.from = items.get(PAGE_RECORDS - 1).map(|last| format!("{}\0", last.key));
-        Ok(Some(items))
-    }
-}
 
 /// A namespace's topics, each with its number of partitions. Zero is not partitioned.
 pub struct TopicPages(Pages);
