@@ -7,7 +7,7 @@ use ledger::{ShardId, WallTime};
 use crate::api::DropReason;
 use crate::api::census::{Bounds, Census, Figures, Lag, Load, TopicFigures};
 use crate::shard::Shard;
-use crate::shared::{Attached, BusyTopic, HotProducer, Laggard, Party, Shared};
+use crate::shared::{Attached, BusyTopic, HotProducer, Laggard, Party, Shared, TopTen};
 use crate::subscription::Subscription;
 use crate::topic::Topic;
 
@@ -19,29 +19,30 @@ const ROWS_SPARE: usize = 32;
 const NAMES_MAX: usize = 500;
 
 /// One look's census.
+#[derive(Debug)]
 pub struct Count {
     shard: ShardId,
     /// Since the last look.
     elapsed: Duration,
-    now: WallTime,
     bounds: Bounds,
     census: Census,
+    /// The shard's own, which replaces its last in the lane's only when the look is over.
+    top_ten: TopTen,
 }
 
 impl Count {
-    pub fn begin(shard: ShardId, elapsed: Duration, now: WallTime, shared: &mut Shared) -> Self {
-        shared.top_ten.withdraw(shard);
+    pub fn begin(shard: ShardId, elapsed: Duration, shared: &Shared) -> Self {
         let rows = ROWS_SPARE + ROWS_IN_ALL / shared.shards as usize;
         let bounds = Bounds { namespaces: NAMES_MAX, services: NAMES_MAX, topics_and_subscriptions: rows };
-        Self { shard, elapsed, now, bounds, census: Census::default() }
+        Self { shard, elapsed, bounds, census: Census::default(), top_ten: TopTen::default() }
     }
 
     /// Samples a live topic's rates, and counts it.
-    pub fn visit(&mut self, topic: &mut Topic, shared: &mut Shared) {
+    pub fn visit(&mut self, topic: &mut Topic, now: WallTime) {
         let (shard, name) = (self.shard, &topic.name);
         topic.meter.sample(self.elapsed);
         let rates = topic.meter.rates;
-        shared.top_ten.offer_busy(rates, || BusyTopic { shard, topic: name.clone(), rates });
+        self.top_ten.offer_busy(rates, || BusyTopic { shard, topic: name.clone(), rates });
         topic.subscriptions.iter_mut().for_each(|subscription| subscription.delivered.sample(self.elapsed));
 
         let namespace = self.census.namespace(topic.name.namespace());
@@ -56,10 +57,10 @@ impl Count {
         };
         let mut own = Figures { load, ..Figures::default() };
         for subscription in topic.subscriptions.iter() {
-            let lag = lag_of(topic, subscription, self.now);
+            let lag = lag_of(topic, subscription, now);
             own.load.consumers += lag.consumers;
             if lag.behind > 0 {
-                shared.top_ten.offer_laggard(lag.backlog.messages, || Laggard {
+                self.top_ten.offer_laggard(lag.backlog.messages, || Laggard {
                     shard,
                     topic: topic.name.clone(),
                     subscription: subscription.name.clone(),
@@ -93,7 +94,7 @@ impl Count {
             let topic = &mut shard.table[ledger];
             let sampled = topic.producers.names.sample_rate(producer.name, self.elapsed);
             if let Some((name, rate)) = sampled.filter(|(_, rate)| rate.messages > 0.0) {
-                shared.top_ten.offer_hot(rate, || {
+                self.top_ten.offer_hot(rate, || {
                     let client = shared.connections.version(address.client);
                     HotProducer {
                         shard: self.shard,
@@ -105,6 +106,8 @@ impl Count {
                 });
             }
         }
+        shared.top_ten.withdraw(self.shard);
+        shared.top_ten = std::mem::take(&mut shared.top_ten).merged(&self.top_ten);
         self.census.bound(self.bounds);
         shared.censuses.replace(self.shard, self.census);
     }

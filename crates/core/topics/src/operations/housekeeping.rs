@@ -1,4 +1,6 @@
 //! Looking over a shard's topics every few seconds, to let go of old ledgers, producer names and lost readers.
+//!
+//! A *look* visits a slice of the topics at a time, since all of a large shard's would hold up the lane's messages.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -24,6 +26,10 @@ const SMALL_ROLLS_BURST: u32 = 4;
 const HELD_LEDGERS_MAX: usize = 128;
 /// What it costs to review a name, if that has it forgotten.
 const STEPS_PER_NAME: usize = 4;
+/// A slice has one topic for so many of a turn's steps. Loading is urgent, but a look must not be noticed at all.
+const STEPS_PER_TOPIC: usize = 800;
+/// A look's slices are spread over one part in so many of its interval.
+const INTERVAL_PARTS: u32 = 4;
 
 /// Spaces out the rolls that would free next to nothing. Each leaves a record in etcd and a ledger in every busy topic
 /// of the shard, for as long as any of those is retained. One byte every few seconds must not buy that.
@@ -54,9 +60,25 @@ pub struct Housekeeper {
     /// The open generation, and when housekeeping first saw it.
     opened: (GenerationId, Time),
     small_rolls: SmallRolls,
+    look: Option<Box<Look>>,
     /// The topics whose names the last look has yet to finish with, and when it last worked at them.
     unreviewed: VecDeque<LedgerId>,
     reviewed_at: Time,
+}
+
+/// A look that has topics left to visit.
+#[derive(Debug)]
+struct Look {
+    /// How many it has visited, and when it goes on.
+    visited: usize,
+    resume_at: Time,
+    between: Elapsed,
+    count: Count,
+    /// What only a roll of the open generation can free, and what waits too long for one.
+    expired_bytes: u64,
+    overdue_bytes: u64,
+    /// The deleted topics without entries, each with the last generation whose state may name it.
+    emptied: Vec<(LedgerId, GenerationId)>,
 }
 
 impl Housekeeper {
@@ -66,95 +88,143 @@ impl Housekeeper {
             last_at: now,
             opened: Default::default(),
             small_rolls: SmallRolls::default(),
+            look: None,
             unreviewed: VecDeque::new(),
             reviewed_at: now,
         }
     }
 
     pub fn deadline(&self) -> Time {
-        if self.unreviewed.is_empty() { self.due_at } else { self.reviewed_at + TIMER_RESOLUTION }
+        match &self.look {
+            _ if !self.unreviewed.is_empty() => self.reviewed_at + TIMER_RESOLUTION,
+            Some(look) => look.resume_at,
+            None => self.due_at,
+        }
     }
 
-    /// Looks over every topic, or goes on with their names. Call it at the deadline.
+    /// Begins a look, or goes on with its topics or their names. Call it at the deadline.
     pub fn run(&mut self, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
         let since_end = cx.now.time - std::mem::replace(&mut self.reviewed_at, cx.now.time);
         let granted = cx.shared.steps_left(cx.now.time).div_ceil(STEPS_PER_NAME);
         let mut quota = granted;
-        if self.unreviewed.is_empty() {
-            self.look(shard, since_end, &mut quota, cx);
-        } else {
-            while self.unreviewed.front().is_some_and(|&ledger| review_names(shard, ledger, &mut quota, cx)) {
-                self.unreviewed.pop_front();
-            }
+        if self.look.is_none() && self.unreviewed.is_empty() {
+            self.begin_look(shard, since_end, cx);
+        }
+        while self.unreviewed.front().is_some_and(|&ledger| review_names(shard, ledger, &mut quota, cx)) {
+            self.unreviewed.pop_front();
+        }
+        if let Some(look) = self.look.take_if(|look| look.resume_at <= cx.now.time) {
+            self.visit_slice(look, shard, &mut quota, cx);
         }
         cx.shared.spend((granted - quota) * STEPS_PER_NAME);
     }
 
-    fn look(
+    fn begin_look(
         &mut self,
         shard: &mut Shard,
         since_end: Duration,
-        quota: &mut usize,
         cx: &mut Context<impl Log, impl Events>,
     ) {
         self.due_at = cx.now.time + interval_of(shard.id, &cx.shared.tuning);
-        let elapsed = cx.now.time - std::mem::replace(&mut self.last_at, cx.now.time);
+        let since_start = cx.now.time - std::mem::replace(&mut self.last_at, cx.now.time);
         shard.shrink();
-        let mut count = Count::begin(shard.id, elapsed, cx.now.wall, cx.shared);
-        let open_for = self.open_for(shard.id, cx);
-        let mut expired_bytes = 0;
-        let mut overdue_bytes = 0;
-        let mut emptied = Vec::new();
-        for ledger in shard.table.ledgers() {
-            shard.table.prefetch_for_walk(ledger);
-            let topic = &mut shard.table[ledger];
-            topic.entries.shrink(cx.now.wall);
-            topic.tidy_withheld();
-            topic
-                .subscriptions
-                .shrink(topic.entries.tail.first().unwrap_or(topic.entries.chain.stored_end()));
-            if topic.tidy_sizes() {
-                shard.writer.touch(ledger, cx.now);
-            }
-            if topic.life == Life::Deleted {
-                let named_until = *topic.named_until.get_or_insert_with(|| {
-                    let last = shard.writer.last_generation();
-                    shard.writer.record(ledger, &Record::Entries(EntriesRecord::NamedUntil(last)), cx.now);
-                    last
-                });
-                emptied.extend(topic.entries.chain.links().is_empty().then_some((ledger, named_until)));
-            }
-            if topic.life != Life::Live {
-                expired_bytes += clear_away(shard, ledger, cx);
-                continue;
-            }
-            let policy = cx.shared.policies.retention_of(&topic.name);
-            topic.review_policies(&cx.shared.policies);
-            if topic.all_expected_clients().map(|each| each.expire(cx.now.time)).filter(|&did| did).count()
-                > 0
-            {
-                shard.writer.touch(ledger, cx.now);
-            }
-            drop_lost_readers(shard, ledger, cx);
-            readers::review(shard, ledger, elapsed, cx);
-            watches::review(shard, ledger, cx);
-            save_postponed(shard, ledger, cx);
-            let topic = &mut shard.table[ledger];
-            let between = Elapsed { since_start: elapsed, since_end };
-            topic.producers.names.begin_review(between, topic.entries.chain.stored_end(), &cx.shared.tuning);
-            if !review_names(shard, ledger, quota, cx) {
-                self.unreviewed.push_back(ledger);
-            }
-            if let Some(policy) = policy.filter(|_| !retention::may_drop(shard, ledger, cx)) {
-                retention::limit_backlog(shard, ledger, policy.without(LimitKinds::ALL).in_force(), cx);
-            } else if let Some(policy) = policy {
-                retention::apply_ttl(shard, ledger, cx);
-                retention::limit_backlog(shard, ledger, policy, cx);
-                expired_bytes += retention::apply_retention(shard, ledger, policy, cx);
-                overdue_bytes += overdue(&shard.table[ledger], policy, cx.log, open_for, cx.now.wall);
-            }
-            count.visit(&mut shard.table[ledger], cx.shared);
+        self.look = Some(Box::new(Look {
+            visited: 0,
+            resume_at: cx.now.time,
+            between: Elapsed { since_start, since_end },
+            count: Count::begin(shard.id, since_start, cx.shared),
+            expired_bytes: 0,
+            overdue_bytes: 0,
+            emptied: Vec::new(),
+        }));
+    }
+
+    /// A slice that is late is larger, so that long turns do not make a look last longer.
+    fn visit_slice(
+        &mut self,
+        mut look: Box<Look>,
+        shard: &mut Shard,
+        quota: &mut usize,
+        cx: &mut Context<impl Log, impl Events>,
+    ) {
+        if self.opened.0 != cx.log.open_generation() {
+            look.expired_bytes = 0;
+            look.overdue_bytes = 0;
         }
+        let open_for = self.open_for(shard.id, cx);
+        let (topics, length) = (shard.table.len(), (self.due_at - self.last_at) / INTERVAL_PARTS);
+        let due = (topics as f64 * (cx.now.time - self.last_at).div_duration_f64(length).min(1.0)) as usize;
+        let slice = cx.shared.tuning.load_steps_per_turn.div_ceil(STEPS_PER_TOPIC);
+        let end = topics.min(due.max(look.visited) + slice.max(1));
+        while look.visited < end {
+            look.visited += 1;
+            self.visit(LedgerId(look.visited as u32), &mut look, open_for, shard, quota, cx);
+        }
+        if end == topics {
+            return self.finish_look(*look, shard, cx);
+        }
+        probe::reached("housekeeping: a look takes another turn");
+        look.resume_at =
+            (self.last_at + length * end as u32 / topics as u32).max(cx.now.time + TIMER_RESOLUTION);
+        self.look = Some(look);
+    }
+
+    fn visit(
+        &mut self,
+        ledger: LedgerId,
+        look: &mut Look,
+        open_for: Duration,
+        shard: &mut Shard,
+        quota: &mut usize,
+        cx: &mut Context<impl Log, impl Events>,
+    ) {
+        shard.table.prefetch_for_walk(ledger);
+        let topic = &mut shard.table[ledger];
+        topic.entries.shrink(cx.now.wall);
+        topic.tidy_withheld();
+        topic.subscriptions.shrink(topic.entries.tail.first().unwrap_or(topic.entries.chain.stored_end()));
+        if topic.tidy_sizes() {
+            shard.writer.touch(ledger, cx.now);
+        }
+        if topic.life == Life::Deleted {
+            let named_until = *topic.named_until.get_or_insert_with(|| {
+                let last = shard.writer.last_generation();
+                shard.writer.record(ledger, &Record::Entries(EntriesRecord::NamedUntil(last)), cx.now);
+                last
+            });
+            look.emptied.extend(topic.entries.chain.links().is_empty().then_some((ledger, named_until)));
+        }
+        if topic.life != Life::Live {
+            look.expired_bytes += clear_away(shard, ledger, cx);
+            return;
+        }
+        let policy = cx.shared.policies.retention_of(&topic.name);
+        topic.review_policies(&cx.shared.policies);
+        if topic.all_expected_clients().map(|each| each.expire(cx.now.time)).filter(|&did| did).count() > 0 {
+            shard.writer.touch(ledger, cx.now);
+        }
+        drop_lost_readers(shard, ledger, cx);
+        readers::review(shard, ledger, look.between.since_start, cx);
+        watches::review(shard, ledger, cx);
+        save_postponed(shard, ledger, cx);
+        let topic = &mut shard.table[ledger];
+        topic.producers.names.begin_review(look.between, topic.entries.chain.stored_end(), &cx.shared.tuning);
+        if !review_names(shard, ledger, quota, cx) {
+            self.unreviewed.push_back(ledger);
+        }
+        if let Some(policy) = policy.filter(|_| !retention::may_drop(shard, ledger, cx)) {
+            retention::limit_backlog(shard, ledger, policy.without(LimitKinds::ALL).in_force(), cx);
+        } else if let Some(policy) = policy {
+            retention::apply_ttl(shard, ledger, cx);
+            retention::limit_backlog(shard, ledger, policy, cx);
+            look.expired_bytes += retention::apply_retention(shard, ledger, policy, cx);
+            look.overdue_bytes += overdue(&shard.table[ledger], policy, cx.log, open_for, cx.now.wall);
+        }
+        look.count.visit(&mut shard.table[ledger], cx.now.wall);
+    }
+
+    fn finish_look(&mut self, look: Look, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+        let Look { count, emptied, expired_bytes, overdue_bytes, .. } = look;
         count.finish(shard, cx.shared);
         free_ledgers(shard, emptied, cx);
         let is_worth_it = expired_bytes.max(overdue_bytes) >= ROLL_BYTES_MIN;
