@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use smallvec::SmallVec;
 
 use super::consumer::Consumer;
+use super::crowd::Crowd;
 use crate::api::{Address, ClientId, Event, Events, Handle, SubscriptionKind};
 use crate::prefetch::prefetch;
 
@@ -17,11 +18,13 @@ pub struct Consumers {
     all: SmallVec<[Consumer; 1]>,
     /// Which is served; in a shared subscription, which is tried first.
     current: usize,
+    /// Only if they are many.
+    crowd: Option<Box<Crowd>>,
 }
 
 impl Consumers {
     pub(super) fn new() -> Self {
-        Self { kind: SubscriptionKind::Exclusive, all: SmallVec::new(), current: 0 }
+        Self { kind: SubscriptionKind::Exclusive, all: SmallVec::new(), current: 0, crowd: None }
     }
 
     #[inline]
@@ -47,11 +50,16 @@ impl Consumers {
     }
 
     #[inline]
+    pub(super) fn position(&self, handle: Handle) -> Option<usize> {
+        match &self.crowd {
+            None => self.all.iter().position(|consumer| consumer.handle == handle),
+            Some(crowd) => crowd.index_of(handle),
+        }
+    }
+
+    #[inline]
     pub(super) fn index_of(&self, handle: Handle) -> usize {
-        self.all
-            .iter()
-            .position(|consumer| consumer.handle == handle)
-            .expect("a handle leads to an attached consumer")
+        self.position(handle).expect("a handle leads to an attached consumer")
     }
 
     #[inline]
@@ -89,7 +97,8 @@ impl Consumers {
     pub(super) fn claimant_of(&self, slot: u16) -> Option<usize> {
         let claim =
             |(index, consumer): (usize, &Consumer)| Some((consumer.keys.on_slot(slot, self.len())?, index));
-        self.iter().enumerate().filter_map(claim).max().map(|(_, index)| index)
+        let search = || self.iter().enumerate().filter_map(claim).max().map(|(_, index)| index);
+        self.crowd.as_ref().map_or_else(search, |crowd| crowd.claimant_of(slot, search))
     }
 
     /// The consumer at this index has had its turn, in a shared subscription.
@@ -101,6 +110,7 @@ impl Consumers {
     /// [`Self::choose`] must follow.
     pub(super) fn add(&mut self, mut consumer: Consumer, kind: SubscriptionKind) {
         self.kind = kind;
+        self.crowd = None;
         if kind == SubscriptionKind::KeyShared {
             consumer.keys.stand_apart_from(self.all.iter().map(|other| &other.keys));
         }
@@ -112,12 +122,18 @@ impl Consumers {
     pub(super) fn remove(&mut self, leaves: impl Fn(Address) -> bool) -> Vec<Consumer> {
         let (gone, staying): (Vec<_>, Vec<_>) =
             std::mem::take(&mut self.all).into_iter().partition(|consumer| leaves(consumer.address));
+        self.crowd = None;
         self.all = staying.into_iter().collect();
         gone
     }
 
     /// Chooses anew which is served.
     pub(super) fn choose(&mut self) {
+        self.choose_served();
+        self.crowd = Crowd::of(&self.all);
+    }
+
+    fn choose_served(&mut self) {
         self.current = 0;
         let (SubscriptionKind::Failover, Some(first)) = (self.kind, self.all.first()) else { return };
         // By name, so that the same consumers on every partition get a share each.

@@ -51,7 +51,8 @@ impl Dispatcher {
             delays.settle(offset);
         }
         let Some(borrower) = self.sharing.settle(offset) else { return };
-        if let Some(consumer) = parts.consumers.iter_mut().find(|consumer| consumer.handle == borrower) {
+        if let Some(index) = parts.consumers.position(borrower) {
+            let consumer = &mut parts.consumers[index];
             self.sharing.may_unpark |= consumer.is_blocked();
             consumer.unacked -= 1;
         }
