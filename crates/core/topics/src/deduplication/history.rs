@@ -51,6 +51,10 @@ impl History {
 
     /// Adds the newest entry.
     pub fn push(&mut self, entry: Entry) {
+        if self.entries.capacity() == 0 {
+            // A quiet topic's producer seldom has a second.
+            self.entries.reserve_exact(1);
+        }
         self.entries.push_back(entry);
     }
 

@@ -25,6 +25,10 @@ impl NameTable {
         self.first.len() + self.others.len()
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = NameId> {
+        self.first.iter().map(|&(id, _)| id).chain(self.others.keys().copied())
+    }
+
     #[inline]
     pub fn get(&self, id: &NameId) -> Option<&Name> {
         match self.first.iter().find(|(other, _)| other == id) {

@@ -28,6 +28,9 @@ pub(super) const NAMES_PREFETCHED: usize = 16;
 
 type Changed = SmallVec<[NameId; 2]>;
 
+/// An index of so few names would take more memory than one of them does.
+const UNINDEXED_NAMES_MAX: usize = 4;
+
 /// The names under which producers have attached to one topic, as far as they are remembered.
 #[derive(Debug, Default)]
 pub struct Names {
@@ -35,7 +38,7 @@ pub struct Names {
     pub(super) key: Option<HashKey>,
     pub(super) is_key_saved: bool,
     pub(super) all: NameTable,
-    /// The same names, by the hash of their text.
+    /// The same names, by the hash of their text. It stays empty until they are more than [`UNINDEXED_NAMES_MAX`].
     pub(super) by_text: BTreeSet<(u64, NameId)>,
     pub(super) next: NameId,
     /// The names that the snapshot which is being written has yet to reach. It will say all there is to say of them.
@@ -140,7 +143,7 @@ impl Names {
     pub fn recount_bytes(&self) -> usize {
         let bytes = self.all.values().map(|name| name.bytes()).sum::<usize>();
         assert_eq!(self.bytes, bytes, "the names' total is right");
-        assert_eq!(self.by_text.len(), self.all.len(), "every name can be found by its text");
+        assert!([0, self.all.len()].contains(&self.by_text.len()), "every name can be found by its text");
         bytes
     }
 
@@ -148,7 +151,8 @@ impl Names {
     pub(super) fn spelled(&self, text: &str) -> impl Iterator<Item = NameId> {
         let hash = hash_of(text);
         let alike = self.by_text.range((hash, NameId(0))..(hash, NameId::LIMIT));
-        alike.map(|&(_, id)| id).filter(move |id| self.all[id].text == text)
+        let unindexed = self.by_text.is_empty().then(|| self.all.ids()).into_iter().flatten();
+        alike.map(|&(_, id)| id).chain(unindexed).filter(move |id| self.all[id].text == text)
     }
 
     pub(super) fn add(&mut self, text: SmolStr, subject: SmolStr) -> NameId {
@@ -165,8 +169,13 @@ impl Names {
         }
         self.next = self.next.max(NameId(id.0 + 1));
         self.bytes += name.bytes();
-        self.by_text.insert((hash_of(&name.text), id));
+        if !self.by_text.is_empty() {
+            self.by_text.insert((hash_of(&name.text), id));
+        }
         self.all.insert(id, name);
+        if self.by_text.is_empty() && self.all.len() > UNINDEXED_NAMES_MAX {
+            self.by_text = self.all.ids().map(|id| (hash_of(&self.all[&id].text), id)).collect();
+        }
     }
 
     pub(super) fn remove(&mut self, id: NameId) -> Option<Box<Name>> {

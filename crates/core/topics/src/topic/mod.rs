@@ -15,6 +15,7 @@ mod transactions;
 mod uploads;
 
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use budget::Limit;
 use ledger::meta::LimitsVersion;
@@ -47,6 +48,9 @@ use crate::quirks::Known;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
 use crate::subscription::Subscription;
 use crate::withheld::Withheld;
+
+static NO_NAME: LazyLock<TopicName> =
+    LazyLock::new(|| TopicName::parse("deleted").expect("it is well formed"));
 
 /// Whether a topic exists, and if not, how much of it is left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,7 +121,7 @@ impl Topic {
         Self {
             ledger,
             ordinal: ledger.0.into(),
-            name: TopicName::parse("deleted").expect("the name is well formed"),
+            name: NO_NAME.clone(),
             is_persistent: true,
             life: Life::Deleted,
             entries: Entries::default(),

@@ -1,5 +1,6 @@
 //! The table of a shard's topics, by ledger id and by name.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index, IndexMut};
 
@@ -11,7 +12,7 @@ use super::meter::Meter;
 use super::producers::Producers;
 use super::{Life, Topic};
 use crate::deduplication::Leftovers;
-use crate::entries::{Chain, Late, Numbering};
+use crate::entries::{Chain, Late, Numbering, reserve_sparingly};
 use crate::places::Places;
 use crate::prefetch::Pass;
 use crate::shared::SubscriptionKey;
@@ -27,11 +28,18 @@ pub struct Table {
     free: BTreeSet<LedgerId>,
     /// The live topics that are feeds' partitions.
     feeds: BTreeSet<LedgerId>,
+    /// An attach asks for its topic again at every step, and each search would miss the cache a few times.
+    last_found: Cell<Option<LedgerId>>,
+    /// The highest ordinal, once this owner has created a topic.
+    last_ordinal: Option<u64>,
 }
 
 impl Table {
     pub fn find(&self, name: &TopicName) -> Option<LedgerId> {
-        self.by_name.get(name).copied()
+        let is_it = |&ledger: &LedgerId| self[ledger].life == Life::Live && self[ledger].name == *name;
+        let found = self.last_found.get().filter(is_it).or_else(|| self.by_name.get(name).copied());
+        self.last_found.set(found);
+        found
     }
 
     #[inline]
@@ -128,6 +136,7 @@ impl Table {
             assert_eq!(topic.producers.count, topic.producers.names.attached().count());
             assert!(topic.subscriptions.is_sorted_by(|first, second| first.id < second.id));
         }
+        assert!(self.last_ordinal.is_none() || self.last_ordinal == self.highest_ordinal());
         assert_eq!(self.by_name.len(), live, "exactly the live topics can be found by name");
     }
 
@@ -144,17 +153,27 @@ impl Table {
         let ledger = self.free.pop_last().unwrap_or_else(|| self.add_vacant());
         self.reuse(ledger, name);
         self[ledger].ordinal = ordinal;
+        self.last_ordinal = Some(ordinal);
         ledger
     }
 
     /// The ordinal that a new topic gets, unless message ids could not tell it from those that exist.
     pub fn next_ordinal(&self, shard: ShardId, shards: u32) -> Option<u64> {
-        let next = self.topics.iter().map(|topic| topic.ordinal).max().unwrap_or(0) + 1;
+        let next = self.last_ordinal.or_else(|| self.highest_ordinal()).unwrap_or(0) + 1;
         if Numbering::has_tag_for(next, shard, shards) {
             return Some(next);
         }
         let live = self.topics.iter().filter(|topic| topic.life == Life::Live);
         Late::free_ordinal(next, live.map(|topic| topic.ordinal), shards)
+    }
+
+    fn highest_ordinal(&self) -> Option<u64> {
+        self.topics.iter().map(|topic| topic.ordinal).max()
+    }
+
+    /// Makes room for so many topics at once.
+    pub fn reserve(&mut self, topics: usize) {
+        self.topics.reserve_exact(topics);
     }
 
     /// Puts a new topic in the place of a deleted one.
@@ -214,6 +233,7 @@ impl Table {
     /// Adds the place of a deleted topic.
     pub fn add_vacant(&mut self) -> LedgerId {
         let ledger = LedgerId(self.topics.len() as u32 + 1);
+        reserve_sparingly(&mut self.topics);
         self.topics.push(Topic::vacant(ledger));
         ledger
     }
