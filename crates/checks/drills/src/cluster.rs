@@ -21,6 +21,8 @@ const POLL: Duration = Duration::from_millis(25);
 pub struct Cluster {
     pub dir: PathBuf,
     program: PathBuf,
+    /// The environment that gives a client its credentials, if it needs any.
+    login: Vec<(&'static str, String)>,
     manifest: Manifest,
     running: BTreeMap<String, Child>,
     frozen: BTreeSet<String>,
@@ -59,7 +61,64 @@ impl Cluster {
         shell.arg("-c").arg(script).arg(&program).arg(&dir).stdout(Stdio::null());
         ensure!(shell.status()?.success(), "`{init}` failed");
         let (running, frozen, memory_limits) = Default::default();
-        Ok(Self { manifest: Manifest::read(&dir)?, dir, program, running, frozen, memory_limits })
+        Ok(Self {
+            manifest: Manifest::read(&dir)?,
+            dir,
+            program,
+            login: Vec::new(),
+            running,
+            frozen,
+            memory_limits,
+        })
+    }
+
+    /// The same, with TLS and tokens. All runs share one vault, since a process can have only one set of credentials.
+    pub fn lay_out_secured(stage: &Stage<'_>, brokers: usize, storage: usize, flags: &str) -> Result<Self> {
+        let vault = std::path::absolute(&stage.args.out)?.join("vault");
+        let security = |words: &str| {
+            output_of(
+                Command::new(&stage.args.program)
+                    .arg("security")
+                    .args(words.split(' '))
+                    .arg("--dir")
+                    .arg(&vault),
+            )
+        };
+        security("init")?;
+        transport::credentials::install(&vault.join("hosts/127.0.0.1"))?;
+        let mut cluster = Self::lay_out_with(
+            stage,
+            brokers,
+            storage,
+            &format!("{flags} --credentials '{}'", vault.display()),
+        )?;
+        cluster.login = vec![
+            ("LEDGERLINE_CREDENTIALS", vault.join("client").display().to_string()),
+            ("LEDGERLINE_TOKEN", security("token --subject drill --allow *=produce,consume,admin")?),
+        ];
+        Ok(cluster)
+    }
+
+    /// `ledgerline`, as one of its clients.
+    pub fn program(&self) -> Command {
+        let mut program = Command::new(&self.program);
+        program.envs(self.login.clone());
+        program
+    }
+
+    /// What an operator's command prints.
+    pub fn command(&self, words: &str) -> Result<String> {
+        output_of(self.program().args(words.split(' ')).arg("--dir").arg(&self.dir))
+    }
+
+    /// The memory of the running nodes of this role.
+    pub fn resident_bytes(&self, role: Role) -> Result<f64> {
+        let of_process = |pid| {
+            let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+            let mut words = status.split_whitespace().skip_while(|&word| word != "VmRSS:");
+            Ok(1024.0 * words.nth(1).context("a node has ended")?.parse::<f64>()?)
+        };
+        self.pids(role).into_iter().map(of_process).sum()
     }
 
     pub fn names(&self, role: Role) -> Vec<String> {
@@ -203,6 +262,12 @@ impl Cluster {
     pub fn node(&self, name: &str) -> &Node {
         self.manifest.nodes.iter().find(|node| node.name == name).expect("scenes name only their own nodes")
     }
+}
+
+fn output_of(command: &mut Command) -> Result<String> {
+    let output = command.output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
 }
 
 /// What the threads of these processes have used.

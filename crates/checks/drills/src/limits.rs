@@ -1,5 +1,7 @@
 //! The limits and figures that several scenes share.
 
+use std::ops::Range;
+
 use load_generator::Report;
 
 use crate::cluster::Cluster;
@@ -36,6 +38,13 @@ pub fn with_basics(
 
 pub fn stall(report: &Report, limit_seconds: f64) -> Figure {
     Figure::at_most("worst stall, s", report.worst_stall_seconds(), limit_seconds)
+}
+
+pub fn gate(report: &Report, seconds: Range<u64>) -> [Figure; 2] {
+    [
+        Figure::at_most("publish p99, ms", report.publish_p99_ms(seconds.clone()), 10.0),
+        Figure::at_most("delivery p99, ms", report.delivery_p99_ms(seconds), 25.0),
+    ]
 }
 
 /// Measured from the first second, when the buffers are still all but empty.

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -77,7 +77,7 @@ impl Load {
             traffic.end - warmup,
             traffic.options
         );
-        let mut bench = Command::new(&stage.args.program);
+        let mut bench = cluster.program();
         bench.arg("bench").arg("--manifest").arg(&cluster.dir).arg("--json").arg(dir.join("report.json"));
         bench.args(["--topic-prefix", traffic.prefix, "--threads", "4"]).args(options.split_whitespace());
         bench.stdout(File::create(dir.join("summary.txt"))?).stderr(Stdio::piped());

@@ -34,7 +34,9 @@ struct Args {
 
 fn main() -> Result<()> {
     let Args { scenes, options: args } = &Args::parse();
-    let scenes = if scenes.is_empty() { Scene::value_variants() } else { scenes };
+    let mut scenes = if scenes.is_empty() { Scene::value_variants() } else { scenes }.to_vec();
+    // Once this process has credentials, it can speak only to secured clusters.
+    scenes.sort_by_key(|scene| matches!(scene, Scene::ReturningVehicles));
     let mut missed = Vec::new();
     for scene in scenes {
         let name = scene.to_possible_value().expect("no scene is hidden").get_name().to_owned();

@@ -36,6 +36,9 @@ pub struct Options {
     /// How long `packet-loss` lasts
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub loss_seconds: u64,
+    /// How much of the traffic the backlog of `feed-backlog` has
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    pub feed_backlog_seconds: u64,
     /// Write the backlog of `catch-up`, but do not limit the memory
     #[arg(long)]
     pub unconfined: bool,

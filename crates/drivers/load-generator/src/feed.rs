@@ -39,8 +39,7 @@ impl Feed {
         };
         let mut by_machine = workload.neighbours.map(|_| Vec::from_iter(0..partitions));
         if let Some(order) = &mut by_machine {
-            let lanes = questions
-                .lanes_of(records::partitions::members(name.as_str(), partitions).map(Into::into))?;
+            let lanes = questions.lanes_of(records::partitions::members(name.as_str(), partitions))?;
             order.sort_by_key(|&index| &lanes[index as usize]);
         }
         Ok(Some(Self { name, partitions, by_machine }))

@@ -8,13 +8,14 @@ use std::cmp::Reverse;
 use pulsar_wire::{Command, Lookup, LookupOutcome, LookupResponse, NO_REQUEST, ServerError};
 use transport::ConnectionId;
 
-use crate::attachment::Stage;
+use crate::attachment::{Attachment, Stage};
 use crate::clock::{MILLISECOND, Nanos};
 use crate::hosts::address;
 use crate::links::{Arrival, Cause, Pool, Route};
 use crate::{Client, Handle, Notice};
 
-/// How many may be looking up or attaching at once. The others wait their turn.
+/// How many may be looking up or attaching at once. The others wait their turn, except those that return on sockets of
+/// their own, and so stand for as many clients.
 const MAX_UNDER_WAY: usize = 5000;
 const MAX_REDIRECTS: u8 = 20;
 
@@ -33,7 +34,9 @@ const FATAL: [ServerError; 8] = [
 impl Client {
     pub(super) fn next_retry(&self) -> Option<Nanos> {
         let under_way = self.unattached() - self.waiting.len();
-        self.waiting.peek().filter(|_| under_way < MAX_UNDER_WAY).map(|Reverse((at, _))| *at)
+        let &Reverse((at, handle)) = self.waiting.peek()?;
+        let Attachment { pool, requests, .. } = self.attachments[handle];
+        (under_way < MAX_UNDER_WAY || (requests > 0 && self.links.is_unshared(pool))).then_some(at)
     }
 
     pub(super) fn retry_due(&mut self, notices: &mut Vec<Notice>) {

@@ -284,6 +284,10 @@ impl Links {
         }
     }
 
+    pub fn is_unshared(&self, pool: Pool) -> bool {
+        self.pools[pool.0].budget == UNSHARED
+    }
+
     pub fn count(&self) -> usize {
         self.links.len()
     }

@@ -10,7 +10,7 @@ use crate::metrics::{Metrics, unevenness};
 use crate::score::Figure;
 use crate::stage::Stage;
 
-const TOPICS: &str = "ledgerline_broker_topics ";
+pub const TOPICS: &str = "ledgerline_broker_topics ";
 /// Those that only read count too.
 const ETCD_TRANSACTIONS: &str = r#"grpc_server_started_total{grpc_method="Txn""#;
 

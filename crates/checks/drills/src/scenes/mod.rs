@@ -3,6 +3,8 @@
 mod backlogs;
 mod brokers;
 mod clients;
+mod fan_out;
+mod fleet;
 mod maintenance;
 mod repair;
 mod shortage;
@@ -83,6 +85,20 @@ pub enum Scene {
     StuckConsumer,
     /// Every client reconnects at once
     ReconnectStorm,
+    /// One topic has 300 subscriptions
+    ManySubscriptions,
+    /// Each of a topic's three subscriptions has 2,000 consumers
+    ManyConsumers,
+    /// A broker is killed among 500,000 topics with three subscriptions each
+    ManyTopicsCrash,
+    /// A million quiet topics are listed and loaded
+    QuietTopics,
+    /// What a feed over 500,000 topics costs, beside subscriptions on 3,750
+    FeedPrice,
+    /// A service drains its backlog on a feed
+    FeedBacklog,
+    /// A broker is killed, and 12,500 vehicles return, each with its own TLS socket and a schema
+    ReturningVehicles,
 }
 
 impl Scene {
@@ -119,6 +135,13 @@ impl Scene {
             Self::Overload => clients::overload(stage),
             Self::OverloadOnOneCore => clients::overload_on_one_core(stage),
             Self::StuckConsumer => clients::stuck_consumer(stage),
+            Self::ManySubscriptions => fan_out::subscriptions(stage),
+            Self::ManyConsumers => fan_out::consumers(stage),
+            Self::ManyTopicsCrash => fleet::crash_among_subscriptions(stage),
+            Self::QuietTopics => fleet::quiet_topics(stage),
+            Self::FeedPrice => fleet::price_of_a_feed(stage),
+            Self::FeedBacklog => fleet::feed_backlog(stage),
+            Self::ReturningVehicles => fleet::returning_vehicles(stage),
             Self::ReconnectStorm => clients::reconnect_storm(stage),
         }
     }

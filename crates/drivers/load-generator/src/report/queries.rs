@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::Report;
+use super::figures::Figures;
 use crate::measure::{Latencies, Tally};
 
 impl Report {
@@ -33,6 +34,11 @@ impl Report {
     /// The first deliveries to live subscriptions that came in these seconds.
     pub fn deliveries(&self, seconds: Range<u64>) -> u64 {
         self.latencies(seconds, |tally| &tally.delivery).count()
+    }
+
+    /// That of all servers together, over the timed steps.
+    pub fn cpu_us_per_message(&self) -> Option<f64> {
+        Some(Figures::of(self, &self.steps).servers.get("total")?.cpu_us_per_message)
     }
 
     /// The most memory that any one node of the role used.
