@@ -366,6 +366,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     Tuning {
         unconfirmed_bytes: tiny_or(200..=20_000, 32 << 20),
         balance,
+        large_shard_topics: 2,
         log: LogTuning {
             roll_bytes: tiny_or(200..=20_000, 1 << 30) as u64,
             roll_age_seconds: tiny_or(1..=5, 3600) as u64,

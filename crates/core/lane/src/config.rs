@@ -43,6 +43,8 @@ pub struct Tuning {
     pub inquiry_bytes: usize,
     /// How long a new topic's first producers may be kept waiting for its watchers' consumers. Zero is not at all.
     pub head_start_millis: u64,
+    /// When a shard with so many topics moves, the clients of its busiest are told of the new owner first.
+    pub large_shard_topics: usize,
     /// When a broker or a storage node counts as failed or slow.
     pub timeouts: Timeouts,
     /// When generations roll, and how large appends are.
@@ -61,6 +63,7 @@ impl Default for Tuning {
             keep_alive_seconds: NonZeroU32::new(30).expect("this is not zero"),
             inquiry_bytes: 128 << 20,
             head_start_millis: 1000,
+            large_shard_topics: 256,
             timeouts: Timeouts::default(),
             log: LogTuning::default(),
             topics: TopicTuning::default(),

@@ -8,9 +8,10 @@
 //! that does not serve, it searches down the order of succession, which all brokers agree on. The last one holds it.
 
 mod after_a_crash;
+mod busy_first;
 mod through_a_door;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use budget::Charge;
@@ -19,6 +20,7 @@ use records::TopicName;
 use topics::ClientId;
 
 pub use self::after_a_crash::{Caution, caution};
+use self::busy_first::BusyFirst;
 pub use self::through_a_door::Doors;
 use crate::cluster::Cluster;
 use crate::directory::Member;
@@ -27,6 +29,9 @@ use crate::shards::Shards;
 
 /// Far more than a waiting lookup takes, because each also costs time whenever a shard's record changes.
 const LOOKUP_BYTES: usize = 512;
+
+/// So many lookups that were put off are answered in one turn.
+const RELEASED_PER_TURN: usize = 512;
 
 /// For how long a lane reports that it has sent a client to a broker.
 pub const REFERRAL_LASTS: Duration = Duration::from_secs(3);
@@ -42,10 +47,16 @@ pub struct Lookup {
     pub until: Time,
 }
 
+/// A lookup that waits, with what its namespace pays meanwhile.
+type Waiting = (Lookup, TopicName, ShardId, Charge);
+
 #[derive(Debug, Default)]
 pub struct Lookups {
-    /// Each with what its namespace pays meanwhile.
-    waiting: Vec<(Lookup, TopicName, ShardId, Charge)>,
+    /// Those without a good answer.
+    waiting: Vec<Waiting>,
+    /// Those that let busy topics go first, in order, each with until when.
+    put_off: VecDeque<(Time, Waiting)>,
+    pub busy_first: BusyFirst,
     /// The client that was last told to attach at each broker, and when.
     referred: BTreeMap<NodeName, (ClientId, Time)>,
     pub doors: Doors,
@@ -61,28 +72,59 @@ impl Lookups {
         out: &mut impl Protocol,
     ) {
         let shard = cluster.shard_of(topic);
-        if let Some(found) = destination(lookup, topic, shard, &mut self.doors, shards, cluster) {
+        let put_off_until = self.busy_first.put_off_until(topic, shard, cluster);
+        if put_off_until.is_none()
+            && let Some(found) = destination(lookup, topic, shard, &mut self.doors, shards, cluster)
+        {
             self.refer(lookup, shard, found, cluster, out);
             return;
         }
         match shards.shared.budgets.charge_waiting(topic.namespace(), LOOKUP_BYTES) {
-            Ok(charge) => self.waiting.push((lookup, topic.clone(), shard, charge)),
+            Ok(charge) => match put_off_until {
+                Some(until) => self.put_off.push_back((until, (lookup, topic.clone(), shard, charge))),
+                None => self.waiting.push((lookup, topic.clone(), shard, charge)),
+            },
             Err(refusal) => lookup.answer(Err(refusal.to_string()), out),
         }
     }
 
     pub fn retry(&mut self, shards: &Shards, cluster: &Cluster, out: &mut impl Protocol) {
         self.referred.retain(|_, (_, at)| cluster.env.now.time - *at < REFERRAL_LASTS);
-        for (lookup, topic, shard, charge) in std::mem::take(&mut self.waiting) {
-            match destination(lookup, &topic, shard, &mut self.doors, shards, cluster) {
-                Some(found) => self.refer(lookup, shard, found, cluster, out),
-                None if lookup.until <= cluster.env.now.time => {
-                    lookup.answer(Err("the topic has no owner yet; try again".into()), out);
-                }
-                None => self.waiting.push((lookup, topic, shard, charge)),
+        for waiting in std::mem::take(&mut self.waiting) {
+            let (lookup, topic, shard, _) = &waiting;
+            match self.busy_first.put_off_until(topic, *shard, cluster).filter(|&until| until < lookup.until)
+            {
+                Some(until) => self.put_off.push_back((until, waiting)),
+                None => self.try_again(waiting, shards, cluster, out),
             }
         }
         self.doors.forget_old_cases(cluster.env.now.time);
+    }
+
+    /// When [`Self::release`] must next be called.
+    pub fn deadline(&self) -> Time {
+        self.put_off.front().map_or(Time::NEVER, |&(until, _)| until)
+    }
+
+    /// Goes on with some of those that have been put off for long enough.
+    pub fn release(&mut self, shards: &Shards, cluster: &Cluster, out: &mut impl Protocol) {
+        for _ in 0..RELEASED_PER_TURN {
+            let due = self.put_off.pop_front_if(|(until, _)| *until <= cluster.env.now.time);
+            let Some((_, waiting)) = due else { return };
+            probe::reached("lookups: one has let busy topics go first");
+            self.try_again(waiting, shards, cluster, out);
+        }
+    }
+
+    fn try_again(&mut self, waiting: Waiting, shards: &Shards, cluster: &Cluster, out: &mut impl Protocol) {
+        let (lookup, ref topic, shard, _) = waiting;
+        match destination(lookup, topic, shard, &mut self.doors, shards, cluster) {
+            Some(found) => self.refer(lookup, shard, found, cluster, out),
+            None if lookup.until <= cluster.env.now.time => {
+                lookup.answer(Err("the topic has no owner yet; try again".into()), out);
+            }
+            None => self.waiting.push(waiting),
+        }
     }
 
     /// The brokers to which clients have just been sent. A caller that has hung up only wanted to know.

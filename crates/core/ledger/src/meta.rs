@@ -42,6 +42,8 @@ pub enum MetaRequest {
         /// They replace all that the lane published before.
         loads: Vec<ShardLoad>,
     },
+    /// Tells every lane which topics of a lane's large shards are busiest. It is answered, and ends, as a load does.
+    PublishBusyTopics(u16, Vec<BusyTopics>),
     /// Answered with [`MetaReply::Loads`].
     ReadLoads,
     /// Answered with [`MetaReply::Done`]. Replaces the earlier plan.
@@ -161,6 +163,22 @@ pub enum Cause {
     Loss(String),
     /// Nothing is lost, but its owner's build cannot read its state, for this reason. No operator can give that up.
     Unreadable(String),
+}
+
+/// The topics of one shard whose clients are the first to be sent to a new owner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BusyTopics {
+    /// Their shard.
+    pub shard: ShardId,
+    /// By [`Self::hash_of`]. A topic that shares one only gains some time.
+    pub hashes: Vec<u32>,
+}
+
+impl BusyTopics {
+    /// What stands for a topic's full name.
+    pub fn hash_of(name: &str) -> u32 {
+        crc32c::crc32c(name.as_bytes())
+    }
 }
 
 /// How busy one shard has lately been. The balancer plans its moves from these.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lane::{ClientId, LaneConfig, LinkId, Peers, Server, Tuning};
-use ledger::meta::{MetaId, MetaRequest, Move};
+use ledger::meta::{BusyTopics, MetaId, MetaRequest, Move};
 use ledger::protocol::{Reply, Request, Status, Welcome};
 use ledger::roll_call::RollCall;
 use ledger::{
@@ -289,4 +289,28 @@ fn the_lane_asks_the_owner_for_a_java_client_that_came_through_a_door() {
     assert!(answered(&mut broker).is_empty() && broker.server.lane.relays().count() == 2);
     broker.wait(2);
     assert_eq!(answered(&mut broker), [1, 2]);
+}
+
+#[test]
+fn a_quiet_topic_of_a_large_shard_hears_of_a_new_owner_a_moment_after_the_busy_ones() {
+    let hearing_of = |busy: &str| {
+        let mut broker = Broker::new("a", "b");
+        let hashes = vec![BusyTopics::hash_of(&format!("persistent://public/default/{busy}"))];
+        broker.hear(Change::Following(true));
+        broker.hear(Change::BusyTopics("c/0".into(), vec![BusyTopics { shard: ShardId(0), hashes }]));
+        [broker]
+    };
+    assert_eq!(look_up(&mut hearing_of("t"), "a").as_deref(), Some("b"));
+
+    let brokers = &mut hearing_of("another");
+    assert_eq!(look_up(brokers, "a"), None);
+    brokers[0].wait(1);
+    assert!(
+        matches!(&brokers[0].port.sent[..], [Command::LookupResponse(late)] if late.broker_url().contains("b:1"))
+    );
+    assert_eq!(look_up(brokers, "a").as_deref(), Some("b"));
+
+    let brokers = &mut hearing_of("another");
+    brokers[0].hear(Change::BusyTopics("c/0".into(), Vec::new()));
+    assert_eq!(look_up(brokers, "a").as_deref(), Some("b"));
 }

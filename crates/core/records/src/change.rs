@@ -1,6 +1,6 @@
 //! What a broker hears from its watch on the metadata store.
 
-use ledger::meta::Move;
+use ledger::meta::{BusyTopics, Move};
 use ledger::roll_call::RollCall;
 use ledger::{BrokerRecord, NodeName, Revision, ShardId, ShardRecord, StorageRecord, Versioned};
 use smol_str::SmolStr;
@@ -34,6 +34,8 @@ pub enum Change {
     Partitions(TopicPath, Option<u32>),
     /// The number that a growth under way may give it at any moment.
     Growing(TopicPath, Option<u32>),
+    /// The busiest topics of one lane, which is named by its broker and its number.
+    BusyTopics(SmolStr, Vec<BusyTopics>),
     /// Whether the watch is following the store. While it is not, every record may be stale.
     Following(bool),
 }

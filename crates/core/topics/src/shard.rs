@@ -43,6 +43,8 @@ pub struct Shard {
     pub participant: Option<Box<Participant>>,
     /// Publishes and deliveries since the balancer last asked.
     pub load: u64,
+    /// Its busiest topics, as of the last look.
+    pub busiest: Vec<records::TopicName>,
     /// Whether another broker is about to take it, by a planned move.
     pub is_moving: bool,
     /// A copy of [`Table::limits_seen`], once a flush has looked. It spares the next the way to the first topic.
@@ -88,6 +90,7 @@ impl Shard {
             agenda: Agenda::default(),
             participant: None,
             load: 0,
+            busiest: Vec::new(),
             changes: Changes::default(),
             is_moving: false,
             limits_noted: None,

@@ -269,6 +269,16 @@ impl Topics {
         self.shard.table.find(topic).is_some()
     }
 
+    /// How many topics the shard has.
+    pub fn count(&self) -> usize {
+        self.shard.table.live()
+    }
+
+    /// The ten or fewer that have lately had most traffic.
+    pub fn busiest(&self) -> &[TopicName] {
+        &self.shard.busiest
+    }
+
     /// Whether a consumer of this topic on that host could lose messages, if it reconnected just after the last owner's crash.
     pub fn was_sorting(&self, topic: &TopicName, host: Host) -> bool {
         self.shard

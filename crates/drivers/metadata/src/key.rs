@@ -41,6 +41,8 @@ pub const PARTITIONED: &str = "/ledgerline/live/partitioned/";
 /// The number of partitions that a growth under way may give a topic at any moment. For one that is being deleted it
 /// is the largest number.
 pub const GROWING: &str = "/ledgerline/live/growing/";
+/// Below it, each broker has a record for each lane, on its lease.
+pub const BUSY: &str = "/ledgerline/live/busy/";
 pub const MOVES: &str = "/ledgerline/live/moves";
 
 pub const TENANTS: &str = "/ledgerline/tenant/";

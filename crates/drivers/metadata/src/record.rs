@@ -50,6 +50,7 @@ records! {
     "live/namespace" => Policies,
     "live/partitioned, topic" => u32,
     "live/moves" => Vec<Move>,
+    "live/busy" => Vec<ledger::meta::BusyTopics> | Vec::new(),
     "load" => Vec<ShardLoad>,
     "tenant" => Tenant,
     "notes" => Notes,

@@ -30,6 +30,7 @@ impl Records {
             | Change::Restored(_)
             | Change::LimitsChanged(_)
             | Change::Policies(..)
+            | Change::BusyTopics(..)
             | Change::Growing(..)
             | Change::Partitions(..) => {}
         }

@@ -215,6 +215,7 @@ impl Lane {
         if mem::take(&mut self.cluster.has_news) {
             self.lookups.retry(&self.shards, &self.cluster, out);
         }
+        self.lookups.release(&self.shards, &self.cluster, out);
         self.cluster.env.flush_streams();
         self.shards.room.follow_windows(&mut self.cluster.env);
         self.links.flush(&mut self.cluster.env, out.peers());
@@ -261,7 +262,7 @@ impl Lane {
             return self.clock.to_driver(self.cluster.env.now.time);
         }
         let timers = self.shards.table.deadline().min(self.links.deadline()).min(self.limits.deadline());
-        let timers = timers.min(self.shards.shared.readers_deadline());
+        let timers = timers.min(self.shards.shared.readers_deadline()).min(self.lookups.deadline());
         let timers = timers.min(self.shards.shared.rests.deadline()).min(self.next_tick).min(self.next_watch);
         self.clock.to_driver(timers).min(self.pulse.due)
     }
@@ -373,6 +374,11 @@ impl Lane {
         self.unreadable.hand_over(&self.shards.table, &mut self.cluster);
         self.attaching(out).tick();
         self.catalogue.tick(&mut self.cluster, out);
+        self.lookups.busy_first.publish(
+            &self.shards.table,
+            self.tuning.large_shard_topics,
+            &mut self.cluster,
+        );
         self.cluster.directory.tick(now);
         self.review_moves(out);
         self.put_off_moves();
@@ -527,6 +533,7 @@ impl Lane {
                 self.catalogue.set_partitions(topic, partitions);
             }
             Change::Growing(topic, partitions) => self.catalogue.set_growing(topic, partitions),
+            Change::BusyTopics(lane, busy) => self.lookups.busy_first.hear(&lane, busy),
             Change::Following(following) => cluster.directory.set_following(following, now),
         }
     }

@@ -106,6 +106,8 @@ impl Count {
                 });
             }
         }
+        let busy = self.top_ten.busiest.iter().filter(|busy| busy.rates.messages_in > 0.0);
+        shard.busiest = busy.map(|busy| busy.topic.clone()).collect();
         shared.top_ten.withdraw(self.shard);
         shared.top_ten = std::mem::take(&mut shared.top_ten).merged(&self.top_ten);
         self.census.bound(self.bounds);
