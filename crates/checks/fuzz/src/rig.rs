@@ -216,6 +216,7 @@ impl Rig {
                 }
                 self.storage.node.handle(self.now.time, ConnectionId(link.0), request);
             }
+            self.storage.now = self.now.time;
             for (to, mut reply) in self.storage.settle() {
                 if let Some(choices) = &mut forger {
                     self.forge(&mut reply, choices);
