@@ -131,7 +131,7 @@ impl DoorLoop {
         });
         // The door has the first lane's own port.
         if let Some(mail) = mail {
-            return self.network.hand_over(id, mail, &self.lanes[0]);
+            return self.network.hand_over(id, mail, None, &self.lanes[0]);
         }
         let Some(((mut first, rest), peer)) = greeting.zip(self.network.peer(id)) else { return };
         let keys = transport::credentials::installed().map(|credentials| credentials.token_keys());

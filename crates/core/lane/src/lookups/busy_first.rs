@@ -56,7 +56,8 @@ impl BusyFirst {
     pub fn put_off_until(&self, topic: &TopicName, shard: ShardId, cluster: &Cluster) -> Option<Time> {
         let until = cluster.directory.shard(shard)?.epoch_since + HEAD_START;
         let (_, hashes) = self.by_shard.get(&shard).filter(|_| cluster.env.now.time < until)?;
-        let goes_first = hashes.contains(&BusyTopics::hash_of(topic.as_str()));
+        let goes_first = hashes.contains(&BusyTopics::hash_of(topic.as_str()))
+            || records::feed::of_partition(topic.as_str()).is_some();
         (!goes_first).then_some(until)
     }
 }

@@ -34,6 +34,7 @@ fn a_takeover_takes_three_rounds_of_reads_and_reads_only_topics_with_a_tail() {
     while !rig.topics.is_ready() {
         rounds.push(rig.log.reads.len());
         (0..rig.log.reads.len()).for_each(|_| assert!(rig.answer_one()));
+        while rig.load_some() {}
     }
     assert!(matches!(rounds[..], [1, _, 1]), "{rounds:?}");
 }
