@@ -69,7 +69,7 @@ impl Sender {
 
     /// When its next frame should come, if it keeps a beat.
     fn expected_at(&self) -> Option<Time> {
-        let keeps_beat = (BEAT_MIN..BEAT_MAX).contains(&self.beat) && self.jitter < self.beat / 4;
+        let keeps_beat = (BEAT_MIN..BEAT_MAX).contains(&self.beat) && self.jitter < self.beat / 3;
         keeps_beat.then(|| self.heard_at + self.beat)
     }
 }

@@ -43,7 +43,7 @@ impl Default for Settings {
             segment_bytes: 8 << 20,
             block_bytes: 4 << 10,
             buffer_bytes: 32 << 20,
-            piece_bytes: 256 << 10,
+            piece_bytes: 512 << 10,
             group_chunks: 64,
             run_bytes: 64 << 10,
             index_cache_bytes: 64 << 20,

@@ -66,10 +66,11 @@ pub fn return_large_buffers_at_once() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, LARGE_KIB);
 }
 
-/// With huge pages, each block that a thread has barely touched is resident in full. They are faster, so this is only
-/// for a process that has little memory. See journal/storage-memory.md.
+/// With huge pages, each block that a thread has barely touched is resident in full, and freed memory stays for seconds.
+/// Both are faster, so this is only for a process that has little memory. See journal/storage-memory.md.
 pub fn use_memory_sparingly() {
-    return_large_buffers_at_once();
+    const PURGE_DELAY_MILLIS: std::ffi::c_long = 0;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MILLIS);
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "cannot turn huge pages off, so this node may need 60 MB more than `memory_bytes`");
     }

@@ -13,7 +13,7 @@ pub const SLOW_SYNC: Duration = Duration::from_millis(5);
 const REST_PER_READ: u32 = 7;
 
 /// What follows a piece that is ahead of its schedule. A flush that falls behind skips it, so it keeps step with the intake.
-const UNHURRIED_REST: Duration = Duration::from_millis(5);
+const UNHURRIED_REST: Duration = Duration::from_millis(8);
 
 #[derive(Debug)]
 pub struct JournalLatency {

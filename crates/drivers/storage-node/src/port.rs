@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use ledger::Time;
 use ledger::protocol::{self, Class, Gather, Reply, Request};
 use storage_engine::{Done, Job, Unhurried};
@@ -30,6 +31,7 @@ const ABANDONED_BYTES: usize = 2 * protocol::FRAME_BYTES_MAX;
 const HELLO_BYTES_MAX: usize = 4 << 10;
 /// Another thread may schedule the next measurement of space without waking the port, so its sleep is bounded.
 const SLEEP_MAX: Duration = Duration::from_millis(500);
+const ROOM_BYTES: usize = 2 << 20;
 /// To name more sockets than this in each wait costs more than the wake-ups that it saves.
 const POLLED_MAX: usize = 64;
 
@@ -62,6 +64,8 @@ pub struct Port {
     /// The connections that have said hello.
     greeted: Vec<ConnectionId>,
     unhurried: Unhurried,
+    /// For the frames of one turn. The node keeps nothing of them, so the next turn uses the same memory.
+    room: BytesMut,
 }
 
 impl Port {
@@ -78,12 +82,14 @@ impl Port {
             commit: None,
             reads: Reads::new(reading_bytes),
             greeted: Vec::new(),
+            room: BytesMut::with_capacity(if class == Class::Write { ROOM_BYTES } else { 0 }),
             unhurried: Unhurried::default(),
         }
     }
 
     /// Returns the journal's next commit, if one is due; the caller must run it.
     pub fn turn(&mut self) -> io::Result<Option<Job>> {
+        _ = self.room.try_reclaim(ROOM_BYTES);
         self.wait()?;
         self.take_events();
         self.start_reads();
@@ -192,9 +198,9 @@ impl Port {
             self.paused.insert(id);
             self.network.pause(id);
         }
-        let Self { class, inputs, reads, .. } = self;
+        let Self { class, inputs, reads, room, .. } = self;
         self.network.read(id, |network, bytes| {
-            decode(*class, network, id, bytes, inputs, reads).unwrap_or_else(|reason| {
+            decode(*class, network, id, bytes, inputs, reads, room).unwrap_or_else(|reason| {
                 tracing::warn!(peer = ?network.peer(id), reason, "closing a connection");
                 network.write(id, |output| protocol::encode(&Reply::Unwelcome(reason), output));
                 network.close(id);
@@ -248,10 +254,12 @@ fn decode(
     bytes: &[u8],
     inputs: &mut Vec<Input>,
     reads: &mut Reads,
+    room: &mut BytesMut,
 ) -> Result<usize, String> {
     let mut consumed = 0;
     while let Some(peer) = network.state(id) {
-        let decoded = protocol::decode(&bytes[consumed..]).map_err(|error| error.to_string())?;
+        let decoded =
+            protocol::decode_request(&bytes[consumed..], room).map_err(|error| error.to_string())?;
         if decoded.is_none() && !peer.has_greeted && bytes.len() > HELLO_BYTES_MAX {
             return Err("the first frame is too long for a hello; this is a Ledgerline storage port".into());
         }

@@ -24,7 +24,9 @@ impl Word {
         match request {
             Request::Append { frame, .. } => {
                 let mut names = Names::new();
-                for append in frame.appends.read().expect("a lane's appends decode") {
+                let mut listing = ledger::protocol::Listing::default();
+                frame.appends.list(&mut listing).expect("a lane's appends decode");
+                for append in listing.iter() {
                     names.extend(append.entries.iter().map(|entry| (append.key, entry.ledger, entry.id)));
                 }
                 // A repeat may hold fewer entries, and the reply does not say which of the two it answers.

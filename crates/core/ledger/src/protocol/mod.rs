@@ -12,10 +12,11 @@ mod gather;
 
 use std::ops::Range;
 
+use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::appends::{Append, AppendRef, Appends};
+pub use self::appends::{Append, AppendRef, Appends, Listing};
 pub use self::encoding::put;
 pub use self::gather::{Gather, MoreEntries};
 use crate::{
@@ -28,6 +29,8 @@ pub const VERSION: u16 = formats::STORAGE_PROTOCOL.version as u16;
 
 /// The largest frame.
 pub const FRAME_BYTES_MAX: usize = 256 << 20;
+/// The place of [`Request::Append`] among its variants.
+const APPEND_VARIANT: u32 = 1;
 
 /// What a frame can hold. These types, and all that they contain, make up [`formats::STORAGE_PROTOCOL`].
 pub trait Message: Serialize + DeserializeOwned {
@@ -407,6 +410,29 @@ pub fn encode(message: &impl Message, buffer: &mut Vec<u8>) {
 
 /// The first frame of `buffer` and its length, or `None` until all of it has arrived.
 pub fn decode<M: Message>(buffer: &[u8]) -> Result<Option<(M, usize)>, FrameError> {
+    let Some(body) = intact_body(buffer)? else { return Ok(None) };
+    Ok(Some((decode_body(body)?, HEADER_BYTES + body.len())))
+}
+
+/// Like [`decode`], but appends that fit are copied into `room`, which the caller can keep in the cache by reusing it.
+pub fn decode_request(buffer: &[u8], room: &mut BytesMut) -> Result<Option<(Request, usize)>, FrameError> {
+    let Some(body) = intact_body(buffer)? else { return Ok(None) };
+    let request = match encoding::take::<(u32, _, _, _, &[u8])>(body) {
+        Ok(((APPEND_VARIANT, incarnation, id, roll_call, records), []))
+            if records.len() <= room.capacity() =>
+        {
+            room.extend_from_slice(records);
+            Request::Append {
+                incarnation,
+                frame: Frame { id, roll_call, appends: room.split().freeze().into() },
+            }
+        }
+        _ => decode_body(body)?,
+    };
+    Ok(Some((request, HEADER_BYTES + body.len())))
+}
+
+fn intact_body(buffer: &[u8]) -> Result<Option<&[u8]>, FrameError> {
     let Some((&[l0, l1, l2, l3, c0, c1, c2, c3], rest)) = buffer.split_first_chunk() else { return Ok(None) };
     let length = u32::from_le_bytes([l0, l1, l2, l3]) as usize;
     if length > FRAME_BYTES_MAX {
@@ -416,6 +442,10 @@ pub fn decode<M: Message>(buffer: &[u8]) -> Result<Option<(M, usize)>, FrameErro
     if crc_fast::crc32_iscsi(body) != u32::from_le_bytes([c0, c1, c2, c3]) {
         return Err(FrameError::Checksum);
     }
+    Ok(Some(body))
+}
+
+fn decode_body<M: Message>(body: &[u8]) -> Result<M, FrameError> {
     if let Some(version) = M::announced_version(body).filter(|&version| version != VERSION) {
         return Err(FrameError::Version(version));
     }
@@ -423,7 +453,7 @@ pub fn decode<M: Message>(buffer: &[u8]) -> Result<Option<(M, usize)>, FrameErro
     if !rest.is_empty() {
         return Err(FrameError::Undecodable("bytes are left over".into()));
     }
-    Ok(Some((message, HEADER_BYTES + length)))
+    Ok(message)
 }
 
 #[cfg(test)]
@@ -437,6 +467,18 @@ mod tests {
         let length = buffer.len();
         encode(&Request::Ping, &mut buffer);
         assert!(matches!(decode(&buffer), Ok(Some((Request::Ping, taken))) if taken == length));
+    }
+
+    #[test]
+    fn appends_go_into_the_room_while_it_lasts_and_decode_the_same_either_way() {
+        let frame = Frame { id: FrameId(2), roll_call: RollCallId(3), appends: vec![4; 100].into() };
+        let request = Request::Append { incarnation: Incarnation(1), frame };
+        let (mut buffer, mut room) = (Vec::new(), BytesMut::with_capacity(150));
+        encode(&request, &mut buffer);
+        for _ in 0..2 {
+            assert_eq!(decode_request(&buffer, &mut room).unwrap(), Some((request.clone(), buffer.len())));
+            assert_eq!(room.capacity(), 50);
+        }
     }
 
     #[test]

@@ -29,7 +29,9 @@ fn appends_in(frames: &[Frame]) -> impl Iterator<Item = Append> {
 }
 
 fn key_in(frame: &Frame) -> Key {
-    frame.appends.read().unwrap()[0].key
+    let mut listing = ledger::protocol::Listing::default();
+    frame.appends.list(&mut listing).unwrap();
+    listing.iter().next().unwrap().key
 }
 
 fn answer(cluster: &mut Cluster, seat: Name, frame: &Frame, outcome: Result<(), Refusal>) {

@@ -81,11 +81,11 @@ impl Journal {
     }
 
     /// Adds an append as it came, unless it must be cut to fit. See [`Journal::record`].
-    pub fn record_append(&mut self, append: &AppendRef) {
+    pub fn record_append(&mut self, append: AppendRef) {
         if self.open.record_bytes() + append.record.len() as u64 <= self.batch_bytes() {
             self.push(append.record, !append.entries.is_empty());
         } else {
-            self.record(append.key, &append.entries, &append.confirmed_ends);
+            self.record(append.key, append.entries, append.confirmed_ends);
         }
     }
 

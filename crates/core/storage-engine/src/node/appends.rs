@@ -1,26 +1,27 @@
 //! Taking a frame of appends, which is nearly all that a busy node does.
 
-use ledger::protocol::{AppendRef, Appended, Frame, FrameError, Refusal, Reply, Room};
+use ledger::protocol::{AppendRef, Appended, Frame, FrameError, Listing, Refusal, Reply, Room};
 use ledger::{EntryId, EntryRef, Incarnation};
 use probe::Bug;
+use smallvec::SmallVec;
 
 use super::{AfterSave, Node};
 use crate::{ConnectionId, Key};
 
 impl Node {
     pub(super) fn append(&mut self, from: ConnectionId, incarnation: Incarnation, frame: &Frame) {
-        let appends = match frame.appends.read() {
-            Ok(appends) => appends,
-            Err(error) => return self.reply(from, Reply::Unwelcome(FrameError::from(error).to_string())),
-        };
+        let mut appends = Listing::default();
+        if let Err(error) = frame.appends.list(&mut appends) {
+            return self.reply(from, Reply::Unwelcome(FrameError::from(error).to_string()));
+        }
         let mut refused = Vec::new();
         let mut has_entries = false;
         let mut changes_to_save = 0;
         // In a short loop of their own, the processor waits for all the shards' admissions at once.
-        let admit = |append: &AppendRef| self.replica.admit(incarnation, append.key, Some(frame.roll_call));
-        let admissions: Vec<_> = appends.iter().map(admit).collect();
+        let admit = |append: AppendRef| self.replica.admit(incarnation, append.key, Some(frame.roll_call));
+        let admissions: SmallVec<[_; 64]> = appends.iter().map(admit).collect();
         for (append, admitted) in appends.iter().zip(admissions) {
-            match admitted.and_then(|changes| self.check(&append.entries).map(|()| changes)) {
+            match admitted.and_then(|changes| self.check(append.entries).map(|()| changes)) {
                 // A barrier leaves nothing in the journal, and yet clients are served on the strength of it.
                 Ok(changes) if append.entries.is_empty() && append.confirmed_ends.is_empty() => {
                     changes_to_save = changes_to_save.max(changes)
@@ -53,7 +54,7 @@ impl Node {
         entries.iter().all(is_sound).then_some(()).ok_or(Refusal::Damaged)
     }
 
-    fn take(&mut self, append: &AppendRef) {
+    fn take(&mut self, append: AppendRef) {
         let AppendRef { key, entries, confirmed_ends, .. } = append;
         // On a full disk, what room the journal has left is kept for recoveries' copies.
         if !entries.is_empty() || !self.space.is_exhausted() {
@@ -64,10 +65,10 @@ impl Node {
         for &entry in entries {
             self.stats.entries_appended += 1;
             self.stats.bytes_appended += entry.bytes.len() as u64;
-            self.keep(*key, entry);
+            self.keep(key, entry);
         }
         for &(ledger, end) in confirmed_ends {
-            self.store.raise_confirmed_end(*key, ledger, end);
+            self.store.raise_confirmed_end(key, ledger, end);
         }
     }
 

@@ -4,13 +4,12 @@
 //! misses. So an entry goes to the end of a *slab*, and gets one *slot* at the end of a list. The list is sorted in small
 //! *sections*, each as it fills and while it is still in the cache. A read searches those, and a flush merges them.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use ledger::{AppendTime, Entry, EntryId, EntryRef, Extent, Key, LedgerId, Payload};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::archive::Contents;
 use crate::journal::SegmentId;
@@ -218,8 +217,8 @@ impl Buffer {
     }
 
     /// The generations of which it has entries. This visits every slot.
-    pub fn keys(&self) -> BTreeSet<Key> {
-        let mut keys = BTreeSet::new();
+    pub fn keys(&self) -> FxHashSet<Key> {
+        let mut keys = FxHashSet::default();
         for (number, section) in self.closed.iter().map(|section| &**section).chain([&self.open]).enumerate()
         {
             for slot in section
