@@ -26,12 +26,17 @@ const PROBES: [(usize, usize); 3] = [(8 << 10, 128), (64 << 10, 12), (256 << 10,
 pub fn keep() -> io::Result<()> {
     let worked = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     let run = move || {
+        let mut warm = BTreeSet::new();
         loop {
             let before = worked();
             thread::sleep(LOOK_EVERY);
             if worked() >= before + BUSY {
                 transport::own_core::keep_clear_of_lanes();
-                next_pages().into_iter().for_each(populate);
+                let next = next_pages();
+                next.difference(&warm).copied().for_each(populate);
+                warm = next;
+            } else {
+                warm.clear();
             }
         }
     };

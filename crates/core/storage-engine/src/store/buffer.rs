@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use ledger::prefetch::prefetch;
 use ledger::{AppendTime, Entry, EntryId, EntryRef, Extent, Key, LedgerId, Payload};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -26,6 +27,8 @@ pub(super) const ALL_LEDGERS: RangeInclusive<LedgerId> = LedgerId(0)..=LedgerId(
 /// What an entry or a confirmed end takes in memory, besides its payload.
 const SLOT_BYTES: u64 = (size_of::<Slot>() + size_of::<u64>()) as u64;
 
+/// A slab is cold, so its memory is asked for this far ahead of the entries.
+const FILL_AHEAD_BYTES: usize = 1 << 10;
 /// How many slots before its turn a merge asks for one from memory.
 const FETCH_AHEAD: usize = 16;
 
@@ -149,6 +152,7 @@ impl Buffer {
                 open.filling.extend_from_slice(bytes);
             }
         }
+        prefetch(open.filling.as_ptr_range().end.wrapping_add(FILL_AHEAD_BYTES).cast::<[u8; 320]>());
         open.bytes += bytes.len() as u64;
         self.bytes += bytes.len() as u64;
         let (slab, start, length) = (slab as u16, start as u32, bytes.len() as u32);
@@ -164,6 +168,7 @@ impl Buffer {
     fn push(&mut self, slot: Slot) {
         self.open.order.push(rank(slot.key, slot.ledger) | self.open.slots.len() as u64);
         self.open.slots.push(slot);
+        prefetch(self.open.slots.as_ptr_range().end.wrapping_add(FETCH_AHEAD / 2));
         self.bytes += SLOT_BYTES;
         self.open.bytes += SLOT_BYTES;
         let slots = self.open.slots.len();
