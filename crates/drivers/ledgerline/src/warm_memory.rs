@@ -2,7 +2,7 @@
 //!
 //! The first touch of a huge page can take 10 ms, if the kernel must make room for it or a hypervisor has yet to back it.
 //! A lane or a journal that is held up for that long misses the gate. So a thread of no importance finds out where the
-//! allocator will go next, and takes those faults itself. That keeps up to 25 MB more resident. See
+//! allocator will go next, and takes those faults itself. That keeps up to 20 MB more resident. See
 //! `journal/warm-memory.md`.
 
 use std::collections::BTreeSet;
@@ -20,7 +20,7 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const PAGES_AHEAD: usize = 2;
 /// The allocator takes small, medium and large blocks from different places. These are the size and number of the blocks
 /// that show where each will come from, once the nearest holes are filled.
-const PROBES: [(usize, usize); 3] = [(8 << 10, 128), (64 << 10, 12), (256 << 10, 32)];
+const PROBES: [(usize, usize); 3] = [(8 << 10, 64), (64 << 10, 8), (256 << 10, 1)];
 
 /// Starts the thread.
 pub fn keep() -> io::Result<()> {
@@ -54,12 +54,12 @@ fn next_pages() -> BTreeSet<usize> {
     pages
 }
 
-/// A page that is not there to be had, or a kernel before 5.14, only leaves the fault to whoever touches it first.
+/// Its first byte brings all of a huge page, and small pages are no stall. A failure only leaves the fault to another thread.
 #[allow(unsafe_code, reason = "`madvise` is unsafe for the sake of its other kinds of advice")]
 fn populate(page: usize) {
     let start = ptr::without_provenance_mut(page * HUGE_PAGE_BYTES);
     // SAFETY: this advice changes no byte and no mapping, at any address.
-    _ = unsafe { madvise(start, HUGE_PAGE_BYTES, Advice::LinuxPopulateWrite) };
+    _ = unsafe { madvise(start, 1, Advice::LinuxPopulateWrite) };
 }
 
 #[cfg(test)]
