@@ -10,13 +10,18 @@ use metadata::catalogue::{Limits, Service};
 use metadata::{Client, Fatal, Location};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
+use transport::own_core::keep_clear_of_lanes;
 use transport::status::Router;
 use transport::status::axum::extract::Request;
 use transport::status::axum::middleware::{self, Next};
 
 /// Starts a thread that runs tasks until the process ends.
 pub fn spawn(name: &str) -> io::Result<Handle> {
-    let runtime = Builder::new_current_thread().enable_all().thread_name(format!("{name}-worker")).build()?;
+    let runtime = Builder::new_current_thread()
+        .enable_all()
+        .on_thread_unpark(keep_clear_of_lanes)
+        .thread_name(format!("{name}-worker"))
+        .build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(future::pending::<()>()))?;
     Ok(handle)

@@ -107,7 +107,9 @@ impl Supervisor {
         let (start, release) = self.start_and_catch_up(state, local).await?;
         // After any other start the term itself may be one that was used before.
         let may_share = matches!(start, Start::Resume | Start::Join(_)) && state.config.recover.is_none();
+        let pid = self.etcd.as_ref().and_then(Etcd::pid);
         tokio::select! {
+            never = transport::own_core::keep_child_clear_of_lanes(pid) => match never {},
             exit = self.etcd.as_mut().expect("started above").wait() => Err(Error::Exited(exit?.status)),
             Err(error) = monitor(state, local, self.new_cluster, may_share, self.upgrade) => Err(error),
             () = damage::await_proof(local, &self.others), if self.others.len() > 1 => Ok(Ending::Damaged),

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::{io, mem};
 
+use crate::own_core::keep_clear_of_lanes;
 use crate::stream::Outbox;
 
 type Queue = Mutex<VecDeque<Arc<Outbox>>>;
@@ -25,6 +26,8 @@ impl Courier {
         let shared = Arc::downgrade(&queue);
         let serve = move || {
             while shared.upgrade().map(|queue| send_all(&queue)).is_some() {
+                // A lane that finds a courier on its core waits for up to a whole slice.
+                keep_clear_of_lanes();
                 thread::park();
             }
         };

@@ -140,7 +140,7 @@ impl<T> Network<T> {
         self.dirty = dirty;
     }
 
-    /// Starts a thread that can share the small writes. It may run on the cores that the caller now may.
+    /// Starts a thread that can share the small writes.
     pub fn hire_courier(&mut self) -> io::Result<()> {
         self.courier = Some(Courier::spawn()?);
         Ok(())

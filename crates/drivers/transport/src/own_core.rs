@@ -9,6 +9,7 @@
 //! leaves the cores that the process is allowed. `journal/own-cores.md` has the measurements.
 
 use std::cell::Cell;
+use std::convert::Infallible;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
@@ -138,6 +139,30 @@ pub fn keep_clear_of_lanes() {
     }
 }
 
+/// Does the same for all the threads of a child process, for as long as this is awaited.
+pub async fn keep_child_clear_of_lanes(child: Option<u32>) -> Infallible {
+    let mut applied = allowed_cores().ok();
+    loop {
+        tokio::time::sleep(2 * REVIEW_INTERVAL).await;
+        let spare = allowed_cores().and_then(|allowed| spare_cores(CLAIMS, allowed)).ok();
+        if let Some((child, cores)) = child.zip(spare).filter(|_| mem::replace(&mut applied, spare) != spare)
+            && let Err(error) = confine(child, &cores)
+        {
+            tracing::debug!(%error, "a child process may share a lane's core");
+            applied = None;
+        }
+    }
+}
+
+/// Later threads inherit the cores. It fails if a thread has just ended.
+fn confine(process: u32, cores: &CpuSet) -> io::Result<()> {
+    for thread in fs::read_dir(format!("/proc/{process}/task"))? {
+        let id = thread?.file_name().to_string_lossy().parse().map_err(io::Error::other)?;
+        sched_setaffinity(Pid::from_raw(id), cores)?;
+    }
+    Ok(())
+}
+
 /// The unclaimed cores. If those are under a quarter, they may not be enough, and any will do.
 fn spare_cores(prefix: &str, allowed: CpuSet) -> io::Result<CpuSet> {
     let (mut spare, asker) = (allowed, UnixDatagram::unbound()?);
@@ -249,6 +274,18 @@ mod tests {
             step.wait();
             assert_eq!(lane.join().unwrap(), (1, allowed_cores().unwrap()));
         });
+    }
+
+    #[test]
+    fn a_child_is_confined_and_its_parent_is_not() {
+        let mut child =
+            std::process::Command::new("cat").stdin(std::process::Stdio::piped()).spawn().unwrap();
+        let (mut only, before) = (CpuSet::new(), sched_getaffinity(None).unwrap());
+        only.set(sched_getcpu());
+        confine(child.id(), &only).unwrap();
+        assert_eq!(sched_getaffinity(Some(Pid::from_child(&child))).unwrap(), only);
+        assert_eq!(sched_getaffinity(None).unwrap(), before);
+        child.wait().unwrap();
     }
 
     /// The share of ten minutes for which a lane has a core, if it waits for that as given. Both are in percent.

@@ -19,7 +19,7 @@ const LOAD_SMOOTHING: f64 = 0.25;
 /// Deliveries gather for their full time from this load on. Below it, a lane has little to save by waiting.
 const LOAD_FOR_GATHERING: f64 = 0.4;
 /// Above this load, turns outlast their interval, and latency begins to climb.
-const HARD_PRESSED_LOAD: f64 = 0.85;
+const HARD_PRESSED_LOAD: f64 = 0.7;
 /// A lone producer that awaits each receipt must not be slowed, so it takes many requests to make a lane busy. With this
 /// many clients publishing, it takes only a part of that.
 const CROWD: u32 = 8;
