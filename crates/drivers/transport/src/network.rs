@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
+use smallvec::SmallVec;
 
 use crate::buffers::Spares;
 use crate::connection::Connection;
@@ -281,18 +282,46 @@ impl<T> Network<T> {
     /// Like [`wait`](Self::wait), but only bytes on one of these connections end it, and only they are
     /// reported. Returns whether any came.
     pub fn wait_for(&mut self, ids: &[ConnectionId], timeout: Duration) -> io::Result<bool> {
+        let ready = self.readable_among(ids, timeout)?;
+        self.events.extend(ready.into_iter().map(Event::Readable));
+        Ok(!self.events.is_empty())
+    }
+
+    /// Like [`wait_for`](Self::wait_for), but bytes on the `promptest` do not end it. If another's come first, that one
+    /// takes its place.
+    pub fn wait_for_second(
+        &mut self,
+        ids: &[ConnectionId],
+        promptest: &mut Option<ConnectionId>,
+        timeout: Duration,
+    ) -> io::Result<bool> {
+        let others: SmallVec<[_; 4]> = ids.iter().copied().filter(|&id| Some(id) != *promptest).collect();
+        self.readable_among(&others, timeout)?;
+        let ready = self.readable_among(ids, Duration::ZERO)?;
+        if promptest.is_none_or(|id| !ready.contains(&id)) {
+            *promptest = ready.first().copied();
+        }
+        self.events.extend(ready.into_iter().map(Event::Readable));
+        Ok(!self.events.is_empty())
+    }
+
+    fn readable_among(
+        &self,
+        ids: &[ConnectionId],
+        timeout: Duration,
+    ) -> io::Result<SmallVec<[ConnectionId; 4]>> {
         let connected = |&id: &ConnectionId| {
             let connection = self.connections.get(id).filter(|connection| connection.dialling.is_none())?;
             Some((id, PollFd::new(connection.socket.as_ref()?, PollFlags::IN)))
         };
-        let (ids, mut sockets): (Vec<_>, Vec<_>) = ids.iter().filter_map(connected).unzip();
+        let (ids, mut sockets): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
+            ids.iter().filter_map(connected).unzip();
         match poll(&mut sockets, Timespec::try_from(timeout).ok().as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
         let ready = ids.into_iter().zip(sockets).filter(|(_, socket)| !socket.revents().is_empty());
-        self.events.extend(ready.map(|(id, _)| Event::Readable(id)));
-        Ok(!self.events.is_empty())
+        Ok(ready.map(|(id, _)| id).collect())
     }
 
     pub fn next_event(&mut self) -> Option<Event<T>> {

@@ -8,6 +8,7 @@ use std::ops::Deref;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use mio::net::TcpStream;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
 use smallvec::SmallVec;
 
 /// No budget counts posted bytes, so they must be few. Larger writes are also worth their system call.
@@ -28,13 +29,19 @@ impl Outbox {
     pub fn send(&self) -> io::Result<bool> {
         let mut posted = self.posted();
         if !posted.is_empty() {
-            match (&self.tcp).write(&posted) {
+            match self.write(&posted) {
                 Ok(count) => drop(posted.drain(..count)),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 Err(error) => return Err(error),
             }
         }
         Ok(posted.is_empty())
+    }
+
+    /// This call and the read skip the C library, which would make two atomic changes around each.
+    #[inline]
+    fn write(&self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(send(&self.tcp, bytes, SendFlags::NOSIGNAL)?)
     }
 
     fn posted(&self) -> MutexGuard<'_, PostedBytes> {
@@ -88,7 +95,7 @@ impl Deref for Stream {
 
 impl Read for Stream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        (&self.outbox.tcp).read(buffer)
+        Ok(recv(&self.outbox.tcp, buffer, RecvFlags::empty())?.0)
     }
 }
 
@@ -109,7 +116,7 @@ impl Write for Stream {
                 self.outbox.posted().extend_from_slice(only);
                 Ok(only.len())
             }
-            [only] => (&self.outbox.tcp).write(only),
+            [only] => self.outbox.write(only),
             // `writev` would go through the file system's layer, whose part of a socket is never in the cache.
             _ => socket2::SockRef::from(&self.outbox.tcp).send_vectored(pieces),
         }

@@ -30,8 +30,7 @@ fn run_until(network: &mut Network, mut handle: impl FnMut(&mut Network, Event<(
     }
 }
 
-#[test]
-fn waiting_for_one_connection_leaves_the_others_for_the_next_turn() {
+fn with_two_callers() -> (Network, Vec<(ConnectionId, TcpStream)>) {
     let (mut network, address) = listening();
     let mut callers = Vec::new();
     while callers.len() < 2 {
@@ -44,6 +43,25 @@ fn waiting_for_one_connection_leaves_the_others_for_the_next_turn() {
         };
         callers.push((network.adopt(socket, ()), stream));
     }
+    (network, callers)
+}
+
+#[test]
+fn the_promptest_connection_is_reported_with_the_second_and_is_replaced_when_it_is_late() {
+    let (mut network, mut callers) = with_two_callers();
+    let ids = [callers[0].0, callers[1].0];
+    let (mut promptest, patience) = (Some(ids[0]), Duration::from_secs(60));
+    callers[1].1.write_all(b"first").unwrap();
+    assert!(network.wait_for_second(&ids, &mut promptest, patience).unwrap());
+    assert_eq!((promptest, std::iter::from_fn(|| network.next_event()).count()), (Some(ids[1]), 1));
+    callers[0].1.write_all(b"second").unwrap();
+    assert!(network.wait_for_second(&ids, &mut promptest, patience).unwrap());
+    assert_eq!((promptest, std::iter::from_fn(|| network.next_event()).count()), (Some(ids[1]), 2));
+}
+
+#[test]
+fn waiting_for_one_connection_leaves_the_others_for_the_next_turn() {
+    let (mut network, mut callers) = with_two_callers();
     let (awaited, other) = (callers[0].0, callers[1].0);
     callers[1].1.write_all(b"later").unwrap();
     assert!(!network.wait_for(&[awaited], Duration::ZERO).unwrap());

@@ -267,6 +267,11 @@ impl Lane {
         self.clock.to_driver(timers).min(self.pulse.due)
     }
 
+    /// How many storage nodes must answer before an entry is confirmed.
+    pub fn ack_quorum(&self) -> usize {
+        self.cluster.env.replication.ack_quorum()
+    }
+
     /// Whether any entry is still unconfirmed.
     pub fn awaits_storage(&self) -> bool {
         self.shards.room.unconfirmed_bytes() > 0

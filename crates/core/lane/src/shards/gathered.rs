@@ -8,7 +8,7 @@ use topics::{Address, ClientId, Request};
 use super::room::Room;
 
 /// A batch's memory must fit in a core's own cache.
-pub const BATCH_MAX: usize = 32;
+pub const BATCH_MAX: usize = 16;
 /// A request's time is counted against the client that ends its batch, so a slow one is carried out at once.
 const GATHERED_SEND_BYTES_MAX: usize = 8 << 10;
 const GATHERED_ACK_ENTRIES_MAX: usize = 64;
