@@ -2,7 +2,7 @@
 //!
 //! The first touch of a huge page can take 10 ms, if the kernel must make room for it or a hypervisor has yet to back it.
 //! A lane or a journal that is held up for that long misses the gate. So a thread of no importance finds out where the
-//! allocator will go next, and takes those faults itself. That keeps up to 20 MB more resident. See
+//! allocator will go next, and takes those faults itself. That keeps up to 12 MB more resident. See
 //! `journal/warm-memory.md`.
 
 use std::collections::BTreeSet;
@@ -18,9 +18,10 @@ const BUSY: Duration = Duration::from_millis(5);
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const PAGES_AHEAD: usize = 2;
-/// The allocator takes small, medium and large blocks from different places. These are the size and number of the blocks
-/// that show where each will come from, once the nearest holes are filled.
-const PROBES: [(usize, usize); 3] = [(8 << 10, 64), (64 << 10, 8), (256 << 10, 1)];
+/// The allocator takes small and medium blocks from different places. These are the size and number of the blocks
+/// that show where each will come from, once the nearest holes are filled. Larger ones would be given back to the
+/// system when they are freed, and that splits the huge pages around them.
+const PROBES: [(usize, usize); 2] = [(8 << 10, 64), (64 << 10, 12)];
 
 /// Starts the thread.
 pub fn keep() -> io::Result<()> {
@@ -48,10 +49,7 @@ fn next_pages() -> BTreeSet<usize> {
     let sizes = PROBES.into_iter().flat_map(|(bytes, count)| std::iter::repeat_n(bytes, count));
     let blocks: Vec<Vec<u8>> = sizes.map(Vec::with_capacity).collect();
     let reached = blocks.into_iter().map(|block| block.as_ptr().addr() / HUGE_PAGE_BYTES);
-    let pages = reached.flat_map(|page| page..=page + PAGES_AHEAD).collect();
-    // Otherwise this thread would keep some of them for its own next blocks.
-    mimalloc::collect(false);
-    pages
+    reached.flat_map(|page| page..=page + PAGES_AHEAD).collect()
 }
 
 /// Its first byte brings all of a huge page, and small pages are no stall. A failure only leaves the fault to another thread.
