@@ -317,7 +317,7 @@ fn message_id(id: &pulsar_wire::MessageId) -> MessageId {
 fn entry_parts(ids: Vec<AckId>) -> SmallVec<[EntryPart; 1]> {
     match <[AckId; 1]>::try_from(ids) {
         Ok([only]) => SmallVec::from_buf([entry_part(only)]),
-        Err(ids) => ids.into_iter().map(entry_part).collect(),
+        Err(ids) => SmallVec::from_vec(ids.into_iter().map(entry_part).collect()),
     }
 }
 
