@@ -2,7 +2,7 @@
 
 **Verdict.** A node leaves each entry in its frame, and writes 32 MiB of memory at a time as one immutable file, past the page cache and in step with its intake.
 At 140,000 messages a second that took the publish p99 from 7 to 11 ms down to 6, and the nodes' CPU from 10.8 µs a message to 8.3. **With the second write left out altogether, the tail is no better.**
-The nodes still cost about twice what the floor's journals do. **It stands**, and replaces the files of [the first layout](storage-layout.md) and the rewriting in [retention](retention.md).
+The nodes still cost about twice what the floor's journals do. **It stands**, though entries are now [copied into slabs](one-sync-a-beat.md), and replaces the files of [the first layout](storage-layout.md) and the rewriting in [retention](retention.md).
 
     scripts/bench run 140000 --traffic '--topics 3750 --producer-sockets 9675 --consumer-sockets 72 --keep-alive-ms 30000'
     cargo bench -p storage-node --bench start -- --open 614

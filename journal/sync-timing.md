@@ -1,6 +1,6 @@
 # When and how a storage node syncs its journal
 
-**Verdict.** The thread that reads the sockets also syncs the journal, and under load lets several senders share each sync. **This stands.**
+**Verdict.** The thread that reads the sockets also syncs the journal, and under load lets several senders share each sync. **This stands**, but [one sync for each beat](one-sync-a-beat.md) has replaced the least time between syncs.
 
 ## The problem
 

@@ -47,7 +47,7 @@ pub struct Config {
     /// outlives any one, and a node that names none gets no seats.
     pub rack: Option<String>,
 
-    /// The memory that the node is sized for; it needs 100 MB at least. An eighth holds entries on their way to their files, and an eighth
+    /// The memory that the node is sized for; it needs 120 MB at least. An eighth holds entries on their way to their files, and an eighth
     /// caches indexes. The rest is for connections, reads and repair.
     #[serde_inline_default(MEMORY_BYTES_DEFAULT)]
     memory_bytes: u64,

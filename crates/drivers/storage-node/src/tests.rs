@@ -83,6 +83,8 @@ impl Client {
     fn next_frame(&mut self) -> u64 {
         match self.receive() {
             Some(Reply::Appended(appended)) if appended.refused.is_empty() => appended.frame.0,
+            // A slow disk makes the node say so between its answers.
+            Some(Reply::Behind) => self.next_frame(),
             other => panic!("{other:?}"),
         }
     }
@@ -155,6 +157,26 @@ fn barriers_pass_and_a_close_is_witnessed_while_the_disk_hangs() {
     while !matches!(watcher.receive().unwrap(), Reply::Suspicions(all) if all.iter().any(|one| one.closed)) {}
     drop(hang);
     assert_eq!(waiter.next_frame(), 1);
+}
+
+/// Whichever lane the node listens to, the others' frames must be read although that one has fallen silent.
+#[test]
+fn lanes_that_have_kept_a_beat_are_each_answered_when_the_others_stop() {
+    const BEATS: u64 = 60;
+    let data = tempfile::tempdir().unwrap();
+    let node = start(&data);
+    let mut lanes = [(); 3].map(|()| Client::open(node.address, Class::Write, &[]));
+    for last in [0, 1, 2, 0, 1, 2] {
+        for beat in 0..BEATS {
+            std::thread::sleep(Duration::from_micros(1500));
+            lanes.iter_mut().for_each(|lane| lane.send(append(beat, beat..beat + 1)));
+        }
+        for lane in &mut lanes {
+            (0..BEATS).for_each(|beat| assert_eq!(lane.next_frame(), beat));
+        }
+        lanes[last].send(append(BEATS, 0..1));
+        assert_eq!(lanes[last].next_frame(), BEATS);
+    }
 }
 
 #[test]
