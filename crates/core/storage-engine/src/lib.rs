@@ -14,6 +14,7 @@
 mod aligned;
 mod disk;
 mod error;
+mod group_commit;
 pub mod identity;
 mod job;
 mod journal;

@@ -144,6 +144,11 @@ impl Journal {
         self.backlog_bytes
     }
 
+    /// Whether so much waits that to write it costs more than to sync it.
+    pub fn has_enough_for_a_sync(&self) -> bool {
+        self.backlog_bytes >= self.batch_bytes() / 4
+    }
+
     pub fn is_backlogged(&self) -> bool {
         self.backlog_bytes >= self.settings.segment_bytes / 2
     }

@@ -34,6 +34,9 @@ impl Node {
                 Err(refusal) => refused.push((append.key, refusal)),
             }
         }
+        if has_entries {
+            self.group_commit.on_frame(self.now, from);
+        }
         self.stats.appends_refused += refused.len() as u64;
         let reply = Reply::Appended(Appended { frame: frame.id, refused });
         let next = if has_entries && !probe::planted(Bug::AckBeforeFsync) {

@@ -18,6 +18,7 @@ use ledger::witness::Witness;
 use ledger::{ClusterId, Presence, Seat, Time, Timeouts};
 
 pub use self::open::Setup;
+use crate::group_commit::GroupCommit;
 use crate::job::{Outcome, Work};
 use crate::journal::{BatchNumber, Journal, SegmentId};
 use crate::maintenance::Buffered;
@@ -41,6 +42,7 @@ pub struct Node {
     witness: Witness,
     timeouts: Timeouts,
     journal: Journal,
+    group_commit: GroupCommit,
     store: Store,
     space: Space,
     /// The connections that have been welcomed.
@@ -205,7 +207,8 @@ impl Node {
 
     /// When to call [`Node::tick`] next.
     pub fn deadline(&self) -> Time {
-        self.witness.deadline().min(self.space.deadline()).min(self.excuse_at())
+        let commit_at = self.group_commit.waits_until(self.now).unwrap_or(Time::NEVER);
+        self.witness.deadline().min(self.space.deadline()).min(self.excuse_at()).min(commit_at)
     }
 
     /// Reports silent owners and measures the free space, as each falls due.
@@ -339,8 +342,10 @@ impl Node {
             self.start(Work::SaveWatermarks(save));
         }
         if (may_grow || !self.journal_is_blocked)
+            && (self.group_commit.waits_until(self.now).is_none() || self.journal.has_enough_for_a_sync())
             && let Some(commit) = self.journal.start_commit()
         {
+            self.group_commit.on_commit_begun();
             self.sync_times.on_commit_begun(self.now);
             self.start(Work::Commit(commit));
         }

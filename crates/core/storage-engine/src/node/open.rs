@@ -1,6 +1,7 @@
 //! Starting from whatever the disk holds: nothing, an old state, or a damaged one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use ledger::protocol::Room;
 use ledger::witness::Witness;
@@ -9,6 +10,7 @@ use ledger::{ClusterId, DiskId, Incarnation, NodeName, Seat, Time};
 use super::Node;
 use super::check_format::check_format;
 use crate::error::{DIRECTORY, DiskResult, fitted};
+use crate::group_commit::GroupCommit;
 use crate::identity::Identity;
 use crate::journal::{Journal, Replay, SegmentId};
 use crate::space::{Free, Space};
@@ -64,6 +66,7 @@ impl Node {
             witness: Witness::new(settings.timeouts),
             timeouts: settings.timeouts,
             journal: Journal::new(cluster, settings, segments.used, segments.newest),
+            group_commit: GroupCommit::new(Duration::from_micros(settings.sync_interval_micros)),
             store,
             space: Space::new(&settings),
             connections: BTreeMap::new(),
