@@ -87,7 +87,7 @@ impl Port {
     pub fn turn(&mut self) -> io::Result<Option<Commit>> {
         let sleep =
             if self.inputs.is_empty() { self.deadline - self.hub.clock().time() } else { Duration::ZERO };
-        self.network.wait_precisely(sleep.min(SLEEP_MAX))?;
+        if probe::knob(3) == 1 { self.network.wait(Some(sleep.min(SLEEP_MAX)))? } else { self.network.wait_precisely(sleep.min(SLEEP_MAX))? }
         while let Some(event) = self.network.next_event() {
             match event {
                 Event::Incoming(socket) => _ = self.network.adopt(socket, Peer::default()),

@@ -49,6 +49,7 @@ impl Relay {
     /// Serves until the other thread has taken the port.
     fn lead<'a>(&'a self, mut port: MutexGuard<'a, Port>) -> Result<(), Error> {
         let mut next = None;
+        let mut slice = 0;
         loop {
             let Some(commit) = next.take() else {
                 next = port.turn()?;
@@ -64,7 +65,8 @@ impl Relay {
             };
             port = regained;
             next = port.committed(done);
-            if commit.is_paced && next.is_none() {
+            if probe::knob(7) != slice { slice = probe::knob(7); transport::scheduling::wake_promptly(Duration::from_micros(slice)); }
+            if probe::knob(2) == 0 && commit.is_paced && next.is_none() {
                 // Asleep, not polling: no frame wakes the thread, and all of them share the next sync.
                 std::thread::sleep(self.sync_interval.saturating_sub(started.elapsed()));
             }

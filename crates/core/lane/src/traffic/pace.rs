@@ -127,7 +127,7 @@ impl Pace {
         let if_busy = |micros| Duration::from_micros(if is_busy { micros } else { 0 });
 
         let holds_consumer_back = window.grants.values().any(|&grants| grants >= FREQUENT_GRANTS);
-        self.turn_interval = if_busy(self.pacing.turn_micros) / if holds_consumer_back { 2 } else { 1 };
+        self.turn_interval = if_busy(probe::knob(0)) / if holds_consumer_back { 2 } else { 1 };
         self.delivery_delay =
             if_busy(self.pacing.delivery_micros).mul_f64((self.load / LOAD_FOR_GATHERING).min(1.0));
     }
