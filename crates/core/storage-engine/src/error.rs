@@ -62,7 +62,7 @@ pub enum OpenError {
         /// According to the configuration.
         expected: NodeName,
     },
-    /// The directory is new, and its identity file could not be written.
+    /// The directory is new or of an earlier format, and its identity file could not be written.
     #[error("the data directory has no room even for the node's identity; free some space")]
     Full,
     /// The disk failed, or holds files of another format.

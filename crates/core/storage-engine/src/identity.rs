@@ -53,7 +53,9 @@ impl Identity {
         }
         if contents != found.encode().as_bytes() {
             probe::reached("store: damaged identity rewritten");
-            fitted(found.write(disk))?;
+            if !fitted(found.write(disk))? && !found.is_among(&contents) {
+                found.overwrite_first_line(disk)?;
+            }
         }
         Ok(found.disk)
     }
@@ -68,11 +70,28 @@ impl Identity {
         Ok(disk.sync_directory().or_fatal(DIRECTORY)?)
     }
 
+    /// Whether some copy is intact and names this build's format.
+    fn is_among(&self, contents: &[u8]) -> bool {
+        let line = self.line();
+        contents.split_inclusive(|&byte| byte == b'\n').any(|copy| copy == line.as_bytes())
+    }
+
+    /// An earlier build must refuse the directory before any file is added that it would overlook. One line is enough for
+    /// that, and overwriting needs no room.
+    fn overwrite_first_line(&self, disk: &dyn Disk) -> Result<(), WriteError> {
+        disk.write(FILE, 0, self.line().as_bytes(), Access::Prompt).or_full(FILE)?;
+        Ok(disk.sync(FILE).or_fatal(FILE)?)
+    }
+
     fn encode(&self) -> String {
+        self.line().repeat(COPIES)
+    }
+
+    fn line(&self) -> String {
         let version = DATA_DIRECTORY.version;
         let fields =
             format!("format={version} cluster={} disk={} node={}", self.cluster, self.disk, self.node);
-        format!("{:08x} {fields}\n", crc32c::crc32c(fields.as_bytes())).repeat(COPIES)
+        format!("{:08x} {fields}\n", crc32c::crc32c(fields.as_bytes()))
     }
 
     fn find(contents: &[u8]) -> Result<Option<Self>, OpenError> {

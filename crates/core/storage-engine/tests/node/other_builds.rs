@@ -189,3 +189,15 @@ fn watermarks_of_another_version_stop_the_node_before_it_gives_the_disk_an_ident
     let expected = Unreadable::Version { format: DATA_DIRECTORY, found: version.into() };
     assert_eq!(refusal_without_change(&disk), expected);
 }
+
+#[test]
+fn a_directory_is_closed_to_earlier_builds_even_if_the_disk_is_full() {
+    let disk = Rig::new().disk;
+    let fields = format!("format=2 cluster={} disk={} node=storage-0", setup(1).cluster, setup(1).fresh_disk);
+    write_identity(&disk, &fields);
+    disk.capacity.set(Some(disk.used_bytes()));
+    let rig = Rig::open(disk, setup(2)).unwrap();
+    assert_eq!(rig.node.seat().disk, setup(1).fresh_disk);
+    let identity = String::from_utf8(rig.disk.after_power_cut(1).contents("identity")).unwrap();
+    assert!(identity.contains(&format!("format={} ", DATA_DIRECTORY.version)), "{identity}");
+}
