@@ -25,6 +25,8 @@ pub struct Settings {
     pub run_bytes: u64,
     /// The memory for what has been read of the indexes. The least recently used are dropped.
     pub index_cache_bytes: u64,
+    /// What the reads that are under way may bring, for each class of connection.
+    pub reading_bytes: u64,
     /// How long a frame may wait for those of other busy lanes that are due, so that they share a sync. A lone append
     /// never waits.
     pub sync_wait_micros: u64,
@@ -45,6 +47,7 @@ impl Default for Settings {
             group_chunks: 64,
             run_bytes: 64 << 10,
             index_cache_bytes: 64 << 20,
+            reading_bytes: 8 << 20,
             sync_wait_micros: 500,
             timeouts: Timeouts::default(),
         }

@@ -66,6 +66,15 @@ pub fn return_large_buffers_at_once() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, LARGE_KIB);
 }
 
+/// With huge pages, each block that a thread has barely touched is resident in full. They are faster, so this is only
+/// for a process that has little memory. See journal/storage-memory.md.
+pub fn use_memory_sparingly() {
+    return_large_buffers_at_once();
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "cannot turn huge pages off, so this node may need 60 MB more than `memory_bytes`");
+    }
+}
+
 /// A node that outlived one of its threads could give wrong answers. Release builds abort anyway;
 /// this makes the builds that tests run behave the same.
 fn abort_on_panic() {

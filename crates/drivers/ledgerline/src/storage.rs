@@ -44,7 +44,13 @@ pub fn run(args: &Args) -> Result<()> {
     match &args.command {
         Some(Command::Drain(args)) => drain::run(args),
         Some(Command::Forget(args)) => forget::run(args),
-        None => Ok(storage_node::run(args.sources.load(defaults(), args)?)?),
+        None => {
+            let config: storage_node::Config = args.sources.load(defaults(), args)?;
+            if !config.affords_huge_pages() {
+                crate::process::use_memory_sparingly();
+            }
+            Ok(storage_node::run(config)?)
+        }
     }
 }
 

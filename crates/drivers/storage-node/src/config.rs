@@ -13,6 +13,8 @@ use storage_engine::reconciler::Tuning;
 
 /// The engine states its sizes for a node with this much memory.
 const MEMORY_BYTES_DEFAULT: u64 = 512 << 20;
+/// Reads and repair would crawl with less than this under way.
+const TRANSFER_BYTES_MIN: u64 = 2 << 20;
 
 /// The keys of a storage node's TOML file. Their comments become `docs/reference/settings.md`.
 #[serde_inline_default]
@@ -45,8 +47,8 @@ pub struct Config {
     /// outlives any one, and a node that names none gets no seats.
     pub rack: Option<String>,
 
-    /// The memory that the node is sized for. An eighth holds entries on their way to their files, and an eighth
-    /// caches indexes. The rest is left for connections, reads and repair, which are not counted against it.
+    /// The memory that the node is sized for; it needs 100 MB at least. An eighth holds entries on their way to their files, and an eighth
+    /// caches indexes. The rest is for connections, reads and repair.
     #[serde_inline_default(MEMORY_BYTES_DEFAULT)]
     memory_bytes: u64,
     // It leaves room for other programs; nothing was measured. It is unset by default because a node should have a
@@ -77,15 +79,24 @@ pub struct Config {
 }
 
 impl Config {
+    /// Whether the node can spare what huge pages waste, which is about 60 MB over all its threads.
+    pub fn affords_huge_pages(&self) -> bool {
+        self.memory_bytes >= MEMORY_BYTES_DEFAULT * 3 / 4
+    }
+
+    fn scaled(&self, bytes: u64) -> u64 {
+        self.memory_bytes / (MEMORY_BYTES_DEFAULT / bytes)
+    }
+
     pub(crate) fn engine(&self) -> Settings {
         let usual = Settings::default();
-        let scaled = |bytes: u64| self.memory_bytes / (MEMORY_BYTES_DEFAULT / bytes);
         Settings {
             capacity_bytes: self.capacity_bytes,
             reserve_bytes: self.reserve_bytes,
             journal_bytes: self.journal_bytes,
-            buffer_bytes: scaled(usual.buffer_bytes),
-            index_cache_bytes: scaled(usual.index_cache_bytes),
+            buffer_bytes: self.scaled(usual.buffer_bytes),
+            index_cache_bytes: self.scaled(usual.index_cache_bytes),
+            reading_bytes: self.scaled(usual.reading_bytes).clamp(TRANSFER_BYTES_MIN, usual.reading_bytes),
             timeouts: Timeouts {
                 failover_millis: self.failover_millis,
                 slow_storage_millis: self.slow_storage_millis,
@@ -99,6 +110,7 @@ impl Config {
         Tuning {
             repair_after_seconds: self.repair_after_seconds,
             repair_bytes_per_second: self.repair_bytes_per_second,
+            pull_bytes: self.scaled(usual.pull_bytes).clamp(TRANSFER_BYTES_MIN, usual.pull_bytes),
             scrub_every_seconds: self.scrub_every_seconds,
             // Each repair leaves files on the absent node that are no longer its own, so sweeps keep up with them.
             sweep_every_seconds: usual.sweep_every_seconds.min(self.repair_after_seconds),

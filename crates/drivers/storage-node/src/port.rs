@@ -65,7 +65,7 @@ pub struct Port {
 }
 
 impl Port {
-    pub fn new(class: Class, hub: Arc<Hub>, network: Network<Peer>) -> Self {
+    pub fn new(class: Class, hub: Arc<Hub>, network: Network<Peer>, reading_bytes: u64) -> Self {
         Self {
             class,
             hub,
@@ -76,7 +76,7 @@ impl Port {
             accepts_appends: true,
             deadline: Time(0),
             commit: None,
-            reads: Reads::default(),
+            reads: Reads::new(reading_bytes),
             greeted: Vec::new(),
             unhurried: Unhurried::default(),
         }

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use ledger::protocol::Read;
 use transport::ConnectionId;
 
-const PORT_BYTES_MAX: u64 = 8 << 20;
-const CONNECTION_BYTES_MAX: u64 = 2 << 20;
+/// One connection gets one part in so many of the bound.
+const CONNECTION_PARTS: u64 = 4;
+const CHARGE_MAX: u64 = 2 << 20;
 /// However little a read asks for, it may fetch a whole run.
 const CHARGE_MIN: u64 = 64 << 10;
 /// A connection with this many reads waiting is not read from.
@@ -17,6 +18,7 @@ const WAITING_MAX: usize = 4096;
 
 #[derive(Default)]
 pub struct Reads {
+    bytes_max: u64,
     readers: BTreeMap<ConnectionId, Reader>,
     running_bytes: u64,
     /// The connection that was served last.
@@ -31,6 +33,10 @@ struct Reader {
 }
 
 impl Reads {
+    pub fn new(bytes_max: u64) -> Self {
+        Self { bytes_max, ..Self::default() }
+    }
+
     pub fn receive(&mut self, from: ConnectionId, reads: Vec<Read>) {
         self.readers.entry(from).or_default().waiting.extend(reads);
     }
@@ -66,11 +72,11 @@ impl Reads {
             let reader = self.readers.get_mut(&id).expect("listed above");
             let mut reads = Vec::new();
             let mut own_bytes: u64 = reader.charges.iter().sum();
-            while self.running_bytes < PORT_BYTES_MAX
-                && own_bytes < CONNECTION_BYTES_MAX
+            while self.running_bytes < self.bytes_max
+                && own_bytes < self.bytes_max / CONNECTION_PARTS
                 && let Some(read) = reader.waiting.pop_front()
             {
-                let charge = u64::from(read.span.bytes_max).clamp(CHARGE_MIN, CONNECTION_BYTES_MAX);
+                let charge = u64::from(read.span.bytes_max).clamp(CHARGE_MIN, CHARGE_MAX);
                 reader.charges.push_back(charge);
                 own_bytes += charge;
                 self.running_bytes += charge;
@@ -99,7 +105,7 @@ mod tests {
             bytes_max: 1 << 20,
         };
         let read = Read { id: ReadId(0), shard: Default::default(), tenure: Default::default(), span };
-        let mut reads = Reads::default();
+        let mut reads = Reads::new(8 << 20);
         (0..connections).for_each(|id| reads.receive(ConnectionId(id), vec![read.clone(); 100]));
         reads
     }

@@ -35,6 +35,7 @@ pub struct Server {
     pub(crate) hub: Arc<Hub>,
     pub(crate) directory: Arc<Directory>,
     tasks: MaintenanceHandle,
+    reading_bytes: u64,
     /// One for each class of connection, until [`Server::start`] hands them to their threads.
     networks: Vec<Network<Peer>>,
     failures: (mpsc::Sender<Error>, mpsc::Receiver<Error>),
@@ -44,6 +45,7 @@ impl Server {
     /// Replays the journal, and answers nobody yet.
     pub fn open(directory: Arc<Directory>, setup: Setup) -> Result<Self, Error> {
         let clock = Clock::start();
+        let reading_bytes = setup.settings.reading_bytes;
         let node = Node::open(&*directory, setup, clock.time())
             .map_err(|source| Error::Refused { path: directory.path().into(), source })?;
         let networks = [Network::new()?, Network::new()?, Network::new()?];
@@ -53,7 +55,7 @@ impl Server {
         let hub = Arc::new(Hub::new(node, clock, networks.each_ref().map(Network::waker), queues));
         let tasks = MaintenanceHandle::new(hub.clone());
         let failures = mpsc::channel(1);
-        let server = Self { hub, directory, tasks, networks: networks.into(), failures };
+        let server = Self { hub, directory, tasks, reading_bytes, networks: networks.into(), failures };
         for ((_, name, threads), (_, (_, jobs))) in WORKERS.into_iter().zip(channels) {
             for _ in 0..threads {
                 let hub = server.hub.clone();
@@ -84,7 +86,7 @@ impl Server {
     pub fn start(&mut self, listener: TcpListener) -> Result<(), Error> {
         self.networks[Class::Write as usize].listen(listener, transport::Callers::Nodes)?;
         for (class, network) in CLASSES.into_iter().zip(std::mem::take(&mut self.networks)) {
-            let mut port = Port::new(class, self.hub.clone(), network);
+            let mut port = Port::new(class, self.hub.clone(), network, self.reading_bytes);
             if class == Class::Write {
                 let relay = Arc::new(Relay::new(port, self.hub.clone(), self.directory.clone()));
                 for relay in [relay.clone(), relay] {

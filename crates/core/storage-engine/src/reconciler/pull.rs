@@ -16,8 +16,7 @@ use super::tuning::PULL_TIMEOUT;
 /// However little a read brings, it counts for so much of its round, which bounds their number.
 const READ_WEIGHT_MIN: u64 = 1 << 10;
 const READ_BYTES: u64 = 128 << 10;
-/// What is stored at once becomes a file of its own, so rounds are gathered up to this size, or for this long.
-const STORE_BYTES: u64 = 8 << 20;
+/// Rounds are gathered for no longer than this.
 const STORE_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
@@ -83,7 +82,13 @@ impl Pull {
     }
 
     /// `closed` is `None` once this node has no share in the generation.
-    pub fn step<'a>(&mut self, now: Time, closed: Option<&'a ClosedGeneration>, pace: &mut Pace) -> Step<'a> {
+    pub fn step<'a>(
+        &mut self,
+        now: Time,
+        closed: Option<&'a ClosedGeneration>,
+        pace: &mut Pace,
+        store_bytes: u64,
+    ) -> Step<'a> {
         let timeout_at = self.asked_at.map_or(Time::NEVER, |at| at + PULL_TIMEOUT);
         while let Some((_, (source, _))) = self.asked.first_key_value().filter(|_| timeout_at <= now) {
             probe::reached("reconcile: a source timed out");
@@ -96,7 +101,7 @@ impl Pull {
         let has_enough = || {
             self.wanted.is_empty()
                 || now - self.gathering_since >= STORE_AFTER
-                || memory_bytes() >= STORE_BYTES
+                || memory_bytes() >= store_bytes
         };
         match closed {
             _ if self.awaits_disk => Step::Wait(Time::NEVER),

@@ -177,7 +177,12 @@ impl Scheduler {
         let pull = self.pulls.get_mut(&key).expect("a listed pull");
         loop {
             let has_share = |closed: &&ledger::ClosedGeneration| !closed.share_of(&cx.me.holder()).is_empty();
-            match pull.step(cx.now, cx.generations[&key].closed().filter(has_share), &mut self.pace) {
+            match pull.step(
+                cx.now,
+                cx.generations[&key].closed().filter(has_share),
+                &mut self.pace,
+                cx.tuning.pull_bytes,
+            ) {
                 Step::Wait(until) => return until,
                 Step::Store(entries) => {
                     cx.counts.pulled_bytes += ledger::payload_bytes(&entries);
@@ -192,7 +197,8 @@ impl Scheduler {
                         self.reads_sent += 1;
                         ReadId(cx.me.incarnation.0.wrapping_add(self.reads_sent))
                     };
-                    let (reads, bytes) = pull.ask(closed, self.pace.round_bytes, cx, next_id);
+                    let (reads, bytes) =
+                        pull.ask(closed, self.pace.round_bytes.min(cx.tuning.pull_bytes / 2), cx, next_id);
                     self.pace.on_asked(bytes, cx.now, cx.tuning.repair_bytes_per_second);
                     cx.outputs.extend(reads.into_iter().map(|(source, reads)| Output::Read(source, reads)));
                 }
