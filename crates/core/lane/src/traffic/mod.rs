@@ -213,9 +213,11 @@ impl Traffic {
             Work::Grant { consumer, permits } if self.pace.count_grant(slice.client, consumer, permits) => {
                 Verdict::TakeAndHurry
             }
-            Work::Publish | Work::CompressedPublish | Work::Ack | Work::Grant { .. } | Work::Other => {
+            Work::Publish | Work::CompressedPublish => {
+                self.pace.count_publisher(slice.client);
                 Verdict::Take
             }
+            Work::Ack | Work::Grant { .. } | Work::Other => Verdict::Take,
         }
     }
 

@@ -20,6 +20,10 @@ const LOAD_SMOOTHING: f64 = 0.25;
 const LOAD_FOR_GATHERING: f64 = 0.4;
 /// Above this load, turns outlast their interval, and latency begins to climb.
 const HARD_PRESSED_LOAD: f64 = 0.85;
+/// A lone producer that awaits each receipt must not be slowed, so it takes many requests to make a lane busy. With this
+/// many clients publishing, it takes only a part of that.
+const CROWD: u32 = 8;
+const CROWD_PARTS: u128 = 4;
 /// A consumer that grants permits this often in one window is held back by the round trip.
 const FREQUENT_GRANTS: u32 = 4;
 /// A consumer that grants fewer permits than this at a time would run dry while its deliveries gather.
@@ -79,6 +83,8 @@ pub struct Pace {
 struct Window {
     from: Time,
     requests: u64,
+    /// A bit for each client that has published. Clients may share one.
+    publishers: u64,
     worked: Duration,
     /// How often each consumer has granted permits.
     grants: BTreeMap<(ClientId, u64), u32>,
@@ -100,6 +106,10 @@ impl Pace {
 
     pub(super) fn count_request(&mut self) {
         self.window.requests += 1;
+    }
+
+    pub(super) fn count_publisher(&mut self, client: ClientId) {
+        self.window.publishers |= 1 << (client.0 % 61);
     }
 
     /// Returns whether the consumer needs its deliveries without delay.
@@ -159,7 +169,8 @@ impl Pace {
         let window = mem::replace(&mut self.window, Window { from: ended, ..Window::default() });
         self.load += LOAD_SMOOTHING * (window.worked.div_duration_f64(length) - self.load);
         let busy_requests = u128::from(self.pacing.busy_requests_per_second) * length.as_millis() / 1000;
-        let is_busy = u128::from(window.requests) >= busy_requests;
+        let weight = if window.publishers.count_ones() >= CROWD { CROWD_PARTS } else { 1 };
+        let is_busy = weight * u128::from(window.requests) >= busy_requests;
         let if_busy = |micros| Duration::from_micros(if is_busy { micros } else { 0 });
 
         let holds_consumer_back = window.grants.values().any(|&grants| grants >= FREQUENT_GRANTS);
@@ -210,6 +221,19 @@ mod tests {
             let leaves_at = Duration::from_micros(started + reading) + (on_beat - Time(0));
             assert_eq!(leaves_at.as_micros() % usual().as_micros(), 0);
             assert_eq!(next(on_beat + usual() / 3), on_beat + usual());
+        }
+    }
+
+    #[test]
+    fn a_crowd_makes_a_lane_busy_at_a_rate_at_which_one_client_does_not() {
+        for (clients, interval) in [(1, Duration::ZERO), (16, usual())] {
+            let mut pace = Pace::new(Pacing::default(), Time(0));
+            for request in 0..100 {
+                pace.count_request();
+                pace.count_publisher(ClientId(request % clients));
+            }
+            pace.count_turn(MILLI, Time(0) + WINDOW);
+            assert_eq!(pace.turn_interval, interval);
         }
     }
 
