@@ -81,3 +81,24 @@ pub fn reached(branch: &'static str) {
 pub fn take_reached() -> BTreeMap<&'static str, u64> {
     REACHED.take()
 }
+
+/// Trial only: number `index` of the file that `KNOBS` names.
+pub fn knob(index: usize) -> u64 {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    static KNOBS: [AtomicU64; 16] = [const { AtomicU64::new(0) }; 16];
+    static ONCE: std::sync::Once = std::sync::Once::new();
+    fn load() {
+        let text = std::fs::read_to_string(std::env::var("KNOBS").unwrap()).unwrap_or_default();
+        for (knob, word) in KNOBS.iter().zip(text.split_whitespace()) {
+            knob.store(word.parse().unwrap(), Relaxed);
+        }
+    }
+    ONCE.call_once(|| {
+        load();
+        std::thread::spawn(|| loop {
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            load();
+        });
+    });
+    KNOBS[index].load(Relaxed)
+}

@@ -69,7 +69,7 @@ impl Sender {
 
     /// When its next frame should come, if it keeps a beat.
     fn expected_at(&self) -> Option<Time> {
-        let keeps_beat = (BEAT_MIN..BEAT_MAX).contains(&self.beat) && self.jitter < self.beat / 4;
+        let keeps_beat = (BEAT_MIN..BEAT_MAX).contains(&self.beat) && self.jitter < self.beat / if probe::knob(9) == 0 { 4 } else { 2 };
         keeps_beat.then(|| self.heard_at + self.beat)
     }
 }
@@ -81,6 +81,7 @@ impl GroupCommit {
 
     /// A frame with entries has come, and so many `bytes` now wait for the journal.
     pub fn on_frame(&mut self, now: Time, connection: ConnectionId, bytes: u64) {
+        self.wait_max = Duration::from_micros(probe::knob(2));
         if bytes >= BYTES_MAX {
             self.senders.clear();
         }

@@ -61,7 +61,7 @@ impl JournalLatency {
     pub fn rest(&self) {
         let averages = *self.averages.lock().expect("a panic ends the process");
         if averages.is_some_and(|averages| averages.updated.elapsed() < 4 * SLOW_SYNC) {
-            std::thread::sleep(UNHURRIED_REST);
+            std::thread::sleep(UNHURRIED_REST * probe::knob(6) as u32 / 256);
         }
     }
 

@@ -113,7 +113,7 @@ impl Port {
             if self.inputs.is_empty() { (self.deadline - now).min(SLEEP_MAX) } else { Duration::ZERO };
         let is_calm = !sleep.is_zero() && self.paused.is_empty() && !self.network.has_work();
         let is_choosy = !self.unhurried.connections.is_empty() && self.greeted.len() <= POLLED_MAX;
-        if is_calm && is_choosy && now < self.unhurried.until {
+        if probe::knob(3) == 0 && is_calm && is_choosy && now < self.unhurried.until {
             let mut hurried = self.greeted.clone();
             hurried.retain(|&id| !self.unhurried.connections.contains(&node_id(self.class, id)));
             self.network.wait_for(&hurried, sleep.min(self.unhurried.until - now))?;

@@ -169,12 +169,12 @@ impl Pace {
         let window = mem::replace(&mut self.window, Window { from: ended, ..Window::default() });
         self.load += LOAD_SMOOTHING * (window.worked.div_duration_f64(length) - self.load);
         let busy_requests = u128::from(self.pacing.busy_requests_per_second) * length.as_millis() / 1000;
-        let weight = if window.publishers.count_ones() >= CROWD { CROWD_PARTS } else { 1 };
+        let weight = if window.publishers.count_ones() >= CROWD && probe::knob(8) == 0 { CROWD_PARTS } else { 1 };
         let is_busy = weight * u128::from(window.requests) >= busy_requests;
         let if_busy = |micros| Duration::from_micros(if is_busy { micros } else { 0 });
 
         let holds_consumer_back = window.grants.values().any(|&grants| grants >= FREQUENT_GRANTS);
-        self.turn_interval = if_busy(self.pacing.turn_micros) / if holds_consumer_back { 2 } else { 1 };
+        self.turn_interval = if_busy(probe::knob(0)) / if holds_consumer_back { 2 } else { 1 };
         self.delivery_delay =
             if_busy(self.pacing.delivery_micros).mul_f64((self.load / LOAD_FOR_GATHERING).min(1.0));
     }

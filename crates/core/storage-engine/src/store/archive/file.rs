@@ -107,7 +107,7 @@ pub(super) struct Draft<'a> {
 
 impl<'a> Draft<'a> {
     pub fn new(disk: &'a dyn Disk, settings: &Settings, file: File, pace: Pace<'a>) -> Self {
-        let piece_bytes = settings.piece_bytes as usize;
+        let piece_bytes = (probe::knob(6) << 10) as usize;
         Self {
             disk,
             pace,
