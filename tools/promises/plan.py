@@ -5,12 +5,14 @@ import random
 
 LANGUAGES = ("java", "python", "go")
 TTL_SECONDS, RETENTION_SECONDS, PARTITIONS = 6, 20, (2, 5)
+FEEDS = ("persistent://check/main/plain-*", "persistent://check/main/chunks*")
 
 
 class Plan:
     def __init__(self, seed, scenario, seconds):
         self.random, self.actors, self.topics = random.Random(f"{seed} {scenario}"), [], {}
         self.seconds, self.turns = seconds, {}
+        self.feed_actors = []
         draw = self.random.choice
         self.shape = dict(meta=3, storage=draw([5, 5, 6]), brokers=3, threads=draw([1, 2]), shards=draw([8, 16, 64, 1024]))
         if scenario in ("moves", "self-test") or "question" in scenario:
@@ -29,6 +31,7 @@ class Plan:
         if scenario == "moves":
             self.seeking_readers()
             self.seeks_into_entries()
+        self.feeds()
 
     def turn(self, what, choices):
         """Takes the choices in turn, so that each comes up."""
@@ -215,8 +218,17 @@ class Plan:
         for topic, language in itertools.product((batches, chunks), LANGUAGES):
             self.add("reader", topic, language, seek=[0.5, 2], inclusive=True)
 
+    def feeds(self):
+        """Each language has a service on the ordinary topics, and one on the chunks. Their IDs are a feed's, so `feeds.py` judges them."""
+        first = len(self.actors)
+        for language in LANGUAGES:
+            usual = dict(client="fast-feed", queue=200, session=self.random.choice([None, [20, 60]]))
+            self.subscription(FEEDS[0], self.turn("feed", ["Failover", "Key_Shared"]), 2, language, **usual)
+            self.subscription(FEEDS[1], "Failover", 1, language, **usual)
+        self.actors, self.feed_actors = self.actors[:first], self.actors[first:]
+
     def to_json(self):
-        return dict(front=self.front, shape=self.shape, settings=self.settings, topics=self.topics, actors=self.actors)
+        return dict(front=self.front, shape=self.shape, settings=self.settings, topics=self.topics, actors=self.actors, feed_actors=self.feed_actors)
 
 
 def members(topics, topic, partitions=PARTITIONS[1]):
@@ -232,3 +244,9 @@ def subscriptions(plan):
             covered = [topic for topic, kind in plan["topics"].items() if kind == "pattern"] if "pattern" in actor else [actor["topic"]]
             found.setdefault(actor["subscription"], (actor, covered))
     return found
+
+
+def feed_subscriptions(plan):
+    """For each subscription of a feed, that feed's sources."""
+    actors = plan.get("feed_actors", [])
+    return {actor["subscription"]: [topic for topic in plan["topics"] if topic.startswith(actor["topic"][:-1])] for actor in actors}

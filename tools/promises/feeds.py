@@ -1,0 +1,52 @@
+"""The checks on what the consumers of feeds have got. Their sources' logs are the truth."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any
+
+from plan import feed_subscriptions
+from record import Record, place_of
+
+Judge = Callable[..., None]
+Event = dict[str, Any]
+
+
+def first_deliveries(r: Record, subscription: str) -> dict[str, Event]:
+    """By label, in the order in which any of the subscription's consumers got them."""
+    found: dict[str, Event] = {}
+    for event in r.fed:
+        if event["e"] == "got" and r.feed_actors[event["a"]]["subscription"] == subscription:
+            found.setdefault(event["m"], event)
+    return found
+
+
+def judge_completeness(r: Record, judge: Judge) -> None:
+    for name, sources in feed_subscriptions(r.plan).items():
+        got = first_deliveries(r, name)
+        for topic in sources:
+            for receipt in r.acked_on[topic]:
+                judge(receipt["m"] in got, receipt["t"], lambda: f"{name} never got {receipt['m']} from its feed", topic)
+        for label, event in got.items():
+            topic, _ = r.places.get(label, (None, None))
+            is_stored = topic in sources and (event["crc"], event.get("key")) == (r.stored(label)["crc"], r.stored(label).get("key"))
+            judge(is_stored, event["t"], lambda: f"{event['a']} got {label} from its feed, and no source has it so", topic)
+
+
+def judge_order(r: Record, judge: Judge) -> None:
+    for name in feed_subscriptions(r.plan):
+        expected: dict[str, int] = defaultdict(int)
+        for label, event in first_deliveries(r, name).items():
+            if label in r.places:
+                topic, index = r.places[label]
+                judge(index <= expected[topic], event["t"], lambda: f"{event['a']} got {label} before {r.logs[topic][expected[topic]]['m']}", topic)
+                expected[topic] = max(expected[topic], index + 1)
+
+
+def judge_ids(r: Record, judge: Judge) -> None:
+    """Clients differ on which of its chunks names a message, so each subscription is judged by itself."""
+    ids: dict[tuple[str, str], tuple[int, ...]] = {}
+    labels: dict[tuple[str, tuple[int, ...]], str] = {}
+    for event in (event for event in r.fed if event["e"] == "got"):
+        name, label, place = r.feed_actors[event["a"]]["subscription"], event["m"], place_of(event["id"])
+        is_one = ids.setdefault((name, label), place) == place and labels.setdefault((name, place), label) == label
+        judge(is_one, event["t"], lambda: f"{event['a']} got {label} as {place}, and its feed has used one of those otherwise", None)
