@@ -81,6 +81,7 @@ def life(folder):
         met["it takes no producer"] = is_refused(lambda: producer(client, "vehicle-*"))
         client.subscribe(FEED, "billing").close()
         client.subscribe(re.compile("persistent://freight/eu/.*"), "pattern").close()
+        met["no pattern finds it over HTTP"] = "*" not in cluster.admin("GET", "namespaces/freight/eu/topics")[1]
 
         vehicles += [producer(client, f"vehicle-{number}") for number in range(1, 20)]
         for other in ("depot", "vehicle-0-billing-DLQ"):

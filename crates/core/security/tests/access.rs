@@ -169,3 +169,23 @@ fn an_earlier_examination_admits_nobody_who_would_be_refused_now() {
     assert_eq!(judge(&good, &good, &ours.keys(), EXPIRY), Err(TokenError::Expired));
     assert_eq!(judge(&good, &good, &theirs.keys(), NOW), Err(TokenError::Forged));
 }
+
+#[test]
+fn a_feed_takes_a_right_on_all_its_sources() {
+    for name in ["a/b/van-*", "a/b/van-*-partition-3"] {
+        let may_read = |scope: &str| {
+            let holding = rights(&format!("{scope}=consume,admin"));
+            let may_attach = holding.allow_on(&TopicName::parse(name).unwrap(), &[Right::Consume]);
+            for path in [format!("persistent/{name}/examinemessage"), format!("feeds/{name}")] {
+                assert_eq!(need_of(true, &format!("/admin/v2/{path}")).is_met_by(&holding), may_attach);
+            }
+            may_attach
+        };
+        assert!(["*", "a/*", "a/b", "a/b/*", "a/b/v*", "a/b/van-*"].into_iter().all(may_read));
+        assert!(
+            !["a/c", "a/b/van-0*", "a/b/van-0", "a/b/van-", "a/b/van-0-partition-*"]
+                .into_iter()
+                .any(may_read)
+        );
+    }
+}

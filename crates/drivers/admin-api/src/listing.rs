@@ -29,6 +29,8 @@ const BATCH_TOPICS: usize = 1024;
 pub enum Listed {
     /// Plain topics, and each partition of the others.
     Members,
+    /// The same without feeds. A client matches its pattern against these.
+    ForPatterns,
     /// Partitioned topics, each once.
     Partitioned,
 }
@@ -84,7 +86,8 @@ impl Writer {
                     continue;
                 };
                 let partitions = match listed {
-                    Listed::Members => partitions,
+                    Listed::ForPatterns if partitions > 0 && records::feed::is_feed(&path) => continue,
+                    Listed::Members | Listed::ForPatterns => partitions,
                     Listed::Partitioned if partitions > 0 => 0,
                     Listed::Partitioned => continue,
                 };

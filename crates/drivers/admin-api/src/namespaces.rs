@@ -115,7 +115,7 @@ async fn list_topics(
         Some(Mode::NonPersistent) => TopicsMode::NonPersistent,
         Some(Mode::All) => TopicsMode::All,
     };
-    listing::respond(&api, names.namespace(), mode, Listed::Members).await
+    listing::respond(&api, names.namespace(), mode, Listed::ForPatterns).await
 }
 
 async fn unload(api: Api, names: Names) -> Done {

@@ -212,6 +212,41 @@ fn a_deleted_topics_messages_stay_under_its_name_until_the_feed_has_acked_them()
 }
 
 #[test]
+fn a_feeds_last_id_is_not_that_of_a_message_which_has_gone_with_its_topic() {
+    let mut rig = fleet();
+    drive(&mut rig, [1]);
+    for numbers in [0..400, 400..800] {
+        drive(&mut rig, numbers.step_by(2));
+        rig.roll();
+    }
+    skip_all(&mut rig);
+    run(&mut rig, "van-a", Verb::Delete);
+    let_retention_work(&mut rig);
+    rig.crash();
+    let Outcome::Report(report) = run(&mut rig, FEED, Verb::Inspect { barrier: true }) else { panic!() };
+    rewind(&mut rig);
+    rig.consume(C, billing(SubType::Failover), 1_000);
+    let [(1, only)] = &rig.messages(C)[..] else { panic!() };
+    let (last, _) = report.last.unwrap();
+    assert_eq!((last.ledger, last.entry), (only.message_id.ledger, only.message_id.entry));
+}
+
+#[test]
+fn a_partitioned_topic_that_had_a_feeds_name_before_there_were_feeds_stays_a_topic() {
+    let (mut rig, name) = (Rig::new(), TopicName::parse(FEED).unwrap());
+    let mut sharding = records::Sharding::new(1024);
+    assert_eq!(sharding.shard_of(&name).0, 0);
+    sharding.set_partitions(&"public/default/van-*".into(), Some(3));
+    assert_eq!(sharding.shard_of(&name), ledger::ShardId::by_hash(name.as_str(), 1024));
+    rig.shared.sharding = sharding;
+    rig.produce(A, on(FEED));
+    rig.produce(B, on("van-b"));
+    drive(&mut rig, 0..4);
+    rig.crash();
+    assert_eq!(unacked(&mut rig), [0, 2]);
+}
+
+#[test]
 fn a_source_keeps_what_the_feed_has_not_acked_and_no_more_once_the_feed_is_deleted() {
     let mut rig = fleet();
     limit(&mut rig, "van-a", Retention { age_seconds: Some(0), ..Retention::default() });

@@ -5,6 +5,7 @@ mod damage;
 mod disk;
 mod frames;
 mod full;
+mod gathers;
 mod known_failures;
 mod maintenance;
 mod other_builds;

@@ -269,7 +269,7 @@ impl Rig {
             .collect()
     }
 
-    fn answer(&mut self) -> Option<Reply> {
+    pub fn answer(&mut self) -> Option<Reply> {
         self.settle();
         let index = self.replies.iter().rposition(|reply| !matches!(reply, Reply::Status(_)))?;
         Some(self.replies.remove(index))

@@ -1,5 +1,8 @@
 //! What a feed's partition has that other topics lack.
 
+use crate::entries::Offset;
+use crate::stored::Pointer;
+
 /// How many of the latest entries make up most of the mean size.
 const MEAN_OF: u64 = 64;
 
@@ -7,12 +10,14 @@ const MEAN_OF: u64 = 64;
 pub struct FeedPartition {
     /// Until its creation is confirmed, nothing may be appended to its ledger, and so it has no sources.
     pub has_begun: bool,
+    /// The last pointer that this owner has seen at the end, with its offset.
+    pub last: Option<(Offset, Pointer)>,
     recent_bytes: u64,
 }
 
 impl Default for FeedPartition {
     fn default() -> Self {
-        Self { has_begun: false, recent_bytes: 256 * MEAN_OF }
+        Self { has_begun: false, last: None, recent_bytes: 256 * MEAN_OF }
     }
 }
 

@@ -18,6 +18,8 @@ pub enum Reader {
     Replay(LedgerId),
     /// A takeover, for entries that lack their pointers.
     Indexer,
+    /// A review of a feed's last pointers.
+    FeedEnd,
     Subscription(SubscriptionKey),
     Operator(RequestId),
 }
@@ -98,11 +100,21 @@ impl Reads {
         self.all.is_empty()
     }
 
+    /// The review of a feed's last pointers that is under way.
+    pub fn review_of(&self, feed: LedgerId) -> Option<ReadId> {
+        let is_it = |read: &Read| matches!(read.reader, Reader::FeedEnd) && read.span.ledger == feed;
+        self.all.iter().find(|(_, read)| is_it(read)).map(|(&id, _)| id)
+    }
+
     /// The reads that an operator waits for.
     pub fn peeks(&self) -> impl Iterator<Item = (ReadId, RequestId, LedgerId)> {
         self.all.iter().filter_map(|(&id, read)| match read.reader {
             Reader::Operator(request) => Some((id, request, read.span.ledger)),
-            Reader::StateLoader | Reader::Replay(_) | Reader::Indexer | Reader::Subscription(_) => None,
+            Reader::StateLoader
+            | Reader::Replay(_)
+            | Reader::Indexer
+            | Reader::FeedEnd
+            | Reader::Subscription(_) => None,
         })
     }
 

@@ -18,8 +18,9 @@ use crate::topic::released;
 pub fn check_overlap(shard: &Shard, name: &TopicName) -> Result<(), Refusal> {
     let Some(new) = feed::of_partition(name.as_str()) else { return Ok(()) };
     match shard.table.feeds().find(|(_, other)| feed::overlap(new, other)) {
-        Some((_, other)) => Err(RefusalKind::NotAllowed
-            .because(format!("it overlaps the feed {other}; create that one again, and then delete it"))),
+        Some((_, other)) => Err(RefusalKind::NotAllowed.because(format!(
+            "it overlaps the feed {other}; delete this one, and create that one again to delete it"
+        ))),
         None => Ok(()),
     }
 }

@@ -127,6 +127,7 @@ fn end_read(
     match read.reader {
         Reader::StateLoader => phase.on_state_read(shard, &read, fetched, cx),
         Reader::Replay(ledger) => phase.on_tail_read(shard, ledger, fetched, cx),
+        Reader::FeedEnd => feed::end::on_read(shard, read.span.ledger, fetched, cx),
         Reader::Indexer => {
             feed::recovery::on_read(shard, read.span.ledger, fetched, cx);
             phase.advance(shard, cx);
@@ -143,9 +144,11 @@ pub fn on_unreadable(shard: &mut Shard, id: ReadId, reason: &str) {
     let Some(read) = shard.reads.get_mut(id).filter(|read| read.alert.is_none()) else { return };
     let what = match read.reader {
         Reader::StateLoader => format!("the state ledger of shard {}", shard.id),
-        Reader::Replay(_) | Reader::Indexer | Reader::Subscription(_) | Reader::Operator(_) => {
-            shard.table[read.span.ledger].name.to_string()
-        }
+        Reader::Replay(_)
+        | Reader::Indexer
+        | Reader::FeedEnd
+        | Reader::Subscription(_)
+        | Reader::Operator(_) => shard.table[read.span.ledger].name.to_string(),
     };
     let generation = read.span.generation;
     let entry = read.span.entries.start;

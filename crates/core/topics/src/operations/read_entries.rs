@@ -18,7 +18,9 @@ pub fn hand_over(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     match read.reader {
-        Reader::StateLoader | Reader::Replay(_) | Reader::Indexer => unreachable!("the shard is ready"),
+        Reader::StateLoader | Reader::Replay(_) | Reader::Indexer | Reader::FeedEnd => {
+            unreachable!("the shard is ready")
+        }
         Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, read.span.ledger, fetched))),
         Reader::Subscription(key) => {
             let topic = &mut shard.table[key.ledger];

@@ -107,6 +107,7 @@ pub fn apply_retention(
     cx: &mut Context<impl Log, impl Events>,
 ) -> u64 {
     feed_life::review(shard, ledger, cx);
+    let start_before = shard.table[ledger].entries.chain.start();
     tidy_uploads(shard, ledger, retention, cx);
     let start = expired_start(&shard.table[ledger], retention, cx.now.wall);
     if start > shard.table[ledger].entries.chain.start() {
@@ -124,6 +125,10 @@ pub fn apply_retention(
     let expired_bytes = open.filter(|_| wants_roll).map_or(0, |open| open.bytes.max(1));
     if let Some(last) = links[..closed].last() {
         trim(shard, ledger, last.next_start(), cx);
+    }
+    let topic = &shard.table[ledger];
+    if let Some(source) = topic.source.as_ref().filter(|_| topic.entries.chain.start() > start_before) {
+        feed::end::review(shard, source.feed, cx);
     }
     expired_bytes
 }
@@ -178,6 +183,7 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: LedgerStart, cx: &mut Contex
     shard.writer.record(ledger, &Record::trimmed(start), cx.now);
     shard.writer.release_closed(cx.log);
     peek::cancel_peeks(shard, ledger, cx);
+    feed::end::on_trimmed(shard, ledger, cx);
     for gather in feed::resolve::cancel_gathers(shard, ledger, cx.log) {
         if let Some((id, read, fetched)) = feed::resolve::on_gathered(shard, gather, Vec::new(), cx.log) {
             read_entries::hand_over(shard, id, &read, fetched, cx);

@@ -16,6 +16,7 @@ use crate::entries::{Chain, Late, Numbering, reserve_sparingly};
 use crate::places::Places;
 use crate::prefetch::Pass;
 use crate::shared::SubscriptionKey;
+use crate::stored::Pointer;
 use crate::subscription::Subscription;
 
 /// A shard's topics. Their ledger ids count from 1, without gaps.
@@ -74,6 +75,12 @@ impl Table {
         let later = self.by_name.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         let alike = later.take_while(move |(topic, _)| topic.as_str().starts_with(prefix));
         alike.filter(move |(topic, _)| feed::covers(name, topic.as_str())).map(|(_, &ledger)| ledger)
+    }
+
+    /// Whether the entry that a pointer names has been stored, and has not been let go.
+    pub fn holds(&self, pointer: Pointer) -> bool {
+        let chain = self.get(pointer.source).map(|source| &source.entries.chain);
+        chain.is_some_and(|chain| (chain.start()..chain.stored_end()).contains(&pointer.offset))
     }
 
     /// None, unless this is a feed's partition.

@@ -74,6 +74,7 @@ pub fn join(
     partition.sizes.push(Size::of(&entry));
     if let Some(feed) = &mut partition.feed {
         feed.note_size(bytes);
+        feed.last = Some((partition.entries.chain.stored_end(), pointer));
     }
     // One producer's fast clock would otherwise drag back every seek in the feed.
     entry.summary.published = WallTime(stored.time.0);

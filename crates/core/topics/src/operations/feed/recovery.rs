@@ -4,21 +4,19 @@
 //! entry. The first gets a new pointer. The second becomes *void*, which is confirmed before any producer is let in, and so
 //! before another entry can take that offset.
 
-use std::ops::Range;
-
 use ledger::log::Log;
 use ledger::protocol::Class;
 use ledger::{LedgerId, Now};
 use probe::Bug;
 
-use super::index;
+use super::{end, index};
 use crate::api::Events;
 use crate::entries::{Fetched, Offset, body_of, metadata_of};
 use crate::log::Reader;
 use crate::operations::feed_life;
 use crate::shard::Shard;
 use crate::shared::Context;
-use crate::stored::{Pointer, Record, SavedSet, TransactionRecord};
+use crate::stored::Pointer;
 
 /// After an accepted loss, all the sources' entries may lack pointers. So they get them in rounds of this many reads.
 const READS_MAX: usize = 32;
@@ -34,24 +32,12 @@ pub fn note_pointer(shard: &mut Shard, feed: LedgerId, pointer: Pointer) {
     }
 }
 
-/// The next pointer to be replayed has no entry. It is treated like an entry of an aborted transaction.
+/// The next pointer to be replayed has no entry.
 pub fn make_void(shard: &mut Shard, feed: LedgerId, offset: Offset, now: Now) {
     probe::reached("feed: a pointer is recovered without its entry");
-    if probe::planted(Bug::DanglingPointerStands) {
-        return;
+    if !probe::planted(Bug::DanglingPointerStands) {
+        end::make_void(shard, feed, offset..offset + 1, shard.table[feed].entries.last_batch_size, now);
     }
-    let void = TransactionRecord::Void(SavedSet {
-        ranges: vec![Range { start: offset, end: offset + 1 }],
-        words: Vec::new(),
-    });
-    for record in [void, TransactionRecord::Edge(offset, shard.table[feed].entries.last_batch_size)] {
-        shard.writer.record(feed, &Record::Transaction(record), now);
-    }
-    let partition = &mut shard.table[feed];
-    let withheld = partition.withheld.get_or_insert_default();
-    withheld.void_mut().insert(&(offset..offset + 1));
-    withheld.add_edge(offset, partition.entries.last_batch_size);
-    shard.agenda.wake(feed);
 }
 
 /// Call it when all tails are replayed, and no read is in flight. Returns whether every entry's pointer has been appended.

@@ -15,7 +15,6 @@ use crate::log::{Read, Reader};
 use crate::shard::Shard;
 use crate::shared::Context;
 use crate::stored::Pointer;
-use crate::topic::Table;
 
 /// Takes the answer to any read. Returns that read if it is over, which a feed's mostly is not.
 pub fn on_read(
@@ -26,7 +25,9 @@ pub fn on_read(
 ) -> Option<(Read, Fetched)> {
     let (read, fetched) = shard.reads.finish(id, payloads)?;
     let feed = read.span.ledger;
-    if shard.table.get(feed).is_none_or(|topic| topic.feed.is_none()) {
+    if shard.table.get(feed).is_none_or(|topic| topic.feed.is_none())
+        || matches!(read.reader, Reader::FeedEnd)
+    {
         return Some((read, fetched));
     }
     let (mut slots, mut room) = (Vec::new(), read.span.bytes_max);
@@ -76,14 +77,9 @@ pub fn on_gathered(
 /// Gives up the gathers that may never be answered, because some of this topic's entries are being deleted. Each must
 /// then be answered with nothing.
 pub fn cancel_gathers(shard: &Shard, trimmed: LedgerId, log: &mut impl Log) -> Vec<ReadId> {
-    let is_gone = |(_, pointer): (_, Pointer)| pointer.source == trimmed && !is_held(pointer, &shard.table);
+    let is_gone = |(_, pointer): (_, Pointer)| pointer.source == trimmed && !shard.table.holds(pointer);
     let stranded = shard.reads.resolutions().filter(|resolution| resolution.open().any(is_gone));
     stranded.filter_map(|resolution| resolution.gather).inspect(|&gather| log.cancel_read(gather)).collect()
-}
-
-fn is_held(pointer: Pointer, table: &Table) -> bool {
-    let chain = table.get(pointer.source).map(|source| &source.entries.chain);
-    chain.is_some_and(|chain| (chain.start()..chain.stored_end()).contains(&pointer.offset))
 }
 
 /// Starts the next gather, or ends the read.
@@ -97,7 +93,7 @@ fn advance(
     let (mut generation, mut bytes_max) = (None, 0_u32);
     for (place, (_, slot)) in resolution.slots.iter_mut().enumerate() {
         let Slot::Open(pointer @ Pointer { source, offset, bytes, .. }) = *slot else { continue };
-        if !is_held(pointer, &shard.table) {
+        if !shard.table.holds(pointer) {
             probe::reached("feed: a pointer's entry has been deleted");
             *slot = Slot::Filled(vacancy());
             continue;

@@ -1,0 +1,85 @@
+//! Keeping a feed's last ID that of a message which can still be read.
+//!
+//! Retention and deletions take entries from under their pointers. Elsewhere those are simply passed over, but a reader that
+//! is told of one at the end would wait for it. So the pointers at the end whose entries are gone become void.
+
+use std::ops::Range;
+
+use ledger::log::Log;
+use ledger::protocol::{Class, Span};
+use ledger::{LedgerId, Now};
+
+use crate::api::Events;
+use crate::entries::{Fetched, Offset};
+use crate::log::Reader;
+use crate::shard::Shard;
+use crate::shared::Context;
+use crate::stored::{Pointer, Record, SavedSet, TransactionRecord};
+
+const POINTERS_PER_READ: u64 = 256;
+
+/// Call it when a source of this partition has let entries go.
+pub fn review(shard: &mut Shard, feed: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+    let partition = &shard.table[feed];
+    let (chain, end) = (&partition.entries.chain, partition.last_shown().0);
+    let known = partition.feed.as_ref().and_then(|feed| feed.last);
+    let is_sound = known.is_some_and(|(offset, pointer)| offset + 1 == end && shard.table.holds(pointer));
+    if end > chain.start() && !is_sound && shard.reads.review_of(feed).is_none() {
+        read(shard, feed, end.saturating_sub(POINTERS_PER_READ).max(chain.start())..end, cx);
+    }
+}
+
+fn read(shard: &mut Shard, feed: LedgerId, offsets: Range<Offset>, cx: &mut Context<impl Log, impl Events>) {
+    let span = shard.table[feed].entries.chain.span(feed, offsets.clone(), 0);
+    let span = Span { bytes_max: cx.shared.tuning.read_bytes, ..span };
+    shard.reads.start(Reader::FeedEnd, offsets.start, span, Class::Backlog, cx.log);
+}
+
+/// Takes some of the partition's last pointers.
+pub fn on_read(shard: &mut Shard, feed: LedgerId, fetched: Fetched, cx: &mut Context<impl Log, impl Events>) {
+    let (offsets, partition) = (fetched.offsets(), &shard.table[feed]);
+    let unread = offsets.end.max(partition.entries.chain.start())..partition.last_shown().0;
+    if !unread.is_empty() {
+        let has_grown = unread.end - offsets.start > POINTERS_PER_READ;
+        return if has_grown { review(shard, feed, cx) } else { read(shard, feed, unread, cx) };
+    }
+    let pointers = fetched.map(|(offset, payload)| Some((offset, Pointer::of(&payload)?)));
+    // Those that an operator has given up must still be counted as lost.
+    let Some(pointers) = pointers.collect::<Option<Vec<_>>>() else { return };
+    let last = pointers.into_iter().rfind(|&(_, pointer)| shard.table.holds(pointer));
+    let gone = last.map_or(offsets.start, |(offset, _)| offset + 1)..offsets.end;
+    if !gone.is_empty() {
+        probe::reached("feed: its last messages have been deleted");
+        make_void(shard, feed, gone, None, cx.now);
+    }
+    if let Some(partition) = &mut shard.table[feed].feed {
+        partition.last = last;
+    }
+    review(shard, feed, cx);
+}
+
+/// Call it when a partition is trimmed: a read of what is being deleted may never be answered.
+pub fn on_trimmed(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+    if let Some(read) = shard.reads.review_of(ledger) {
+        shard.reads.cancel(read, cx.log);
+        review(shard, ledger, cx);
+    }
+}
+
+/// Has these pointers treated like the entries of an aborted transaction.
+pub fn make_void(
+    shard: &mut Shard,
+    feed: LedgerId,
+    offsets: Range<Offset>,
+    batch_size_before: Option<u32>,
+    now: Now,
+) {
+    let withheld = shard.table[feed].withheld.get_or_insert_default();
+    withheld.void_mut().insert(&offsets);
+    withheld.add_edge(offsets.start, batch_size_before);
+    let edge = TransactionRecord::Edge(offsets.start, batch_size_before);
+    for record in [TransactionRecord::Void(SavedSet { ranges: vec![offsets], words: Vec::new() }), edge] {
+        shard.writer.record(feed, &Record::Transaction(record), now);
+    }
+    shard.agenda.wake(feed);
+}
