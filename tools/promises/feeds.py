@@ -11,6 +11,10 @@ Judge = Callable[..., None]
 Event = dict[str, Any]
 
 
+def insist(judge: Judge, holds: bool, time: int, evidence: str, topic: str | None) -> None:
+    judge(holds, time, lambda: evidence, topic)
+
+
 def first_deliveries(r: Record, subscription: str) -> dict[str, Event]:
     """By label, in the order in which any of the subscription's consumers got them."""
     found: dict[str, Event] = {}
@@ -25,11 +29,11 @@ def judge_completeness(r: Record, judge: Judge) -> None:
         got = first_deliveries(r, name)
         for topic in sources:
             for receipt in r.acked_on[topic]:
-                judge(receipt["m"] in got, receipt["t"], lambda: f"{name} never got {receipt['m']} from its feed", topic)
+                insist(judge, receipt["m"] in got, receipt["t"], f"{name} never got {receipt['m']} from its feed", topic)
         for label, event in got.items():
             topic, _ = r.places.get(label, (None, None))
             is_stored = topic in sources and (event["crc"], event.get("key")) == (r.stored(label)["crc"], r.stored(label).get("key"))
-            judge(is_stored, event["t"], lambda: f"{event['a']} got {label} from its feed, and no source has it so", topic)
+            insist(judge, is_stored, event["t"], f"{event['a']} got {label} from its feed, and no source has it so", topic)
 
 
 def judge_order(r: Record, judge: Judge) -> None:
@@ -38,7 +42,7 @@ def judge_order(r: Record, judge: Judge) -> None:
         for label, event in first_deliveries(r, name).items():
             if label in r.places:
                 topic, index = r.places[label]
-                judge(index <= expected[topic], event["t"], lambda: f"{event['a']} got {label} before {r.logs[topic][expected[topic]]['m']}", topic)
+                insist(judge, index <= expected[topic], event["t"], f"{event['a']} got {label} as number {expected[topic]} of its source, and not {index}", topic)
                 expected[topic] = max(expected[topic], index + 1)
 
 
@@ -49,4 +53,4 @@ def judge_ids(r: Record, judge: Judge) -> None:
     for event in (event for event in r.fed if event["e"] == "got"):
         name, label, place = r.feed_actors[event["a"]]["subscription"], event["m"], place_of(event["id"])
         is_one = ids.setdefault((name, label), place) == place and labels.setdefault((name, place), label) == label
-        judge(is_one, event["t"], lambda: f"{event['a']} got {label} as {place}, and its feed has used one of those otherwise", None)
+        insist(judge, is_one, event["t"], f"{event['a']} got {label} as {place}, and its feed has used one of those otherwise", None)

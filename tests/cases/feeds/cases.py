@@ -4,7 +4,9 @@ import json
 import os
 import random
 import re
+import subprocess
 import sys
+import time
 import zlib
 from collections import defaultdict
 from pathlib import Path
@@ -255,5 +257,37 @@ def three_services_by_key(folder):
     return three_services(folder, "Key_Shared")
 
 
+def cost_of_subscribing(cluster, name, topic):
+    """The seconds from a service's start until it has subscribed, and the most megabytes that it had by then."""
+    began = time.monotonic()
+    service = PROCESSES.start([*SERVICES[name], cluster.url, topic, "Failover"], stdout=subprocess.PIPE)
+    require(service.stdout.readline(), f"{name} cannot subscribe")
+    seconds, status = time.monotonic() - began, Path(f"/proc/{service.pid}/status").read_text()
+    PROCESSES.kill(service)
+    return seconds, int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024 / 1e6
+
+
+def as_wide_as_the_fleet(folder):
+    """Two million topics take 1,024 shards, which is all that a client sees of them. It subscribes for 3 s and 100 MB more than to one topic."""
+    with small_cluster(folder, brokers=3, shards=1024) as cluster:
+        client = begin(cluster)
+        cluster.must("PUT", ROUTE)
+        client.subscribe(FEED, "every-shard-is-ready").close()
+        costs = {name: [cost_of_subscribing(cluster, name, topic) for topic in ("freight/eu/depot", FEED)] for name in SERVICES}
+        is_cheap = all(feed[0] - one[0] <= 3 and feed[1] - one[1] <= 100 for one, feed in costs.values())
+        return is_cheap, "; ".join("{}: {:.1f} s and {:.0f} MB for one topic, {:.1f} s and {:.0f} MB for the feed".format(name, *one, *feed) for name, (one, feed) in costs.items())
+
+
+def dead_broker_in_the_url(folder):
+    """Python's client subscribes to 1,024 partitions while one of the two brokers in its URL is dead."""
+    with small_cluster(folder, brokers=2, shards=1024) as cluster:
+        client = begin(cluster)
+        cluster.must("PUT", ROUTE)
+        if not CONTROL:
+            cluster.kill("broker-1")
+        has_failed = is_refused(lambda: client.subscribe(FEED, "billing"))
+        return not has_failed, "it gave up" if has_failed else "it subscribed"
+
+
 SECONDS = 400
-CASES = by_name(life, older_schemas, three_services_by_failover, three_services_by_key)
+CASES = by_name(life, older_schemas, three_services_by_failover, three_services_by_key, as_wide_as_the_fleet, dead_broker_in_the_url)
