@@ -151,7 +151,9 @@ impl Workload {
                 roles.extend(self.consumers(&ConsumerPlan { is_of_feed: true, ..plan }));
             }
             if self.dice.chance(0.3) {
-                let plan = ConsumerPlan { is_of_feed: true, ..self.consumer_plan(0, None, true) };
+                // Such a seek may land before the message whose time it names. Go must then call `HasNext`, which is not modelled.
+                let by_time = client.kind() != Kind::Go;
+                let plan = ConsumerPlan { is_of_feed: true, ..self.consumer_plan(0, None, by_time) };
                 roles.push(Role::Consumer(Consumer::new(plan)));
             }
             for role in roles {

@@ -43,6 +43,8 @@ pub enum Bug {
     DeletedSourceLosesName,
     /// A feed shows the chunks of different topics under the uuids that their producers chose.
     FeedKeepsUuid,
+    /// A feed gives up an unfinished message whose last chunk its source would still take.
+    FeedGivesUpChunksFirst,
     /// A feed shows a message under its topic's number for its schema.
     #[strum(props(caught_by = "an_older_topics_schema_versions_are_translated"))]
     FeedKeepsSchemaVersion,

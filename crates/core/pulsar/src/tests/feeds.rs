@@ -301,6 +301,24 @@ fn two_topics_chunks_with_one_uuid_are_sent_as_two_messages() {
 }
 
 #[test]
+fn a_feed_awaits_a_last_chunk_for_as_long_as_its_source_does() {
+    let delivered = || {
+        let mut rig = fleet();
+        let piece = |index| Metadata { chunk: Some(Chunk { uuid: b"gps-0", index, count: 2 }), ..metadata("gps", 0) };
+        rig.shared.tuning.chunk_pause_seconds = 1;
+        limit(&mut rig, "van-*", Retention { age_seconds: Some(0), ..Retention::default() });
+        rig.ask(A, send_with(&piece(0), 10));
+        skip_all(&mut rig);
+        let_retention_work(&mut rig);
+        rig.ask(A, send_with(&piece(1), 11));
+        unacked(&mut rig)
+    };
+    assert_eq!(delivered(), [10, 11]);
+    probe::plant(Some(probe::Bug::FeedGivesUpChunksFirst));
+    assert_eq!(delivered(), [0; 0]);
+}
+
+#[test]
 fn an_older_topics_schema_versions_are_translated() {
     let versions = || {
         let mut rig = fleet();

@@ -144,12 +144,28 @@ fn tidy_uploads(
     if topic.producers.uploads.is_none() {
         return;
     }
+    if topic.feed.is_some() && !probe::planted(probe::Bug::FeedGivesUpChunksFirst) {
+        return follow_uploads(shard, ledger, cx);
+    }
     let unwanted_end = unwanted_end(topic, retention, cx.now.wall);
     let uploads = topic.producers.uploads.get_or_insert_default();
     if uploads.tidy(topic.entries.chain.start(), unwanted_end, &cx.shared.tuning, cx.now.time) {
         shard.writer.touch(ledger, cx.now);
     }
     topic.settle_uploads(&mut cx.shared.budgets);
+}
+
+fn follow_uploads(shard: &mut Shard, feed: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+    let Some(mut uploads) = shard.table[feed].producers.uploads.take() else { return };
+    let sources = || shard.table.sources_of(feed).into_iter().map(|ledger| &shard.table[ledger]);
+    // What awaits its pointer may be a last chunk, whose upload only the feed still has.
+    let is_fed = |it: &Topic| it.source.as_ref().is_some_and(|source| source.fed_end >= it.entries.chain.stored_end());
+    let theirs: Vec<_> = sources().filter_map(|source| source.producers.uploads.as_deref()).collect();
+    if sources().all(is_fed) && uploads.follow(shard.table[feed].entries.chain.start(), &theirs) {
+        shard.writer.touch(feed, cx.now);
+    }
+    shard.table[feed].producers.uploads = Some(uploads);
+    shard.table[feed].settle_uploads(&mut cx.shared.budgets);
 }
 
 /// Sees to it that no subscription needs an entry before `start`, and that the next commit says so.

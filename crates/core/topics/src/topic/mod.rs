@@ -190,7 +190,7 @@ impl Topic {
     /// entries, of which any may finish one.
     pub fn settle_uploads(&mut self, budgets: &mut Budgets) {
         if let Some(uploads) = &mut self.producers.uploads {
-            uploads.settle(|| budgets.fixed.account(self.name.namespace()));
+            uploads.settle(self.feed.is_some(), || budgets.fixed.account(self.name.namespace()));
         }
     }
 

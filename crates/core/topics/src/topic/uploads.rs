@@ -7,6 +7,7 @@
 //! Subscriptions hold on only to a message's last chunk (`subscription/dispatcher/send_chunks.rs`). What is known here makes the
 //! retention keep the others for as long, also while the last has yet to come.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -249,8 +250,23 @@ impl Uploads {
             };
             is_awaited || self.appended.as_mut().is_some_and(|appended| !appended.give_up(&upload.next))
         });
-        self.is_changed[0] |= counts[0] != self.confirmed.0.len();
-        self.is_changed[1] |= counts[1] != self.crossings.len();
+        self.note_changes_since(counts)
+    }
+
+    /// What a feed does in place of [`tidy`](Self::tidy). It cannot refuse a last chunk, so it gives up only what its
+    /// `sources` have. They know an upload by another uuid, so it goes by the size.
+    pub fn follow(&mut self, start: Offset, sources: &[&Self]) -> bool {
+        let counts = [self.confirmed.0.len(), self.crossings.len()];
+        let size = |upload: &Upload| (upload.next.count, upload.next.bytes);
+        let awaited: BTreeSet<_> = sources.iter().flat_map(|source| &source.confirmed.0).map(size).collect();
+        self.crossings.retain(|crossing| crossing.start >= start);
+        self.confirmed.0.retain(|upload| awaited.contains(&size(upload)));
+        self.note_changes_since(counts)
+    }
+
+    fn note_changes_since(&mut self, [uploads, crossings]: [usize; 2]) -> bool {
+        self.is_changed[0] |= uploads != self.confirmed.0.len();
+        self.is_changed[1] |= crossings != self.crossings.len();
         self.is_changed.contains(&true)
     }
 
@@ -276,10 +292,11 @@ impl Uploads {
         self.chunks_from = Some(0);
     }
 
-    /// Brings what its namespace pays for it up to date. If that cannot pay, the oldest uploads are given up.
-    pub fn settle(&mut self, account: impl FnOnce() -> Account) {
+    /// Brings what its namespace pays for it up to date. If that cannot pay, the oldest uploads are given up,
+    /// but a feed's only once their sources have.
+    pub fn settle(&mut self, is_of_feed: bool, account: impl FnOnce() -> Account) {
         let charge = self.charge.get_or_insert_with(|| account().charge(0));
-        if charge.account().is_overdrawn() {
+        if charge.account().is_overdrawn() && !is_of_feed {
             let excess = self.confirmed.0.len().saturating_sub(UPLOADS_MAX_OVERDRAWN);
             let gives_up = |it: &mut Upload| self.appended.as_mut().is_none_or(|all| all.give_up(&it.next));
             self.is_changed[0] |= self.confirmed.0.extract_if(..excess, gives_up).count() > 0;

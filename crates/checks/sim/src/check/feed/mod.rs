@@ -193,7 +193,9 @@ impl Checker {
         }
         let topic = &self.topics[Label::of(&item.payload.bytes).expect("the tap has read it before").topic];
         let ordinal = topic.find(item.source_position).filter(|&ordinal| topic.log[ordinal].is_message);
-        ordinal.is_some_and(|ordinal| topic.log[topic.beginning_of(ordinal)].written_at > step)
+        // Until the declaration has succeeded, a first chunk may have been on its way without a pointer.
+        let since = self.feed.declared_at.map(|declared_at| declared_at.max(step));
+        ordinal.zip(since).is_some_and(|(ordinal, since)| topic.log[topic.beginning_of(ordinal)].written_at > since)
     }
 
     /// What the feed, or one of its subscriptions, still lacks.
