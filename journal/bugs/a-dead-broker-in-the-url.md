@@ -15,4 +15,4 @@ One run with Python's client, and 1,024 partitions:
 | Four brokers, one dead | 6.3 s | 6.2 s | 1.1 s | 1.9 s |
 | Two brokers, one dead | times out | times out | 1.2 s | 25 s |
 
-**Remedy.** Give clients one address that leads to live brokers. Or give a small cluster few shards, as the example now does. `feeds/dead-broker-in-the-url` keeps the failure.
+**Remedy.** Give clients one address that leads to live brokers, as the example now does for its consumer. Or give a small cluster few shards. `feeds/dead-broker-in-the-url` keeps the failure.

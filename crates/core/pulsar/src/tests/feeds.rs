@@ -37,7 +37,7 @@ fn attach_vans(rig: &mut Rig) {
 
 /// A feed with a subscription, and producers on two of its topics.
 fn fleet() -> Rig {
-    let mut rig = Rig::new();
+    let mut rig = Rig::tuned(|tuning| tuning.chunk_pause_seconds = 1);
     assert_eq!(run(&mut rig, FEED, Verb::BeginFeed), Outcome::Done);
     assert_eq!(unacked(&mut rig), [0; 0]);
     attach_vans(&mut rig);
@@ -176,6 +176,18 @@ fn a_pointer_whose_entry_was_lost_does_not_lead_to_the_resend() {
 }
 
 #[test]
+fn a_takeover_leaves_no_gap_in_a_feed_that_has_only_just_begun() {
+    let mut rig = Rig::new();
+    attach_vans(&mut rig);
+    begin(&mut rig, FEED, Verb::BeginFeed);
+    rig.tick(0);
+    rig.confirm_one();
+    rig.tell(A, send("gps", 0));
+    rig.take_over(|ledger| ledger != LedgerId::STATE);
+    assert_eq!(unacked(&mut rig), [0]);
+}
+
+#[test]
 fn a_checkpoint_that_is_ahead_of_its_pointers_says_so() {
     for (bug, expected) in [(None, &[0][..]), (Some(probe::Bug::CheckpointAheadOfPointers), &[])] {
         probe::plant(bug);
@@ -304,10 +316,13 @@ fn two_topics_chunks_with_one_uuid_are_sent_as_two_messages() {
 fn a_feed_awaits_a_last_chunk_for_as_long_as_its_source_does() {
     let delivered = || {
         let mut rig = fleet();
-        let piece = |index| Metadata { chunk: Some(Chunk { uuid: b"gps-0", index, count: 2 }), ..metadata("gps", 0) };
-        rig.shared.tuning.chunk_pause_seconds = 1;
-        limit(&mut rig, "van-*", Retention { age_seconds: Some(0), ..Retention::default() });
+        let piece =
+            |index| Metadata { chunk: Some(Chunk { uuid: b"gps-0", index, count: 2 }), ..metadata("gps", 0) };
+        let at_once = Retention { age_seconds: Some(0), ..Retention::default() };
+        rig.shared.policies.set_retention("public/default".into(), Some(at_once));
+        limit(&mut rig, "van-a", Retention { age_seconds: Some(3_600), ..at_once });
         rig.ask(A, send_with(&piece(0), 10));
+        drive(&mut rig, [1]);
         skip_all(&mut rig);
         let_retention_work(&mut rig);
         rig.ask(A, send_with(&piece(1), 11));

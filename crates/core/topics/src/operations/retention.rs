@@ -159,7 +159,8 @@ fn follow_uploads(shard: &mut Shard, feed: LedgerId, cx: &mut Context<impl Log, 
     let Some(mut uploads) = shard.table[feed].producers.uploads.take() else { return };
     let sources = || shard.table.sources_of(feed).into_iter().map(|ledger| &shard.table[ledger]);
     // What awaits its pointer may be a last chunk, whose upload only the feed still has.
-    let is_fed = |it: &Topic| it.source.as_ref().is_some_and(|source| source.fed_end >= it.entries.chain.stored_end());
+    let is_fed =
+        |it: &Topic| it.source.as_ref().is_some_and(|source| source.fed_end >= it.entries.chain.stored_end());
     let theirs: Vec<_> = sources().filter_map(|source| source.producers.uploads.as_deref()).collect();
     if sources().all(is_fed) && uploads.follow(shard.table[feed].entries.chain.start(), &theirs) {
         shard.writer.touch(feed, cx.now);

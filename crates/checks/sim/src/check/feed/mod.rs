@@ -195,7 +195,9 @@ impl Checker {
         let ordinal = topic.find(item.source_position).filter(|&ordinal| topic.log[ordinal].is_message);
         // Until the declaration has succeeded, a first chunk may have been on its way without a pointer.
         let since = self.feed.declared_at.map(|declared_at| declared_at.max(step));
-        ordinal.zip(since).is_some_and(|(ordinal, since)| topic.log[topic.beginning_of(ordinal)].written_at > since)
+        ordinal
+            .zip(since)
+            .is_some_and(|(ordinal, since)| topic.log[topic.beginning_of(ordinal)].written_at > since)
     }
 
     /// What the feed, or one of its subscriptions, still lacks.

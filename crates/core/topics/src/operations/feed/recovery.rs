@@ -12,6 +12,7 @@ use probe::Bug;
 use super::{end, index};
 use crate::api::Events;
 use crate::entries::{Fetched, Offset, body_of, metadata_of};
+use crate::feed::Source;
 use crate::log::Reader;
 use crate::operations::feed_life;
 use crate::shard::Shard;
@@ -22,13 +23,18 @@ use crate::stored::Pointer;
 const READS_MAX: usize = 32;
 
 /// Takes a pointer that lies beyond its partition's checkpoint.
-pub fn note_pointer(shard: &mut Shard, feed: LedgerId, pointer: Pointer) {
-    if let Some(topic) = shard.table.get_mut(pointer.source)
-        && let Some(source) = topic.source.as_mut().filter(|source| source.feed == feed)
+pub fn note_pointer(shard: &mut Shard, feed: LedgerId, pointer: Pointer, now: Now) {
+    if shard.table.feeds().any(|(ledger, _)| ledger == feed)
+        && let Some(topic) = shard.table.get_mut(pointer.source)
         && pointer.offset < topic.entries.chain.stored_end()
         && !probe::planted(Bug::RecoveredPointersIgnored)
     {
-        source.note_recovered(pointer.offset + 1);
+        // A topic's first pointers may have outlived the record that makes it a source.
+        let source = topic.source.get_or_insert_with(|| Source::new(feed, pointer.offset));
+        if source.feed == feed {
+            source.note_recovered(pointer.offset + 1);
+            shard.writer.touch(pointer.source, now);
+        }
     }
 }
 

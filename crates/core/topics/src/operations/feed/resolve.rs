@@ -41,7 +41,7 @@ pub fn on_read(
         }
         room = room.saturating_sub(pointer.bytes);
         if let Reader::Replay(_) = read.reader {
-            recovery::note_pointer(shard, feed, pointer);
+            recovery::note_pointer(shard, feed, pointer, cx.now);
         }
         let partition = shard.table[feed].feed.as_mut().expect("it is a feed's partition");
         partition.note_size(pointer.bytes.into());
