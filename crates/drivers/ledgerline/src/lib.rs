@@ -1,5 +1,6 @@
 //! The command line: one module for each subcommand, each with its `Args` and a `run`.
 
+mod allocator;
 mod broker;
 pub mod cluster;
 mod context;
@@ -26,7 +27,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Durable publish and subscribe for stock Pulsar clients.
 #[derive(Parser)]
