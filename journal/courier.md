@@ -1,6 +1,6 @@
 # A courier for a hard-pressed lane's receipts
 
-**Verdict.** A lane that works more than 85% of its time shares its small writes with a second thread. Near the highest rate that cut the median by over a third, and p99 by a tenth to a half. It does not help once all cores are full. **This stands.**
+**Verdict.** A lane that works more than 85% of its time shares its small writes with a second thread. Near the highest rate that cut the median by over a third, and p99 by a tenth to a half. It does not help once all cores are full. **This stands**, but it now [begins at 70%, and keeps off the lanes' cores](lanes-last-microseconds.md#the-cores).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The flat path: one set of structures, fetched for a batch at a time
 
-**Verdict: an ordinary message takes short cuts over the real structures, and the lane asks for the memory of up to 32 pieces of work at once, in passes. There is no second set of flat records. It stands, but on a quiet machine it gained 3.5 µs a message where 15 were hoped for, and the short cuts by themselves gained nothing that the clock could show.**
+**Verdict: an ordinary message takes short cuts over the real structures, and the lane asks for the memory of up to 32 pieces of work at once, in passes. There is no second set of flat records. It stands, but on a quiet machine it gained 3.5 µs a message where 15 were hoped for, and the short cuts by themselves gained nothing that the clock could show.** A [finer measurement](lanes-last-microseconds.md#the-code) has since given them 0.5 µs, and made the batches 16.
 
     cargo run --profile soak -p sim -- --seeds 3000 --compare-paths
 

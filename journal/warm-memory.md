@@ -23,7 +23,7 @@ The longest turns had one page fault and 6 to 10 ms on the processor. That is a 
 | No huge pages | It costs about 1.2 µs a message from 160,000 a second on. |
 | Small pages, collapsed later by another thread | Not built. The lane would wait for the copy, which takes the same faults. |
 | Touch a fixed reserve at the start | Not built. It is too much for a small node, and too little for a large one. |
-| **Allocate a few blocks, see where they lie, and populate the pages behind them** | Chosen. On a busy machine, the lanes' time in such faults fell from 181 ms in 4 s to 37. |
+| **Allocate a few blocks, see where they lie, and populate the pages behind them** | Chosen. On a busy machine, the lanes' time in such faults fell from 181 ms in 4 s to 5. Only small and medium blocks are probed for: [large ones did harm](lanes-last-microseconds.md#wrong-guesses). |
 
 ## A sweep of all nodes at once
 

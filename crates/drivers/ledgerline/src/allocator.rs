@@ -125,8 +125,8 @@ mod tests {
 
     #[test]
     fn the_block_that_was_freed_last_is_used_first() {
-        let address = black_box(vec![1_u8; 777]).as_ptr().addr();
-        assert_eq!(black_box(vec![2_u8; 783]).as_ptr().addr(), address);
+        let free = |block: Vec<u8>| black_box(block.as_ptr()).addr();
+        assert_eq!(free(vec![1; 777]), free(vec![2; 783]));
     }
 
     #[test]

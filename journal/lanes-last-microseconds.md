@@ -1,0 +1,83 @@
+# A lane's last microseconds, and who else runs on its core
+
+**Verdict.** A lane's time in the kernel equals the floor's, so only its own code and its waits were left. No change to the code gains more than half a microsecond but [the profile](profile-guided-build.md).
+What raised the rate was keeping others off the lanes' cores, and [two stalls](warm-memory.md). The flat path's short cuts gain 0.5 µs, and stay. **This stands.**
+
+## The roofline
+
+One profile each at 100,000 messages a second, with data in memory, before any of this. In µs a message.
+
+| | Sending | Receiving | `epoll` | Sleeping and waking | Own code |
+|---|--:|--:|--:|--:|--:|
+| A lane | 15.2 | 2.2 | 1.1 | 2.0 | 10.1 |
+| The floor's, with turns of 1 ms | 17.3 | 2.1 | 1.2 | 2.5 | 2.3 |
+
+No symbol of the kernel was higher by more than 0.1. Two thirds of a send are the client's own TCP. The gate holds until about 85% of the 8 cores are used, so each microsecond is worth 8,000 messages a second.
+
+## The code
+
+Two runs of one build differ by 2 µs, which hides any one change. So a trial build (`eb8f65c1`) changed between variants every 47 ms, and counted each lane's time for each. That is good to 0.08 µs.
+On an idle EPYC at 160,000 a second, where a message cost its lane 26.4:
+
+| Variant | µs | Kept |
+|---|--:|---|
+| Without the flat path's short cuts | +0.53 | They stay. The machine has no counters of instructions. |
+| Batches of 16, and not 32 | −0.32 | Yes |
+| Sockets read and written without the C library | −0.18 | Yes |
+| Receipts written in the order of their connections | −0.08 | No |
+| Consumers' sockets read only every 6 ms | +0.42 | No |
+| An ack's receipt waits for the ordinary commit, up to 80 ms | −0.90 | No. The gate does not see that wait, but a consumer that awaits each receipt would. |
+
+On a busy machine, good to 0.35: no prefetching cost 3.9 µs, and other prefetch hints gained nothing.
+
+These were judged only by profiles, or by arithmetic:
+
+| Change | µs |
+|---|--:|
+| A receipt's connection and buffer are prefetched, and deliveries no longer grow the receipts' small buffers | about −1, [with the profile's table](profile-guided-build.md#what-it-gained) |
+| Each thread reuses the small block that it freed last | −0.2; the allocator fell from 0.60 to 0.37 |
+| The storage node that usually answers first does not wake the lane | Not measured. A wake-up in each turn is 0.6 to 1. |
+| etcd's heartbeats every 100 ms, and its quorum proved every 3 s | −0.7 at 100,000 a second |
+
+## The cores
+
+The long turns that were left had 2 ms on the processor and 4 or 5 off it, which is a tick of the scheduler. Publish p99 in ms at 220,000 a second, for the same three sets of topics, on an idle EPYC:
+
+| Courier from | Kept off the lanes' cores | p99 | µs a message |
+|---|---|---|--:|
+| 85% | As before: a storage node's background threads | 23, 19, 24 | 31.6 |
+| 70% | The same | 12, 15, 19 | 31.1 |
+| 70% | Also etcd and the brokers' other threads | 10.0, 13.6, 9.4 | 29.8 |
+| **70%** | **Also the couriers** | **9.2, 9.4, 15.0** | 31.5 |
+| 70% | The journals, and not the couriers | 18, 14, 15 | 31.5 |
+| 85% | All of them | 16, 13, 15 | 29.9 |
+| 70%, and a hard-pressed lane does not wait for storage | As before | 15, 28, 26 | 34.3 |
+
+The two best differ by less than the noise; the chosen one had fewer long turns off the processor. A broker's control thread is not kept off, since its cores tell the others what they are allowed.
+The last row was a poor trial, because its lanes spun.
+
+## Wrong guesses
+
+- **That the kernel's time hid something of ours.**
+- **That a stale profile costs little.** After transactions had landed, the lanes' own code was 2 µs slower at 100,000 a second. Part of that was the next item, and the two were not told apart.
+- **That probing the allocator is free.** Freeing 8 MB of probes ten times a second had them given back to the system, which split half of a broker's huge pages, and populating those cost 1 µs a message.
+
+## What is left
+
+A message still touches some 200 lines of memory, and acks and commits are a quarter of a lane's own time. TLS costs 4.9 µs a message, of which the cipher is under 2.
+
+## The other rows
+
+One run each at `41935382` on an idle EPYC, with the servers on 8 cores and a disk.
+
+| `tools/peers/others/compare`, 5 s | Ledgerline: p50, p99 in ms; µs | Kafka 4.4 without fsync |
+|---|---|---|
+| 48 sockets, 200,000 a second | Lost by a filter on the output | 3.7, 9.9; 32 |
+| 48 sockets, 400,000 | 3.0, 5.6; 12 | 5.1, 17.2; 14, with its generator 4.7 ms late |
+| 1,500 sockets, 100,000 | 2.4, 3.8; 39 | 10.8, 34.4; 71 |
+| 1,500 sockets, 200,000 | 3.3, 7.0; 29 | 20.2, 50.8; 35 |
+
+`scripts/bench surge 40000 --duration 4` held the gate at every step: p99 was 4.1, 6.8 and 4.4 ms at two, three and four times the rate.
+`scripts/bench run 100000` cost 36.6 µs a message, and 41.5 with `--tls`.
+
+One round of the yardstick in the same hour met a host that withheld 135 s of the processors in 193 s. The floor held 206,000 a second and Ledgerline 125,000, at 31 and 46 µs.
