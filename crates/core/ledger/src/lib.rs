@@ -42,3 +42,6 @@ pub use replication::{InvalidReplication, Replication, SeatSet};
 pub use tenure::Tenure;
 pub use time::{Now, Time, WallTime};
 pub use timeouts::{LEASE, Timeouts};
+thread_local! {
+/// Trial.
+pub static LATE: std::cell::Cell<u64> = Default::default(); }

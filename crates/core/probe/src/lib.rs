@@ -66,8 +66,16 @@ pub fn keep_mark_still() {
 /// Whether a short cut of the flat path may be taken this time. Always true unless [`ENABLED`].
 #[inline]
 pub fn takes_flat_path() -> bool {
-    !ENABLED || flat_path::draw()
+    mode() != 1 && (!ENABLED || flat_path::draw())
 }
+thread_local! {
+/// Trial.
+pub static MODE: std::cell::Cell<u8> = const { std::cell::Cell::new(0) };
+/// Trial.
+pub static SENDS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) }; }
+/// Trial.
+#[inline(always)]
+pub fn mode() -> u8 { MODE.get() }
 
 /// Counts a visit to a rare branch.
 #[inline]

@@ -173,6 +173,7 @@ impl Driver for Ports<'_> {
     }
 
     fn write(&mut self) {
+        crate::event_loop::T2.set(self.wiring.clock.time());
         // Storage first, so that the disks work while the clients are written to.
         let Wiring { asked_links, written_links, .. } = self.wiring;
         if !written_links.is_empty() {

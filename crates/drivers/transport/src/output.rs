@@ -123,6 +123,7 @@ impl<T> Network<T> {
     /// Like [`flush`](Self::flush), but what is gathering goes on gathering, even if its time is up.
     pub fn flush_hurried(&mut self) {
         let mut dirty = mem::take(&mut self.dirty);
+        if probe::mode() == 12 { dirty.sort_unstable(); }
         let is_shared = self.is_hard_pressed && self.courier.is_some() && dirty.len() >= SHARED_WRITES_MIN;
         let mut outboxes = Vec::with_capacity(if is_shared { dirty.len() } else { 0 });
         for (index, &id) in dirty.iter().enumerate() {

@@ -88,6 +88,7 @@ impl Deref for Stream {
 
 impl Read for Stream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if probe::mode() == 13 { return Ok(rustix::net::recv(&self.outbox.tcp, buffer, rustix::net::RecvFlags::empty())?.0); }
         (&self.outbox.tcp).read(buffer)
     }
 }
@@ -109,6 +110,7 @@ impl Write for Stream {
                 self.outbox.posted().extend_from_slice(only);
                 Ok(only.len())
             }
+            [only] if probe::mode() == 13 => Ok(rustix::net::send(&self.outbox.tcp, only, rustix::net::SendFlags::NOSIGNAL)?),
             [only] => (&self.outbox.tcp).write(only),
             // `writev` would go through the file system's layer, whose part of a socket is never in the cache.
             _ => socket2::SockRef::from(&self.outbox.tcp).send_vectored(pieces),

@@ -330,7 +330,7 @@ impl Lane {
     fn flush_batch(&mut self, out: &mut impl Protocol) {
         let flush = Errand::Flush(self.cluster.env.now.time);
         self.shards.prefetch(self.shards.table.touched().iter().rev().map(|&shard| (shard, flush)), out);
-        for _ in 0..BATCH_MAX {
+        for _ in 0..BATCH_MAX.min(crate::shards::batch()) {
             let Some(shard) = self.shards.table.next_touched() else { return };
             self.flush_shard(shard, out);
         }

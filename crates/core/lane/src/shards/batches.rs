@@ -52,7 +52,7 @@ impl Shards {
     /// Asks for the memory that the first [`BATCH_MAX`] of these errands will need. It changes nothing.
     pub fn prefetch(&self, errands: impl Iterator<Item = (ShardId, Errand)>, out: &mut impl Events) {
         let mut owners = SmallVec::<[(&OwnedShard, Errand); BATCH_MAX]>::new();
-        for (shard, errand) in errands.take(BATCH_MAX) {
+        for (shard, errand) in errands.take(BATCH_MAX.min(crate::shards::batch())) {
             if let Some(owned) = self.table.get(shard) {
                 prefetch(owned);
                 owners.push((owned, errand));

@@ -37,7 +37,7 @@ impl Gathered {
             _ => false,
         };
         self.requests.push((address, request));
-        may_wait && self.requests.len() < BATCH_MAX
+        may_wait && self.requests.len() < crate::shards::batch()
     }
 
     #[inline]

@@ -208,6 +208,7 @@ impl Traffic {
             return Verdict::Throttle;
         }
         slice.requests += 1;
+        probe::SENDS.set(probe::SENDS.get() + (work == Work::Publish) as u64);
         self.pace.count_request();
         match work {
             Work::Grant { consumer, permits } if self.pace.count_grant(slice.client, consumer, permits) => {

@@ -116,7 +116,8 @@ impl Pace {
 
     /// Whether the lane needs any help that other cores can give.
     pub fn is_hard_pressed(&self) -> bool {
-        self.load >= HARD_PRESSED_LOAD
+        static P: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("LL_PRESS").map_or(HARD_PRESSED_LOAD, |it| it.parse().unwrap()));
+        self.load >= *P
     }
 
     /// What to do after the turn that `began` then. A lane that has left work over does not pause.

@@ -215,7 +215,7 @@ impl Writer {
     /// Whether a change has waited long enough, somebody waits for a commit, or one is being appended.
     #[inline]
     pub fn is_due(&self, now: Time) -> bool {
-        !self.waiting.is_empty() || self.commit.is_some() || now >= self.deadline()
+        (!self.waiting.is_empty() && (probe::mode() != 9 || self.is_urgent || self.commit_at.is_none())) || self.commit.is_some() || now >= self.deadline()
     }
 
     /// Commits the changes, unless they must wait for a commit in flight, and queues what waited behind that commit.

@@ -153,6 +153,7 @@ impl Streams {
 
     pub fn flush(&mut self, nodes: &mut Nodes, pacing: Pacing) {
         let now = pacing.now;
+        crate::LATE.set(self.sent.values().find(|it| it.needed > 0).map_or(0, |it| (now - it.sent_at).as_micros() as u64));
         self.review_links(nodes, now);
         let Self { streams, drafts, sent, next_frame, notices, .. } = self;
         for Draft { stream: id, bytes, runs } in drafts.drain(..) {

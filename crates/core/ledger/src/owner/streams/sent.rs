@@ -54,7 +54,7 @@ pub(super) struct Sent {
     /// Dropped once no run is needed.
     appends: Appends,
     runs: Vec<Run>,
-    needed: usize,
+    pub needed: usize,
 }
 
 impl Sent {
