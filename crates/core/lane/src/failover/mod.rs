@@ -244,9 +244,20 @@ impl Failover {
         let is_recent = reported <= record_age + self.timeouts.report_lifetime();
         if report.closed && report.epoch == known.record.value.epoch && is_recent {
             Some(reported)
+        } else if self.has_learnt_record(report, known, now) {
+            reported.checked_sub(self.silence(known, now))
         } else {
             reported.min(record_age.saturating_sub(allowance)).checked_sub(self.silence(known, now))
         }
+    }
+
+    /// Whether the witness heard the owner for longer after its last swap than one speaks that still awaits the answer.
+    /// The store's slowness then excuses nothing. It is slow whenever a zone takes its leader along.
+    fn has_learnt_record(&self, report: Suspicion, known: &KnownShard, now: Time) -> bool {
+        let spoke_for = (now - known.since).saturating_sub(Duration::from_millis(report.millis.into()));
+        report.epoch == known.record.value.epoch
+            && !known.is_recovering
+            && spoke_for > self.timeouts.silence()
     }
 
     fn silence(&self, known: &KnownShard, now: Time) -> Duration {
@@ -256,5 +267,37 @@ impl Failover {
         } else {
             patience.min(self.timeouts.silence() + self.own_pauses.allowance(now))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Incarnation, Owner, Revision, ShardRecord, Versioned};
+
+    use super::*;
+
+    /// Whether an owner that rolled `age_millis` ago, and has been silent for a second, has failed although the store has
+    /// just taken a second to answer.
+    fn has_failed(age_millis: u64) -> bool {
+        let now = Time(60_000_000);
+        let mut failover = Failover::new(Timeouts::default(), Replication::default());
+        failover.slowness.note(Duration::from_secs(1), now);
+        let owner = |name: &str| Owner { name: name.into(), incarnation: Incarnation(1) };
+        let (shard, value) = (ShardId(0), ShardRecord::unused(owner("silent")));
+        let report = Suspicion { shard, epoch: value.epoch, closed: false, millis: 1000 };
+        let mut directory = Directory::new(owner("me"), 1, Duration::ZERO);
+        directory.set_shard(
+            shard,
+            Versioned { revision: Revision(1), value },
+            Time(now.0 - 1000 * age_millis),
+        );
+        failover
+            .failed_for(report, directory.shard(shard).unwrap(), failover.slowness.allowance(now), now)
+            .is_some()
+    }
+
+    #[test]
+    fn a_slow_store_excuses_only_an_owner_that_may_still_wait_for_it() {
+        assert_eq!([1200, 3000].map(has_failed), [false, true]);
     }
 }

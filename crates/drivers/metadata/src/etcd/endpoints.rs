@@ -130,11 +130,26 @@ impl Endpoints {
 
     /// Gives up on the member that was in use at this attempt, unless another call already has.
     pub(super) fn give_up(&self, attempt: usize) {
+        self.move_on(attempt, 1);
+    }
+
+    fn move_on(&self, attempt: usize, members: usize) {
         self.attempt.send_if_modified(|current| {
             let first = *current == attempt;
-            *current += usize::from(first);
+            *current += if first { members } else { 0 };
             first
         });
+    }
+
+    /// How many places ahead the promptest other member is. A call also times out if the leader is silent, and the next
+    /// member may be that one.
+    async fn distance_to_a_live_member(&self, attempt: usize) -> usize {
+        let ask = async |distance| {
+            _ = self.member(attempt + distance).await.status().await;
+            distance
+        };
+        let first = futures_util::future::select_all((1..self.len()).map(|distance| Box::pin(ask(distance))));
+        tokio::time::timeout(TIMEOUT / 3, first).await.map_or(1, |(distance, ..)| distance)
     }
 
     pub(super) async fn given_up(&self, attempt: usize) {
@@ -179,6 +194,7 @@ impl Endpoints {
                 return Err(Error::Unknown("its member has stopped answering".into()));
             }
         };
+        let has_timed_out = answer.is_err();
         let reason = match answer {
             Ok(Ok(answer)) => {
                 self.heard(attempt);
@@ -199,10 +215,12 @@ impl Endpoints {
             Err(_) => format!("timed out after {timeout:?}"),
         };
         tracing::debug!(member = attempt % self.len(), reason, "an etcd call failed");
+        let has_choice = has_timed_out && self.len() > 2 && self.attempt() == attempt;
+        let distance = if has_choice { Box::pin(self.distance_to_a_live_member(attempt)).await } else { 1 };
         if self.attempt() == attempt {
             self.failures_in_a_row.fetch_add(1, Ordering::Relaxed);
         }
-        self.give_up(attempt);
+        self.move_on(attempt, distance);
         if rounds > 0 {
             tokio::time::sleep(PAUSE).await;
         }
