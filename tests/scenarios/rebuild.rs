@@ -4,10 +4,11 @@ use crate::harness::{Cluster, Load, assert_mentions, eventually, ledgerline};
 
 const SCHEMA: &str = r#"{"type": "STRING", "schema": "", "properties": {}}"#;
 /// Each is made with this request and body, and read back at this path.
-const RECORDS: [(&str, &str, &str); 6] = [
+const RECORDS: [(&str, &str, &str); 7] = [
     ("PUT tenants/fleet", r#"{"adminRoles": ["boss"]}"#, "tenants/fleet"),
     ("PUT namespaces/fleet/eu", "", "namespaces/fleet"),
     ("PUT persistent/fleet/eu/trucks/partitions", "3", "persistent/fleet/eu/trucks/partitions"),
+    ("PUT feeds/fleet/eu/van-*", "", "feeds/fleet/eu"),
     ("POST namespaces/fleet/eu/messageTTL", "86400", "namespaces/fleet/eu/messageTTL"),
     ("POST namespaces/fleet/eu/permissions/driver", r#"["produce"]"#, "namespaces/fleet/eu/permissions"),
     ("POST schemas/fleet/eu/trucks/schema", SCHEMA, "schemas/fleet/eu/trucks/schema"),

@@ -1,7 +1,7 @@
 //! What storage nodes [copy](ledger::catalogue_copy) of the store, and how they tell that it has been restored.
 
 use ledger::catalogue_copy::{Catalogue, Saved, Summary, Version, Write, saved_up_to};
-use ledger::{Replication, Revision, RollCallId};
+use ledger::{Replication, Revision, RollCallId, StorageRecord};
 
 use crate::kv::{Item, Op, Store, Txn};
 use crate::starts::Starts;
@@ -101,10 +101,21 @@ pub async fn note_saved(store: &impl Store, node: &str, saved: Saved) -> Result<
 
 /// The revision up to which the catalogue would outlive the store.
 pub async fn saved(store: &impl Store, replication: Replication) -> Result<Revision, Error> {
+    saved_by(store, replication, |_| true).await
+}
+
+/// The same, if only some of the nodes count.
+pub async fn saved_by(
+    store: &impl Store,
+    replication: Replication,
+    counts: impl Fn(&StorageRecord) -> bool,
+) -> Result<Revision, Error> {
+    let mut nodes = cluster::storage_nodes(store).await?;
+    nodes.retain(|_, node| counts(node));
     let notes = store.list(key::CATALOGUE_SAVED.into()).await?;
     let named = notes.iter().map(|item| Ok((item.key[key::CATALOGUE_SAVED.len()..].into(), item.decode()?)));
     let saved = named.collect::<Result<_, Error>>()?;
-    Ok(saved_up_to(&cluster::storage_nodes(store).await?, &saved, replication))
+    Ok(saved_up_to(&nodes, &saved, replication))
 }
 
 /// Whether a copy that was set aside no longer counts, because the store of which `current` is a copy has been rebuilt

@@ -291,6 +291,20 @@ pub fn parse_seat(node: &str, key: &str) -> Option<Key> {
 mod tests {
     use super::*;
 
+    /// A new key fails this until somebody has decided whether a rebuild must bring it back.
+    #[test]
+    fn every_key_is_copied_or_can_be_done_without() {
+        let source = include_str!("key.rs").split("#[cfg(test)]").next().unwrap();
+        let keys = source.lines().filter_map(|line| line.split_once("const ")?.1.split_once(": &str = "));
+        let uncopied = keys.filter(|(_, key)| !crate::copy::is_copied(key.trim_matches(['"', ';'])));
+        assert_eq!(
+            uncopied.map(|(name, _)| name).collect::<Vec<_>>().join(" "),
+            "ROOT FORMATS CLOCK BARRIER TERM LIVE SHARDS BROKERS NODES PRESENCE LIMITS_CHANGED MOVES \
+             WATCHERS LOADS MARKS LIMITS_SAVED CLOSED LINEAGE SEATS VACANCIES CHECKSUMS CATALOGUE_SAVED \
+             STRANGERS"
+        );
+    }
+
     #[test]
     fn golden_keys() {
         let mut golden = golden::Golden::new(formats::METADATA, "keys");

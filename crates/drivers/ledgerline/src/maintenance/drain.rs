@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use ledger::StorageState;
-use metadata::{Client, Error, cluster, seats};
+use metadata::{Client, Error, cluster, copy, seats};
 
 use super::spread::Layout;
 use super::{Access, ensure_no_lost_history, storage_node};
+use crate::waiting::Waiting;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const STALLED_AFTER: Duration = Duration::from_secs(60);
@@ -50,6 +51,7 @@ pub fn run(args: &Args) -> Result<()> {
         check_room(&etcd, name, args.even_if_racks_are_too_few).await?;
         cluster::set_storage_state(&etcd, name, StorageState::Draining).await?;
         await_empty(&etcd, name).await?;
+        Waiting::during("other nodes are copying the catalogue", await_catalogue_elsewhere(&etcd)).await?;
         ensure_no_lost_history(&etcd, name).await?;
         println!("{name} is drained: no generation names it, and it can be switched off.");
         println!("If it is to stay off, then run `ledgerline storage forget {name} --yes`, so that no roll call waits for it.");
@@ -116,6 +118,16 @@ async fn await_empty(etcd: &Client, name: &str) -> Result<()> {
         tokio::time::sleep(LOOK_EVERY).await;
     }
     bar.finish();
+    Ok(())
+}
+
+/// Only some nodes keep the catalogue, and the next ones begin some seconds after those are set to drain.
+async fn await_catalogue_elsewhere(etcd: &Client) -> Result<()> {
+    let replication = etcd.settings().replication;
+    let saved = copy::saved(etcd, replication).await?;
+    while copy::saved_by(etcd, replication, |node| node.state == StorageState::Active).await? < saved {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
     Ok(())
 }
 
