@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(MOST_BROKER_THREADS)))]
     threads: u16,
-    /// Gives each broker a door, through which a client reaches the whole cluster. The service URL then names the doors.
+    /// Has the service URL name the brokers' doors, each of which leads to the whole cluster. With --hosts they are open anyway.
     #[arg(long)]
     doors: bool,
     /// How many shards the topics are hashed into. Fixed for the life of the cluster.
@@ -258,13 +258,21 @@ impl Args {
             Role::Broker => {
                 put("etcd", layout.etcd_endpoints().into());
                 put("threads", u32::from(self.threads).into());
-                if self.doors {
+                if self.has_doors() {
                     put("door", address(place.door_port()));
                 }
             }
         }
         self.set.iter().for_each(|set| set.apply(place.role, &mut config));
         config
+    }
+
+    /// Separate machines can fall silent, and only a door then frees a broker's clients.
+    fn has_doors(&self) -> bool {
+        let mut set = Table::new();
+        self.set.iter().for_each(|setting| setting.apply(Role::Broker, &mut set));
+        let is_port_free = self.threads < MOST_BROKER_THREADS && !set.contains_key("threads");
+        self.doors || (self.hosts.is_some() && is_port_free)
     }
 
     fn secured(&self, url: String) -> String {
@@ -284,7 +292,7 @@ impl Args {
             host: self.hosts.as_ref().map(|_| place.host.to_string()),
             command: vec![program, place.role.name().into(), "--config".into(), config],
             data_dir: data_dir(dir, place),
-            ports: place.ports(self.threads, self.doors),
+            ports: place.ports(self.threads, self.has_doors()),
             ready_url: format!("{http}/ready"),
             metrics_url: format!("{http}/metrics"),
         })
@@ -356,6 +364,7 @@ mod tests {
             init(dir.path(), &format!("--storage 3 --insecure --hosts {}", hosts.display())).unwrap();
         let places = manifest.nodes.iter().map(|node| (node.host.as_deref().unwrap(), node.ports[0]));
         assert!(places.eq([("a", 7000), ("a", 7010), ("b", 7000), ("a", 7020), ("c", 7000)]));
+        assert_eq!(manifest.nodes[4].ports, [7000, 7008, 7009], "a lane, the door and HTTP");
     }
 
     #[test]
