@@ -250,13 +250,17 @@ impl Cluster {
 
     /// Whether `cluster verify` finds every copy of every entry. Other systems have no such command.
     pub fn has_all_copies(&self) -> Result<Option<bool>> {
-        if self.manifest.system != "ledgerline" {
+        if !self.is_ledgerline() {
             return Ok(None);
         }
         let log = fs::File::create(self.dir.join("verify.log"))?;
         let mut verify = Command::new(&self.program);
         verify.args(["cluster", "verify", "--dir"]).arg(&self.dir).stdout(log.try_clone()?).stderr(log);
         Ok(Some(verify.status()?.success()))
+    }
+
+    pub fn is_ledgerline(&self) -> bool {
+        self.manifest.system == "ledgerline"
     }
 
     pub fn node(&self, name: &str) -> &Node {

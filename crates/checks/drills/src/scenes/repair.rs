@@ -1,7 +1,10 @@
 //! A storage node is lost for good, and the others copy what it held.
 
 use anyhow::Result;
+use ledger::{ClosedGeneration, ShardRecord};
 use ledgerline::manifest::Role;
+use metadata::kv::Store;
+use metadata::{Client, key};
 
 use crate::cluster::Cluster;
 use crate::limits::with_basics;
@@ -28,6 +31,8 @@ pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
         "--backlog-mb {REPAIR_BACKLOG_MB} --backlog-message-bytes {BACKLOG_MESSAGE_BYTES} --read-back"
     );
     let load = Load::start(stage, &cluster, &traffic)?;
+    load.await_event(-1.0);
+    let receivers = possible_receivers(&cluster)? as f64;
     load.await_event(0.0);
     cluster.kill(VICTIM)?;
     let before = cluster.metrics(Role::Storage);
@@ -42,9 +47,6 @@ pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     let report = load.finish()?;
 
     let (from, until, bytes) = repair.unwrap_or((0.0, watched as f64, 0.0));
-    // A lane keeps to one set of seats, so some survivors have all that the lost node had.
-    let receivers = pulled.iter().filter(|&&own| own > bytes / 100.0).count();
-    let receivers = if receivers > 0 { receivers } else { cluster.names(Role::Storage).len() - 1 } as f64;
     let (meanwhile, quiet) = (
         report.publish_p99_ms(traffic.after(from as u64..until.ceil() as u64)),
         report.publish_p99_ms(traffic.quiet()),
@@ -53,16 +55,42 @@ pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
         Figure::shown("repair began after, s", from),
         Figure::shown("and copied, MB", bytes / 1e6),
         Figure::at_least(
-            "at MB/s for each receiver",
+            "at MB/s for each node that can receive",
             bytes / 1e6 / (until - from) / receivers,
             MB_PER_SECOND_MIN,
         ),
-        Figure::shown("nodes that received", receivers),
+        Figure::shown("nodes that can receive", receivers),
+        Figure::shown("nodes that did", pulled.iter().filter(|&&own| own > bytes / 100.0).count() as f64),
         Figure::shown("most that one copied, over the mean", unevenness(&pulled)),
         Figure::near_quiet("publish p99 meanwhile, ms", meanwhile, quiet, 1.5),
         Figure::at_least("three intact copies of all afterwards", whole.map(f64::from), 1.0),
     ];
     Ok(with_basics(&mut cluster, &report, &traffic, figures))
+}
+
+/// How many survivors lack some generation in which the victim has a seat. Other systems do not say, so all count.
+fn possible_receivers(cluster: &Cluster) -> Result<usize> {
+    let survivors = Vec::from_iter(cluster.names(Role::Storage).into_iter().filter(|name| name != VICTIM));
+    if !cluster.is_ledgerline() {
+        return Ok(survivors.len());
+    }
+    let url = format!("http://127.0.0.1:{}", cluster.node("meta-0").ports[0]);
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (etcd, mut seatings) = (Client::connect(&[url], None).await?, Vec::<Vec<_>>::new());
+        for item in etcd.list(key::SHARDS.into()).await? {
+            let open = item.decode::<ShardRecord>()?.open;
+            seatings
+                .extend(open.map(|open| open.seats.into_iter().flatten().map(|seat| seat.node).collect()));
+        }
+        for item in etcd.list(key::CLOSED.into()).await? {
+            seatings.push(
+                item.decode::<ClosedGeneration>()?.holders().map(|holder| holder.node.clone()).collect(),
+            );
+        }
+        seatings.retain(|nodes| nodes.iter().any(|node| node == VICTIM));
+        let lacks_one = |name: &&String| seatings.iter().any(|nodes| nodes.iter().all(|node| node != *name));
+        Ok(survivors.iter().filter(lacks_one).count())
+    })
 }
 
 /// The seconds after the event in which all but the first and last hundredth was copied, and how many bytes that is.
