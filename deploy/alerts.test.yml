@@ -53,6 +53,7 @@ tests:
       - {series: ledgerline_storage_free_bytes, values: 1x70}
       - {series: ledgerline_storage_stored_bytes, values: 99x70}
       - {series: ledgerline_storage_generations_stuck, values: 1x70}
+      - {series: ledgerline_broker_lagging_storage_links, values: 1x70}
       - {series: ledgerline_storage_generations_behind, values: 9x70}
       - {series: ledgerline_storage_generations_badly_spread, values: 9x70}
       - {series: ledgerline_storage_racks, values: 3x40 2x29}
@@ -65,4 +66,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{value: 22}]
+        exp_samples: [{value: 23}]

@@ -117,6 +117,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has read damaged data from its disk"
 
+      - alert: CopiesLeftOut
+        expr: max by (instance) (max_over_time(ledgerline_broker_lagging_storage_links[1m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} stores messages with a copy too few, because a storage node cannot keep up"
+
       - alert: DiskSlow
         expr: histogram_quantile(0.99, rate(ledgerline_storage_journal_sync_seconds_bucket[5m])) > 0.02
         for: 10m

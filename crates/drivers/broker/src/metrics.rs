@@ -49,6 +49,7 @@ const COUNTERS: &[Row<u64>] = &[
 const GAUGES: &[Row<usize>] = &[
     ("lanes",             "Threads that serve shards",                   |_| 1),
     ("shards",            "Shards claimed or served",                    |r| r.lane.owned_shards),
+    ("lagging_storage_links", "Links to storage nodes that are too far behind to get every entry", |r| r.lane.storage_nodes_left_out),
     ("sick_storage_links", "Links to storage nodes that are avoided as slow", |r| r.lane.storage_nodes_sick),
     ("shards_starting",   "Shards claimed but not served yet",           |r| r.lane.starting_shards),
     ("shards_stuck",      "Shards that need an operator; see the log",   |r| r.lane.alerts.len() - usize::from(!r.lane.absent_nodes.is_empty())),

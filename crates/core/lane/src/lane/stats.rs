@@ -43,6 +43,8 @@ pub struct LaneStats {
     pub storage_nodes_awaited: BTreeSet<ledger::NodeName>,
     /// The storage nodes that it avoids, because they are much slower than the others.
     pub storage_nodes_sick: usize,
+    /// Those that have lately not been sent some entries, because they could not keep up.
+    pub storage_nodes_left_out: usize,
     /// How promptly it runs.
     pub promptness: Promptness,
     /// What it has appended and not had confirmed.
@@ -106,6 +108,13 @@ impl Lane {
             storage_nodes_up: env.nodes.iter().len() - down.len(),
             storage_nodes_down: down,
             storage_nodes_awaited: shards.alerts.awaited.clone(),
+            storage_nodes_left_out: self
+                .cluster
+                .env
+                .nodes
+                .iter()
+                .filter(|(_, node)| node.is_left_out(self.cluster.env.now.time))
+                .count(),
             storage_nodes_sick: self
                 .cluster
                 .env

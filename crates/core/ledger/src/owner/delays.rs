@@ -19,6 +19,10 @@ const STOPPED: Duration = Duration::from_secs(1);
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A lane goes at the pace of its slowest seats, so the others drain, and look idle for seconds at a time.
 const LOAD_LASTS: Duration = Duration::from_secs(10);
+/// A lost packet that nothing follows holds its link up for longer than this.
+const STALL: Duration = Duration::from_millis(100);
+/// If more nodes than this have stalled and gone on, it is not their fault, however large the cluster.
+const STALLED_BY_CHANCE_MAX: usize = 3;
 
 /// How the nodes fare in general.
 #[derive(Debug, Default)]
@@ -27,13 +31,29 @@ pub(super) struct Peers {
     /// The worst of late. Where packets are lost, each link stalls in its turn, and the others are prompt in between.
     pub lately: Reference,
     loaded_at: Option<Time>,
+    /// Whether links stall in turn, so that a move would find no better one.
+    are_fitful: bool,
 }
 
 impl Peers {
     pub fn update(&mut self, reference: Reference, elapsed: Duration, now: Time) {
         let faded = self.lately.0.mul_f64(0.5_f64.powf(elapsed.div_duration_f64(PEAK_HALF_LIFE)));
         let loaded_at = if reference.is_loaded() { Some(now) } else { self.loaded_at };
-        *self = Self { now: reference, lately: reference.max(Reference(faded)), loaded_at };
+        *self = Self { now: reference, lately: reference.max(Reference(faded)), loaded_at, ..*self };
+    }
+
+    /// Notes which of the connected nodes have stalled, and which have got over it.
+    pub fn count_stalls<'a>(&mut self, nodes: impl Iterator<Item = &'a mut Delays>, now: Time) {
+        let (mut all, mut fitful) = (0, 0);
+        for node in nodes {
+            let is_stalled = node.total(now) >= STALL;
+            if std::mem::replace(&mut node.is_stalled, is_stalled) && !is_stalled {
+                node.went_on_at = Some(now);
+            }
+            all += 1;
+            fitful += usize::from(node.went_on_at.is_some_and(|at| now - at < LOAD_LASTS));
+        }
+        self.are_fitful = fitful > STALLED_BY_CHANCE_MAX.min(all / 2);
     }
 
     /// Whether most have been slow at some time in the last seconds.
@@ -55,12 +75,25 @@ pub(super) struct Delays {
     pings: VecDeque<Time>,
     answered_at: Option<Time>,
     pub heard_at: Time,
+    is_stalled: bool,
+    /// When its last stall ended.
+    went_on_at: Option<Time>,
 }
 
 impl Default for Delays {
     fn default() -> Self {
-        let (sync, waited, trips, pings, answered_at, heard_at) = Default::default();
-        Self { gauge: Gauge::new(PATIENCE), sync, waited, trips, pings, answered_at, heard_at }
+        let (sync, waited, trips, pings, answered_at, heard_at, is_stalled, went_on_at) = Default::default();
+        Self {
+            gauge: Gauge::new(PATIENCE),
+            sync,
+            waited,
+            trips,
+            pings,
+            answered_at,
+            heard_at,
+            is_stalled,
+            went_on_at,
+        }
     }
 }
 
@@ -96,7 +129,7 @@ impl Delays {
 
     pub fn is_behind(&self, peers: &Peers, now: Time) -> bool {
         let tolerance = peers.lately.tolerance();
-        match peers.now.is_loaded() {
+        match peers.now.is_loaded() || peers.are_fitful {
             true => self.total(now) > 2 * tolerance + STOPPED,
             false => self.total(now) > tolerance || self.is_silent(now),
         }

@@ -211,7 +211,7 @@ impl Node {
     }
 
     /// Whether it has lately been left out of frames, and so would most likely miss entries of a new generation too.
-    pub(super) fn is_left_out(&self, now: Time) -> bool {
+    pub fn is_left_out(&self, now: Time) -> bool {
         self.left_out_at.is_some_and(|at| now - at < crate::LEASE)
     }
 
@@ -453,6 +453,8 @@ impl Nodes {
         let linked = self.linked().map(|(_, node)| (&node.delays, node.is_in_use()));
         let Some(reference) = delays::reference(linked, now) else { return };
         self.peers.update(reference, elapsed, now);
+        let linked = self.by_name.values_mut().filter(|node| node.occupant.is_some());
+        self.peers.count_stalls(linked.map(|node| &mut node.delays), now);
         let are_strained = self.are_strained(now);
         // Longer syncs widen the windows, which ends no shortage.
         if are_strained && self.linked().any(|(_, node)| node.window.is_long(now)) {
