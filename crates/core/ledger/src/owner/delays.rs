@@ -19,6 +19,10 @@ const STOPPED: Duration = Duration::from_secs(1);
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A lane goes at the pace of its slowest seats, so the others drain, and look idle for seconds at a time.
 const LOAD_LASTS: Duration = Duration::from_secs(10);
+/// The nodes count as loaded also if most have become this many times slower than usual, and as slow as this.
+const SURGE_FACTOR: u32 = 4;
+const SURGE_MIN: Duration = Duration::from_millis(10);
+const USUAL_OVER: Duration = Duration::from_secs(30);
 /// A lost packet that nothing follows holds its link up for longer than this.
 const STALL: Duration = Duration::from_millis(100);
 /// If more nodes than this have stalled and gone on, it is not their fault, however large the cluster.
@@ -30,6 +34,7 @@ pub(super) struct Peers {
     now: Reference,
     /// The worst of late. Where packets are lost, each link stalls in its turn, and the others are prompt in between.
     pub lately: Reference,
+    usual: Duration,
     loaded_at: Option<Time>,
     /// Whether links stall in turn, so that a move would find no better one.
     are_fitful: bool,
@@ -38,8 +43,13 @@ pub(super) struct Peers {
 impl Peers {
     pub fn update(&mut self, reference: Reference, elapsed: Duration, now: Time) {
         let faded = self.lately.0.mul_f64(0.5_f64.powf(elapsed.div_duration_f64(PEAK_HALF_LIFE)));
-        let loaded_at = if reference.is_loaded() { Some(now) } else { self.loaded_at };
-        *self = Self { now: reference, lately: reference.max(Reference(faded)), loaded_at, ..*self };
+        if reference.is_loaded() || reference.0 > SURGE_MIN.max(SURGE_FACTOR * self.usual) {
+            self.loaded_at = Some(now);
+        }
+        let weight = elapsed.div_duration_f64(USUAL_OVER);
+        self.usual = self.usual.mul_f64(1.0 - weight) + reference.0.mul_f64(weight);
+        self.now = reference;
+        self.lately = reference.max(Reference(faded));
     }
 
     /// Notes which of the connected nodes have stalled, and which have got over it.

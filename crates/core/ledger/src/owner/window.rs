@@ -104,10 +104,19 @@ impl Window {
         self.horizon = (HORIZON_MIN + HORIZON_SYNCS * sync).min(HORIZON_MAX);
         self.forget(now);
         let is_prompt = self.age(now) < HORIZON_MIN / 2;
-        // The least slack is for the least horizon. With syncs of a second, it would take half a minute to grow a window from that.
-        let least = self.horizon.div_duration_f64(HORIZON_MIN) as u64;
+        let least = self.least_slack_factor();
         self.slack_factor =
             if is_prompt { (2 * self.slack_factor).clamp(least, PROMPT_SLACK_FACTOR) } else { least };
+    }
+
+    /// In a shortage a link is prompt only because its lane was held back, and all that has waited would come at once.
+    pub fn allow_no_burst(&mut self) {
+        self.slack_factor = self.least_slack_factor();
+    }
+
+    /// The least slack is for the least horizon. With syncs of a second, it would take half a minute to grow a window from that.
+    fn least_slack_factor(&self) -> u64 {
+        self.horizon.div_duration_f64(HORIZON_MIN) as u64
     }
 
     /// How much more may be sent now.

@@ -214,8 +214,12 @@ impl Streams {
     /// queue of a disk that is behind.
     pub fn tick(&mut self, nodes: &mut Nodes, now: Time) {
         nodes.forget_waits();
+        let are_strained = nodes.are_strained(now);
         for (_, node) in nodes.iter_mut() {
             node.window.tick(node.sync_time(), now);
+            if are_strained {
+                node.window.allow_no_burst();
+            }
         }
         let mut has_idle_frames = false;
         for frame in self.sent.values_mut() {
