@@ -299,7 +299,7 @@ mod tests {
         let uncopied = keys.filter(|(_, key)| !crate::copy::is_copied(key.trim_matches(['"', ';'])));
         assert_eq!(
             uncopied.map(|(name, _)| name).collect::<Vec<_>>().join(" "),
-            "ROOT FORMATS CLOCK BARRIER TERM LIVE SHARDS BROKERS NODES PRESENCE LIMITS_CHANGED MOVES \
+            "ROOT FORMATS CLOCK BARRIER TERM LIVE SHARDS BROKERS NODES PRESENCE LIMITS_CHANGED BUSY MOVES \
              WATCHERS LOADS MARKS LIMITS_SAVED CLOSED LINEAGE SEATS VACANCIES CHECKSUMS CATALOGUE_SAVED \
              STRANGERS"
         );
