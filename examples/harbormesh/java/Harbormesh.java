@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.apache.pulsar.client.api.Consumer;
 import org.apache.pulsar.client.api.Message;
@@ -14,6 +15,7 @@ import org.apache.pulsar.client.api.PulsarClientException;
 import org.apache.pulsar.client.api.Schema;
 import org.apache.pulsar.client.api.SubscriptionInitialPosition;
 import org.apache.pulsar.client.api.SubscriptionType;
+import org.apache.pulsar.client.api.transaction.Transaction;
 
 /** Harbormesh trucks|billing SERVICE_URL */
 public class Harbormesh {
@@ -22,7 +24,7 @@ public class Harbormesh {
     static final int SCANS_EACH = 250;
 
     public static void main(String[] args) throws Exception {
-        try (PulsarClient client = PulsarClient.builder().serviceUrl(args[1])
+        try (PulsarClient client = PulsarClient.builder().serviceUrl(args[1]).enableTransaction(args[0].equals("billing"))
                 .connectionTimeout(1, SECONDS).maxBackoffInterval(200, MILLISECONDS).build()) {
             switch (args[0]) {
                 case "trucks" -> trucks(client);
@@ -50,12 +52,8 @@ public class Harbormesh {
         }
     }
 
-    static void billing(PulsarClient client) throws PulsarClientException {
-        // Sequence IDs must rise under each name, so each truck's invoices have a name of their own.
-        Map<String, Producer<String>> invoices = new HashMap<>();
-        for (String truck : TRUCKS) {
-            invoices.put(truck, producer(client, "invoices").producerName("billing-" + truck).create());
-        }
+    static void billing(PulsarClient client) throws Exception {
+        Producer<String> invoices = producer(client, "invoices").enableBatching(false).create();
         Consumer<String> scans = client.newConsumer(Schema.STRING)
                 .topic(NAMESPACE + "truck-*")
                 .subscriptionName("billing")
@@ -64,10 +62,22 @@ public class Harbormesh {
                 .subscribe();
         while (true) {
             Message<String> scan = scans.receive();
-            String[] truckAndNumber = scan.getValue().split(" ");
-            invoices.get(truckAndNumber[0]).newMessage()
-                    .sequenceId(Long.parseLong(truckAndNumber[1])).value(scan.getValue()).send();
-            scans.acknowledge(scan);
+            while (!bill(scan, scans, invoices, client.newTransaction().withTransactionTimeout(5, SECONDS).build().get())) {
+                Thread.sleep(100);
+            }
         }
+    }
+
+    /** Returns whether the scan is billed, now or earlier. A later scan must wait for that, since its ack covers this one. */
+    static boolean bill(Message<String> scan, Consumer<String> scans, Producer<String> invoices, Transaction transaction) throws Exception {
+        try {
+            scans.acknowledgeCumulativeAsync(scan.getMessageId(), transaction).get();
+            invoices.newMessage(transaction).value(scan.getValue()).sendAsync().get();
+        } catch (ExecutionException failure) {
+            transaction.abort().get();
+            return failure.getCause() instanceof PulsarClientException.TransactionConflictException;
+        }
+        transaction.commit().get();
+        return true;
     }
 }

@@ -137,6 +137,8 @@ impl Run {
         world.billing = billing.flatten();
         if has_feed {
             world.add_feed(&mut feed_dice);
+        } else if feed_dice.chance(0.4) {
+            world.add_feeds_to_billing();
         }
         if self.bug.is_some() && self.drill.is_none() {
             // A run that a planted bug wedges proves nothing, and would take most of the search's time.

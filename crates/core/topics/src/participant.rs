@@ -176,7 +176,7 @@ impl Participant {
             }
         }
         for waiting in self.shares.into_values().flat_map(|share| share.acks) {
-            waiting.turn_away(events);
+            waiting.turn_away(events, shared);
         }
         for question in self.questions {
             match question.asker {
@@ -216,7 +216,10 @@ impl Share {
 }
 
 impl WaitingAck {
-    pub fn turn_away(self, events: &mut impl Events) {
+    pub fn turn_away(self, events: &mut impl Events, shared: &mut Shared) {
+        if let Some(transaction) = self.ack.transaction {
+            shared.note_failed_ack(self.address, transaction.id);
+        }
         if let Some(request_id) = self.ack.request_id {
             events.emit(self.address, Event::Acked(request_id, Err(RefusalKind::TryAgain.because(UNHEARD))));
         }

@@ -42,6 +42,11 @@ impl Withheld {
         &self.void
     }
 
+    /// Whether an entry is undecided or void.
+    pub fn contains(&self, offset: Offset) -> bool {
+        self.void.contains(offset) || self.undecided.values().flatten().any(|range| range.contains(&offset))
+    }
+
     /// The transactions that have undecided entries here, each with its first.
     pub fn transactions(&self) -> impl Iterator<Item = (TransactionId, Offset)> {
         self.undecided.iter().map(|(&id, ranges)| (id, ranges[0].start))

@@ -16,6 +16,8 @@ pub type Place = (i64, i64);
 
 pub struct Audit {
     pub is_winding_down: bool,
+    /// The book that is read through a feed, whose ids are not those of the receipts.
+    pub fed_book: Option<usize>,
     has_true_clocks: bool,
     keeps_everything: bool,
     memory: Duration,
@@ -65,6 +67,7 @@ impl Audit {
         let reading = |book| Reading { book, seen: BTreeSet::new(), is_whole: true, awaits_last: false };
         Self {
             is_winding_down: false,
+            fed_book: None,
             has_true_clocks: scenario.has_true_clocks(),
             keeps_everything: scenario.retention.is_none(),
             memory: Duration::from_secs(scenario.tuning.topics.transaction_memory_seconds),

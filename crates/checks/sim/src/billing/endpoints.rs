@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ledger::Time;
+use ledger::{ShardId, Time};
 use message::{Body, Metadata, TransactionId, append_to_batch};
 use pulsar_wire::{
     Command, Flow, Frame, InitialPosition, Lookup, LookupOutcome, Message, MessageId, Producer, SendMessage,
@@ -11,7 +11,7 @@ use pulsar_wire::{
 };
 
 use super::audit::Place;
-use super::paper::{PRODUCER_PREFIX, Paper};
+use super::paper::{FEEDS, PRODUCER_PREFIX, Paper};
 use crate::client::{Kind, Links, request_of};
 use crate::dice::Dice;
 use crate::env::Env;
@@ -28,6 +28,8 @@ pub struct Endpoints {
     name: String,
     brokers: usize,
     pub dice: Dice,
+    /// How many partitions a feed has, if consumers are to read those topics through feeds that have one.
+    pub feed_partitions: Option<u32>,
     all: Vec<Endpoint>,
 }
 
@@ -68,7 +70,14 @@ pub struct Form {
 impl Endpoints {
     pub fn new(host: Host, kind: Kind, brokers: usize, dice: Dice) -> Self {
         let name = format!("{PRODUCER_PREFIX}{host}");
-        Self { links: Links::new(host, Duration::from_secs(2), kind), name, brokers, dice, all: Vec::new() }
+        Self {
+            links: Links::new(host, Duration::from_secs(2), kind),
+            name,
+            brokers,
+            dice,
+            feed_partitions: None,
+            all: Vec::new(),
+        }
     }
 
     pub fn add(&mut self, topic: &'static str, subscription: Option<(&'static str, SubType)>) {
@@ -189,7 +198,15 @@ impl Endpoints {
     fn attach(&mut self, env: &mut Env, index: usize, at: Address) {
         let (socket, request_id) = (self.socket_to(env, Some(at)), self.links.request_id(index as u64));
         let (endpoint, id) = (&mut self.all[index], index as u64);
-        let topic = endpoint.topic.into();
+        let feed = FEEDS
+            .into_iter()
+            .find(|feed| feed.starts_with(endpoint.topic) && endpoint.subscription.is_some());
+        let topic = match feed.zip(self.feed_partitions) {
+            Some((feed, shards)) => {
+                format!("{feed}-partition-{}", ShardId::of_topic(endpoint.topic, shards).0)
+            }
+            None => endpoint.topic.into(),
+        };
         let frame = match endpoint.subscription {
             None => {
                 let (producer_name, epoch) = (Some(self.name.clone()), endpoint.attaches);

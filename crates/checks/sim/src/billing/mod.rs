@@ -32,6 +32,8 @@ pub struct Billing {
     audit: Audit,
     office: Office,
     workers: Vec<Worker>,
+    /// The feeds for which it waits before it begins.
+    pub undeclared: Vec<&'static str>,
 }
 
 impl Billing {
@@ -61,8 +63,19 @@ impl Billing {
             workers: workers.collect(),
             office: Office::new(kind == Kind::Java, scenario, dice.fork()),
             audit: Audit::new(scenario),
+            undeclared: Vec::new(),
             dice,
         })
+    }
+
+    pub fn use_feeds(&mut self, shards: u32) {
+        self.undeclared = paper::FEEDS.into();
+        self.audit.fed_book = Some(1);
+        for endpoints in
+            self.workers.iter_mut().map(|worker| &mut worker.endpoints).chain([&mut self.office.endpoints])
+        {
+            endpoints.feed_partitions = Some(shards);
+        }
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = Host> + use<> {
@@ -71,6 +84,7 @@ impl Billing {
 
     pub fn tick(&mut self, env: &mut Env, host: Host) {
         match host.number() - FIRST_HOST {
+            _ if !self.undeclared.is_empty() => {}
             0 => self.office.tick(env, &mut self.audit),
             number => self.workers[number - 1].tick(env, &mut self.audit),
         }

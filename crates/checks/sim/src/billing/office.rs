@@ -18,7 +18,7 @@ const SCANS_MAX: Scan = 60;
 const SCANNER: usize = 2;
 
 pub struct Office {
-    endpoints: Endpoints,
+    pub endpoints: Endpoints,
     batches: bool,
     next_scan_at: Time,
     /// The latest question for a book's last id, and the least that the answer may be.

@@ -9,6 +9,7 @@ pub const FIRST_HOST: usize = 1_000;
 pub const SCANS: &str = "persistent://public/default/scans";
 pub const INVOICES: [&str; 2] =
     ["persistent://public/default/invoices", "persistent://public/default/copies"];
+pub const FEEDS: [&str; 2] = ["persistent://public/default/scans*", "persistent://public/default/copies*"];
 pub const PRODUCER_PREFIX: &str = "billing-";
 
 pub type Scan = u8;

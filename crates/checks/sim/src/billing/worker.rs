@@ -26,7 +26,7 @@ const CONSUMER: usize = 2;
 const CALL_PATIENCE: Duration = Duration::from_millis(1_500);
 
 pub struct Worker {
-    endpoints: Endpoints,
+    pub endpoints: Endpoints,
     kind: Kind,
     inbox: VecDeque<Item>,
     job: Option<Job>,
@@ -213,7 +213,9 @@ impl Worker {
             match news {
                 News::Delivered(_, message, body) => self.on_delivery(&message, &body),
                 News::Sent(book, paper, place) => {
-                    place.inspect(|&place| audit.on_stored(book, place, paper, env.now()));
+                    place
+                        .filter(|_| audit.fed_book != Some(book))
+                        .inspect(|&place| audit.on_stored(book, place, paper, env.now()));
                     if let Some(job) =
                         self.job.as_mut().filter(|job| matches!(paper, Paper::Invoice(_, id) if id == job.id))
                     {
@@ -268,6 +270,10 @@ impl Worker {
                 job.id.number = answer.txn_id_low;
                 job.calls.clear();
                 audit.on_begun(job.id, asked_at, job.timeout);
+                if self.kind == Kind::Go {
+                    // The broker aborts it if it refuses an ack, even if that refusal is lost.
+                    audit.on_wish(job.id, Abort);
+                }
                 self.work(env);
                 return None;
             }

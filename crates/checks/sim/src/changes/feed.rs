@@ -23,13 +23,22 @@ impl World {
         self.env.agenda.after(delay, Event::Change(Box::new(Step::DeclareFeed)));
     }
 
-    pub(super) fn declare_feed(&mut self) {
-        if self.env.checker.is_feed_declared() {
-            return;
+    /// Has the billing service, if there is one, take its scans and read one of its books through feeds of its own.
+    pub fn add_feeds_to_billing(&mut self) {
+        if let Some(billing) = &mut self.billing {
+            billing.use_feeds(self.scenario.settings.shards);
+            self.env.checker.ignores_pointers = true;
+            self.env.agenda.after(Duration::ZERO, Event::Change(Box::new(Step::DeclareFeed)));
         }
+    }
+
+    pub(super) fn declare_feed(&mut self) {
+        let usual =
+            (self.changes.has_feed && !self.env.checker.is_feed_declared()).then_some(crate::check::FEED);
+        let Some(feed) = usual.or_else(|| self.billing.as_ref()?.undeclared.first().copied()) else { return };
         self.tend_changes();
         let broker = self.nemesis.dice.index(self.brokers.len());
-        let change = Change::DeclareFeed(self.scenario.settings.shards);
+        let change = Change::DeclareFeed(feed, self.scenario.settings.shards);
         let is_under_way = self.changes.tasks.keys().any(|&task| self.changes.history[task].change == change);
         if !is_under_way
             && self.brokers[broker].process().is_some()

@@ -36,7 +36,7 @@ enum Change {
     Unsubscribe(usize),
     Grow(u32),
     Delete,
-    DeclareFeed(u32),
+    DeclareFeed(&'static str, u32),
     /// Not a request, but the broker's watch over abandoned deletions.
     Janitor,
     /// The operator's last look at every partition.
@@ -84,8 +84,8 @@ impl Change {
             }
             Self::Grow(partitions) => growth::grow(author, topic, partitions).await,
             Self::Delete => deletion::delete_partitioned(author, topic, false).await,
-            Self::DeclareFeed(shards) => {
-                let name = TopicName::parse(crate::check::FEED).expect("the name is well formed");
+            Self::DeclareFeed(name, shards) => {
+                let name = TopicName::parse(name).expect("the name is well formed");
                 control::changes::feed::declare(author, &name, shards).await
             }
             Self::Janitor => {
@@ -152,7 +152,13 @@ impl World {
         let record = &mut self.changes.history[number];
         record.ended = Some((self.changes.clock, outcome.is_ok()));
         match (record.change, outcome) {
-            (Change::DeclareFeed(_), Ok(())) => self.env.checker.on_feed_declared(),
+            (Change::DeclareFeed(crate::check::FEED, _), Ok(())) => self.env.checker.on_feed_declared(),
+            (Change::DeclareFeed(name, _), Ok(())) => self
+                .billing
+                .as_mut()
+                .expect("the other feeds are its own")
+                .undeclared
+                .retain(|feed| *feed != name),
             (Change::Grow(_), Ok(())) => probe::reached("change: a growth succeeds"),
             (Change::Delete, Ok(())) => probe::reached("change: a deletion succeeds"),
             (Change::Grow(_) | Change::Delete, Err(_)) => {

@@ -51,7 +51,7 @@ impl World {
             .changes
             .history
             .iter()
-            .all(|record| matches!(record.change, Change::DeclareFeed(_) | Change::Janitor))
+            .all(|record| matches!(record.change, Change::DeclareFeed(..) | Change::Janitor))
         {
             return;
         }

@@ -135,6 +135,8 @@ pub struct Checker {
     rehearsers: Vec<Incarnation>,
     /// The connections of the billing service, which has an audit of its own.
     ignored: BTreeSet<Socket>,
+    /// Whether the feeds are that service's too.
+    pub ignores_pointers: bool,
 }
 
 impl Checker {
@@ -174,6 +176,7 @@ impl Checker {
             unheeded: BTreeSet::new(),
             rehearsers: Vec::new(),
             ignored: BTreeSet::new(),
+            ignores_pointers: false,
             retention: scenario.retention.filter(|retention| retention.backlog_policy == BacklogPolicy::Skip),
         }
     }
@@ -235,7 +238,9 @@ impl Checker {
             }
             let chain = (append.shard, entry.ledger);
             if topics::stored::Pointer::of(&entry.payload).is_some() {
-                self.on_pointer(append.shard, entry.ledger);
+                if !self.ignores_pointers {
+                    self.on_pointer(append.shard, entry.ledger);
+                }
                 continue;
             }
             let Some(Label { topic: index, .. }) = Label::of(&entry.payload.bytes) else {

@@ -88,6 +88,7 @@ impl Dialect {
                 keeps_start_after_seek: true,
                 dies_of_a_refused_send: true,
                 sums_batch_acks: true,
+                strands_transactions: true,
                 attaches_after_closing: true,
                 miscredits_chunks: true,
                 asks_again_for_a_list: true,

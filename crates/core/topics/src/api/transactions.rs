@@ -114,6 +114,8 @@ pub enum Note {
     Ended(TransactionId, Ending),
     /// This participant has saved a commit, and no successor of it will ask again.
     Settled(TransactionId, ShardId),
+    /// The client, which has this subject, will never end the transaction.
+    Stranded(TransactionId, SmolStr),
 }
 
 /// Who asks about a transaction, and when. The answer repeats it.

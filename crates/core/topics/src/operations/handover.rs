@@ -107,7 +107,11 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
             shared.on_stray(address, Request::LastId(request_id), events)
         }
         Action::Seek(address, _, request_id, asked) => pass_on(address, request_id, *asked, events, shared),
-        Action::Emit(address, Event::Acked(request_id, _) | Event::AckHeld(request_id, _)) => {
+        Action::Emit(address, Event::AckHeld(request_id, id)) => {
+            shared.note_failed_ack(address, id);
+            events.emit(address, Event::Acked(request_id, Err(moved())))
+        }
+        Action::Emit(address, Event::Acked(request_id, _)) => {
             events.emit(address, Event::Acked(request_id, Err(moved())))
         }
         // After the error, its client takes it for attached.

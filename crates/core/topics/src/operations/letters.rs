@@ -32,6 +32,7 @@ pub fn on_note(shard: &mut Shard, note: Note, cx: &mut Context<impl Log, impl Ev
             coordinate::on_call(shard, (caller, &subject), coordinator, call, cx)
         }
         Note::Ask(id, query) => coordinate::on_query(shard, id, query, cx),
+        Note::Stranded(id, subject) => coordinate::on_stranded(shard, id, &subject, cx),
         Note::Settled(id, from) => coordinate::on_report(shard, id, from, cx),
         Note::Ended(id, ending) | Note::Status(id, _, Status::Ended(ending)) => {
             on_ending(shard, id, ending, cx)
@@ -141,7 +142,7 @@ pub fn tick(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
                 .is_some_and(|queue| queue[0].need.is_some_and(|need| need.id == id))
         });
         for waiting in share.acks.extract_if(.., |ack| now - ack.since > PATIENCE) {
-            waiting.turn_away(cx.events);
+            waiting.turn_away(cx.events, cx.shared);
         }
         due.extend(is_query_due(share, now).then_some((id, now - share.since.time)));
     }

@@ -20,6 +20,7 @@ mod consumer;
 mod doubled_permit;
 mod early_requests;
 mod empty_queue;
+mod failed_transaction;
 mod first_deliveries;
 mod hasty_producer;
 mod hidden_epoch;

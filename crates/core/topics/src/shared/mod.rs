@@ -43,8 +43,8 @@ pub use self::stats::TopicStats;
 pub use self::top_ten::{BusyTopic, HotProducer, Laggard, TopTen};
 pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
-use crate::api::transactions::Letter;
-use crate::api::{Address, Attach, ClientId, Event, Events, Handle, Request, Role};
+use crate::api::transactions::{Letter, Note, TransactionId};
+use crate::api::{Ack, Address, Attach, ClientId, Event, Events, Handle, Request, Role};
 use crate::connections::Connections;
 use crate::deduplication::Leftovers;
 use crate::quirks::{Outgrown, UnheededAnswers};
@@ -227,6 +227,9 @@ impl Shared {
             Request::Redeliver(_) => self.relayed_requests.on_redeliver(address),
             Request::Send(send, _) => self.connections.on_stray_send(address, send.first),
             Request::Flow(_) => self.unheeded.on_stray_grant(address),
+            Request::Ack(Ack { transaction: Some(ref transaction), .. }) => {
+                self.note_failed_ack(address, transaction.id)
+            }
             _ => {}
         }
         let request = match self.relayed_requests.identity(address).cloned() {
@@ -238,6 +241,14 @@ impl Shared {
         };
         if let Some(answer) = request.and_then(|request| request.answer_unattached()) {
             events.emit(address, answer);
+        }
+    }
+
+    /// An ack in this transaction is being refused.
+    pub(crate) fn note_failed_ack(&mut self, address: Address, id: TransactionId) {
+        if self.connections.client(address.client).cannot_end_failed_transactions() {
+            let note = Note::Stranded(id, self.connections.subject(address.client));
+            self.letters.push(Letter::ToShard(self.shard_of_coordinator(id.coordinator), note));
         }
     }
 

@@ -67,6 +67,12 @@ impl Topic {
             && self.withheld.as_ref().is_none_or(|withheld| !withheld.void().contains(offset))
     }
 
+    /// Whether this entry is confirmed, and is neither undecided nor void. It may yet be behind one that is undecided.
+    pub fn has_settled(&self, offset: Offset) -> bool {
+        offset < self.entries.chain.stored_end()
+            && self.withheld.as_ref().is_none_or(|withheld| !withheld.contains(offset))
+    }
+
     /// Where its last message that is shown ends, and that one's batch size.
     pub fn last_shown(&self) -> (Offset, Option<u32>) {
         let chain = &self.entries.chain;

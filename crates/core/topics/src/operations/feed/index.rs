@@ -42,11 +42,16 @@ pub fn append(
 ) {
     let topic = &mut shard.table[ledger];
     let entry = CachedEntry { body: shown(topic, body, metadata), summary: Summary::of(metadata) };
+    // After an accepted loss old entries get new pointers, and their coordinators may have forgotten their commits.
+    let is_settled = topic
+        .source
+        .as_ref()
+        .is_some_and(|source| metadata.transaction.is_some() && topic.has_settled(source.next));
     let source = topic.source.as_mut().expect("only a source's entries have pointers");
     let pointer =
         Pointer { source: ledger, offset: source.next, bytes: body.bytes.len() as u32, crc: body.crc };
     source.next += 1;
-    let transaction = Membership::of(metadata).map(|member| member.id);
+    let transaction = Membership::of(metadata).filter(|_| !is_settled).map(|member| member.id);
     let ticket = cx.log.append(source.feed, pointer.wrap_in(&mut cx.shared.commit_buffers.block));
     shard.pending.push(ticket, Action::Index(Indexing { feed: source.feed, pointer, entry, transaction }));
     if let Some(id) = transaction {

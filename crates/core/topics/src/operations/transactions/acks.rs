@@ -71,6 +71,7 @@ pub fn hold(
     match outcome {
         Ok(()) => shard.writer.when_durable_soon(Action::Emit(address, Event::AckHeld(request_id, id))),
         Err(refusal) => {
+            cx.shared.note_failed_ack(address, id);
             cx.shared.stats.transaction_conflicts += u64::from(refusal.kind == RefusalKind::Conflict);
             cx.events.emit(address, Event::Acked(request_id, Err(refusal)))
         }

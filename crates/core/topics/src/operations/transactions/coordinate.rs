@@ -25,6 +25,12 @@ pub fn find(shard: &Shard, index: u64) -> Option<LedgerId> {
     known.iter().find(|(known, _)| *known == index).map(|&(_, ledger)| ledger)
 }
 
+/// The same, if the transaction is this subject's.
+fn find_for(shard: &Shard, id: TransactionId, subject: &str) -> Option<LedgerId> {
+    let ledger = find(shard, id.coordinator)?;
+    shard.table[ledger].coordinator.as_ref()?.belongs_to(id.number, subject).then_some(ledger)
+}
+
 fn find_or_create(
     shard: &mut Shard,
     index: u64,
@@ -97,13 +103,7 @@ pub fn on_call(
         Call::End(number, _) => (number, Vec::new()),
     };
     let (id, now) = (TransactionId { coordinator: index, number }, cx.now);
-    let own = find(shard, index).filter(|&ledger| {
-        shard.table[ledger]
-            .coordinator
-            .as_ref()
-            .is_some_and(|coordinator| coordinator.belongs_to(number, subject))
-    });
-    let answer = match (own, status(shard, id), call) {
+    let answer = match (find_for(shard, id, subject), status(shard, id), call) {
         (None, ..) | (_, Status::Unknown, _) if probe::planted(Bug::RefuseWithoutBarrier) => {
             return cx.shared.letters.push(Letter::ToCaller(caller, Err(Fault::Unknown)));
         }
@@ -169,6 +169,19 @@ pub fn end(
         } else {
             post_when_durable(shard, letter);
         }
+    }
+}
+
+/// Aborts a transaction that its client has given up.
+pub fn on_stranded(
+    shard: &mut Shard,
+    id: TransactionId,
+    subject: &str,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if let (Some(ledger), Status::Open(_)) = (find_for(shard, id, subject), status(shard, id)) {
+        probe::reached("transactions: one is aborted for its client");
+        end(shard, ledger, id, Ending::Abort, cx);
     }
 }
 

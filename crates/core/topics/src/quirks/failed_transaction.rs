@@ -1,0 +1,15 @@
+//! A transaction in which an ack has failed can be neither committed nor aborted by its application.
+//!
+//! - Client: Go, in every release.
+//! - Timers: none.
+//! - Bug: `journal/transactions.md`.
+//!
+//! It would hold its other acks, and stop the consumers of its topics, until it times out. So the broker aborts it.
+
+use super::client::Client;
+
+impl Client {
+    pub fn cannot_end_failed_transactions(&self) -> bool {
+        self.habits.strands_transactions
+    }
+}
