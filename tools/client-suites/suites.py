@@ -84,6 +84,10 @@ def go():
 
     package = source("go", fetch) / "pulsar"
     program = package / "pulsar.test"
+    # The tests of transactions call a TLS port with a client's certificate. They are given the plain HTTP port instead.
+    transactions = package / "transaction_test.go"
+    plain = re.sub(r".*(TLSTrustCertsFilePath|NewAuthenticationTLS).*\n", "", transactions.read_text())
+    transactions.write_text(plain.replace("webServiceURLTLS", "webServiceURL"))
     call(tool, "test", "-c", "-buildvcs=false", "-o", program, cwd=package)
     names = call(program, "-test.list=^Test", cwd=package).split()
     return [Job(name, [program, "-test.v", f"-test.run=^{name}$"], package, f"^--- PASS: {name} ", configured(1 << 20)) for name in names]

@@ -68,10 +68,10 @@ public class Harbormesh {
         }
     }
 
-    /** Returns whether the scan is billed, now or earlier. A later scan must wait for that, since its ack covers this one. */
+    /** Returns whether the scan is billed, now or earlier. Later scans wait for that, so that the invoices are in order. */
     static boolean bill(Message<String> scan, Consumer<String> scans, Producer<String> invoices, Transaction transaction) throws Exception {
         try {
-            scans.acknowledgeCumulativeAsync(scan.getMessageId(), transaction).get();
+            scans.acknowledgeAsync(scan.getMessageId(), transaction).get();
             invoices.newMessage(transaction).value(scan.getValue()).sendAsync().get();
         } catch (ExecutionException failure) {
             transaction.abort().get();

@@ -62,6 +62,10 @@ def go_batch_acks(folder):
     return scripted(folder, GO, "batch-acks")
 
 
+def go_conflict_holds_nothing_back(folder):
+    return scripted(folder, GO, "conflict")
+
+
 def commit_after_every_broker_has_died(folder):
     return scripted(folder, JAVA, "commitAfterDeath")
 
@@ -180,6 +184,7 @@ CASES = by_name(
     go_plain_after_commit,
     go_mixed_batch,
     go_batch_acks,
+    go_conflict_holds_nothing_back,
     commit_after_every_broker_has_died,
     retry_after_abort,
     operator_aborts,

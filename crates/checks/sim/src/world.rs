@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledger::{ShardId, StorageState};
 use records::Retention;
 
-use crate::billing::{Billing, FIRST_HOST};
+use crate::billing::{Billing, FIRST_HOST, INVOICES};
 use crate::broker::Broker;
 use crate::changes::Changes;
 use crate::check::{Checker, Promise, Violation, ensure};
@@ -62,8 +62,7 @@ impl World {
         let metadata = Metadata::new(scenario.settings, dice.fork(), scenario.metadata_flakiness);
         metadata.store.set_retention(NAMESPACE, scenario.retention);
         for topic in scenario.topics.iter().filter(|_| scenario.is_by_number) {
-            let own = Retention { deduplication: Some(true), ..Retention::default() };
-            metadata.store.set_retention(topic.trim_start_matches("persistent://"), Some(own));
+            deduplicate_by_number(&metadata, topic);
         }
         let mut workload = Workload::new(dice.fork());
         Self {
@@ -105,6 +104,9 @@ impl World {
             } else {
                 self.start(host);
             }
+        }
+        for topic in INVOICES.iter().filter(|_| self.billing.is_some() && self.scenario.is_by_number) {
+            deduplicate_by_number(&self.metadata, topic);
         }
         for host in self.billing.iter().flat_map(Billing::hosts) {
             self.env.agenda.after(Duration::ZERO, Event::Wake(Address { host, port: 0 }));
@@ -350,4 +352,9 @@ impl World {
             self.env.soon(&mut self.nemesis.dice, 2_000, event);
         }
     }
+}
+
+fn deduplicate_by_number(metadata: &Metadata, topic: &str) {
+    let own = Retention { deduplication: Some(true), ..Retention::default() };
+    metadata.store.set_retention(topic.trim_start_matches("persistent://"), Some(own));
 }

@@ -316,13 +316,13 @@ pub enum Bug {
     #[strum(props(needs = "transactions"))]
     AnnounceBeforeConfirmed,
     /// A coordinator says that it does not know a transaction, without making sure that it has not been deposed.
-    #[strum(props(needs = "transactions"))]
+    #[strum(props(caught_by = "a_coordinator_that_can_confirm_nothing_refuses_nothing"))]
     RefuseWithoutBarrier,
     /// A coordinator may forget a commit that a participant has yet to save.
     #[strum(props(needs = "transactions"))]
     ForgetUnsettledCommit,
     /// A coordinator's successor takes the participants that have asked it for all that there are.
-    #[strum(props(needs = "transactions"))]
+    #[strum(props(caught_by = "a_commit_whose_participants_are_not_all_known_is_kept_for_good"))]
     SuccessorTrustsItsList,
     /// A coordinator's successor aborts the transactions that are open.
     #[strum(props(needs = "transactions"))]

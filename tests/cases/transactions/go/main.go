@@ -25,6 +25,7 @@ func main() {
 	}))
 	map[string]func(){
 		"work": work, "aborted": aborted, "plain-after-commit": plainAfterCommit, "mixed-batch": mixedBatch, "batch-acks": batchAcks,
+		"conflict": conflict,
 	}[os.Args[1]]()
 }
 
@@ -190,4 +191,14 @@ func batchAcks() {
 		}
 	}
 	verdict(seen, "1ctrue", "2ctrue")
+}
+
+// The client will not end a transaction in which an ack has failed, and its invoice would stop the topic for an hour.
+func conflict() {
+	consumer := must(client.Subscribe(pulsar.ConsumerOptions{Topic: "scans", SubscriptionName: "billing", AckWithResponse: true}))
+	must(must(client.CreateProducer(pulsar.ProducerOptions{Topic: "scans"})).Send(ever, message("scan", nil)))
+	scan, first, second := must(consumer.Receive(ever)), begin(), begin()
+	succeed(consumer.AckWithTxn(scan, first))
+	must(must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices"})).Send(ever, message("twice", second)))
+	verdict(append([]string{fmt.Sprint(consumer.AckWithTxn(scan, second) != nil)}, invoices()...), "true", "end")
 }

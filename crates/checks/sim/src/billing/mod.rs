@@ -18,7 +18,7 @@ use topics::TopicTuning;
 
 use self::audit::Audit;
 use self::office::Office;
-pub use self::paper::{FIRST_HOST, is_billing};
+pub use self::paper::{FIRST_HOST, INVOICES, is_billing};
 use self::worker::Worker;
 use crate::client::Kind;
 use crate::dice::Dice;

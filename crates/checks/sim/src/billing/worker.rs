@@ -97,6 +97,8 @@ impl Worker {
                 self.end(env, Abort, audit)
             }
             Stage::Working => self.end(env, Commit, audit),
+            // It loses patience with a commit, and tries to take it back.
+            Stage::Ending(Commit) if misbehaves(0.3) => self.end(env, Abort, audit),
             Stage::Beginning | Stage::Ending(_) if waited > CALL_PATIENCE => self.call(env),
             Stage::Beginning | Stage::Ending(_) => {}
         }

@@ -2,6 +2,7 @@
 
 use ledger::Incarnation;
 use message::TransactionId;
+use probe::Bug;
 use pulsar_wire::{Ack, Command, Frame, GetLastMessageId, MessageId, Seek, ServerError, SubType};
 use records::Retention;
 use topics::ClientId;
@@ -188,16 +189,19 @@ fn limits_drop_nothing_from_the_stable_end_on() {
 
 #[test]
 fn a_held_message_is_not_sent_again_until_its_transaction_is_aborted() {
-    for (kind, again) in
-        [(SubType::Shared, &[0][..]), (SubType::KeyShared, &[0]), (SubType::Failover, &[0, 1])]
-    {
+    for (kind, again) in [
+        (SubType::Shared, &[0][..]),
+        (SubType::KeyShared, &[0]),
+        (SubType::Exclusive, &[0, 1]),
+        (SubType::Failover, &[0, 1]),
+    ] {
         let mut rig = Rig::new();
         let (scans, id) = (rig.fill(2), rig.begin());
         rig.consume(A, subscribe(kind), 10);
         rig.ask_all(A, ack_in(id, ack(&scans[..1])));
         rig.crash();
         rig.consume(B, subscribe(kind), 10);
-        assert_eq!(rig.received(B), [1]);
+        assert_eq!(rig.received(B), if kind == SubType::Failover { &[][..] } else { &[1] });
         rig.end(id, Ending::Abort).unwrap();
         assert_eq!(rig.received(B), again);
     }
@@ -281,4 +285,34 @@ fn one_subject_cannot_open_transactions_without_end() {
     assert_eq!(begin(&mut rig, "modest", MINUTE), None);
     rig.pass(MINUTE);
     assert_eq!(begin(&mut rig, "greedy", MINUTE), None);
+}
+
+#[test]
+fn a_coordinator_that_can_confirm_nothing_refuses_nothing() {
+    for bug in [Some(Bug::RefuseWithoutBarrier), None] {
+        probe::plant(bug);
+        let mut rig = Rig::new();
+        let of_its_successor = rig.begin().number + (1 << 20);
+        rig.begin_call("", Call::End(of_its_successor, Ending::Commit));
+        assert_eq!(rig.post().is_empty(), bug.is_none());
+    }
+}
+
+#[test]
+fn a_commit_whose_participants_are_not_all_known_is_kept_for_good() {
+    for bug in [Some(Bug::SuccessorTrustsItsList), None] {
+        probe::plant(bug);
+        let mut rig = with_producer();
+        let id = rig.begin();
+        rig.ask_all(A, send_in(id, send("p", 7)));
+        rig.crash();
+        rig.shared.letters.clear();
+        rig.end(id, Ending::Commit).unwrap();
+        for _ in 0..3 {
+            rig.shared.letters.clear();
+            rig.wait(400 * MINUTE);
+        }
+        rig.exchange();
+        assert_eq!(rig.unacked() == [7], bug.is_none());
+    }
 }

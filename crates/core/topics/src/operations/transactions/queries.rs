@@ -28,6 +28,7 @@ pub fn find_out(
     share.proof_wanted = share.proof_wanted.max(proof);
     if is_new && probe::planted(probe::Bug::AcceptWithoutAsking) {
         share.status = Some(Status::Open("".into()));
+        share.proven_before = u64::MAX;
     } else if is_new || (proof.is_some() && !share.has_ended()) {
         ask(shard, id, cx);
     }

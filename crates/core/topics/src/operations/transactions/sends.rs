@@ -24,7 +24,10 @@ const UNBATCH: &str = "create the producer with DisableBatching";
 /// abort it would be lost without an error.
 pub fn must_wait(shard: &Shard, Membership { id, is_doubtful }: Membership) -> bool {
     let share = shard.participant.as_ref().and_then(|participant| participant.shares.get(&id));
-    share.is_none_or(|share| share.status.is_none() || (is_doubtful && !share.has_ended()))
+    share.is_none_or(|share| {
+        share.status.is_none()
+            || (is_doubtful && !share.has_ended() && !probe::planted(probe::Bug::AcceptWithoutAsking))
+    })
 }
 
 /// Whether it is a plain message after all. A client commits only when all of the transaction's sends have receipts.

@@ -201,7 +201,7 @@ impl Dispatcher {
             }
             if self.awaits_first_deliveries(parts, round)
                 || offset >= round.chain.readable_end()
-                || self.holds().bars(offset)
+                || self.waits_at(parts, offset)
                 || parts.is_in_doubt(offset, round)
                 || (self.is_clogged(round) && !self.forget_stalled_keys(parts, offset, round))
                 || round.is_spent()

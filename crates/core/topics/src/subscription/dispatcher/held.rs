@@ -4,6 +4,7 @@ use message::TransactionId;
 
 use super::Dispatcher;
 use super::parts::Parts;
+use crate::api::SubscriptionKind;
 use crate::api::transactions::Ending;
 use crate::entries::Offset;
 use crate::subscription::holds::{Holds, all_but};
@@ -16,6 +17,16 @@ impl Dispatcher {
 
     pub fn holds_mut(&mut self) -> &mut Holds {
         self.holds.get_or_insert_default()
+    }
+
+    /// Whether nothing may be sent from this entry on, until a transaction is decided. A Failover consumer that takes over
+    /// from a dead one would otherwise get that one's last messages after later ones.
+    #[inline]
+    pub(super) fn waits_at(&self, parts: &Parts, offset: Offset) -> bool {
+        self.holds.as_ref().is_some_and(|holds| {
+            holds.bars(offset)
+                || (parts.consumers.kind() == SubscriptionKind::Failover && holds.touches(offset))
+        })
     }
 
     /// Forgets a transaction's holds, as the state ledger says.
