@@ -134,6 +134,6 @@ public class Billing {
                 admin.getSlowTransactions(0, MILLISECONDS).get(id.toString()).producedPartitions.keySet()));
         admin.abortTransaction(id);
         seen.addAll(List.of(admin.getTransactionMetadata(id).status, invoices(client), transaction.commit().handle((done, failure) -> failure != null).get()));
-        verdict(seen.toString().equals("[16, 1, 1, [persistent://public/default/invoices], ABORTED, [end], true]"), seen);
+        verdict(seen.toString().equals("[16, 1, 1, [invoices], ABORTED, [end], true]"), seen);
     }
 }

@@ -129,6 +129,25 @@ final class Transactions extends Scenarios {
         }
     }
 
+    void aBatchOrChunksThatComeAfterTheEndDoNotStopTheirProducer() throws Exception {
+        String topic = freshTopic();
+        try (var batching = batchingProducer(topic, 2).create(); var chunking = producer(topic).enableChunking(true).chunkMaxMessageSize(200).create();
+                var reader = reader(topic, MessageId.earliest).create()) {
+            Transaction aborted = begin(), committed = begin();
+            send(batching, aborted, List.of(9, 9));
+            send(batching, committed, range(0, 2));
+            coordinator.abort(aborted.getTxnID());
+            coordinator.commit(committed.getTxnID());
+            expect(reader, range(0, 2));
+            send(batching, aborted, List.of(9, 9));
+            Check.await(chunking.newMessage(aborted).value(new byte[1000]).sendAsync());
+            Check.refused(ExecutionException.class, () -> send(batching, committed, List.of(9, 9)));
+            publish(batching, range(2, 4));
+            publish(chunking, List.of(4));
+            expect(reader, range(2, 5));
+        }
+    }
+
     private static PulsarClient transacting(PulsarClient plain) throws Exception {
         var settings = ((PulsarClientImpl) plain).getConfiguration().clone();
         settings.setEnableTransaction(true);

@@ -62,7 +62,8 @@ impl<C: Clients> Events for Wire<'_, C> {
             .into(),
             Event::SendRefused(send, Refusal { kind, message }) => SendError {
                 producer_id: id,
-                sequence_id: send.first,
+                // Java's client knows a batch by its last number here, and resends one for ever that it does not know.
+                sequence_id: send.first.max(send.last),
                 error: error_code(kind).into(),
                 message: message.into(),
             }

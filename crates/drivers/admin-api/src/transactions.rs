@@ -110,11 +110,9 @@ fn no_such_transaction() -> Failure {
 fn describe(transaction: &TransactionReport) -> Value {
     let (mut produced, mut acked) = (Map::new(), Map::new());
     for (topic, subscription) in &transaction.places {
-        // A client names a topic as its application has spelled it.
-        let topic = TopicName::parse(topic).map_or(topic.to_string(), |full| full.to_string());
         match subscription {
-            None => _ = produced.insert(topic, json!({})),
-            Some(name) => acked.entry(topic).or_insert(json!({}))[name.as_str()] = json!({}),
+            None => _ = produced.insert(topic.to_string(), json!({})),
+            Some(name) => acked.entry(topic.as_str()).or_insert(json!({}))[name.as_str()] = json!({}),
         }
     }
     json!({

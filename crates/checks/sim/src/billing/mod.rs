@@ -85,7 +85,10 @@ impl Billing {
     pub fn tick(&mut self, env: &mut Env, host: Host) {
         match host.number() - FIRST_HOST {
             _ if !self.undeclared.is_empty() => {}
-            0 => self.office.tick(env, &mut self.audit),
+            0 => {
+                let is_subscribed = self.workers.iter().any(|worker| worker.endpoints.have_all_attached());
+                self.office.tick(env, is_subscribed, &mut self.audit)
+            }
             number => self.workers[number - 1].tick(env, &mut self.audit),
         }
         let pause = if self.audit.unfinished().is_some() { 1..=40 } else { 100..=300 };

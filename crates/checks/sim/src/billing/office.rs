@@ -46,10 +46,10 @@ impl Office {
         self.endpoints.tick(env);
     }
 
-    pub fn tick(&mut self, env: &mut Env, audit: &mut Audit) {
+    pub fn tick(&mut self, env: &mut Env, is_billing_subscribed: bool, audit: &mut Audit) {
         self.endpoints.tick(env);
         // Retention must not take what a subscription has yet to be made for.
-        if !self.endpoints.have_all_attached() {
+        if !(is_billing_subscribed && self.endpoints.have_all_attached()) {
             return;
         }
         if self.next_scan_at == Time::NEVER {

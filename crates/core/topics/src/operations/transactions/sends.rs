@@ -76,6 +76,10 @@ pub fn check(
         return Err("a non-persistent topic takes no part in transactions".into());
     }
     let status = shard.participant.as_ref().and_then(|participant| participant.status(id));
+    // An outage can outlast any transaction, and clients do not reliably get over the refusal of a chunk or a batch.
+    let may_be_refused = metadata.chunk.is_none()
+        && metadata.batch_size.is_none()
+        && !shared.connections.client(address.client).repeats_refused_sends();
     let fault = match status.expect("the send has waited for it") {
         Status::Open(subject) if *subject != shared.connections.subject(address.client) => Fault::Unknown,
         Status::Open(_) if is_doubtful && metadata.message_count() > 1 => {
@@ -87,11 +91,7 @@ pub fn check(
             return shared.budgets.admit_to_transaction(topic.name.namespace()).map_err(|it| it.to_string());
         }
         // It is void from the start, just as if it had come before the abort.
-        Status::Ended(Ending::Abort)
-            if !is_doubtful && shared.connections.client(address.client).repeats_refused_sends() =>
-        {
-            return Ok(());
-        }
+        Status::Ended(Ending::Abort) | Status::Unknown if !is_doubtful && !may_be_refused => return Ok(()),
         &Status::Ended(ending) => ending.into(),
         Status::Unknown => Fault::Unknown,
     };
