@@ -9,7 +9,6 @@ import threading
 import time
 
 import pulsar
-
 from harness import CONTROL, HTTP, PROCESSES, PROGRAMS, by_name, http, wait_until
 from members import Cluster, stock_client
 from subscribers import drive
@@ -39,8 +38,8 @@ def scripted(folder, program, name):
 
         def abort():
             root = f"{web_url(cluster)}/admin/v3/transactions"
-            for name in json.loads(http(f"{root}/slowTransactions/0", timeout=60)[1]):
-                coordinator, number = name.strip("()").split(",")
+            for transaction in json.loads(http(f"{root}/slowTransactions/0", timeout=60)[1]):
+                coordinator, number = transaction.strip("()").split(",")
                 HTTP.open(f"{root}/abortTransaction/{coordinator}/{number}", b"", 60).close()
 
         return drive([*program, name, cluster.url], {"kill": kill, "abort": abort})
