@@ -24,6 +24,7 @@ mod scenarios {
     mod lifted_limits;
     mod lost_data;
     mod maintenance;
+    mod merges;
     mod metadata_faults;
     mod monitoring;
     mod node_faults;

@@ -260,3 +260,17 @@ fn one_command_rebuilds_a_local_cluster_that_has_lost_a_node_too() {
     cluster.produce("topic", &["c"]);
     assert_eq!(cluster.consume("topic -s billing -n 2"), ["b", "c"]);
 }
+
+#[test]
+fn merged_generations_are_rebuilt() {
+    let mut cluster =
+        Cluster::up(&format!("--meta 1 --storage 3 --brokers 1 --shards 2 {}", super::merges::MERGING));
+    let mut load = Load::start(&cluster);
+    super::merges::await_a_merge(&cluster, &mut load);
+    replace_etcd(&mut cluster, &["storage-0", "storage-1", "storage-2"]);
+    assert_says(rebuild(&cluster, "--yes"), true, &["is rebuilt"]);
+    cluster.await_ready("storage");
+    cluster.start("broker");
+    load.advance();
+    load.finish(&mut cluster);
+}

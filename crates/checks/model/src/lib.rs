@@ -13,13 +13,14 @@
 //!   and its copies never count as surviving. Every node has a turn at being the bad one.
 //!
 //! [`histories`] is a second model, of which generations may follow which when the metadata store goes backwards.
-//! [`rebuilds`] is a third, of what is left when the store is lost, and [`transactions`] a fourth.
+//! [`rebuilds`] is a third, of what is left when the store is lost, [`transactions`] a fourth, and [`merges`] a fifth.
 
 mod bits;
 mod flaw;
 pub mod histories;
 mod invariants;
 mod merge;
+pub mod merges;
 pub mod rebuilds;
 mod rules;
 mod search;

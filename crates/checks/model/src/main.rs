@@ -4,12 +4,12 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use model::{Shape, check, histories, rebuilds};
+use model::{Shape, check, histories, merges, rebuilds};
 
 /// Checks the ledger protocol exhaustively, and prints how many states each shape has.
 #[derive(Parser)]
 struct Args {
-    /// The shapes to check, as named in crates/checks/model/src/shape.rs, histories/mod.rs and rebuilds/mod.rs. By default, all.
+    /// The shapes to check, as named in crates/checks/model/src/shape.rs, histories/mod.rs and rebuilds/mod.rs, or `merges`. By default, all.
     shapes: Vec<String>,
 }
 
@@ -23,6 +23,7 @@ fn main() -> ExitCode {
         shapes.extend(
             [rebuilds::Shape::SMALL, rebuilds::Shape::LARGE].concat().iter().map(|shape| shape.name.into()),
         );
+        shapes.push("merges".into());
     }
     for name in shapes {
         let started = Instant::now();
@@ -31,6 +32,7 @@ fn main() -> ExitCode {
             (_, Some(shape)) => histories::check(shape, None).map_err(|trace| trace.join("; ")),
             (None, None) => match rebuilds::Shape::named(&name) {
                 Some(shape) => rebuilds::check(shape, None).map_err(|trace| trace.join("; ")),
+                None if name == "merges" => merges::check(2, None).map_err(|trace| trace.join("; ")),
                 None => Err("because there is no such shape".into()),
             },
         };

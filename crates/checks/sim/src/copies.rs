@@ -13,7 +13,12 @@ use crate::world::World;
 
 impl World {
     pub fn closed_generations(&self) -> impl Iterator<Item = (Key, &ClosedGeneration)> {
-        self.env.checker.closed().iter().map(|(&key, closed)| (key, closed))
+        self.env
+            .checker
+            .closed()
+            .iter()
+            .map(|(&key, closed)| (key, closed))
+            .filter(|&(key, _)| self.env.checker.counts(key))
     }
 
     fn inspect(&mut self, node: usize) -> Inspection {
@@ -61,10 +66,14 @@ impl World {
 
     /// Repair has changed a record. Whoever it took out was released on the word of these seats.
     pub fn check_release(&mut self, key: Key, before: &ClosedGeneration, after: &ClosedGeneration) {
+        if !(self.env.checker.counts(key) || after.is_draft()) {
+            return;
+        }
         self.check_copies(key, before, after);
         let releases_extras = after.extra_holders.len() < before.extra_holders.len();
         for (seat, holder) in after.seats.iter().enumerate() {
-            let has_moved = *holder != before.seats[seat];
+            let has_moved = *holder != before.seats[seat]
+                || (after.is_draft() && after.vouched.without(before.vouched).contains(seat));
             if has_moved || releases_extras {
                 probe::reached(if has_moved {
                     "repair: a seat moves"
@@ -178,6 +187,9 @@ impl World {
                 return Some(format!("{} has not caught up: {progress:?}", Host::Storage(node)));
             }
         }
+        if let Some(key) = self.env.checker.first_leftover() {
+            return Some(format!("{key} is left over from a merge"));
+        }
         let disks: Vec<_> =
             running.iter().filter_map(|&node| Some(self.storage[node].seat()?.holder())).collect();
         // Beside three racks, a node that names none gets no seats.
@@ -199,11 +211,15 @@ impl World {
 
     fn stray_on(&self, node: usize) -> Option<String> {
         let name = Host::Storage(node).name();
-        let named =
-            self.closed_generations().filter(|(_, closed)| closed.named().any(|holder| holder.node == name));
+        let named = self
+            .env
+            .checker
+            .closed()
+            .iter()
+            .filter(|(_, closed)| closed.named().any(|holder| holder.node == name));
         let open =
             (0..self.scenario.settings.shards).map(|shard| self.env.checker.open_generation(ShardId(shard)));
-        let wanted: Vec<_> = named.map(|(key, _)| key).chain(open).collect();
+        let wanted: Vec<_> = named.map(|(&key, _)| key).chain(open).collect();
         // What the store has forgotten must stay.
         let is_own = |key| self.env.checker.has_opened(key) && !self.env.checker.is_cut_short(key);
         let engine = self.storage[node].node()?;

@@ -122,7 +122,10 @@ impl World {
                 self.under_scrutiny.push(before);
                 continue;
             };
-            let after = ClosedGeneration { lost: holes(&record.value, &held), ..record.value.clone() };
+            let after = ClosedGeneration {
+                lost: record.value.with_unindexed(holes(&record.value, &held)),
+                ..record.value.clone()
+            };
             if after.lost != record.value.lost
                 && self.read_closed(*key).is_some_and(|now| now.revision == record.revision)
             {
@@ -141,7 +144,15 @@ impl World {
             // A shard that has lost no generation to a restore has nothing to give up.
             let may_have_holes =
                 |key: &Key| self.scenario.is_doomed || self.env.checker.has_strayed(key.shard);
-            let keys: Vec<_> = self.env.checker.closed().keys().copied().filter(may_have_holes).collect();
+            let keys: Vec<_> = self
+                .env
+                .checker
+                .closed()
+                .keys()
+                .copied()
+                .filter(may_have_holes)
+                .filter(|&key| self.env.checker.counts(key))
+                .collect();
             for key in keys {
                 let record = self.read_closed(key).expect("the checker follows the records");
                 self.storage.iter_mut().for_each(|storage| storage.scrub(&mut self.env, key));

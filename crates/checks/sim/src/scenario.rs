@@ -25,6 +25,8 @@ pub const NAMESPACE: &str = "public/default";
 
 /// The share of the seeds in which lanes pace their turns, gather deliveries and run out of time.
 const PACED_SHARE: f64 = 0.3;
+/// The share in which shards roll often, and merge their generations all the time.
+const MERGING_SHARE: f64 = 0.2;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -110,6 +112,11 @@ impl Scenario {
             };
             // In some seeds one request outlasts a whole time slice, or hardly any would be used up.
             scenario.request_cost = dice.micros(200..=30_000);
+        }
+        if scenario.drill.is_none() && dice.chance(MERGING_SHARE) {
+            scenario.tuning.log.merge_above_generations = dice.within(1..=4);
+            scenario.tuning.log.roll_bytes = dice.scale(200..=2_000);
+            scenario.tuning.topics.retention_interval_millis = dice.scale(50..=500);
         }
         scenario
     }

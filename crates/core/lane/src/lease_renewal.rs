@@ -178,6 +178,7 @@ mod tests {
             given_up_below: Default::default(),
         };
         let swap = Swap {
+            volume: None,
             shard: ShardId(0),
             expected: Revision(1),
             replaces: None,

@@ -52,6 +52,16 @@ impl Trims {
         self.0.get(&ledger).is_some_and(|&keep_from| generation < keep_from)
     }
 
+    /// The record's ledgers that are to go. A volume's index goes with the last of the others.
+    pub fn ledgers_in(&self, closed: &ClosedGeneration) -> Vec<LedgerId> {
+        let mut ledgers: Vec<_> =
+            closed.ledgers.keys().copied().filter(|&ledger| self.covers(ledger, closed.last())).collect();
+        if closed.volume.is_some() && ledgers.len() + 1 == closed.ledgers.len() {
+            ledgers.push(LedgerId::INDEX);
+        }
+        ledgers
+    }
+
     /// Whether nothing is to go.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

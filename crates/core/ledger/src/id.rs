@@ -191,9 +191,12 @@ impl LedgerId {
     /// The ledger in which a generation [describes its shard](crate::contents).
     pub const CONTENTS: Self = Self(u32::MAX);
 
+    /// The ledger of a [volume](crate::volume) that holds its pages.
+    pub const INDEX: Self = Self(u32::MAX - 1);
+
     /// Whether it holds messages.
     pub fn is_topic(self) -> bool {
-        self != Self::STATE && self != Self::CONTENTS
+        self != Self::STATE && self < Self::INDEX
     }
 }
 

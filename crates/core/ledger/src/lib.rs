@@ -29,6 +29,7 @@ pub mod roll_call;
 mod tenure;
 mod time;
 mod timeouts;
+pub mod volume;
 pub mod witness;
 
 pub use entry::{AppendTime, Entry, EntryRef, Extent, Payload, Position, Ranges, payload_bytes};

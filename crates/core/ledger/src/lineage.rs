@@ -106,7 +106,8 @@ impl Fork {
     pub fn gives_up(&self, open: GenerationId) -> String {
         format!(
             "every message, ack and subscription of the generations that etcd has forgotten, from after its \
-             generation {open} to at least {}, and whatever of generation {open} has since left its seats. Their \
+             generation {open} to at least {}, whatever of generation {open} has since left its seats, and any older \
+             messages that have been merged since, all of which `ledgerline cluster rebuild-metadata` would keep. Their \
              senders were told that they were saved. Their message IDs will not be used again, and their files \
              stay on the storage nodes",
             self.newest.generation

@@ -32,8 +32,18 @@ pub trait Log {
     /// The generation that is being written.
     fn open_generation(&self) -> GenerationId;
 
-    /// The generations that are closed, oldest first.
+    /// The generations that are closed, in the order of [what they stand for](ClosedGeneration::stands_for).
     fn closed(&self) -> &[ClosedGeneration];
+
+    /// The draft of the [merge](crate::volume) that is under way. A chain may let go of all the ledgers that go into it, or
+    /// of none: nothing would say where in the volume the others begin.
+    fn merging(&self) -> Option<&ClosedGeneration>;
+
+    /// Gives up the merge that has [just begun](LogEvent::MergeBegun).
+    fn call_off_merge(&mut self);
+
+    /// Whether the shard has too many generations, and old ones cannot be merged because the state ledger is in them.
+    fn is_merge_held_up(&self) -> bool;
 
     /// Has the ledger's entries deleted from the generations before `keep_from`, some time later. Asking again is
     /// harmless. The request is kept only in memory, so a new owner must repeat it.
@@ -85,6 +95,11 @@ pub enum LogEvent {
     },
     /// [`Log::closed`] has a new generation.
     Rolled,
+    /// [`Log::merging`] has a new draft.
+    MergeBegun,
+    /// In [`Log::closed`], the volume with this number has replaced its sources. Reads that are under way go on, but
+    /// gathers must be made anew.
+    Merged(GenerationId),
     /// An operator has accepted the loss that was reported, so the topics may go on without that data. The open
     /// generation's number has [skipped ahead](GenerationId::after_loss).
     LossAccepted,

@@ -30,6 +30,8 @@ pub enum MetaRequest {
     ReportFork(Fork),
     /// Answered with [`MetaReply::Closed`].
     ReadClosed(ShardId),
+    /// Answered with [`MetaReply::Closed`], which has that one record if it exists.
+    ReadDraft(Key),
     /// Answered with [`MetaReply::Done`], or with [`MetaReply::Shard`] if the epoch differs.
     Trim(Trim),
     /// Answered with [`MetaReply::Storage`].
@@ -72,7 +74,7 @@ pub enum MetaReply {
     /// The store has begun another roll call than the swap names. Even if the swap has applied, nothing may be done
     /// on the strength of it.
     Restarted,
-    /// The shard's closed generations, oldest first.
+    /// The records of the shard's closed generations, by their numbers.
     Closed(Vec<ClosedGeneration>),
     /// The storage node's record, or `None` if it has none.
     Storage(Option<StorageRecord>),
@@ -107,8 +109,10 @@ pub struct Swap {
     pub record: ShardRecord,
     /// The record of the generation that this closes, if there is one and it has entries.
     pub closed: Option<ClosedGeneration>,
-    /// The new generation's seats and the closed one's extra holders, each with the record that the sender expects it
-    /// to have.
+    /// A draft that this records, or a [volume](crate::volume) that it puts in force.
+    pub volume: Option<Box<ClosedGeneration>>,
+    /// The seats of the new generation and of the volume, and the closed one's extra holders, each with the record that
+    /// the sender expects it to have.
     pub nodes: Vec<(NodeName, StorageRecord)>,
     /// The store's latest roll call, as the broker knows it. It is over.
     pub roll_call: RollCall,
@@ -121,7 +125,10 @@ impl Swap {
     /// to count on it afterwards for a disk that it has lost, or for a copy that it took before that restart.
     pub fn can_count_on(&self, found: &[StorageRecord]) -> bool {
         let is_unchanged = |((node, expected), found): (&(NodeName, StorageRecord), &StorageRecord)| {
-            let has_copy = self.closed.as_ref().is_some_and(|closed| closed.has_extra_holder(node));
+            let mut vouchers = self.volume.iter().filter(|it| !it.is_draft()).flat_map(|it| it.holders());
+            let has_copy = self.closed.as_ref().is_some_and(|closed| closed.has_extra_holder(node))
+                || (vouchers.any(|holder| holder.node == *node)
+                    && !probe::planted(probe::Bug::VouchOutlivesRestart));
             !found.has_lost(expected.disk) && (!has_copy || found.incarnation == expected.incarnation)
         };
         found.len() == self.nodes.len() && self.nodes.iter().zip(found).all(is_unchanged)

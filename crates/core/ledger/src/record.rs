@@ -143,6 +143,43 @@ pub struct ClosedGeneration {
     pub released: BTreeMap<NodeName, Revision>,
     /// What its entries mean.
     pub format: GenerationFormat,
+    /// Present if it was never open, but made by merging others.
+    pub volume: Option<Box<Volume>>,
+}
+
+/// What a [volume's](crate::volume) record has beside those of other generations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Volume {
+    /// The first generation that it stands for.
+    pub first: GenerationId,
+    /// The last. Its own number is higher.
+    pub last: GenerationId,
+    /// How many of them had records when they were first merged.
+    pub originals: u64,
+    /// The last part of each ledger that had no successor at the merge. A topic's last ID then needs no page.
+    pub newest: BTreeMap<LedgerId, Part>,
+    /// Empty once it is in force.
+    pub sources: Vec<Source>,
+}
+
+/// An original ledger that has become a part of a volume's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// The generation that its messages' IDs name.
+    pub generation: GenerationId,
+    /// How many entries it has.
+    pub entries: u64,
+}
+
+/// A closed generation that a draft is copied from, as its record was when the draft was made.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of `ClosedGeneration`")]
+pub struct Source {
+    pub id: GenerationId,
+    pub tenure: Tenure,
+    pub seats: Vec<Option<Holder>>,
+    pub extra_holders: Vec<Holder>,
+    pub ledgers: BTreeMap<LedgerId, Extent>,
 }
 
 /// The move of one seat's share to another node.
@@ -294,6 +331,7 @@ impl OpenGeneration {
             lost: Ranges::new(),
             released: BTreeMap::new(),
             format: self.format,
+            volume: None,
         })
     }
 }

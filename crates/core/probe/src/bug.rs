@@ -302,6 +302,28 @@ pub enum Bug {
     /// A rebuild counts although a node has served since it was surveyed.
     #[strum(props(caught_by = "a_rebuild_does_not_count_if_a_node_has_restarted_meanwhile"))]
     SurveyWithoutFence,
+    /// A volume is put in force once one seat has vouched for it.
+    MergeOnOneVouch,
+    /// A node vouches for a draft that it has yet to copy.
+    VouchUnread,
+    /// A volume is put in force although a node has restarted since it vouched, perhaps on an old disk.
+    #[strum(props(caught_by = "catches_a_vouch_that_outlives_a_restart"))]
+    VouchOutlivesRestart,
+    /// A new owner takes a draft for a volume that is in force.
+    DraftIsHistory,
+    /// A volume's sources are deleted while the newest confirmed contents still list them.
+    #[strum(props(caught_by = "catches_sources_that_go_before_the_contents_are_confirmed"))]
+    DropSourcesAtOnce,
+    /// A volume's ledgers are trimmed while its sources still have records, which then count again.
+    #[strum(props(caught_by = "catches_a_volume_that_goes_before_its_sources"))]
+    TrimVolumeFirst,
+    /// A read that a merge overtakes asks the volume for the source's entry numbers.
+    #[strum(props(caught_by = "a_read_that_a_merge_overtakes_asks_for_the_same_entries"))]
+    ReadKeepsItsNumbers,
+    /// A topic lets go of some of the ledgers that are being merged.
+    TrimInsideMerge,
+    /// A request goes ahead without the page that says which message it names.
+    RequestWithoutPage,
     /// While a rack is away, its seat goes to a second node of another rack.
     HealthBeforeRacks,
     /// A recovery counts a copy in the rack that has the other.

@@ -160,6 +160,15 @@ impl Places {
         });
     }
 
+    /// The ids at which they have asked to start.
+    pub fn asked_ids(&self) -> impl Iterator<Item = MessageId> {
+        self.by_key.values().filter_map(|place| place.asked?.id())
+    }
+
+    pub fn floors(&self) -> impl Iterator<Item = Offset> {
+        self.by_key.values().map(|place| place.floor)
+    }
+
     /// The floors of the readers that may be on their way back, and of the consumers that may yet nack.
     pub fn awaited_floors(&self) -> impl Iterator<Item = Offset> {
         let is_awaited = |place: &&Place| {

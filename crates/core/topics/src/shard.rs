@@ -9,7 +9,7 @@ use ledger::{LedgerId, ShardId, Time};
 
 use crate::agenda::Agenda;
 use crate::api::Address;
-use crate::log::{HeldReceipts, Pending, Reads, WaitingCharges};
+use crate::log::{HeldReceipts, PageWaiters, Pending, Reads, WaitingCharges};
 use crate::participant::Participant;
 use crate::settings::TopicTuning;
 use crate::shared::Roster;
@@ -37,6 +37,8 @@ pub struct Shard {
     pub held_receipts: BTreeMap<Address, HeldReceipts>,
     /// Its reads in flight.
     pub reads: Reads,
+    /// The requests that wait for pages.
+    pub page_waiters: PageWaiters,
     /// Which of its topics need attention, and when.
     pub agenda: Agenda,
     /// Its part in transactions, once it has had any.
@@ -87,6 +89,7 @@ impl Shard {
             postponed_actions: BTreeMap::new(),
             held_receipts: BTreeMap::new(),
             reads: Reads::default(),
+            page_waiters: PageWaiters::default(),
             agenda: Agenda::default(),
             participant: None,
             load: 0,

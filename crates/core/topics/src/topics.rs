@@ -16,7 +16,8 @@ use crate::operations::requests::Sequel;
 use crate::operations::takeover::Phase;
 use crate::operations::{
     attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, handover, invariants, letters,
-    log_events, operator, permits, publish, relayed_requests, report, requests, retention,
+    log_events, merges, operator, paged_requests, permits, publish, relayed_requests, report, requests,
+    retention,
 };
 use crate::prefetch::{Pass, prefetch};
 use crate::quirks::SendDigest;
@@ -71,6 +72,8 @@ impl Topics {
             }
             LogEvent::Unreadable { id, reason } => log_events::on_unreadable(shard, id, &reason),
             LogEvent::Rolled => {}
+            LogEvent::MergeBegun => merges::check_draft(shard, matches!(self.phase, Phase::Ready), cx.log),
+            LogEvent::Merged(volume) => merges::on_merged(shard, volume, cx),
             LogEvent::LossAccepted => self.phase.salvage(shard, cx),
             LogEvent::EntriesGivenUp => self.phase.on_entries_given_up(shard, cx),
         }
@@ -90,6 +93,9 @@ impl Topics {
         retention::note_limits(shard, cx);
         if cx.now.time >= self.housekeeper.deadline() {
             self.housekeeper.run(shard, cx);
+        }
+        if !shard.page_waiters.due.is_empty() {
+            paged_requests::resume(shard, cx);
         }
         if shard.agenda.take_due_retry(cx.now.time) {
             attach::retry_standbys(shard, cx);
@@ -238,6 +244,7 @@ impl Topics {
 
     /// Detaches the producers and consumers of a connection that has closed.
     pub fn client_closed(&mut self, client: ClientId, cx: &mut Context<impl Log, impl Events>) {
+        self.shard.page_waiters.consumers.retain(|address, _| address.client != client);
         detach::client_closed(&mut self.shard, client, cx);
     }
 

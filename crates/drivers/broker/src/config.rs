@@ -116,6 +116,9 @@ pub struct Config {
     /// A shard also closes a generation that holds anything when it is about this old.
     #[serde_inline_default(Tuning::default().log.roll_age_seconds)]
     roll_age_seconds: u64,
+    /// A shard with more closed generations than this has old ones merged, so that history costs etcd and brokers nothing. 16 suits most clusters, 2 merges all the time, and 0 never.
+    #[serde_inline_default(Tuning::default().log.merge_above_generations as u16)]
+    merge_above_generations: u16,
     /// While etcd holds more than this, only a namespace that has been given a quota of its own gets new topics and
     /// schemas. That leaves room on its disk for what failover must write.
     #[serde_inline_default(catalogue::Limits::default().store_bytes)]
@@ -158,6 +161,7 @@ impl Config {
             Timeouts { failover_millis: self.failover_millis, slow_storage_millis: self.slow_storage_millis };
         tuning.log.roll_bytes = self.roll_bytes;
         tuning.log.roll_age_seconds = self.roll_age_seconds;
+        tuning.log.merge_above_generations = self.merge_above_generations.into();
         tuning.topics.unacked_entries_max = self.unacked_entries_max;
         tuning.topics.ack_delay_millis = self.ack_delay_millis;
         tuning.topics.producer_memory_seconds = self.deduplication_seconds;

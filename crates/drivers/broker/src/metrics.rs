@@ -36,6 +36,7 @@ const COUNTERS: &[Row<u64>] = &[
     ("takeover_microseconds", "Time from claim to serving",                |r| r.lane.counters.takeover_time.as_micros() as u64),
     ("shards_lost",           "Shards that another broker claimed",        |r| r.lane.counters.shards_lost),
     ("rolls",                 "Generations rolled",                        |r| r.lane.counters.rolls),
+    ("merges",                "Merges of old generations",                 |r| r.lane.topics.merges),
     ("cross_rack_written_bytes", "Payload sent to storage nodes in other racks", |r| r.lane.crossings.written_bytes),
     ("cross_rack_read_bytes", "Payload read from them",                    |r| r.lane.crossings.read_bytes),
     ("malformed_frames",      "Frames that closed their connection",       |r| r.sockets.malformed_frames),

@@ -44,13 +44,12 @@ async fn describe(api: &Api, console: &Console, topic: &TopicName, shard: ShardI
         return Ok(json!({ "topic": topic, "partitions": members }));
     }
     let report = api.inspect(topic, false).await?;
-    let closed = seats::closed_generations(&api.store, shard).await?;
+    let closed = seats::history(&api.store, shard).await?;
     let records = lock(&console.records);
     let record = records.shards.get(&shard);
     let open = record.and_then(|record| record.open.as_ref());
     let link = |ledger: &LedgerReport| {
-        let closed =
-            closed.binary_search_by_key(&ledger.generation, |each| each.id).ok().map(|at| &closed[at]);
+        let closed = ledger::volume::place_in(&closed, ledger.generation).map(|at| &closed[at]);
         let copies = match (closed, open.filter(|open| open.id == ledger.generation)) {
             (Some(closed), _) => copies(closed, &records),
             (None, Some(open)) => open

@@ -22,6 +22,7 @@ use crate::scenario::Scenario;
 #[derive(Clone)]
 pub struct Recollection {
     closed: BTreeMap<Key, ClosedGeneration>,
+    replaced: BTreeSet<Key>,
     reigns: Reigns,
 }
 
@@ -98,7 +99,11 @@ impl Histories {
 
 impl Checker {
     pub fn recollect(&self) -> Recollection {
-        Recollection { closed: self.closed.clone(), reigns: self.ledgers.reigns().clone() }
+        Recollection {
+            closed: self.closed.clone(),
+            replaced: self.replaced.clone(),
+            reigns: self.ledgers.reigns().clone(),
+        }
     }
 
     /// The store has gone back to the moment of `backup`.
@@ -106,6 +111,7 @@ impl Checker {
         self.histories.oblivious = oblivious;
         self.histories.lost_records = Some(self.recollect());
         let before = std::mem::replace(&mut self.closed, backup.closed);
+        self.replaced = backup.replaced;
         self.ledgers.rewind(backup.reigns);
         self.histories.has_restored = true;
         for (&key, record) in &before {

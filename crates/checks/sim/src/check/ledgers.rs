@@ -163,10 +163,18 @@ impl Ledgers {
             ensure!(swap.closed.is_none(), NeverLost, "shard {shard} closes a generation and opens none");
             return None;
         }
+        // A draft takes the number that would have been opened.
+        let draft = swap.volume.as_ref().filter(|it| it.is_draft()).map(|draft| draft.id);
+        ensure!(
+            draft.is_none_or(|draft| draft.next() == open),
+            Order,
+            "shard {shard} opens {open} after the draft {draft:?}"
+        );
+        let next = draft.unwrap_or(open);
         let gives_up_a_history = swap.replaces.as_ref().is_some_and(|record| record.fork.is_some());
         ensure!(
-            open == was_open.next()
-                || (open == swap.roll_call.first_free_number && open > was_open)
+            next == was_open.next()
+                || (next == swap.roll_call.first_free_number && next > was_open)
                 || (gives_up_a_history && open > was_open)
                 || (open == was_open.after_loss() && self.have_accepted_loss.contains(&shard)),
             Order,
@@ -177,12 +185,9 @@ impl Ledgers {
             last.until = now;
         }
         let tenure = swap.record.open.as_ref().expect("it opens a generation").tenure;
-        reigns.push(Reign {
-            generation: open,
-            broker: swap.record.owner.incarnation,
-            tenure,
-            until: Step::MAX,
-        });
+        let broker = swap.record.owner.incarnation;
+        reigns.extend(draft.map(|generation| Reign { generation, broker, tenure, until: now }));
+        reigns.push(Reign { generation: open, broker, tenure, until: Step::MAX });
         Some(was_open)
     }
 

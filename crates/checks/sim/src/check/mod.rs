@@ -13,6 +13,7 @@ mod histories;
 mod ids;
 mod label;
 mod ledgers;
+mod merges;
 mod rebuilds;
 mod records;
 mod requests;
@@ -127,6 +128,9 @@ pub struct Checker {
     chunk_pause: Option<u64>,
     /// The closed generations' records, as they stand.
     closed: BTreeMap<Key, ClosedGeneration>,
+    /// The generations that volumes have replaced.
+    replaced: BTreeSet<Key>,
+    volumes: merges::Volumes,
     /// An operator has accepted a loss of these shards' disks, so their true logs and cursors are no longer known.
     forgiven: BTreeSet<ShardId>,
     /// The shards for whose next generation `accept-loss` is waiting, to know that their owners have heard of it.
@@ -172,6 +176,8 @@ impl Checker {
                 Clock::least_true_millis(scenario.tuning.topics.chunk_pause_seconds * 1000, scenario.has_skew)
             }),
             closed: BTreeMap::new(),
+            replaced: BTreeSet::new(),
+            volumes: Default::default(),
             forgiven: BTreeSet::new(),
             unheeded: BTreeSet::new(),
             rehearsers: Vec::new(),
@@ -390,6 +396,9 @@ impl Checker {
     }
 
     pub fn written(&self, key: Key, ledger: LedgerId, entry: EntryId) -> Option<&Payload> {
+        if let Some(merged) = self.volumes.written(key, ledger, entry) {
+            return merged;
+        }
         if self.has_strayed(key.shard) {
             return self.histories.payload(key, ledger, entry);
         }

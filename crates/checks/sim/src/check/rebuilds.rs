@@ -68,6 +68,7 @@ impl Checker {
                 "the rebuild gives up {missed:?}, of which clients were told"
             );
             self.closed.retain(|key, _| key.shard != shard);
+            self.replaced.retain(|key| !closed.contains_key(key));
             self.closed.extend(closed);
         }
     }

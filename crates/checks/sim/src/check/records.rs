@@ -40,6 +40,9 @@ impl Checker {
         if let Some(closed) = &swap.closed {
             self.histories.note_record(closed.key(swap.shard), closed);
         }
+        if let Some(volume) = &swap.volume {
+            self.on_volume(swap, volume);
+        }
         let has_strayed = self.has_strayed(swap.shard);
         if !has_strayed || self.follows_given_up_history(self.ledgers.key(swap.shard, generation)) {
             for (&ledger, &extent) in swap.closed.iter().flat_map(|closed| &closed.ledgers) {
@@ -62,14 +65,16 @@ impl Checker {
     /// A trim has applied in the metadata store.
     pub fn on_trim(&mut self, trim: &Trim) {
         let key = self.ledgers.key(trim.shard, trim.generation);
+        let counts = self.counts(key);
         let closed = self.closed.get_mut(&key).expect("a trim that writes has a record");
+        let generations = closed.stands_for();
         closed.ledgers.retain(|ledger, _| !trim.ledgers.contains(ledger));
         if closed.ledgers.is_empty() {
             self.closed.remove(&key);
         }
-        for index in 0..self.topics.len() {
+        for index in (0..self.topics.len()).filter(|_| counts) {
             let topic = &self.topics[index];
-            let last = topic.log.iter().rposition(|stored| stored.position.generation == trim.generation);
+            let last = topic.log.iter().rposition(|stored| generations.contains(&stored.position.generation));
             if let (Some(last), Some((shard, ledger))) = (last, topic.chain())
                 && shard == trim.shard
                 && trim.ledgers.contains(&ledger)
@@ -79,9 +84,9 @@ impl Checker {
                     violated!(NeverLost, "{name}: generation {} is trimmed, but {reason}", trim.generation);
                 }
                 let log = self.topics[index].log.iter_mut();
-                for stored in log.take_while(|stored| stored.position.generation <= trim.generation) {
+                for stored in log.take_while(|stored| stored.position.generation <= *generations.end()) {
                     stored.trimmed_by = None;
-                    if stored.position.generation == trim.generation {
+                    if generations.contains(&stored.position.generation) {
                         stored.trimmed_at = stored.trimmed_at.min(self.now);
                     }
                 }

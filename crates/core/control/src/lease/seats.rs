@@ -194,6 +194,7 @@ mod tests {
         };
         assert_eq!(watch(seats, 1, "a b c"), ["a b c"]);
         let roll = Swap {
+            volume: None,
             shard: ShardId(0),
             expected: Revision(1),
             replaces: Some(record("a b c").into()),

@@ -1,5 +1,7 @@
 //! What the shards of one thread share: the time, the storage nodes and the way to the metadata store.
 
+use std::sync::Arc;
+
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use smol_str::SmolStr;
@@ -18,6 +20,11 @@ pub struct LogTuning {
     pub roll_bytes: u64,
     /// A generation that holds anything is closed when it is about this old.
     pub roll_age_seconds: u64,
+    /// A shard with more closed generations than this has old ones [merged](crate::volume). Zero turns that off.
+    ///
+    /// Merging keeps etcd, brokers' memory and takeovers as small at any age as on the first day. It is off because it
+    /// rewrites acknowledged messages, and is new. Set 16 to keep messages for weeks or more. See `journal/merges.md`.
+    pub merge_above_generations: usize,
     /// Confirmed ends are announced a few times a second, and after this much, which bounds what a fence reply holds.
     pub announce_bytes: u64,
     /// An append ends with the entry that takes it past this size. So does each part of what a recovery fetches or copies.
@@ -33,6 +40,7 @@ impl Default for LogTuning {
         Self {
             roll_bytes: 1 << 30,
             roll_age_seconds: 3600,
+            merge_above_generations: 0,
             announce_bytes: 256 << 10,
             append_bytes: 1 << 20,
             frame_bytes: 1 << 20,
@@ -64,6 +72,8 @@ pub struct Env {
     /// Requests yet to be sent, each with the shard that waits for its reply.
     pub meta_requests: Vec<(MetaId, Option<ShardId>, MetaRequest)>,
     pub(super) streams: Streams,
+    /// Each merge that is under way holds a clone.
+    pub(super) merge_permits: Arc<()>,
     next_id: u64,
 }
 
@@ -83,6 +93,7 @@ impl Env {
             streams: Streams::new(SmallRng::seed_from_u64(!seed).random()),
             rng,
             meta_requests: Vec::new(),
+            merge_permits: Arc::default(),
             next_id: 0,
         }
     }

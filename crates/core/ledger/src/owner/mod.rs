@@ -13,6 +13,7 @@ mod decision;
 mod delays;
 mod env;
 mod gathering;
+mod merge;
 mod nodes;
 mod placement;
 mod reader;

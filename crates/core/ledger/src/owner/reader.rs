@@ -115,6 +115,23 @@ impl Reader {
         }
     }
 
+    /// Turns the reads of a draft's sources to the volume that it has become. A late answer has the same entries.
+    pub fn follow_merge(&mut self, draft: &ClosedGeneration) {
+        for read in self.reads.values_mut().filter(|read| read.more.is_none()) {
+            let Span { generation, ledger, entries, .. } = &mut read.span;
+            let mut places = draft.sources().iter().zip(draft.places(*ledger));
+            let Some((_, place)) = places.find(|(source, _)| source.id == *generation) else { continue };
+            probe::reached("merge: overtakes a read");
+            *generation = draft.id;
+            // A page keeps its number, and the new one has all that the old one had.
+            if *ledger != crate::LedgerId::INDEX && !probe::planted(probe::Bug::ReadKeepsItsNumbers) {
+                *entries = place.start + entries.start..place.start + entries.end;
+            }
+            read.asked.clear();
+            read.denied.clear();
+        }
+    }
+
     pub fn deadline(&self) -> Time {
         self.schedule.first().map_or(Time::NEVER, |&(due, _)| due)
     }
@@ -271,8 +288,7 @@ impl Reader {
 
 impl<'a> Generations<'a> {
     fn find_closed(self, generation: GenerationId) -> Option<&'a ClosedGeneration> {
-        let index = self.closed.binary_search_by_key(&generation, |closed| closed.id).ok()?;
-        Some(&self.closed[index])
+        Some(&self.closed[crate::volume::place_in(self.closed, generation)?])
     }
 
     fn tenure_of(self, generation: GenerationId) -> Option<Tenure> {
@@ -311,4 +327,38 @@ impl<'a> Generations<'a> {
 
 fn read_health(name: &str, env: &Env) -> Health {
     env.nodes.get(name).map_or(Health::Down, |node| node.read_health(env.now.time))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Extent, LedgerId, WallTime, volume};
+
+    #[test]
+    fn a_read_that_a_merge_overtakes_asks_for_the_same_entries() {
+        let close = |id| {
+            let open = OpenGeneration { id: GenerationId(id), ..OpenGeneration::default() };
+            open.close([(LedgerId(1), Extent { entries: 10, bytes: 10 })].into(), Vec::new(), WallTime(0))
+                .unwrap()
+        };
+        let draft = ClosedGeneration {
+            id: GenerationId(9),
+            ..volume::draft(&[1, 2, 3, 4].map(close), 0..3, Vec::new())
+        };
+        let after_merge = |generation| {
+            let mut reader = Reader::new(ShardId(0), Epoch(1));
+            let span = Span {
+                generation: GenerationId(generation),
+                ledger: LedgerId(1),
+                entries: 2..5,
+                bytes_max: 1,
+            };
+            let id = reader.start(span, None, Class::Tail);
+            reader.follow_merge(&draft);
+            (reader.reads[&id].span.generation.0, reader.reads[&id].span.entries.clone())
+        };
+        assert_eq!([1, 3, 4].map(after_merge), [(9, 2..5), (9, 22..25), (4, 2..5)]);
+        probe::plant(Some(probe::Bug::ReadKeepsItsNumbers));
+        assert_ne!(after_merge(3), (9, 22..25));
+    }
 }

@@ -13,7 +13,8 @@ use std::time::Duration;
 use probe::Bug;
 use rand::RngExt;
 
-use super::swap::{Outcome, PendingSwap};
+use super::merge::MergeStep;
+use super::swap::{Besides, Outcome, PendingSwap};
 use super::writer::Writer;
 use super::{Env, Health, Loss};
 use crate::meta::{MetaId, MetaReply, MetaRequest};
@@ -56,7 +57,11 @@ pub(super) struct Roller {
 pub(super) enum Rolled {
     NotYet,
     /// The record names the next generation, which was opened under this roll call.
-    Done(Option<ClosedGeneration>, RollCallId),
+    Done {
+        closed: Option<ClosedGeneration>,
+        volume: Option<Box<ClosedGeneration>>,
+        roll_call: RollCallId,
+    },
     /// Not yet, but these are the closed generations after an operator's notice.
     Reread(Vec<ClosedGeneration>),
 }
@@ -193,20 +198,28 @@ impl Roller {
         }
     }
 
-    pub fn on_reply(&mut self, reply: MetaReply, writer: &Writer, env: &mut Env) -> Result<Rolled, Loss> {
+    /// If a swap is to be sent, it asks what that is to do for a `merge`.
+    pub fn on_reply(
+        &mut self,
+        reply: MetaReply,
+        writer: &Writer,
+        merge: impl FnOnce(&mut Env) -> Option<MergeStep>,
+        env: &mut Env,
+    ) -> Result<Rolled, Loss> {
         if let (Phase::Rereading(_, notice), MetaReply::Closed(closed)) = (&self.phase, &reply) {
             self.record = (**notice).clone();
             self.rest(env);
             return Ok(Rolled::Reread(closed.clone()));
         }
         let Phase::Swapping(swap) = &mut self.phase else {
-            self.on_probed(reply, writer, env)?;
+            self.on_probed(reply, writer, merge, env)?;
             return Ok(Rolled::NotYet);
         };
         match swap.on_reply(reply, env) {
             Outcome::Applied { record, closed, roll_call } => {
+                let volume = swap.take_volume();
                 *self = Self::new(self.shard, record, env);
-                Ok(Rolled::Done(closed, roll_call))
+                Ok(Rolled::Done { closed, volume, roll_call })
             }
             // The swap has not applied, and now it never can.
             Outcome::Lost(Loss::Superseded(Some(found))) if self.take_notice(&found) => {
@@ -227,7 +240,13 @@ impl Roller {
         }
     }
 
-    fn on_probed(&mut self, reply: MetaReply, writer: &Writer, env: &mut Env) -> Result<(), Loss> {
+    fn on_probed(
+        &mut self,
+        reply: MetaReply,
+        writer: &Writer,
+        merge: impl FnOnce(&mut Env) -> Option<MergeStep>,
+        env: &mut Env,
+    ) -> Result<(), Loss> {
         self.rest(env);
         let MetaReply::Shard(found) = reply else {
             probe::reached("roll: not begun without the metadata store");
@@ -241,8 +260,13 @@ impl Roller {
         }
         let open = writer.generation();
         let closed = open.close(writer.confirmed_ends(), Vec::new(), env.now.wall);
+        let besides = if self.follows_loss {
+            Besides::SkipAfterLoss
+        } else {
+            merge(env).map_or(Besides::Nothing, Besides::Merge)
+        };
         if let Some(swap) =
-            PendingSwap::open_next(self.shard, &self.record, open.tenure, closed, &[], self.follows_loss, env)
+            PendingSwap::open_next(self.shard, &self.record, open.tenure, closed, &[], besides, env)
         {
             self.phase = Phase::Swapping(Box::new(swap));
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use probe::Bug;
 
 use super::consent::ConsentRequest;
+use super::merge::Merger;
 use super::reader::{Generations, Reader};
 use super::roll::{Rolled, Roller};
 use super::trim::Trimmer;
@@ -16,7 +17,7 @@ use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Class, MoreEntries, ReadId, ReadResult, Refusal, Span};
 use crate::{
     ClosedGeneration, GenerationId, Key, LedgerId, NodeName, OpenGeneration, Payload, RollCallId, ShardId,
-    ShardRecord, Time, Versioned,
+    ShardRecord, Time, Versioned, volume,
 };
 
 /// The [`Log`] of a shard that this broker has taken over. It lasts until a method returns a [`Loss`].
@@ -27,6 +28,7 @@ pub struct ShardLog {
     roller: Roller,
     reader: Reader,
     trimmer: Trimmer,
+    merger: Merger,
     /// Why the topics have stopped, if they have, and the request for an operator's consent.
     impasse: Option<(Cause, ConsentRequest)>,
     /// Once that consent has come: the generation that must be reached before the topics go on.
@@ -47,18 +49,22 @@ impl ShardLog {
         env: &mut Env,
     ) -> Self {
         let open = record.value.open.clone().expect("a takeover opens a generation");
+        let (closed, leftovers) = volume::sort_out(closed);
         let mut log = Self {
             shard,
             writer: Writer::new(shard, record.value.epoch, open, roll_call, env),
             reader: Reader::new(shard, record.value.epoch),
             roller: Roller::new(shard, record, env),
             trimmer: Trimmer::default(),
+            merger: Merger::new(env),
             impasse: None,
             resumes_at: None,
             closed,
             refresh: None,
             waiting: None,
         };
+        log.trimmer.leftovers = leftovers;
+
         log.writer.append(LedgerId::CONTENTS, log.contents(roll_call, env));
         log
     }
@@ -119,7 +125,7 @@ impl ShardLog {
     /// Panics if the log's state contradicts itself. It walks all that is unconfirmed, so it is for tests.
     pub fn check_invariants(&self) {
         self.writer.check_invariants();
-        assert!(self.closed.is_sorted_by(|first, second| first.id < second.id));
+        assert!(self.closed.is_sorted_by(|first, second| first.last() < *second.stands_for().start()));
         assert!(self.closed.last().is_none_or(|last| last.id < self.open().id));
     }
 
@@ -172,7 +178,11 @@ impl ShardLog {
     /// Whether it waits for nothing that only a tick would bring.
     pub fn is_quiet(&self) -> bool {
         let is_settled = self.impasse.is_none() && self.reader.deadline() == Time::NEVER;
-        self.writer.is_quiet() && self.roller.is_quiet() && self.trimmer.is_quiet() && is_settled
+        self.writer.is_quiet()
+            && self.roller.is_quiet()
+            && self.trimmer.is_quiet()
+            && self.merging().is_none()
+            && is_settled
     }
 
     /// Call it at the first [heartbeat](crate::Timeouts::heartbeat) after any other method, at every one while it is
@@ -182,9 +192,22 @@ impl ShardLog {
         if self.stalled_for(now).is_zero() {
             self.waiting = self.writer.oldest_pending().map(|ticket| (ticket, now));
         }
+        self.trimmer.leftovers.extend(self.merger.tick(self.shard, env));
+        if self.impasse.is_none()
+            && self.trimmer.leftovers.is_empty()
+            && self.merger.wants_roll(&self.closed, env)
+        {
+            self.roller.request();
+        }
         self.roller.consider(&self.writer, env);
         let has_noted = self.trimmer.note(&mut self.writer, &self.closed);
-        self.trimmer.tick(self.open().key(self.shard), self.roller.record().value.epoch, &self.closed, env);
+        self.trimmer.tick(
+            &self.writer,
+            self.roller.record().value.epoch,
+            &self.closed,
+            self.merger.draft(),
+            env,
+        );
         if self.refresh.is_none() && self.reader.take_wants_fresh_holders() {
             self.refresh = Some(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
         }
@@ -246,14 +269,17 @@ impl ShardLog {
         events: &mut Vec<LogEvent>,
     ) -> Result<(), Loss> {
         if self.roller.awaits(id) {
-            match self.roller.on_reply(reply, &self.writer, env)? {
-                Rolled::Done(closed, roll_call) => {
+            let merge = |env: &mut Env| self.merger.next_step(&self.closed, |it| self.trimmer.is_at(it), env);
+            match self.roller.on_reply(reply, &self.writer, merge, env)? {
+                Rolled::Done { closed, volume, roll_call } => {
                     let open = self.record().value.open.clone().expect("a roll opens a generation");
                     if let Some(closed) = closed {
                         assert!(closed.id < open.id, "a closed generation takes no more entries");
                         self.closed.push(closed);
                         events.push(LogEvent::Rolled);
                     }
+                    self.on_merge_written(volume, env, events);
+
                     self.writer.roll_to(open, roll_call, self.contents(roll_call, env), env);
                 }
                 Rolled::Reread(fresh) => {
@@ -265,6 +291,9 @@ impl ShardLog {
                 // Acks may have come during a swap that a notice has thwarted.
                 Rolled::NotYet => self.confirm(events),
             }
+            if !self.is_rolling() {
+                self.on_merge_written(None, env, events);
+            }
         } else if self.refresh.take_if(|awaited| *awaited == id).is_some() {
             if let MetaReply::Closed(fresh) = reply {
                 self.adopt_holders(fresh, events);
@@ -273,9 +302,33 @@ impl ShardLog {
             if let Some((_, consent)) = &mut self.impasse {
                 consent.on_reply(id, &reply);
             }
+            self.trimmer.leftovers.extend(self.merger.on_reply(id, &reply));
             self.trimmer.on_reply(id, &reply, &mut self.closed);
         }
         Ok(())
+    }
+
+    /// A roll is over, and has written this draft or volume, or none.
+    fn on_merge_written(
+        &mut self,
+        written: Option<Box<ClosedGeneration>>,
+        env: &Env,
+        events: &mut Vec<LogEvent>,
+    ) {
+        let completed = self.merger.on_rolled(written.as_deref(), env.now.time);
+        match (written, completed) {
+            (Some(volume), Some(draft)) => {
+                probe::reached("merge: a volume is put in force");
+                events.push(LogEvent::Merged(volume.id));
+                self.reader.follow_merge(&draft);
+                self.closed.push(*volume);
+                let (history, sources) = volume::sort_out(std::mem::take(&mut self.closed));
+                self.closed = history;
+                self.trimmer.leftovers.extend(sources);
+            }
+            (Some(_), None) => events.push(LogEvent::MergeBegun),
+            (None, _) => {}
+        }
     }
 
     /// Takes the shard's record as the watch shows it, which may be an operator's notice.
@@ -290,13 +343,17 @@ impl ShardLog {
     fn adopt_holders(&mut self, fresh: Vec<ClosedGeneration>, events: &mut Vec<LogEvent>) {
         let mut has_lost_more = false;
         for generation in fresh {
-            if let Ok(index) = self.closed.binary_search_by_key(&generation.id, |closed| closed.id) {
+            if let Some(index) = volume::place_in(&self.closed, generation.id) {
                 has_lost_more |= generation.lost != self.closed[index].lost;
                 let ledgers = std::mem::take(&mut self.closed[index].ledgers);
                 self.closed[index] = ClosedGeneration { ledgers, ..generation };
             }
         }
-        events.extend(has_lost_more.then_some(LogEvent::EntriesGivenUp));
+        if has_lost_more {
+            // Its volume would bring back what has been given up, or never be whole.
+            self.call_off_merge();
+            events.push(LogEvent::EntriesGivenUp);
+        }
     }
 }
 
@@ -327,6 +384,18 @@ impl Log for ShardLog {
 
     fn closed(&self) -> &[ClosedGeneration] {
         &self.closed
+    }
+
+    fn merging(&self) -> Option<&ClosedGeneration> {
+        self.merger.draft()
+    }
+
+    fn call_off_merge(&mut self) {
+        self.trimmer.leftovers.extend(self.merger.call_off());
+    }
+
+    fn is_merge_held_up(&self) -> bool {
+        self.merger.policy.is_held_up(&self.closed)
     }
 
     fn trim(&mut self, ledger: LedgerId, keep_from: GenerationId) {

@@ -5,6 +5,7 @@
 
 use rand::RngExt;
 
+use super::merge::MergeStep;
 use super::{Env, Loss};
 use crate::meta::{MetaId, MetaReply, MetaRequest, Swap};
 use crate::timeouts::RETRY_SWAP;
@@ -25,6 +26,14 @@ enum Attempt {
     Due(Time),
 }
 
+/// What a swap does besides closing one generation and opening the next.
+pub(super) enum Besides {
+    Nothing,
+    /// The numbers skip ahead, because a loss has been accepted.
+    SkipAfterLoss,
+    Merge(MergeStep),
+}
+
 pub(super) enum Outcome {
     Applied { record: Versioned<ShardRecord>, closed: Option<ClosedGeneration>, roll_call: RollCallId },
     Lost(Loss),
@@ -38,6 +47,7 @@ impl PendingSwap {
         current: Option<&Versioned<ShardRecord>>,
         mut record: ShardRecord,
         closed: Option<ClosedGeneration>,
+        volume: Option<Box<ClosedGeneration>>,
         runs: &[Seat],
         env: &mut Env,
     ) -> Self {
@@ -53,7 +63,16 @@ impl PendingSwap {
         };
         let nodes = runs.iter().filter_map(with_record).collect();
         let mut pending = Self {
-            swap: Swap { shard, expected, replaces, record, closed, nodes, roll_call: env.roll_call.clone() },
+            swap: Swap {
+                shard,
+                expected,
+                replaces,
+                record,
+                closed,
+                volume,
+                nodes,
+                roll_call: env.roll_call.clone(),
+            },
             attempt: Attempt::Due(env.now.time),
         };
         pending.flush(env);
@@ -68,27 +87,41 @@ impl PendingSwap {
         tenure: Tenure,
         closed: Option<ClosedGeneration>,
         copied_to: &[Seat],
-        follows_loss: bool,
+        besides: Besides,
         env: &mut Env,
     ) -> Option<Self> {
         let mut record = current.value.clone();
-        let mut id =
-            if follows_loss { record.open_number().after_loss() } else { record.open_number().next() };
+        let (mut id, mut merge) = match besides {
+            Besides::Nothing => (record.open_number().next(), None),
+            Besides::SkipAfterLoss => (record.open_number().after_loss(), None),
+            Besides::Merge(step) => (record.open_number().next(), Some(step)),
+        };
         // A takeover gets this far with a fork only once an operator has given the other history up.
         if let Some(fork) = record.fork.take() {
             id = fork.first_free_number(record.open_number());
             record.given_up_below = id.max(fork.newest.generation.next());
         }
-        let id = id.kept_up_with(env.roll_call.first_free_number);
+        let mut id = id.kept_up_with(env.roll_call.first_free_number);
+        if let Some(step) = merge.as_mut().filter(|step| step.record.is_draft()) {
+            step.record.id = id;
+            step.record.tenure = tenure;
+            id = id.next().usable();
+        }
         // Operators' commands refuse long before this, so it takes centuries of rolls to get here.
         if id.skips() >= GenerationId::SKIPS.end {
             return None;
         }
         let seats = env.choose_seats()?;
         let is_extra = |run: &&Seat| closed.iter().any(|closed| closed.extra_holders.contains(&run.holder()));
-        let runs: Vec<_> = seats.iter().flatten().chain(copied_to.iter().filter(is_extra)).cloned().collect();
+        let others = copied_to.iter().filter(is_extra).chain(merge.iter().flat_map(|step| &step.runs));
+        let runs: Vec<_> = seats.iter().flatten().chain(others).cloned().collect();
         record.open = Some(OpenGeneration { id, tenure, seats, format: Default::default() });
-        Some(Self::start(shard, Some(current), record, closed, &runs, env))
+        Some(Self::start(shard, Some(current), record, closed, merge.map(|step| step.record), &runs, env))
+    }
+
+    /// The draft or the volume that it writes.
+    pub fn take_volume(&mut self) -> Option<Box<ClosedGeneration>> {
+        self.swap.volume.take()
     }
 
     pub fn flush(&mut self, env: &mut Env) {

@@ -9,7 +9,7 @@ use probe::Bug;
 use super::challenge::Challenge;
 use super::consent::ConsentRequest;
 use super::recovery::Recovery;
-use super::swap::{Outcome, PendingSwap};
+use super::swap::{Besides, Outcome, PendingSwap};
 use super::{Env, Loss, ShardLog, TakeoverReport};
 use crate::lineage::Fork;
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
@@ -74,7 +74,7 @@ impl Takeover {
         let before = current.map_or_else(|| ShardRecord::unused(me.clone()), |record| record.value.clone());
         let epoch = before.epoch.next();
         let claim = ShardRecord { epoch, owner: me, ..before };
-        let phase = Phase::Claiming(PendingSwap::start(shard, current, claim, None, &[], env));
+        let phase = Phase::Claiming(PendingSwap::start(shard, current, claim, None, None, &[], env));
         Self { shard, epoch, phase, report: TakeoverReport::default() }
     }
 
@@ -112,7 +112,8 @@ impl Takeover {
             && let Earlier::Read(earlier) = &mut recovering.earlier
             && let Some(closed) =
                 recovering.recovery.as_ref().map_or(Some(None), |recovery| recovery.outcome(env))
-            && let parent = closed.as_ref().or(earlier.last()).map(|closed| closed.tenure)
+            && let parent =
+                closed.as_ref().or(earlier.iter().rfind(|it| it.volume.is_none())).map(|closed| closed.tenure)
             && let tenure = Tenure::draw(parent, &mut env.rng)
             && let copied_to = recovering.recovery.as_ref().map_or(&[][..], |recovery| recovery.copied_to())
             && let follows_loss = recovering.recovery.as_ref().is_some_and(|recovery| recovery.has_given_up())
@@ -122,7 +123,7 @@ impl Takeover {
                 tenure,
                 closed,
                 copied_to,
-                follows_loss,
+                if follows_loss { Besides::SkipAfterLoss } else { Besides::Nothing },
                 env,
             )
         {

@@ -8,7 +8,7 @@ use super::writer::Writer;
 use crate::contents::{self, Trims};
 use crate::log::Ticket;
 use crate::meta::{MetaId, MetaReply, MetaRequest, Trim};
-use crate::{ClosedGeneration, Epoch, GenerationId, Key, LedgerId};
+use crate::{ClosedGeneration, Epoch, GenerationId, LedgerId, volume};
 
 const IN_FLIGHT_MAX: usize = 32;
 /// All of a lane's shards trim at the same moments, and so share their transactions.
@@ -22,8 +22,12 @@ pub(super) struct Trimmer {
     noted: Trims,
     in_flight: Vec<(MetaId, Trim)>,
     period: u64,
+    /// The last requests were as many as may be under way, so the next need not wait for another period.
+    has_more: bool,
     /// The last generation whose contents were seen to be confirmed.
     described: GenerationId,
+    /// Records that are no part of the history, and go whole: drafts that were given up, and the sources of volumes.
+    pub leftovers: Vec<ClosedGeneration>,
 }
 
 impl Trimmer {
@@ -64,26 +68,55 @@ impl Trimmer {
     }
 
     pub fn is_quiet(&self) -> bool {
-        self.requested.is_empty() && self.noting.is_none() && self.noted.is_empty()
+        self.requested.is_empty()
+            && self.noting.is_none()
+            && self.noted.is_empty()
+            && self.leftovers.is_empty()
     }
 
-    pub fn tick(&mut self, open: Key, epoch: Epoch, closed: &[ClosedGeneration], env: &mut Env) {
+    /// Whether some of the record's ledgers are about to go.
+    pub fn is_at(&self, record: &ClosedGeneration) -> bool {
+        let all =
+            [&self.requested, &self.noted].into_iter().chain(self.noting.iter().map(|(_, trims)| trims));
+        all.filter(|trims| !trims.is_empty()).any(|trims| !trims.ledgers_in(record).is_empty())
+    }
+
+    /// Asks the store for what may go, but spares the sources of the `draft`.
+    pub fn tick(
+        &mut self,
+        writer: &Writer,
+        epoch: Epoch,
+        closed: &[ClosedGeneration],
+        draft: Option<&ClosedGeneration>,
+        env: &mut Env,
+    ) {
         let period = env.now.time.0 / PERIOD_MICROS;
-        if std::mem::replace(&mut self.period, period) == period
-            || self.noted.is_empty()
-            || !self.in_flight.is_empty()
-        {
+        let is_due = std::mem::replace(&mut self.period, period) != period || self.has_more;
+        if !is_due || !self.in_flight.is_empty() {
             return;
         }
-        for generation in closed {
-            let is_trimmed = |&ledger: &LedgerId| self.noted.covers(ledger, generation.id);
-            let ledgers: Vec<_> = generation.ledgers.keys().copied().filter(is_trimmed).collect();
-            if !ledgers.is_empty() && self.in_flight.len() < IN_FLIGHT_MAX {
-                let trim = Trim { shard: open.shard, epoch, open, generation: generation.id, ledgers };
+        let open = writer.key();
+        let mut ask = |generation, ledgers| {
+            if self.in_flight.len() < IN_FLIGHT_MAX {
+                let trim = Trim { shard: open.shard, epoch, open, generation, ledgers };
                 self.in_flight.push((env.ask_meta(Some(open.shard), MetaRequest::Trim(trim.clone())), trim));
             }
+        };
+        if volume::may_delete_leftovers(writer.is_described()) {
+            for leftover in &self.leftovers {
+                ask(leftover.id, leftover.ledgers.keys().copied().collect());
+            }
         }
-        if self.in_flight.is_empty() {
+        let mut is_done = true;
+        for record in closed.iter().take_while(|_| !self.noted.is_empty()) {
+            let ledgers = self.noted.ledgers_in(record);
+            is_done &= ledgers.is_empty();
+            if !ledgers.is_empty() && !volume::must_keep(record, draft, !self.leftovers.is_empty()) {
+                ask(record.id, ledgers);
+            }
+        }
+        self.has_more = self.in_flight.len() == IN_FLIGHT_MAX;
+        if is_done {
             self.noted = Trims::default();
         }
     }
@@ -91,10 +124,16 @@ impl Trimmer {
     pub fn on_reply(&mut self, id: MetaId, reply: &MetaReply, closed: &mut Vec<ClosedGeneration>) {
         let Some(index) = self.in_flight.iter().position(|(awaited, _)| *awaited == id) else { return };
         let (_, trim) = self.in_flight.swap_remove(index);
-        if *reply == MetaReply::Done
-            && let Ok(index) = closed.binary_search_by_key(&trim.generation, |closed| closed.id)
-        {
-            closed[index].ledgers.retain(|ledger, _| !trim.ledgers.contains(ledger));
+        if *reply != MetaReply::Done {
+            self.has_more = false;
+            return;
+        }
+        self.leftovers.retain(|leftover| leftover.id != trim.generation);
+        self.leftovers.shrink_to(2 * self.leftovers.len());
+        if let Some(index) = volume::place_in(closed, trim.generation) {
+            for ledger in &trim.ledgers {
+                closed[index].ledgers.remove(ledger);
+            }
             if closed[index].ledgers.is_empty() {
                 closed.remove(index);
             }

@@ -139,7 +139,9 @@ impl ShardSurvey {
             }
         }
         contents.closed.retain_mut(|closed| {
-            closed.ledgers.retain(|&ledger, _| !contents.trims.covers(ledger, closed.id));
+            for ledger in contents.trims.ledgers_in(closed) {
+                closed.ledgers.remove(&ledger);
+            }
             closed.extra_holders.clear();
             closed.repairs.clear();
             closed.released.clear();
@@ -161,10 +163,11 @@ impl RebuiltShard {
     /// Takes into the lineage each generation on a disk that this history is known to have opened, so that the nodes
     /// delete those that have been trimmed.
     fn trace_lineage(&mut self, open: Key, contents: &Contents) {
-        let listed = contents.closed.iter().map(|closed| (closed.tenure, closed.id));
-        self.lineage = listed.chain([(open.tenure, open.generation)]).collect();
+        let listed = contents.closed.iter().map(|closed| closed.key(open.shard)).chain([open]);
         let own_numbers = contents.first_free_number.max(contents.record.given_up_below)..open.generation;
-        for key in self.left_aside.iter().filter(|key| own_numbers.contains(&key.generation)) {
+        for key in
+            self.left_aside.iter().copied().filter(|key| own_numbers.contains(&key.generation)).chain(listed)
+        {
             let last = self.lineage.entry(key.tenure).or_default();
             *last = key.generation.max(*last);
         }

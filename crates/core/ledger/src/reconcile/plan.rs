@@ -22,7 +22,7 @@ pub fn plan(
     let needy: SeatSet = (0..closed.seats.len()).filter(needs_repair).collect();
     let is_well =
         needy.is_empty() && closed.repairs.is_empty() && !roster.is_badly_spread(closed, replication);
-    if is_well || roster.planner_of(closed)?.node != me {
+    if is_well || closed.is_draft() || roster.planner_of(closed)?.node != me {
         return None;
     }
     let mut planned = closed.clone();
@@ -50,7 +50,8 @@ pub fn plan(
 }
 
 /// Records that `me` holds every entry of the seats in `complete`, synced. A seat under repair becomes its
-/// own; and once every seat is vouched for, the extra holders are released. `closed` is at `revision`.
+/// own; and once every seat is vouched for, the extra holders are released. `closed` is at `revision`. For a draft it only
+/// vouches.
 pub fn settle(
     closed: &ClosedGeneration,
     revision: Revision,
@@ -59,6 +60,12 @@ pub fn settle(
     roster: &Roster,
     replication: Replication,
 ) -> Option<ClosedGeneration> {
+    if closed.is_draft() {
+        let share = closed.share_of(me);
+        let vouched =
+            closed.vouched.or(if probe::planted(Bug::VouchUnread) { share } else { share.and(complete) });
+        return (vouched != closed.vouched).then(|| ClosedGeneration { vouched, ..closed.clone() });
+    }
     if closed.repairs.is_empty() && closed.extra_holders.is_empty() {
         return None;
     }
@@ -93,9 +100,11 @@ pub fn offer(closed: &ClosedGeneration, me: &Holder) -> ClosedGeneration {
     offered
 }
 
-/// Gives back the repairs that `me` cannot finish, for the planner to offer again.
+/// Gives back the repairs that `me` cannot finish, for the planner to offer again. From a draft it releases
+/// itself, and the owner then calls the merge off.
 pub fn resign(closed: &ClosedGeneration, me: &Holder) -> Option<ClosedGeneration> {
     let mut resigned = closed.clone();
     resigned.repairs.retain(|repair| repair.target != *me);
+    resigned.released.extend(closed.is_draft().then(|| (me.node.clone(), Revision::ABSENT)));
     (resigned != *closed).then_some(resigned)
 }

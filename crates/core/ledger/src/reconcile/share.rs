@@ -28,8 +28,19 @@ impl ClosedGeneration {
         ledger: LedgerId,
         entry: EntryId,
     ) -> impl Iterator<Item = &Holder> {
-        let write_set = replication.for_seats(self.seats.len()).write_set(ledger, entry);
-        write_set.iter().filter_map(|seat| self.seats[seat].as_ref()).chain(&self.extra_holders)
+        replication.holders_of(&self.seats, ledger, entry).chain(&self.extra_holders)
+    }
+}
+
+impl Replication {
+    /// Those of a closed generation's `seats` that are in this entry's write set.
+    pub(crate) fn holders_of(
+        self,
+        seats: &[Option<Holder>],
+        ledger: LedgerId,
+        entry: EntryId,
+    ) -> impl Iterator<Item = &Holder> {
+        self.for_seats(seats.len()).write_set(ledger, entry).iter().filter_map(|seat| seats[seat].as_ref())
     }
 }
 

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use ledger::contents::Trims;
 use ledger::log::{Log, LogEvent, Ticket};
 use ledger::meta::Cause;
 use ledger::protocol::{Class, MoreEntries, ReadId, Span};
+use ledger::volume::{self, Part, page};
 use ledger::{AppendTime, ClosedGeneration, Extent, GenerationId, LedgerId, Payload, Position, WallTime};
 
 #[derive(Default)]
@@ -26,6 +28,8 @@ pub struct MemoryLog {
     pub time: AppendTime,
     /// What each of the reads that is a gather wants besides its span.
     gathers: BTreeMap<ReadId, MoreEntries>,
+    draft: Option<ClosedGeneration>,
+    trims: Trims,
     rolls: u64,
     tickets: u64,
 }
@@ -87,6 +91,7 @@ impl MemoryLog {
             self.closed.push(ClosedGeneration {
                 format: Default::default(),
                 released: Default::default(),
+                volume: None,
                 tenure: ledger::Tenure(1),
                 id,
                 closed_at,
@@ -99,6 +104,62 @@ impl MemoryLog {
             });
         }
         (self.rolls, self.wants_roll) = (self.rolls + 1, false);
+    }
+
+    /// Rolls, and drafts a volume of these closed generations.
+    pub fn begin_merge(&mut self, sources: std::ops::Range<usize>, now: WallTime) {
+        self.roll(now);
+        self.draft =
+            Some(ClosedGeneration { id: self.open(), ..volume::draft(&self.closed, sources, Vec::new()) });
+        self.rolls += 1;
+    }
+
+    /// Puts the draft in force, unless it has been called off.
+    pub fn finish_merge(&mut self) -> Option<LogEvent> {
+        let draft = self.draft.take()?;
+        let mut pages = vec![Vec::new(); draft.ledgers[&LedgerId::INDEX].entries as usize];
+        for source in draft.sources() {
+            let index = self.ledgers.remove(&(source.id, LedgerId::INDEX));
+            for &ledger in source.ledgers.keys().filter(|ledger| ledger.is_topic()) {
+                let entries = self.ledgers.remove(&(source.id, ledger)).unwrap();
+                pages[ledger.0 as usize].extend(match &index {
+                    Some(index) => page::decode(&index[ledger.0 as usize].bytes).unwrap(),
+                    None => vec![Part { generation: source.id, entries: entries.len() as u64 }],
+                });
+                let merged = self.ledgers.entry((draft.id, ledger)).or_default();
+                for (span, _) in self
+                    .reads
+                    .values_mut()
+                    .filter(|(it, _)| (it.generation, it.ledger) == (source.id, ledger))
+                {
+                    span.generation = draft.id;
+                    span.entries =
+                        span.entries.start + merged.len() as u64..span.entries.end + merged.len() as u64;
+                }
+                merged.extend(entries);
+            }
+        }
+        self.ledgers
+            .insert((draft.id, LedgerId::INDEX), pages.iter().map(|parts| page::encode(parts)).collect());
+        self.closed.push(draft.completed().unwrap());
+        self.closed = volume::sort_out(std::mem::take(&mut self.closed)).0;
+        self.make_trims();
+        Some(LogEvent::Merged(draft.id))
+    }
+
+    fn make_trims(&mut self) {
+        for generation in
+            self.closed.iter_mut().filter(|it| !volume::must_keep(it, self.draft.as_ref(), false))
+        {
+            for ledger in self.trims.ledgers_in(generation) {
+                generation.ledgers.remove(&ledger);
+                self.ledgers.remove(&(generation.id, ledger));
+            }
+        }
+        self.closed.retain(|generation| !generation.ledgers.is_empty());
+        if self.draft.is_none() {
+            self.trims = Trims::default();
+        }
     }
 
     /// Numbers the open generation, which must be empty, as an accepted loss does.
@@ -162,6 +223,18 @@ impl Log for MemoryLog {
         &self.closed
     }
 
+    fn merging(&self) -> Option<&ClosedGeneration> {
+        self.draft.as_ref()
+    }
+
+    fn call_off_merge(&mut self) {
+        self.draft = None;
+    }
+
+    fn is_merge_held_up(&self) -> bool {
+        false
+    }
+
     fn report_impasse(&mut self, cause: Cause) {
         self.impasse = Some(cause);
     }
@@ -170,11 +243,8 @@ impl Log for MemoryLog {
         if self.untrimmed == Some(ledger) {
             return;
         }
-        for generation in self.closed.iter_mut().filter(|generation| generation.id < keep_from) {
-            generation.ledgers.remove(&ledger);
-            self.ledgers.remove(&(generation.id, ledger));
-        }
-        self.closed.retain(|generation| !generation.ledgers.is_empty());
+        self.trims.add(ledger, keep_from);
+        self.make_trims();
     }
 
     fn request_roll(&mut self) {

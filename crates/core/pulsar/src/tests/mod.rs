@@ -27,6 +27,7 @@ mod ids;
 mod large_state;
 mod log;
 mod loss;
+mod merges;
 mod names;
 mod non_persistent;
 mod operator;

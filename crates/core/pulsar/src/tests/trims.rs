@@ -108,3 +108,18 @@ fn a_busy_topic_still_rolls_to_give_back_the_space_behind_its_start() {
     rig.wait(5_000);
     assert!(rig.log.wants_roll);
 }
+
+#[test]
+fn a_receipt_that_waits_keeps_its_id_however_many_ledgers_are_trimmed_meanwhile() {
+    let mut rig = Rig::new();
+    let retention = Retention { age_seconds: Some(0), ttl_seconds: Some(3_600), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    rig.produce(A, producer("truck"));
+    (0..20).for_each(|number| rig.tell(A, send("truck", number)));
+    for _ in 0..20 {
+        rig.confirm_one();
+        rig.roll();
+    }
+    rig.wait(6_000);
+    assert_eq!(rig.receipts(A), Vec::from_iter((1..=20).map(|generation| id_of(generation, 0))));
+}

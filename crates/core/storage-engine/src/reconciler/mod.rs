@@ -2,7 +2,7 @@
 //!
 //! It compares each closed generation that names the node with the node's own index, pulls what is missing from the
 //! other holders, and drops what is not its own. That covers hole filling, catch-up, scrubbing, re-replication,
-//! draining and deletion. The rules are in [`ledger::reconcile`].
+//! draining, [merging](ledger::volume) and deletion. The rules are in [`ledger::reconcile`].
 //!
 //! Each generation has at most one question to the metadata store and one piece of disk work under way. So a drop can
 //! never overtake the survey on the strength of which a node reports that it holds a seat.
@@ -12,6 +12,7 @@ mod context;
 mod generation;
 mod interface;
 mod pace;
+mod pages;
 mod pull;
 mod questions;
 mod roll_call;
@@ -130,7 +131,8 @@ impl Reconciler {
 
     /// It walks all the generations, so a driver should not call it for every input.
     pub fn progress(&self) -> Progress {
-        let named = || self.cx.generations.values().filter(|state| state.record.is_some());
+        let named =
+            || self.cx.generations.values().filter(|state| state.closed().is_some_and(|it| !it.is_draft()));
         let behind = || named().filter(|state| !state.is_complete(&self.cx.me.holder()));
         let own = self.cx.roster.record(&self.cx.me.node);
         let racks = self.cx.roster.racks();

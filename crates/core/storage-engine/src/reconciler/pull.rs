@@ -1,20 +1,25 @@
 //! Fetching one generation's missing entries from its other holders, in rounds: ask, gather, store.
 //!
 //! A pull does what it can and ends. It proves nothing: only the survey after it says what is here.
+//!
+//! The entries of a [draft](ledger::volume) come from its sources instead, whose holders may include this node.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledger::protocol::{Read, ReadId, ReadResult, Span};
 use ledger::reconcile::Gap;
-use ledger::{ClosedGeneration, Entry, EntryId, Key, LedgerId, NodeName, Time};
+use ledger::{ClosedGeneration, Entry, EntryId, Holder, Key, LedgerId, NodeName, Time};
 
 use super::context::Context;
 use super::pace::{Pace, ROUND_BYTES_MIN};
+use super::pages::Pages;
 use super::tuning::PULL_TIMEOUT;
 
 /// However little a read brings, it counts for so much of its round, which bounds their number.
 const READ_WEIGHT_MIN: u64 = 1 << 10;
+/// What each read of a merge weighs besides its bytes. Those of slow topics bring next to none.
+const MERGE_READ_WEIGHT: u64 = 1 << 10;
 const READ_BYTES: u64 = 128 << 10;
 /// Rounds are gathered for no longer than this.
 const STORE_AFTER: Duration = Duration::from_secs(1);
@@ -36,12 +41,16 @@ pub(super) struct Pull {
     pub was_answered: bool,
     /// The first entry that nobody gave.
     pub missed: Option<(LedgerId, EntryId)>,
+    /// Only for a draft.
+    pages: Option<Pages>,
 }
 
 /// Some entries that are still to be fetched.
 #[derive(Debug)]
 struct Want {
+    /// As the generation that is read numbers them.
     gap: Gap,
+    origin: Option<Origin>,
     /// The nodes that have answered that they lack the gap's first entry.
     denied: Vec<NodeName>,
     /// How many entries to skip if every node lacks that one. It doubles, so that a long loss costs few reads. A
@@ -49,6 +58,15 @@ struct Want {
     stride: u64,
     /// It is what a short answer left over, so the rate limit has counted it already.
     is_rest: bool,
+}
+
+/// Where a draft's entries come from.
+#[derive(Clone, Copy, Debug)]
+struct Origin {
+    /// Its place among the draft's sources.
+    source: usize,
+    /// The draft's number for the first entry of that source's ledger.
+    first: EntryId,
 }
 
 pub(super) enum Step<'a> {
@@ -59,8 +77,8 @@ pub(super) enum Step<'a> {
 }
 
 impl Want {
-    fn new(gap: Gap) -> Self {
-        Self { gap, denied: Vec::new(), stride: 1, is_rest: false }
+    fn new(gap: Gap, origin: Option<Origin>) -> Self {
+        Self { gap, origin, denied: Vec::new(), stride: 1, is_rest: false }
     }
 }
 
@@ -72,9 +90,46 @@ impl Pull {
         Self { key, rounds, awaits_disk: true, ..Self::default() }
     }
 
-    pub fn start(&mut self, gaps: Vec<Gap>) {
-        self.wanted = gaps.into_iter().map(Want::new).collect();
+    pub fn start(&mut self, closed: &ClosedGeneration, gaps: impl Iterator<Item = Gap>) {
         self.awaits_disk = false;
+        if !closed.is_draft() {
+            return self.wanted.extend(gaps.map(|gap| Want::new(gap, None)));
+        }
+        let pages = self.pages.insert(Pages::default());
+        for Gap { ledger, entries } in gaps {
+            if ledger == LedgerId::INDEX {
+                pages.want(entries);
+                continue;
+            }
+            for (source, place) in closed.places(ledger).enumerate() {
+                let (start, end) = (entries.start.max(place.start), entries.end.min(place.end));
+                if start < end {
+                    let gap = Gap { ledger, entries: start - place.start..end - place.start };
+                    self.wanted.push_back(Want::new(gap, Some(Origin { source, first: place.start })));
+                }
+            }
+        }
+    }
+
+    pub fn is_merge(&self) -> bool {
+        self.pages.is_some()
+    }
+
+    /// Once all else has been read, makes the draft's pages, a few at a time, for as long as that needs no read.
+    fn make_pages(&mut self, draft: &ClosedGeneration) {
+        while let Some(pages) = &mut self.pages
+            && self.wanted.is_empty()
+            && self.asked.is_empty()
+        {
+            for (page, made) in pages.finish_batch(draft) {
+                match made {
+                    Some(payload) => self.gathered.push(Entry { ledger: LedgerId::INDEX, id: page, payload }),
+                    None => _ = self.missed.get_or_insert((LedgerId::INDEX, page)),
+                }
+            }
+            let Some(reads) = pages.begin_batch(draft) else { return };
+            self.wanted.extend(reads.map(|(source, gap)| Want::new(gap, Some(Origin { source, first: 0 }))));
+        }
     }
 
     pub fn on_stored(&mut self) {
@@ -94,8 +149,13 @@ impl Pull {
             probe::reached("reconcile: a source timed out");
             self.give_up_on(&source.clone());
         }
-        if let Some(asked_at) = self.asked_at.take_if(|_| self.asked.is_empty()) {
+        if let Some(asked_at) = self.asked_at.take_if(|_| self.asked.is_empty())
+            && !self.is_merge()
+        {
             pace.on_answered(now - asked_at);
+        }
+        if let Some(closed) = closed {
+            self.make_pages(closed);
         }
         let memory_bytes = || ledger::payload_bytes(&self.gathered) + size_of_val(&self.gathered[..]) as u64;
         let has_enough = || {
@@ -134,17 +194,13 @@ impl Pull {
             && let Some(mut want) = self.wanted.pop_front()
         {
             let Gap { ledger, entries } = want.gap.clone();
-            let Some(extent) = closed.ledgers.get(&ledger) else { continue };
-            let holders = closed.holders_of(cx.replication, ledger, entries.start);
-            let unasked = |node| {
-                node != &cx.me.node && !self.unresponsive.contains(node) && !want.denied.contains(node)
+            let origin = want.origin.and_then(|origin| closed.sources().get(origin.source));
+            let ledgers = origin.map_or(&closed.ledgers, |origin| &origin.ledgers);
+            // A draft that has come into force meanwhile has no sources. The next pull asks its other holders.
+            let Some(extent) = ledgers.get(&ledger).filter(|_| origin.is_some() == self.is_merge()) else {
+                continue;
             };
-            let mut sources: Vec<_> = holders.filter(|holder| unasked(&holder.node)).collect();
-            if sources.is_empty() {
-                // Another target may have pulled it from a holder that has since been lost, and a recovery
-                // copies entries to seats outside their write set.
-                sources.extend(closed.named().filter(|named| unasked(&named.node)));
-            }
+            let mut sources = self.unasked(closed, &want, cx);
             if sources.iter().any(|holder| cx.roster.is_readable(holder)) {
                 sources.retain(|holder| cx.roster.is_readable(holder));
             }
@@ -160,32 +216,61 @@ impl Pull {
             let entry_bytes = extent.bytes.div_ceil(extent.entries).max(1);
             let end = entries.end.min(entries.start + READ_BYTES.div_ceil(entry_bytes));
             if end < entries.end {
-                self.wanted.push_front(Want::new(Gap { ledger, entries: end..entries.end }));
+                self.wanted.push_front(Want::new(Gap { ledger, entries: end..entries.end }, want.origin));
                 want.gap.entries.end = end;
             }
             let expected = (end - entries.start) * entry_bytes;
             let bytes_max = (2 * expected).clamp(READ_BYTES / 8, 2 * READ_BYTES) as u32;
-            let span =
-                Span { generation: self.key.generation, ledger, entries: entries.start..end, bytes_max };
+            let (generation, tenure) =
+                origin.map_or((self.key.generation, self.key.tenure), |it| (it.id, it.tenure));
+            let span = Span { generation, ledger, entries: entries.start..end, bytes_max };
             let id = next_id();
-            let read = Read { id, shard: self.key.shard, tenure: self.key.tenure, span };
+            let read = Read { id, shard: self.key.shard, tenure, span };
             reads.entry(source.node.clone()).or_default().push(read);
             // A retry's bytes were counted against the rate limit when they were first asked for.
             let likely = if want.denied.is_empty() && want.stride == 1 { expected } else { entry_bytes };
             bytes += likely;
             counted += if want.is_rest { entry_bytes } else { likely };
+            if self.is_merge() {
+                bytes += MERGE_READ_WEIGHT;
+                counted += MERGE_READ_WEIGHT;
+            }
             self.asked.insert(id, (source.node.clone(), want));
         }
         (reads, counted)
     }
 
-    fn skip(&mut self, Want { mut gap, denied, stride, .. }: Want) {
+    /// The nodes that may have the first entry that is wanted, and have yet to say that they lack it.
+    fn unasked<'a>(&self, closed: &'a ClosedGeneration, want: &Want, cx: &Context) -> Vec<&'a Holder> {
+        let (ledger, entry) = (want.gap.ledger, want.gap.entries.start);
+        let may_answer =
+            |it: &&Holder| !self.unresponsive.contains(&it.node) && !want.denied.contains(&it.node);
+        let (usual, all): (Vec<_>, Vec<_>) = match want.origin.map(|origin| &closed.sources()[origin.source])
+        {
+            Some(source) => (
+                source.holders_of(cx.replication, ledger, entry).filter(may_answer).collect(),
+                source.seats.iter().flatten().chain(&source.extra_holders).filter(may_answer).collect(),
+            ),
+            None => {
+                let is_other = |it: &&Holder| it.node != cx.me.node && may_answer(it);
+                (
+                    closed.holders_of(cx.replication, ledger, entry).filter(is_other).collect(),
+                    closed.named().filter(is_other).collect(),
+                )
+            }
+        };
+        // Another target may have pulled it from a holder that has since been lost, and a recovery copies entries to seats
+        // outside their write set.
+        if usual.is_empty() { all } else { usual }
+    }
+
+    fn skip(&mut self, Want { mut gap, origin, denied, stride, .. }: Want) {
         probe::reached("reconcile: no source had an entry");
         self.missed.get_or_insert((gap.ledger, gap.entries.start));
         let last = gap.entries.end - 1;
         if !denied.is_empty() && gap.entries.start < last {
             gap.entries.start = last.min(gap.entries.start + stride);
-            self.wanted.push_front(Want { stride: stride * 2, ..Want::new(gap) });
+            self.wanted.push_front(Want { stride: stride * 2, ..Want::new(gap, origin) });
         }
     }
 
@@ -207,12 +292,22 @@ impl Pull {
             cx.counts.pulled_cross_rack_bytes += ledger::payload_bytes(&self.gathered[before..]);
         }
         let next = entries.start + (self.gathered.len() - before) as u64;
+        if let Some((origin, pages)) = want.origin.zip(self.pages.as_mut()) {
+            if ledger == LedgerId::INDEX {
+                pages.take(origin.source, self.gathered.drain(before..));
+            }
+            for entry in &mut self.gathered[before..] {
+                entry.id += origin.first;
+            }
+        }
         if next == entries.start {
             want.denied.push(source);
             self.wanted.push_front(want);
         } else if next < entries.end {
-            self.wanted
-                .push_front(Want { is_rest: true, ..Want::new(Gap { ledger, entries: next..entries.end }) });
+            self.wanted.push_front(Want {
+                is_rest: true,
+                ..Want::new(Gap { ledger, entries: next..entries.end }, want.origin)
+            });
         }
     }
 

@@ -12,7 +12,7 @@ use ledger::{Key, NodeName, Time};
 use super::Output;
 use super::context::Context;
 use super::generation::{Surveyed, Work};
-use super::pace::Pace;
+use super::pace::{Pace, ROUND_BYTES_MIN};
 use super::pull::{Pull, Step};
 use super::scrub::Scrubber;
 use super::sweep::Sweeper;
@@ -22,6 +22,8 @@ use crate::{Maintenance, MaintenanceResult};
 const TASKS_MAX: usize = 4;
 /// Enough that one pull's reads overlap another's sync. As many again may start if they are more urgent than those.
 const PULLS_MAX: usize = 4;
+/// Merges are never urgent. They take no room from other pulls, and get the rate of repair divided by this.
+const MERGE_RATE_DIVISOR: u64 = 8;
 /// A repair target that reaches no source in so many tries leaves the repair to another node.
 const RESIGN_AFTER: u32 = 4;
 
@@ -43,6 +45,8 @@ pub(super) struct Scheduler {
     tasks: usize,
     pulls: BTreeMap<Key, Pull>,
     pace: Pace,
+    /// When the pull of a draft may next ask.
+    merge_at: Time,
     reads_sent: u64,
 }
 
@@ -70,7 +74,7 @@ impl Scheduler {
                 begin(key, work, cx);
             }
         }
-        while self.pulls.len() < 2 * PULLS_MAX
+        while self.pulls.values().filter(|pull| !pull.is_merge()).count() < 2 * PULLS_MAX
             && let Some(&(_, key)) = self.queues.pulls.first()
         {
             if next_work(key, cx) == Some(Work::Pull) {
@@ -127,7 +131,7 @@ impl Scheduler {
         let pull = self.pulls.get_mut(&key).expect("the work is a pull");
         if let (MaintenanceResult::Inventory(held), Some(closed)) = (&result, cx.generations[&key].closed()) {
             let share = closed.share_of(&cx.me.holder());
-            pull.start(gaps(closed, cx.replication, share, &held.ledgers).collect());
+            pull.start(closed, gaps(closed, cx.replication, share, &held.ledgers));
         } else if result == MaintenanceResult::Full {
             probe::reached("reconcile: no room for a pull");
             self.end_pull(key, cx);
@@ -191,15 +195,23 @@ impl Scheduler {
                     cx.start(task(key, entries));
                 }
                 Step::Ask(_) if cx.now < ask_at => return ask_at,
+                Step::Ask(closed) if closed.is_draft() && cx.now < self.merge_at => return self.merge_at,
                 Step::Ask(closed) => {
                     // IDs count on from a random number, so an answer meant for an earlier run matches no read.
                     let next_id = || {
                         self.reads_sent += 1;
                         ReadId(cx.me.incarnation.0.wrapping_add(self.reads_sent))
                     };
+                    let round_bytes = if closed.is_draft() { ROUND_BYTES_MIN } else { self.pace.round_bytes };
                     let (reads, bytes) =
-                        pull.ask(closed, self.pace.round_bytes.min(cx.tuning.pull_bytes / 2), cx, next_id);
-                    self.pace.on_asked(bytes, cx.now, cx.tuning.repair_bytes_per_second);
+                        pull.ask(closed, round_bytes.min(cx.tuning.pull_bytes / 2), cx, next_id);
+                    if closed.is_draft() {
+                        self.merge_at =
+                            cx.now + time_for(bytes, cx.tuning.repair_bytes_per_second / MERGE_RATE_DIVISOR);
+                    } else {
+                        self.pace.on_asked(bytes, cx.now, cx.tuning.repair_bytes_per_second);
+                    }
+
                     cx.outputs.extend(reads.into_iter().map(|(source, reads)| Output::Read(source, reads)));
                 }
                 Step::Done => break,
@@ -217,7 +229,7 @@ impl Scheduler {
         state.surveyed = None;
         state.failures = if pull.missed.is_some() { state.failures + 1 } else { 0 };
         state.retry_at = cx.now + cx.tuning.pull_backoff(state.failures);
-        state.resigns = state.failures >= RESIGN_AFTER && !pull.was_answered;
+        state.resigns = state.failures >= RESIGN_AFTER && (!pull.was_answered || pull.is_merge());
         if let Some((ledger, entry)) = pull.missed.filter(|_| state.failures == RESIGN_AFTER) {
             tracing::warn!("no reachable node has entry {entry} of ledger {ledger} in {key}; still trying");
         }
@@ -231,9 +243,10 @@ fn next_work(key: Key, cx: &Context) -> Option<Work> {
     cx.generations.get(&key).filter(|state| state.work.is_none())?.next_work(&cx.me.holder())
 }
 
-/// How many of the generation's seats cannot be read on another node, which is how urgent a pull is.
+/// How many of the generation's seats cannot be read on another node, which is how urgent a pull is. A draft's is the least so.
 fn copies_missing(key: Key, cx: &Context) -> usize {
-    let seats = cx.generations[&key].closed().map_or(&[][..], |closed| &closed.seats);
+    let seats =
+        cx.generations[&key].closed().filter(|it| !it.is_draft()).map_or(&[][..], |closed| &closed.seats);
     let others = seats.iter().flatten().filter(|holder| holder.node != cx.me.node);
     seats.len() - others.filter(|holder| cx.roster.is_readable(holder)).count()
 }
@@ -241,7 +254,8 @@ fn copies_missing(key: Key, cx: &Context) -> usize {
 fn takes_spare_room(key: Key, cx: &Context) -> bool {
     cx.generations[&key].closed().is_some_and(|closed| {
         let mut mine = closed.repairs.iter().filter(|repair| repair.target.node == cx.me.node);
-        mine.any(|repair| Outlook::new(closed, &cx.roster, cx.replication).takes_spare_room(repair))
+        closed.is_draft()
+            || mine.any(|repair| Outlook::new(closed, &cx.roster, cx.replication).takes_spare_room(repair))
     })
 }
 

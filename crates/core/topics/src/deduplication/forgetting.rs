@@ -18,6 +18,8 @@ use crate::settings::{CLIENT_BACKOFF, RECONNECTION, TopicTuning};
 
 /// A topic with more names keeps those ids without searching whether any name needs them.
 const SEARCHED_NAMES_MAX: usize = 1 << 16;
+/// An attach may look at so many.
+const NAMES_PER_ATTACH: usize = 16;
 /// A topic whose names take more than this puts off no expiry, or a producer that its own last connection keeps waiting
 /// at each return would gather fingerprints for ever.
 const SPARED_BYTES_MAX: usize = 256 << 10;
@@ -168,16 +170,36 @@ impl Names {
 
     /// Retention is about to delete the ledgers of `chain` before `start`. Keeps the ids of the entries that may yet be
     /// resent, or of all if the shard `owes_receipts`, since those may wait for longer than a fingerprint is kept.
-    pub fn keep_ids(&mut self, chain: &Chain, start: Offset, owes_receipts: bool) {
+    pub fn keep_ids(
+        &mut self,
+        chain: &Chain,
+        start: Offset,
+        owes_receipts: bool,
+        owed: impl FnOnce() -> Option<Offset>,
+    ) {
         let firsts = self.all.values().filter_map(|name| name.history.since(0).next()).map(|it| it.offset);
         let oldest = if self.all.len() > SEARCHED_NAMES_MAX { Some(0) } else { firsts.min() };
-        self.bygone.keep(chain, start, if owes_receipts { 0 } else { oldest.unwrap_or(Offset::MAX) });
+        self.bygone.keep(chain, start, if owes_receipts { 0 } else { oldest.unwrap_or(Offset::MAX) }, owed);
+    }
+
+    /// The entries before `end` that may yet be resent.
+    pub fn resendable(&self, end: Offset) -> impl Iterator<Item = Offset> {
+        self.all.values().flat_map(move |name| name.history.offsets_before(end))
+    }
+
+    /// Those that a producer of this name may resend. Some come back under another name, so any counts while there are few.
+    pub fn resendable_by(&self, own: Option<NameId>, end: Offset) -> impl Iterator<Item = Offset> {
+        let others = (self.all.len() <= NAMES_PER_ATTACH).then(|| self.resendable(end));
+        own.and_then(|id| self.get(id))
+            .into_iter()
+            .flat_map(move |name| name.history.offsets_before(end))
+            .chain(others.into_iter().flatten())
     }
 
     /// The id of the entry at `offset`, which retention may have deleted.
     pub fn id_of(&self, chain: &Chain, offset: Offset) -> Option<MessageId> {
         if (chain.base().offset..chain.stored_end()).contains(&offset) {
-            return Some(chain.id(offset));
+            return chain.known_id(offset);
         }
         self.bygone.id_of(offset)
     }

@@ -58,6 +58,10 @@ impl History {
         self.entries.push_back(entry);
     }
 
+    pub fn offsets_before(&self, end: Offset) -> impl Iterator<Item = Offset> {
+        self.entries.iter().map(|entry| entry.offset).take_while(move |&offset| offset < end)
+    }
+
     /// The entries from `offset` on.
     pub fn since(&self, offset: Offset) -> impl Iterator<Item = Entry> {
         self.entries.range(self.index_of(offset)..).copied()

@@ -14,11 +14,21 @@ const LEDGERS_MAX: usize = 16;
 pub struct Bygone(Vec<SavedLedger>);
 
 impl Bygone {
-    /// Adds the ledgers of `chain` that end by `start`, and keeps only those with entries from `wanted` on.
-    pub fn keep(&mut self, chain: &Chain, start: Offset, wanted: Offset) {
+    /// Adds the ledgers of `chain` that end by `start`, and keeps only those with entries from `wanted` on. Those from
+    /// the first entry whose receipt is `owed` on stay, however many they are.
+    pub fn keep(
+        &mut self,
+        chain: &Chain,
+        start: Offset,
+        wanted: Offset,
+        owed: impl FnOnce() -> Option<Offset>,
+    ) {
         self.0.extend(chain.numbered_ledgers().take_while(|ledger| ledger.offsets.end <= start));
         self.0.retain(|ledger| wanted < ledger.offsets.end);
-        self.0.drain(..self.0.len().saturating_sub(LEDGERS_MAX));
+        if let Some(excess @ 1..) = self.0.len().checked_sub(LEDGERS_MAX) {
+            let owed = owed().unwrap_or(Offset::MAX);
+            self.0.drain(..excess.min(self.0.partition_point(|ledger| ledger.offsets.end <= owed)));
+        }
         self.0.shrink_to_fit();
     }
 

@@ -12,8 +12,8 @@ use ledger::{ClosedGeneration, Extent, GenerationFormat, GenerationId, LedgerId,
 
 use super::growth::reserve_sparingly;
 use super::numbering::Numbering;
-
-pub type Offset = u64;
+pub use super::offset::Offset;
+use super::page::{Page, Spot};
 
 /// Where a ledger begins, or where the first one from that generation on would.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,7 +32,10 @@ impl LedgerStart {
 /// One ledger of the chain. It is never empty.
 #[derive(Clone, Copy, Debug)]
 pub struct Link {
+    /// If it is a volume's, the last generation that the volume stands for.
     pub(super) generation: GenerationId,
+    /// The generation to read it from, which differs only for a volume.
+    pub(super) stored_in: GenerationId,
     pub end: Offset,
     pub bytes: u64,
     /// No entry in it is younger.
@@ -40,6 +43,11 @@ pub struct Link {
 }
 
 impl Link {
+    #[inline]
+    pub(super) fn is_volume(&self) -> bool {
+        self.stored_in != self.generation
+    }
+
     /// Whether it may still grow, and so cannot be deleted yet.
     pub fn is_open(&self, log: &impl Log) -> bool {
         self.generation >= log.open_generation()
@@ -61,6 +69,7 @@ pub struct Chain {
     /// The first entry whose transaction is undecided.
     stable_end: Option<Offset>,
     pub(super) links: Vec<Link>,
+    pub(super) pages: Vec<Page>,
 }
 
 impl Chain {
@@ -102,7 +111,7 @@ impl Chain {
 
     /// The entries of its ledger in a closed generation that an operator has given up, unless that is not in the chain.
     pub fn lost_in(&self, generation: &ClosedGeneration, ledger: LedgerId) -> Option<Vec<Range<Offset>>> {
-        let link = self.links.iter().find(|link| link.generation == generation.id)?;
+        let link = self.links.iter().find(|link| link.stored_in == generation.id)?;
         let first = link.end - generation.ledgers.get(&ledger)?.entries;
         Some(generation.lost.get(&ledger)?.iter().map(|lost| first + lost.start..first + lost.end).collect())
     }
@@ -111,9 +120,10 @@ impl Chain {
     pub fn end_before_lost(&self, mut end: Offset, ledger: LedgerId, log: &impl Log) -> Offset {
         let closed = log.closed();
         while end > self.start {
-            let Position { generation, entry } = self.position(end - 1);
+            let index = self.index_of(end - 1);
+            let entry = end - 1 - self.first_of(index);
             let record =
-                closed.binary_search_by_key(&generation, |it| it.id).ok().map(|index| &closed[index]);
+                ledger::volume::place_in(closed, self.links[index].stored_in).map(|index| &closed[index]);
             let ranges = record.and_then(|record| record.lost.get(&ledger));
             let Some(lost) = ranges.into_iter().flatten().find(|lost| lost.contains(&entry)) else { break };
             end -= entry + 1 - lost.start;
@@ -124,14 +134,39 @@ impl Chain {
     /// Where its newest ledger begins.
     pub fn anchor(&self) -> Option<LedgerStart> {
         let index = self.links.len().checked_sub(1)?;
+        if self.links[index].is_volume() {
+            let newest = self.original_in_volume(index, Spot::Offset(self.links[index].end - 1));
+            return Some(LedgerStart { generation: newest.generation, offset: newest.offsets.start });
+        }
         Some(LedgerStart { generation: self.links[index].generation, offset: self.first_of(index) })
     }
 
     /// Whether a ledger that has not been trimmed still begins where it did. If not, one before it is missing.
     pub fn agrees_with(&self, anchor: LedgerStart) -> bool {
-        let index = self.links.binary_search_by_key(&anchor.generation, |link| link.generation);
-        anchor.generation < self.base.generation
-            || index.is_ok_and(|index| self.first_of(index) == anchor.offset)
+        let spot = Spot::Generation(anchor.generation);
+        match self.link_at(spot) {
+            None => anchor.generation < self.base.generation,
+            Some(index) if self.lacks(spot).is_some() => {
+                (self.first_of(index)..self.links[index].end).contains(&anchor.offset)
+            }
+            Some(_) => {
+                let offsets = self.offsets_in(anchor.generation);
+                offsets.start == anchor.offset && !offsets.is_empty()
+            }
+        }
+    }
+
+    /// The entries that were confirmed in this generation. If there are none, that is where they would be.
+    pub(super) fn offsets_in(&self, generation: GenerationId) -> Range<Offset> {
+        let index = self.links.partition_point(|link| link.generation < generation);
+        let first = self.first_of(index);
+        match self.links.get(index) {
+            Some(link) if link.is_volume() && generation >= self.base.generation => {
+                self.original_in_volume(index, Spot::Generation(generation)).offsets
+            }
+            Some(link) if link.generation == generation => first..link.end,
+            Some(_) | None => first..first,
+        }
     }
 
     pub fn links(&self) -> &[Link] {
@@ -139,18 +174,26 @@ impl Chain {
     }
 
     /// Adds its ledger in a closed generation, unless that has been trimmed.
-    pub fn add_closed(&mut self, generation: &ClosedGeneration, extent: Extent) {
+    pub fn add_closed(&mut self, generation: &ClosedGeneration, ledger: LedgerId, extent: Extent) {
         if generation.format == GenerationFormat::V2 {
-            self.numbering.dense_below = generation.id.next();
+            self.numbering.dense_below = generation.last().next();
         }
-        self.extend(generation.id, extent, generation.closed_at);
+        self.extend(generation.last(), extent, generation.closed_at);
+        if let Some(volume) = &generation.volume
+            && let Some(link) = self.links.last_mut().filter(|link| link.generation == volume.last)
+        {
+            link.stored_in = generation.id;
+            if let Some(&part) = volume.newest.get(&ledger) {
+                self.add_newest_part(part);
+            }
+        }
     }
 
     pub(super) fn extend(&mut self, generation: GenerationId, extent: Extent, newest: WallTime) {
         if generation >= self.base.generation && extent.entries > 0 {
             let end = self.stored_end().saturating_add(extent.entries);
             reserve_sparingly(&mut self.links);
-            self.links.push(Link { generation, end, bytes: extent.bytes, newest });
+            self.links.push(Link { generation, stored_in: generation, end, bytes: extent.bytes, newest });
         }
     }
 
@@ -183,8 +226,13 @@ impl Chain {
         &self.links[self.index_of(offset)]
     }
 
+    /// Where the entry was confirmed.
     pub fn position(&self, offset: Offset) -> Position {
         let index = self.index_of(offset);
+        if self.links[index].is_volume() {
+            let original = self.original_in_volume(index, Spot::Offset(offset));
+            return Position { generation: original.generation, entry: offset - original.offsets.start };
+        }
         Position { generation: self.links[index].generation, entry: offset - self.first_of(index) }
     }
 
@@ -196,12 +244,7 @@ impl Chain {
         let entries = offsets.start - first..offsets.end.min(link.end) - first;
         let expected =
             self.mean_bytes(offsets.start).saturating_mul(entries.end - entries.start).saturating_mul(2);
-        Span {
-            generation: link.generation,
-            ledger,
-            entries,
-            bytes_max: expected.min(bytes_max.into()) as u32,
-        }
+        Span { generation: link.stored_in, ledger, entries, bytes_max: expected.min(bytes_max.into()) as u32 }
     }
 
     /// The size of an entry of the ledger that holds `offset`, rounded up.

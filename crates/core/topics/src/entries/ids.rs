@@ -4,6 +4,7 @@ use ledger::{GenerationId, ShardId};
 
 use super::chain::{Chain, Link, Offset};
 use super::numbering::has_tag;
+use super::page::Spot;
 use crate::api::MessageId;
 use crate::api::admin::LedgerReport;
 use crate::stored::{SavedLedger, Spacing};
@@ -43,12 +44,12 @@ impl Chain {
         }
     }
 
-    /// What the ids of each ledger are made from.
+    /// What the ids of each ledger are made from, as far as its pages are at hand.
     pub fn numbered_ledgers(&self) -> impl Iterator<Item = SavedLedger> {
-        self.links.iter().enumerate().map(|(index, link)| SavedLedger {
-            offsets: self.first_of(index)..link.end,
-            number: self.numbering.ledger_number(link.generation),
-            spacing: self.numbering.spacing(link.generation),
+        self.originals().into_iter().map(|original| SavedLedger {
+            offsets: original.offsets,
+            number: self.numbering.ledger_number(original.generation),
+            spacing: self.numbering.spacing(original.generation),
         })
     }
 
@@ -57,18 +58,46 @@ impl Chain {
         self.numbering.id_at(self.position(offset))
     }
 
+    /// The same, unless that needs a page.
+    #[inline]
+    pub fn known_id(&self, offset: Offset) -> Option<MessageId> {
+        (!self.link_of(offset).is_volume() || self.lacks(Spot::Offset(offset)).is_none())
+            .then(|| self.id(offset))
+    }
+
     /// The id of the entry before `offset`; with entry -1 if the chain holds none.
     pub fn id_before(&self, offset: Offset) -> MessageId {
         if offset > self.start() {
             self.id(offset - 1)
         } else if self.start() < self.stored_end() {
             MessageId {
-                ledger: self.numbering.ledger_number(self.link_of(self.start()).generation),
+                ledger: self.numbering.ledger_number(self.position(self.start()).generation),
                 entry: -1,
             }
         } else {
             MessageId::EARLIEST
         }
+    }
+
+    /// What [`Self::id_before`] translates.
+    pub fn spot_before(&self, offset: Offset) -> Option<Spot> {
+        let spot = offset.saturating_sub(1).max(self.start());
+        (spot < self.stored_end()).then_some(Spot::Offset(spot))
+    }
+
+    /// The same as [`Self::id_before`], unless that needs a page.
+    pub fn known_id_before(&self, offset: Offset) -> Option<MessageId> {
+        self.spot_before(offset).and_then(|spot| self.lacks(spot)).is_none().then(|| self.id_before(offset))
+    }
+
+    /// What [`Self::find`] translates.
+    pub fn spot_of(&self, id: MessageId) -> Option<Spot> {
+        self.generation_of(id).map(Spot::Generation)
+    }
+
+    /// Whether that needs no further page.
+    pub fn knows(&self, id: MessageId) -> bool {
+        self.spot_of(id).and_then(|spot| self.lacks(spot)).is_none()
     }
 
     /// The offset of the entry with this id or else, as the error, that of the first one after it.
@@ -97,14 +126,10 @@ impl Chain {
 
     fn find_in_ledgers(&self, id: MessageId) -> Result<Offset, Offset> {
         let Some(generation) = self.generation_of(id) else { return Err(self.base().offset) };
-        let index = self.links.partition_point(|link| link.generation < generation);
-        let first = self.first_of(index);
-        let Some(link) = self.links.get(index).filter(|link| link.generation == generation) else {
-            return Err(first);
-        };
+        let std::ops::Range { start: first, end } = self.offsets_in(generation);
         match self.numbering.spacing(generation).entry_of(id.entry) {
-            Ok(entry) if entry < link.end - first => Ok(first + entry),
-            Ok(next) | Err(next) => Err(first + next.min(link.end - first)),
+            Ok(entry) if entry < end - first => Ok(first + entry),
+            Ok(next) | Err(next) => Err(first + next.min(end - first)),
         }
     }
 
@@ -125,7 +150,7 @@ impl Chain {
     /// Whether an id is surely another topic's.
     #[inline]
     pub fn is_foreign(&self, id: MessageId) -> bool {
-        self.numbering.is_foreign(id.ledger, self.links.iter().map(|link| link.generation))
+        self.numbering.is_foreign(id.ledger, self.generations_for(id))
     }
 
     /// Whether an id has a whole tag, and that is another topic's.
@@ -136,7 +161,7 @@ impl Chain {
     /// Its ledgers as an operator sees them. Entries before the start do not count, but their bytes do.
     pub fn report(&self) -> Vec<LedgerReport> {
         let report = |(index, link): (usize, &Link)| LedgerReport {
-            generation: link.generation,
+            generation: link.stored_in,
             number: self.numbering.ledger_number(link.generation),
             entries: link.end.saturating_sub(self.first_of(index).max(self.start())),
             bytes: link.bytes,
@@ -144,9 +169,20 @@ impl Chain {
         self.links.iter().enumerate().map(report).collect()
     }
 
+    /// For each link, the one generation that a packed id could mean.
+    #[inline]
+    fn generations_for(&self, id: MessageId) -> impl Iterator<Item = GenerationId> + Clone {
+        self.links.iter().enumerate().map(move |(index, link)| {
+            let within = link
+                .is_volume()
+                .then(|| self.numbering.unpack(id.ledger, self.generation_after(index), link.generation));
+            within.flatten().unwrap_or(link.generation)
+        })
+    }
+
     #[inline]
     fn generation_of(&self, id: MessageId) -> Option<GenerationId> {
-        self.numbering.generation_of(id.ledger, self.links.iter().map(|link| link.generation))
+        self.numbering.generation_of(id.ledger, self.generations_for(id))
     }
 }
 

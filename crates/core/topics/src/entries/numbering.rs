@@ -159,6 +159,16 @@ impl Numbering {
         }
     }
 
+    /// The generation from `first` to `last`, with the skips of the latter, whose number Java's helper packs into `ledger`.
+    pub fn unpack(&self, ledger: i64, first: GenerationId, last: GenerationId) -> Option<GenerationId> {
+        let number_at = |count| self.ledger_number(GenerationId::new(last.skips(), count));
+        let step = number_at(1).abs_diff(number_at(0));
+        let distance = self.ledger_number(last).wrapping_sub(ledger).cast_unsigned() % (1 << GENERATION_BITS);
+        let count = last.count().checked_sub(distance / step)?;
+        (distance.is_multiple_of(step) && count >= first.count())
+            .then(|| GenerationId::new(last.skips(), count))
+    }
+
     /// Whether a ledger number is surely another topic's. One that Java's helper has packed is judged by what is left of
     /// its tag: ten bits after a skip, a late topic's slot, and otherwise nothing.
     pub fn is_foreign(

@@ -170,6 +170,10 @@ impl Window {
         self.entries.shrink_to(self.entries.len() * 2);
     }
 
+    pub fn offsets(&self) -> std::ops::Range<Offset> {
+        self.start..self.end()
+    }
+
     pub fn end(&self) -> Offset {
         self.start + self.entries.len() as u64
     }

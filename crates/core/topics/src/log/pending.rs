@@ -97,6 +97,16 @@ pub enum Action {
 }
 
 impl Action {
+    /// The entry of this topic whose receipt it is to send, if that is stored already.
+    pub fn receipt_in(&self, ledger: LedgerId) -> Option<Offset> {
+        match self {
+            Self::Receipt(publish, offset, _) if publish.ledger == ledger => Some(*offset),
+            Self::Resent(resend) if resend.ledger == ledger => Some(resend.offset),
+            Self::Postponed(_, action) => action.receipt_in(ledger),
+            _ => None,
+        }
+    }
+
     #[inline]
     fn is_for_publish(&self) -> bool {
         matches!(self, Self::Publish(_) | Self::Index(_))

@@ -1,13 +1,15 @@
 //! The reads that a shard has in flight, and who waits for each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::log::Log;
 use ledger::protocol::{Class, ReadId, Span};
-use ledger::{LedgerId, Payload};
+use ledger::volume::page;
+use ledger::{GenerationId, LedgerId, Payload};
 
+use super::page_reads::PageReads;
 use crate::api::admin::RequestId;
-use crate::entries::{Fetched, Offset};
+use crate::entries::{Chain, Fetched, Offset, Spot};
 use crate::feed::Resolution;
 use crate::shared::SubscriptionKey;
 
@@ -22,6 +24,8 @@ pub enum Reader {
     FeedEnd,
     Subscription(SubscriptionKey),
     Operator(RequestId),
+    /// Whoever needs this topic's page.
+    Page(LedgerId),
 }
 
 #[derive(Debug)]
@@ -40,6 +44,7 @@ pub struct Reads {
     all: BTreeMap<ReadId, Read>,
     /// Those of feeds that have their pointers.
     resolutions: BTreeMap<ReadId, Resolution>,
+    pages: PageReads,
 }
 
 impl Reads {
@@ -114,11 +119,53 @@ impl Reads {
             | Reader::Replay(_)
             | Reader::Indexer
             | Reader::FeedEnd
-            | Reader::Subscription(_) => None,
+            | Reader::Subscription(_)
+            | Reader::Page(_) => None,
         })
     }
 
     pub fn alerts(&self) -> impl Iterator<Item = &str> {
         self.all.values().filter_map(|read| read.alert.as_deref())
+    }
+}
+
+/// Pages.
+impl Reads {
+    /// Whether the chain can translate `spot`. If not, its page is read, and its topic is woken then.
+    pub fn has_page(&mut self, chain: &Chain, ledger: LedgerId, spot: Spot, log: &mut impl Log) -> bool {
+        let Some(volume) = chain.lacks(spot) else { return true };
+        self.pages.entry(volume).or_default().want(ledger, spot);
+        self.start_page_reads(volume, log);
+        false
+    }
+
+    /// What a page that has been read was wanted for.
+    pub fn spots_wanted(&self, volume: GenerationId, ledger: LedgerId) -> &BTreeSet<Spot> {
+        &self.pages[&volume].wanted[&ledger]
+    }
+
+    pub fn volumes_awaited_by(&self, ledger: LedgerId) -> Vec<GenerationId> {
+        self.pages
+            .iter()
+            .filter(|(_, reads)| reads.wanted.contains_key(&ledger))
+            .map(|(&volume, _)| volume)
+            .collect()
+    }
+
+    /// The page has come, or is no longer wanted.
+    pub fn end_page_read(&mut self, volume: GenerationId, ledger: LedgerId, log: &mut impl Log) {
+        if let Some((_, Some(read))) = self.pages.get_mut(&volume).and_then(|reads| reads.remove(ledger)) {
+            self.cancel(read, log);
+        }
+        self.start_page_reads(volume, log);
+        self.pages.retain(|_, reads| !reads.wanted.is_empty());
+    }
+
+    fn start_page_reads(&mut self, volume: GenerationId, log: &mut impl Log) {
+        while let Some(ledger) = self.pages.get_mut(&volume).and_then(|reads| reads.next()) {
+            probe::reached("pages: one is read");
+            let read = self.start(Reader::Page(ledger), 0, page::span(volume, ledger), Class::Tail, log);
+            self.pages.entry(volume).or_default().under_way.push((ledger, read));
+        }
     }
 }

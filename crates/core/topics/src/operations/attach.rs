@@ -3,7 +3,7 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::{attach_consumer, attach_producer, blocked_attach, conditions, detach, feed_life};
+use super::{attach_consumer, attach_producer, blocked_attach, conditions, detach, feed_life, pages};
 use crate::api::{
     Access, Attach, Attachment, ConsumerOptions, Event, Events, Handle, ProducerOptions, Refusal, Role,
 };
@@ -36,6 +36,7 @@ pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
     if let Some(ledger) = shard.table.find(&waiting.attach.topic) {
         conditions::release(shard, ledger, cx.now);
     }
+    pages::turn_away(shard, waiting.attach.address, cx);
     if attach_producer::repeat_attach(shard, &waiting.attach, cx) {
         return shard.keep_until_answered(waiting.charge);
     }
@@ -129,6 +130,10 @@ pub fn retry_standbys(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>
 /// Attaches it, refuses it or makes it wait.
 fn try_attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<impl Log, impl Events>) {
     count_steps(shard, &waiting.attach, cx);
+    if pages::must_stand_by(shard, &waiting, cx) {
+        return cx.waitlist.push(waiting, Wait::Page);
+    }
+    pages::turn_away(shard, waiting.attach.address, cx);
     let Err(obstacle) = accept(shard, &mut waiting, cx) else {
         shard.keep_until_answered(waiting.charge);
         return;

@@ -45,6 +45,12 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
     if let Some(participant) = shard.participant.take() {
         participant.abandon(events, shared);
     }
+    for (address, backlog) in shard.page_waiters.consumers {
+        for (request, _) in backlog.requests {
+            shared.on_stray(address, request, events);
+        }
+    }
+    shared.outcomes.extend(shard.page_waiters.operators.iter().map(|waiter| (waiter.id, Outcome::NotNow)));
     shared.outcomes.extend(shard.reads.peeks().map(|(_, request, _)| (request, Outcome::NotNow)));
     for (address, _) in shard.roster.all() {
         let attached = shared.attachments.remove(address, &mut shard.roster).expect("it is listed");

@@ -10,7 +10,7 @@ use ledger::{GenerationId, LedgerId, ShardId, Time};
 use records::{LimitKinds, Retention};
 
 use super::census::Count;
-use super::{create, readers, retention, watches};
+use super::{create, merges, pages, readers, retention, watches};
 use crate::api::Events;
 use crate::deduplication::Elapsed;
 use crate::settings::{TIMER_RESOLUTION, TopicTuning};
@@ -77,6 +77,8 @@ struct Look {
     /// What only a roll of the open generation can free, and what waits too long for one.
     expired_bytes: u64,
     overdue_bytes: u64,
+    /// The topics that may have pages to forget.
+    paged: Vec<LedgerId>,
     /// The deleted topics without entries, each with the last generation whose state may name it.
     emptied: Vec<(LedgerId, GenerationId)>,
 }
@@ -136,6 +138,7 @@ impl Housekeeper {
             expired_bytes: 0,
             overdue_bytes: 0,
             emptied: Vec::new(),
+            paged: Vec::new(),
         }));
     }
 
@@ -182,6 +185,7 @@ impl Housekeeper {
         let topic = &mut shard.table[ledger];
         topic.entries.shrink(cx.now.wall);
         topic.tidy_withheld();
+        look.paged.extend(topic.entries.chain.has_spare_pages().then_some(ledger));
         topic.subscriptions.shrink(topic.entries.tail.first().unwrap_or(topic.entries.chain.stored_end()));
         if topic.tidy_sizes() {
             shard.writer.touch(ledger, cx.now);
@@ -224,9 +228,11 @@ impl Housekeeper {
     }
 
     fn finish_look(&mut self, look: Look, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
-        let Look { count, emptied, expired_bytes, overdue_bytes, .. } = look;
+        let Look { count, emptied, paged, expired_bytes, overdue_bytes, .. } = look;
         count.finish(shard, cx.shared);
         free_ledgers(shard, emptied, cx);
+        pages::tidy(shard, paged, cx);
+        merges::make_way(shard, cx);
         let is_worth_it = expired_bytes.max(overdue_bytes) >= ROLL_BYTES_MIN;
         let interval = Duration::from_secs(cx.shared.tuning.small_roll_seconds);
         if is_worth_it || (expired_bytes > 0 && self.small_rolls.admit(self.opened.0, cx.now.time, interval))

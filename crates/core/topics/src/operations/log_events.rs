@@ -6,8 +6,8 @@ use ledger::{Entry, Payload, Position};
 
 use super::takeover::Phase;
 use super::{
-    acknowledge, attach_consumer, attach_producer, feed, feed_life, operator, postponed_receipts, publish,
-    questions, read_entries, seek,
+    acknowledge, attach_consumer, attach_producer, feed, feed_life, operator, pages, postponed_receipts,
+    publish, questions, read_entries, seek,
 };
 use crate::api::{Event, Events};
 use crate::entries::Fetched;
@@ -128,6 +128,10 @@ fn end_read(
         Reader::StateLoader => phase.on_state_read(shard, &read, fetched, cx),
         Reader::Replay(ledger) => phase.on_tail_read(shard, ledger, fetched, cx),
         Reader::FeedEnd => feed::end::on_read(shard, read.span.ledger, fetched, cx),
+        Reader::Page(ledger) => {
+            let page = fetched.payloads().next().expect("a read brings its first entry");
+            pages::on_read(shard, ledger, read.span.generation, page, cx.log);
+        }
         Reader::Indexer => {
             feed::recovery::on_read(shard, read.span.ledger, fetched, cx);
             phase.advance(shard, cx);
@@ -144,6 +148,7 @@ pub fn on_unreadable(shard: &mut Shard, id: ReadId, reason: &str) {
     let Some(read) = shard.reads.get_mut(id).filter(|read| read.alert.is_none()) else { return };
     let what = match read.reader {
         Reader::StateLoader => format!("the state ledger of shard {}", shard.id),
+        Reader::Page(ledger) => format!("the ids of {}", shard.table[ledger].name),
         Reader::Replay(_)
         | Reader::Indexer
         | Reader::FeedEnd

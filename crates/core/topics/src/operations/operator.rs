@@ -8,7 +8,8 @@ use records::TopicName;
 
 use super::transactions::{inquiries, queries};
 use super::{
-    bookmarks, conditions, create, detach, feed_life, peek, relayed_requests, report, retention, seek, unload,
+    bookmarks, conditions, create, detach, feed_life, pages, peek, relayed_requests, report, retention, seek,
+    unload,
 };
 use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
 use crate::api::{DropReason, Events, MessageId, NAME_BYTES_MAX, Refusal};
@@ -47,6 +48,7 @@ pub fn carry_out(
     request: admin::Request,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    let Some(request) = pages::admit_operator(shard, id, request, cx) else { return };
     let is_hasty = matches!(request.verb, Verb::Inspect { barrier: false } | Verb::Mark);
     let outcome = match apply_verb(shard, id, &request.topic, request.verb, Offset::MAX, cx) {
         Ok(Some(outcome)) | Err(outcome) => outcome,

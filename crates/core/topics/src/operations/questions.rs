@@ -22,6 +22,13 @@ pub fn last_message_id(
     else {
         return cx.shared.on_stray(address, Request::LastId(request_id), cx.events);
     };
+    if shard
+        .roster
+        .get(address)
+        .is_some_and(|handle| super::pages::put_off_last_id(shard, handle, request_id, cx))
+    {
+        return;
+    }
     let subscription = shard.table.subscription(key).0;
     let floor = subscription.cursor.floor();
     let reader = subscription.consumers.at(address).and_then(|it| it.quirks.place());

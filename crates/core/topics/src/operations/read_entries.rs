@@ -18,7 +18,7 @@ pub fn hand_over(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     match read.reader {
-        Reader::StateLoader | Reader::Replay(_) | Reader::Indexer | Reader::FeedEnd => {
+        Reader::StateLoader | Reader::Replay(_) | Reader::Indexer | Reader::FeedEnd | Reader::Page(_) => {
             unreachable!("the shard is ready")
         }
         Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, read.span.ledger, fetched))),

@@ -134,6 +134,7 @@ fn note_late_ack(shard: &mut Shard, address: Address, ack: &Ack, cx: &mut Contex
         let chain = &topic.entries.chain;
         // After a seek, it is acking what it had from before.
         if let Some(place) = topic.places.edit(reader).filter(|place| place.asked.is_some())
+            && chain.knows(*id)
             && chain.find(*id) == Ok(place.floor)
             && !chain.is_foreign(*id)
             && is_whole

@@ -35,7 +35,7 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
     let omits_consumers =
         topic.subscriptions.iter().map(|each| each.weigh(shared)).sum::<usize>() > LIST_BYTES_MAX;
     let attached = topic.producers.names.attached().take(if omits_producers { 1 } else { usize::MAX });
-    let last = Some(topic.entries.chain.id_before(topic.whole_end())).filter(|&id| id != MessageId::EARLIEST);
+    let last = topic.entries.chain.known_id_before(topic.whole_end()).filter(|&id| id != MessageId::EARLIEST);
     TopicReport {
         totals: topic.meter.totals,
         rates: topic.meter.rates,
@@ -91,7 +91,7 @@ impl Subscription {
             rate: self.delivered.rate,
             oldest_stored_at: topic.entries.timeline.stored_at(self.cursor.floor()),
             delayed: self.dispatcher.delayed().min(self.cursor.backlog(chain.stored_end())),
-            acked_through: chain.id_before(self.cursor.floor()),
+            acked_through: chain.known_id_before(self.cursor.floor()).unwrap_or(MessageId::EARLIEST),
             acked_ranges: self.cursor.ranges() as u64,
             consumers: self
                 .consumers

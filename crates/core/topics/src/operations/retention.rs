@@ -7,7 +7,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use records::Retention;
 
-use super::{detach, feed, feed_life, peek, read_entries};
+use super::{detach, feed, feed_life, pages, peek, read_entries};
 use crate::api::{DropReason, Events};
 use crate::entries::{LedgerStart, Offset};
 use crate::log::Action;
@@ -123,8 +123,8 @@ pub fn apply_retention(
     let open = links.last().filter(|link| link.is_open(cx.log));
     let wants_roll = closed < expired || open.is_some_and(|open| is_outgrown(open, retention));
     let expired_bytes = open.filter(|_| wants_roll).map_or(0, |open| open.bytes.max(1));
-    if let Some(last) = links[..closed].last() {
-        trim(shard, ledger, last.next_start(), cx);
+    if let Some(base) = topic.entries.chain.base_without(closed, cx.log) {
+        trim(shard, ledger, base, cx);
     }
     let topic = &shard.table[ledger];
     if let Some(source) = topic.source.as_ref().filter(|_| topic.entries.chain.start() > start_before) {
@@ -192,7 +192,11 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: LedgerStart, cx: &mut Contex
     let_go_before(shard, ledger, start.offset, cx);
     let topic = &mut shard.table[ledger];
     let owes_receipts = !(shard.postponed_actions.is_empty() && shard.held_receipts.is_empty());
-    topic.producers.names.keep_ids(&topic.entries.chain, start.offset, owes_receipts);
+    let first_owed = || {
+        let actions = shard.pending.actions().chain(shard.writer.actions()).take_while(|_| owes_receipts);
+        actions.filter_map(|action| action.receipt_in(ledger)).min()
+    };
+    topic.producers.names.keep_ids(&topic.entries.chain, start.offset, owes_receipts, first_owed);
     if let Some(record) = topic.producers.names.bygone.save() {
         shard.writer.record(ledger, &record, cx.now);
     }
@@ -200,6 +204,7 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: LedgerStart, cx: &mut Contex
     shard.writer.record(ledger, &Record::trimmed(start), cx.now);
     shard.writer.release_closed(cx.log);
     peek::cancel_peeks(shard, ledger, cx);
+    pages::start_over(shard, ledger, cx.log);
     feed::end::on_trimmed(shard, ledger, cx);
     for gather in feed::resolve::cancel_gathers(shard, ledger, cx.log) {
         if let Some((id, read, fetched)) = feed::resolve::on_gathered(shard, gather, Vec::new(), cx.log) {

@@ -177,6 +177,7 @@ impl Phase {
         cx.shared.stats.topics += table.live();
         shard.table = table;
         shard.writer = writer;
+        shard.page_waiters.has_volumes = cx.log.closed().iter().any(|it| it.volume.is_some());
         *self = Phase::Replaying(Tails::default());
         for ledger in shard.table.ledgers() {
             let topic = &mut shard.table[ledger];

@@ -19,6 +19,10 @@ impl PackedStart {
         Self(start.filter(|&id| id.entry >= 0 && packed(id) == id).map(Box::new))
     }
 
+    pub fn id(&self) -> Option<MessageId> {
+        self.0.as_deref().copied()
+    }
+
     /// The id under which an entry is delivered. A packed id has no index, so a client discards nothing of a batch for it.
     #[inline]
     pub fn id_of_entry(&self, id: MessageId, is_batch: bool) -> MessageId {

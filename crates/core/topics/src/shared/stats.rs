@@ -43,6 +43,8 @@ pub struct TopicStats {
     pub transactions_timed_out: u64,
     /// Acks in transactions that were refused, because their messages were acked or held.
     pub transaction_conflicts: u64,
+    /// Volumes that have replaced old generations.
+    pub merges: u64,
 
     /// Topics that exist.
     pub topics: usize,

@@ -26,6 +26,8 @@ pub enum Wait {
     Bookmarks(u64),
     /// For another producer or consumer to leave, or to show that it is alive. The topics end this wait themselves.
     Rival,
+    /// For a page of its topic. It stands by as for a rival.
+    Page,
 }
 
 /// An attach that waits.
@@ -83,7 +85,8 @@ impl Waitlist {
     /// Makes an attach wait.
     pub fn push(&mut self, waiting: WaitingAttach, wait: Wait) {
         self.addresses.insert(waiting.attach.address);
-        let list = if wait == Wait::Rival { &mut self.standbys } else { &mut self.arriving };
+        let list =
+            if matches!(wait, Wait::Rival | Wait::Page) { &mut self.standbys } else { &mut self.arriving };
         list.push(WaitingAttach { wait, ..waiting });
     }
 

@@ -156,7 +156,9 @@ impl Gathering {
             let Some((generation, tenure)) = remains.unproven else { continue };
             // Nothing is appended to a ledger before its name is confirmed, and it keeps that while it has entries.
             match closed.iter().find(|it| it.ledgers.contains_key(ledger)) {
-                Some(oldest) if oldest.id <= generation || oldest.tenure == tenure => remains.unproven = None,
+                Some(oldest) if oldest.last() <= generation || oldest.tenure == tenure => {
+                    remains.unproven = None
+                }
                 Some(_) => (remains.name, remains.ordinal) = (None, None),
                 None => {}
             }
@@ -282,7 +284,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
     for generation in closed {
         for (&ledger, &extent) in generation.ledgers.iter().filter(|(ledger, _)| ledger.is_topic()) {
             fill_up_to(table, ledger, namer);
-            table[ledger].entries.chain.add_closed(generation, extent);
+            table[ledger].entries.chain.add_closed(generation, ledger, extent);
         }
     }
     separate_ordinals(table);
@@ -450,6 +452,7 @@ mod tests {
             vouched: Default::default(),
             lost: Default::default(),
             released: Default::default(),
+            volume: None,
         });
         let mut table =
             gathering.finish(closed.as_slice(), LostTopicNamer { shard: ShardId(0), shards: 1 }).unwrap();

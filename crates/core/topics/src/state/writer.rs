@@ -194,6 +194,11 @@ impl Writer {
         self.chain.generations().map(|all| *all.end()).unwrap_or_default()
     }
 
+    /// Whether a snapshot would let go of more than the last.
+    pub fn is_in_several_generations(&self) -> bool {
+        self.chain.links().len() > 1
+    }
+
     /// Writes a snapshot at once if an operator has given up entries that a successor would read. Only this owner's
     /// memory still has what they said.
     pub fn replace_lost(&mut self, log: &impl Log, now: Time) {

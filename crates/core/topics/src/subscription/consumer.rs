@@ -40,6 +40,11 @@ pub struct Consumer {
 }
 
 impl Consumer {
+    /// The last chunk of the message that it is being sent, if that takes more than a round.
+    pub fn message_under_way(&self) -> Option<crate::entries::Offset> {
+        Some(self.parcel.as_ref()?.last)
+    }
+
     pub fn new(
         attach: &Attach,
         request: &ConsumerOptions,

@@ -58,7 +58,7 @@ impl Fetcher {
         mut offsets: Range<Offset>,
         round: &mut Round<impl Log, impl Events>,
     ) {
-        if self.waits_in_background(round) || self.read.is_some() {
+        if self.waits_in_background(round) || self.read.is_some() || !round.has_page(offsets.start) {
             return;
         }
         let Round { chain, cx, .. } = round;
@@ -69,7 +69,7 @@ impl Fetcher {
             offsets.end = offsets.end.min(offsets.start + (2 * used).max(READ_ENTRIES_MIN));
         }
         let cached = round.tail.first().filter(|&first| first > offsets.start).unwrap_or(chain.stored_end());
-        offsets.end = offsets.end.min(cached);
+        offsets.end = offsets.end.min(cached).min(chain.known_end(offsets.start));
         let mut span = round.span(offsets.clone(), round.cx.shared.tuning.read_bytes);
         let mean_bytes = round.mean_bytes(offsets.start);
         let behind_bytes = (round.chain.stored_end() - offsets.start - 1).saturating_mul(mean_bytes);
@@ -146,6 +146,13 @@ impl Fetcher {
     /// Whether it holds nothing, and waits for nothing.
     pub fn is_idle(&self) -> bool {
         self.window.is_empty() && !self.is_busy()
+    }
+
+    /// The entries that it holds, or else the first that it is reading.
+    pub fn offsets(&self) -> Range<Offset> {
+        self.last_start
+            .filter(|_| self.read.is_some())
+            .map_or(self.window.offsets(), |start| start..start + 1)
     }
 
     /// Whether this is its read.

@@ -48,7 +48,7 @@ impl Subscription {
         let consumer = self.consumers.served().filter(|served| served.quirks.would_repeat_its_queue())?;
         let end = consumer.parcel.as_ref().map_or(self.dispatcher.next(), |parcel| parcel.last);
         let would_repeat = end > self.cursor.floor() || (may_be_lost && consumer.welcomed);
-        would_repeat.then(|| (consumer.address, chain.id_before(end)))
+        would_repeat.then(|| Some((consumer.address, chain.known_id_before(end)?)))?
     }
 
     /// Call it at each housekeeping. Returns the consumer that is served, if it must be asked for its epoch.

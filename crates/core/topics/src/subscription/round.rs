@@ -11,7 +11,7 @@ use records::TopicName;
 
 use crate::api::{ClientId, Events, PingNumber};
 use crate::cursor::Acked;
-use crate::entries::{Chain, Offset, Timeline, Window};
+use crate::entries::{Chain, Offset, Spot, Timeline, Window};
 use crate::feed::FeedPartition;
 use crate::log::{Pending, Reads};
 use crate::quirks::Turn;
@@ -69,6 +69,11 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
     /// Asks for another round after `wait` at the latest.
     pub fn wake_after(&mut self, wait: Duration) {
         self.alarm = self.alarm.min(self.cx.now.time + wait);
+    }
+
+    /// Whether the id of the entry at `offset` is known. If not, the topic is woken when it is.
+    pub fn has_page(&mut self, offset: Offset) -> bool {
+        self.reads.has_page(self.chain, self.ledger, Spot::Offset(offset), self.cx.log)
     }
 
     /// Notes that something waits for memory. Nothing announces that some is free, so another round must look.

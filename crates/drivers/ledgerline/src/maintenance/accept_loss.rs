@@ -167,11 +167,14 @@ fn silent_nodes(found: &Scrubbed, nodes: &BTreeMap<NodeName, StorageRecord>) -> 
 impl Hole {
     fn describe(&self, out: &mut impl Write) -> Result<()> {
         let Key { shard, generation, .. } = self.key;
-        for (ledger, ranges) in self.merged_with(Ranges::new()) {
+        for (ledger, ranges) in self.record.value.with_unindexed(self.merged_with(Ranges::new())) {
             let entries: u64 = ranges.iter().map(|range| range.end - range.start).sum();
             let (first, last) = (ranges[0].start, ranges[ranges.len() - 1].end - 1);
             let (what, effect) = match ledger {
                 LedgerId::STATE => ("its state ledger".to_owned(), "The shard will say if it needs them"),
+                LedgerId::INDEX => {
+                    ("the list of merged messages' IDs".to_owned(), "Those messages go with them")
+                }
                 LedgerId::CONTENTS => {
                     ("a copy of its records".to_owned(), "Its next generation has a newer one")
                 }

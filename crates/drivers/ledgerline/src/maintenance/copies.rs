@@ -91,7 +91,7 @@ pub async fn scrub_shard(
     wanted: impl Fn(&ClosedGeneration) -> bool,
 ) -> Result<Vec<Scrubbed>> {
     let mut generations = Vec::new();
-    for closed in seats::closed_generations(&etcd, shard).await?.into_iter().filter(wanted) {
+    for closed in seats::history(&etcd, shard).await?.into_iter().filter(wanted) {
         let key = closed.key(shard);
         let mut current = seats::status(&etcd, key).await?.closed;
         // A trim or a repair meanwhile would look like a loss.

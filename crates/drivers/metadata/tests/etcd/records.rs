@@ -29,6 +29,7 @@ pub fn first_roll_call() -> roll_call::RollCall {
 
 pub fn swap(shard: u32, expected: Revision, epoch: u64, closed: Option<ClosedGeneration>) -> MetaRequest {
     MetaRequest::Swap(Swap {
+        volume: None,
         shard: ShardId(shard),
         expected,
         replaces: None,

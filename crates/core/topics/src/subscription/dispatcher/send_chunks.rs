@@ -163,6 +163,8 @@ impl Dispatcher {
             parts.consumers.are_shared() && !self.sharing.is_lent_to(last, parts.consumers[taker].handle);
         let halt = if is_taken_back || parts.cursor.is_acked(last) {
             Halt::Done
+        } else if !(round.has_page(last) && round.has_page(last.saturating_sub(1))) {
+            Halt::Later
         } else {
             loop {
                 if let Err(halt) = self.step(parts, taker, &mut parcel, round) {
