@@ -12,9 +12,9 @@ use std::{io, ptr, thread};
 use rustix::mm::{Advice, madvise};
 use rustix::time::{ClockId, clock_gettime};
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A process that has worked less than this since the last look is left alone.
-const BUSY: Duration = Duration::from_millis(5);
+const BUSY: Duration = Duration::from_millis(10);
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const PAGES_AHEAD: usize = 2;
