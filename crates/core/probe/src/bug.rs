@@ -44,6 +44,7 @@ pub enum Bug {
     /// A feed shows the chunks of different topics under the uuids that their producers chose.
     FeedKeepsUuid,
     /// A feed gives up an unfinished message whose last chunk its source would still take.
+    #[strum(props(caught_by = "a_feed_awaits_a_last_chunk_for_as_long_as_its_source_does"))]
     FeedGivesUpChunksFirst,
     /// A feed shows a message under its topic's number for its schema.
     #[strum(props(caught_by = "an_older_topics_schema_versions_are_translated"))]
