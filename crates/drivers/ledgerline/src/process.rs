@@ -66,12 +66,6 @@ pub fn return_large_buffers_at_once() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, LARGE_KIB);
 }
 
-/// To give part of a huge page back breaks it up for good. A storage node's memory is bounded, and it needs the same again
-/// with each flush, so it keeps what it has had.
-pub fn keep_freed_memory() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-}
-
 /// With huge pages, each block that a thread has barely touched is resident in full, and freed memory stays for seconds.
 /// Both are faster, so this is only for a process that has little memory. See journal/storage-memory.md.
 pub fn use_memory_sparingly() {

@@ -51,7 +51,6 @@ pub fn run(args: &Args) -> Result<()> {
         None => {
             let config: storage_node::Config = args.sources.load(defaults(), args)?;
             if config.affords_huge_pages() {
-                crate::process::keep_freed_memory();
                 crate::warm_memory::keep()?;
             } else {
                 crate::process::use_memory_sparingly();

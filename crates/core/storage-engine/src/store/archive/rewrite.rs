@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::BytesMut;
 use ledger::{Entry, Extent, Key, LedgerId};
 use probe::Bug;
 use rangemap::RangeSet;
@@ -77,10 +78,16 @@ impl Archive {
                 if gathered.bytes >= self.settings.buffer_bytes {
                     put(std::mem::take(gathered))?;
                 }
-                gathered.bytes += neighbours.iter().map(|run| u64::from(run.bytes)).sum::<u64>();
+                let bytes: u64 = neighbours.iter().map(|run| u64::from(run.bytes)).sum();
+                gathered.bytes += bytes;
                 let (entries, _) = gathered.generations.entry(view.key).or_default();
                 // A copy, or each entry would keep the dead bytes that were read with it in memory.
-                let keep = |entry: Entry| entries.push(entry.to_ref().to_entry());
+                let mut copies = BytesMut::with_capacity(bytes.min(2 * self.settings.piece_bytes) as usize);
+                let keep = |mut entry: Entry| {
+                    copies.extend_from_slice(&entry.payload.bytes);
+                    entry.payload.bytes = copies.split().freeze();
+                    entries.push(entry);
+                };
                 if !self.read_runs(disk, &view, neighbours.to_vec(), Access::Background, keep) {
                     return Ok(false);
                 }
