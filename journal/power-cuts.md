@@ -1,6 +1,6 @@
 # Power cuts, and an outside check of every promise
 
-**Verdict.** Real power cuts on separate machines check what no test on one machine can. **This is a record** of three reviews of earlier builds, with what each found.
+**Verdict.** Real power cuts on separate machines check what no test on one machine can. **This is a record** of four reviews, with what each found. In [the latest](#the-fourth-review-the-stream-the-new-journal-and-the-shared-sorted-files), 101 cuts of `41935382` lost and doubled nothing.
 
 Written by a model that wrote none of the code.
 
@@ -263,3 +263,27 @@ Written by a model that wrote none of the code.
 **The question.** Does a power cut of one storage node, of two, or of everything lose or double a receipted message or ack, now that appends travel as
 [a stream](stream.md), are journaled as they came, and end in [shared sorted files](shared-chunks.md)? No real cut has met any of these. One machine cannot answer it, because a killed
 process leaves its page cache behind. Eight are the fewest that can: four storage nodes, so that seats can move, three with an etcd member and a broker, and one for the clients.
+
+**Method.** On these machines a direct write outlives a cut even if it was never synced, and repair hides what one node loses. So the default cluster alone would prove little, and
+six clusters shared the machines and each cut. A preloaded library played the part of the disks; the program was unchanged. *Small files* are `memory_bytes` of 8 MiB, with a roll every 5 s.
+
+Each cluster had a client that uses none of the project's code, and is not kept here. It sent 600 messages a second, of up to 1.5 MB, unevenly over 24 topics, and recorded every receipt, delivery and ack. A third of the
+topics kept everything and were read back. The others had a retention of 0 or 6 s, so that files were removed and rewritten all the time. Subscriptions acked cumulatively, singly, late, or left gaps.
+`ledgerline bench` added 10,000 a second to the first cluster, and read back its 7,248,271.
+
+**Results, on `41935382`.** There were 101 cuts in 12 minutes: 30 of one storage node, 37 of two, and 34 of every server. Before some, a node was frozen in its start, a flush, a rewrite or a removal, so that the cut found it there.
+After the last, etcd's data was destroyed too, and [rebuilt](rebuild.md), in 1.6 s for four clusters. Only then was the record judged.
+
+| Cluster | Messages | Receipted acks | Sorted files written, removed | MB written by tidying | Nodes cut while starting; with a sorted file half written | Verdict |
+|---|--:|--:|--:|--:|--:|---|
+| Default storage, 64 shards, a roll every 20 s | 7,680,254 | 1,429,269 | 6,724, 5,877 | 743 | 26; 21 | Passed |
+| Small files | 445,611 | 1,474,641 | 5,488, 3,090 | 266 | 20; 6 | Passed |
+| The same, on a file system without direct writes | 442,650 | 1,463,926 | 5,148, 2,736 | 287 | 14; 9 | Passed |
+| The same, with one copy | 439,225 | 1,453,874 | 1,730, 932 | 94 | 12; 3 | Passed |
+| Control: three copies, and the disks ignore syncs of data | 9,283 | 28,619 | | | | **Failed** |
+| Control: one copy, and they ignore only those of sorted files | 9,771 | 28,412 | | | | **Failed** |
+
+In the first four nothing was lost, doubled or out of order, no receipted ack was undone, no node reported damage or ended by itself, and `cluster verify` passed. The longest stall was 14 s.
+The controls stopped for good within the first three cuts, and the check named acknowledged messages that never arrived. Twelve cuts of `f7f19423` had the same six verdicts. No run was repeated.
+
+**Not checked here:** a direct write that a disk's own cache loses, a torn block, a missing sync of a directory (any sync here saves all names), slow disks, racks, TLS, feeds, transactions and merges.
