@@ -49,7 +49,8 @@ impl ShardLog {
         env: &mut Env,
     ) -> Self {
         let open = record.value.open.clone().expect("a takeover opens a generation");
-        let (closed, leftovers) = volume::sort_out(closed);
+        let (mut closed, leftovers) = volume::sort_out(closed);
+        closed.iter_mut().for_each(pack);
         let mut log = Self {
             shard,
             writer: Writer::new(shard, record.value.epoch, open, roll_call, env),
@@ -317,10 +318,11 @@ impl ShardLog {
     ) {
         let completed = self.merger.on_rolled(written.as_deref(), env.now.time);
         match (written, completed) {
-            (Some(volume), Some(draft)) => {
+            (Some(mut volume), Some(draft)) => {
                 probe::reached("merge: a volume is put in force");
                 events.push(LogEvent::Merged(volume.id));
                 self.reader.follow_merge(&draft);
+                pack(&mut volume);
                 self.closed.push(*volume);
                 let (history, sources) = volume::sort_out(std::mem::take(&mut self.closed));
                 self.closed = history;
@@ -355,6 +357,11 @@ impl ShardLog {
             events.push(LogEvent::EntriesGivenUp);
         }
     }
+}
+
+/// A map that was filled key by key is half empty, and a record's is kept for as long as its messages are.
+fn pack(record: &mut ClosedGeneration) {
+    record.ledgers = std::mem::take(&mut record.ledgers).into_iter().collect();
 }
 
 impl Log for ShardLog {

@@ -1,7 +1,7 @@
 //! Which records to merge. No promise depends on the choice, as long as they are adjacent and may share a volume.
 //!
 //! Neighbours that are alike in size go first, so an entry is rewritten only a few times in its life. No volume takes
-//! more than an eighth of a long history, because retention frees a ledger only as a whole.
+//! more than a quarter of a long history, because retention frees a ledger only as a whole.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,7 +14,7 @@ const SOURCES_MAX: usize = 32;
 /// A draft lists its sources' ledgers, and a roll waits for it to be written.
 const LISTED_LEDGERS_MAX: usize = 32 << 10;
 /// A volume may hold its shard's history divided by this, but no less and no more than the ranges below say.
-const SHARE_DIVISOR: u64 = 8;
+const SHARE_DIVISOR: u64 = 4;
 const BYTES: Range<u64> = 8 << 20..16 << 30;
 /// The upper end bounds a page, which is read whole.
 const ORIGINALS: Range<u64> = 32..16 << 10;
@@ -181,7 +181,7 @@ mod tests {
             println!(
                 "{hours} hours of {bytes_an_hour} bytes: up to {records} records, {rewrites:.1} rewrites"
             );
-            assert!(records <= 40 && rewrites <= 9.0);
+            assert!(records <= 32 && rewrites <= 8.0);
         }
     }
 

@@ -96,7 +96,8 @@ fn a_consumer_at_the_end_reads_no_page_and_one_that_has_left_keeps_none() {
     assert_eq!(reads_to_start_at(&mut rig, ids[15]), 0);
     assert_eq!(reads_to_start_at(&mut rig, ids[5]), 1);
     assert_eq!(reads_to_start_at(&mut rig, ids[5]), 0);
-    (0..3).for_each(|_| rig.wait(60_000));
+    // Its producer must be forgotten too, which could resend those messages.
+    (0..5).for_each(|_| rig.wait(4 * 3_600_000));
     assert_eq!(reads_to_start_at(&mut rig, ids[5]), 1);
 }
 
