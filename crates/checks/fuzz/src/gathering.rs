@@ -14,7 +14,7 @@ use crate::rig::{Port, Rig};
 impl Driver for Port {
     fn traffic(&mut self) -> &mut Traffic {
         self.traffic
-            .get_or_insert_with(|| Traffic::new(&Limits::default(), Pacing::default(), 1 << 20, Time(0)))
+            .get_or_insert_with(|| Traffic::new(&Limits::default(), Pacing::default(), 1 << 12, Time(0)))
     }
 
     fn time(&self) -> Time {
@@ -58,7 +58,7 @@ fn take(rig: &mut Rig, client: ClientId, frame: Frame) -> Step {
     rig.server.take(rig.now, slice, pulsar::work_of(&frame), |_| frame, &mut rig.port)
 }
 
-/// Offers twenty sends, and returns how many were taken.
+/// Offers twelve sends, which are fewer than a batch, and returns how many were taken.
 fn take_sends(rig: &mut Rig, client: ClientId) -> usize {
     let send = |sequence_id| Frame {
         command: SendMessage { sequence_id, ..Default::default() }.into(),
@@ -67,7 +67,7 @@ fn take_sends(rig: &mut Rig, client: ClientId) -> usize {
             &[7; 4000],
         )),
     };
-    (0..20).take_while(|&number| take(rig, client, send(number)) == Step::Next).count()
+    (0..12).take_while(|&number| take(rig, client, send(number)) == Step::Next).count()
 }
 
 fn stored(rig: &mut Rig) -> u64 {
@@ -79,10 +79,10 @@ fn stored(rig: &mut Rig) -> u64 {
 fn sends_are_stored_although_their_connection_ends_in_the_same_turn() {
     let mut rig = Rig::new(Tuning::default());
     let client = connect_producer(&mut rig);
-    assert_eq!(take_sends(&mut rig, client), 20);
+    assert_eq!(take_sends(&mut rig, client), 12);
     assert!(!rig.server.lane.awaits_storage(), "they wait");
     rig.input(Input::ClientClosed(client));
-    assert_eq!(stored(&mut rig), 20);
+    assert_eq!(stored(&mut rig), 12);
 }
 
 #[test]
@@ -93,10 +93,10 @@ fn an_attach_that_takes_a_producer_s_id_does_not_overtake_its_sends() {
     rig.tick(None);
     take_sends(&mut rig, client);
     take(&mut rig, client, attach("other").into());
-    assert_eq!(stored(&mut rig), 20);
+    assert_eq!(stored(&mut rig), 12);
     assert_eq!(
         rig.port.heard.iter().filter(|command| matches!(command, Command::SendReceipt(_))).count(),
-        20
+        12
     );
 }
 
