@@ -29,6 +29,8 @@ use crate::workload::Workload;
 
 /// How long a healed cluster may take to serve everyone. It covers a silent client's keep-alive.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// A reader that never returns after a takeover keeps its place for two minutes. Retention then needs a few more looks.
+const PATIENCE_FOR_RETENTION: Duration = Duration::from_secs(120 + 20);
 /// Far more than any run needs: something is going round in circles.
 const EVENTS_MAX: u64 = 5_000_000;
 
@@ -151,7 +153,7 @@ impl World {
         }
         self.demand("after the last power cut", Self::unserved);
         self.demand_as(Promise::NeverLost, "at the end", |world| world.env.checker.first_unfed());
-        self.demand("with all acked", Self::untrimmed);
+        self.demand_within(PATIENCE_FOR_RETENTION, Promise::Progress, "with all acked", Self::untrimmed);
         self.demand("while draining", Self::undrained);
         self.demand("at the end", Self::unrepaired);
         self.demand_as(Promise::Racks, "at the end", Self::unspread);
@@ -171,7 +173,17 @@ impl World {
 
     /// Runs on until nothing lacks. If that takes too long, `promise` is broken.
     pub fn demand_as(&mut self, promise: Promise, when: &str, lack: fn(&mut Self) -> Option<String>) {
-        let deadline = self.env.now() + PATIENCE;
+        self.demand_within(PATIENCE, promise, when, lack);
+    }
+
+    fn demand_within(
+        &mut self,
+        patience: Duration,
+        promise: Promise,
+        when: &str,
+        lack: fn(&mut Self) -> Option<String>,
+    ) {
+        let deadline = self.env.now() + patience;
         let mut pause = Duration::from_millis(50);
         while let Some(lack) = lack(self) {
             if self.env.now() > deadline {
