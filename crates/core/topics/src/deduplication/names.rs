@@ -103,6 +103,11 @@ impl Names {
         self.all.values().filter_map(|name| Some((name.producer()?, name)))
     }
 
+    /// The same names by their ids, each with its producer's connection.
+    pub fn attached_ids(&self) -> impl Iterator<Item = (NameId, crate::api::ClientId)> {
+        self.all.ids().filter_map(|id| Some((id, self.all[&id].producer()?.client)))
+    }
+
     /// An attached producer's name, and its rate over the time since the last call.
     pub fn sample_rate(&mut self, id: NameId, elapsed: Duration) -> Option<(&SmolStr, Rate)> {
         let name = self.all.get_mut(&id)?;

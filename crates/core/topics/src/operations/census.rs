@@ -1,11 +1,15 @@
 //! Taking a shard's census, and entering its topics for the lane's top ten, while housekeeping visits them anyway.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledger::{ShardId, WallTime};
+use ledger::{LedgerId, ShardId, WallTime};
+use smallvec::SmallVec;
 
+use crate::api::ClientId;
 use crate::api::DropReason;
 use crate::api::census::{Bounds, Census, Figures, Lag, Load, TopicFigures};
+use crate::deduplication::NameId;
 use crate::shard::Shard;
 use crate::shared::{Attached, BusyTopic, HotProducer, Laggard, Party, Shared, TopTen};
 use crate::subscription::Subscription;
@@ -18,6 +22,9 @@ const ROWS_SPARE: usize = 32;
 /// A shard keeps this many namespaces apart, and as many names of subscriptions.
 const NAMES_MAX: usize = 500;
 
+/// The producers of a topic with up to so many names are found among those.
+const NAMES_WALKED_MAX: usize = 16;
+
 /// One look's census.
 #[derive(Debug)]
 pub struct Count {
@@ -28,17 +35,32 @@ pub struct Count {
     census: Census,
     /// The shard's own, which replaces its last in the lane's only when the look is over.
     top_ten: TopTen,
+    /// The topics whose producers have yet to be sampled.
+    crowded: BTreeSet<LedgerId>,
 }
 
 impl Count {
     pub fn begin(shard: ShardId, elapsed: Duration, shared: &Shared) -> Self {
         let rows = ROWS_SPARE + ROWS_IN_ALL / shared.shards as usize;
         let bounds = Bounds { namespaces: NAMES_MAX, services: NAMES_MAX, topics_and_subscriptions: rows };
-        Self { shard, elapsed, bounds, census: Census::default(), top_ten: TopTen::default() }
+        Self {
+            shard,
+            elapsed,
+            bounds,
+            census: Census::default(),
+            top_ten: TopTen::default(),
+            crowded: BTreeSet::new(),
+        }
     }
 
     /// Samples a live topic's rates, and counts it.
-    pub fn visit(&mut self, topic: &mut Topic, now: WallTime) {
+    pub fn visit(&mut self, topic: &mut Topic, now: WallTime, shared: &Shared) {
+        if topic.producers.names.len() > NAMES_WALKED_MAX {
+            self.crowded.insert(topic.ledger);
+        } else if topic.producers.count > 0 {
+            let attached: SmallVec<[_; 4]> = topic.producers.names.attached_ids().collect();
+            attached.into_iter().for_each(|(name, client)| self.sample(topic, name, client, shared));
+        }
         let (shard, name) = (self.shard, &topic.name);
         topic.meter.sample(self.elapsed);
         let rates = topic.meter.rates;
@@ -85,25 +107,25 @@ impl Count {
         }
     }
 
-    /// The producers are found by the roster, since a topic may have millions of names that none has.
+    fn sample(&mut self, topic: &mut Topic, name: NameId, client: ClientId, shared: &Shared) {
+        let sampled = topic.producers.names.sample_rate(name, self.elapsed);
+        if let Some((name, rate)) = sampled.filter(|(_, rate)| rate.messages > 0.0) {
+            self.top_ten.offer_hot(rate, || {
+                let client = shared.connections.version(client);
+                HotProducer { shard: self.shard, topic: topic.name.clone(), name: name.clone(), client, rate }
+            });
+        }
+    }
+
+    /// Some topics' producers are found by the roster, since a topic may have millions of names that none has.
     pub fn finish(mut self, shard: &mut Shard, shared: &mut Shared) {
-        for (address, handle) in shard.roster.producers() {
-            let Attached { ledger, party: Party::Producer(producer), .. } = shared.attachments[handle] else {
-                continue;
-            };
-            let topic = &mut shard.table[ledger];
-            let sampled = topic.producers.names.sample_rate(producer.name, self.elapsed);
-            if let Some((name, rate)) = sampled.filter(|(_, rate)| rate.messages > 0.0) {
-                self.top_ten.offer_hot(rate, || {
-                    let client = shared.connections.version(address.client);
-                    HotProducer {
-                        shard: self.shard,
-                        topic: topic.name.clone(),
-                        name: name.clone(),
-                        client,
-                        rate,
-                    }
-                });
+        if !self.crowded.is_empty() {
+            for (address, handle) in shard.roster.producers() {
+                if let Attached { ledger, party: Party::Producer(producer), .. } = shared.attachments[handle]
+                    && self.crowded.contains(&ledger)
+                {
+                    self.sample(&mut shard.table[ledger], producer.name, address.client, shared);
+                }
             }
         }
         let busy = self.top_ten.busiest.iter().filter(|busy| busy.rates.messages_in > 0.0);

@@ -224,7 +224,7 @@ impl Housekeeper {
             look.expired_bytes += retention::apply_retention(shard, ledger, policy, cx);
             look.overdue_bytes += overdue(&shard.table[ledger], policy, cx.log, open_for, cx.now.wall);
         }
-        look.count.visit(&mut shard.table[ledger], cx.now.wall);
+        look.count.visit(&mut shard.table[ledger], cx.now.wall, cx.shared);
     }
 
     fn finish_look(&mut self, look: Look, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
