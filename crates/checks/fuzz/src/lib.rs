@@ -27,6 +27,8 @@ mod node;
 mod returns;
 mod rig;
 #[cfg(test)]
+mod schemas;
+#[cfg(test)]
 mod sizes;
 #[cfg(test)]
 mod tenants;

@@ -8,13 +8,15 @@
 //! has grown waits until the added partitions have bookmarks for it. A producer of an added partition waits until the lane
 //! has heard of the growth, if its deduplication depends on that. All of them wait in their shard's `Waitlist`.
 
+use std::collections::BTreeMap;
+
 use ledger::{Now, ShardId, Time};
 use records::catalogue::{Admission, Answer, Refusal, SchemaUse};
-use records::{SchemaVersion, TopicName};
+use records::{SchemaVersion, TopicName, TopicPath};
 use topics::admin::{Outcome, RequestId};
 use topics::{Attach, Event, RefusalKind, Role, Wait, WaitingAttach};
 
-use crate::catalogue::{AdmissionId, Catalogue};
+use crate::catalogue::{AdmissionId, BatchId, Catalogue};
 use crate::port::{Protocol, Response};
 use crate::shards::{OUT_OF_ROOM, OwnedShard, Shards};
 
@@ -77,6 +79,15 @@ impl<P: Protocol> Attaching<'_, P> {
                 self.shards.withdraw(shard, attach.address, self.now, self.out);
                 waiting.refuse(refusal, self.out);
             } else if self.shards.routes.add(attach.address, shard).is_some() {
+                let may_share =
+                    is_known && !is_held && !waiting.asks_alone && !self.may_lack_its_rule(attach);
+                if let Some(schema) =
+                    attach.schema.as_ref().filter(|_| may_share && self.catalogue.recognitions.has_room())
+                {
+                    let batch = self.catalogue.recognitions.join(shard, &attach.topic, schema);
+                    self.hold(shard, waiting, Wait::Recognition(batch));
+                    continue;
+                }
                 let usage = match attach.role {
                     Role::Producer(_) => SchemaUse::Write,
                     Role::Consumer(_) => SchemaUse::Read,
@@ -136,8 +147,34 @@ impl<P: Protocol> Attaching<'_, P> {
                         Response::AttachRefused(address.attachment, request_id, refusal),
                     );
                 }
-                Answer::Partitions(_) | Answer::Topics(_) | Answer::Changes(_) | Answer::Schema(..) => {
+                Answer::Partitions(_)
+                | Answer::Recognised(_)
+                | Answer::Topics(_)
+                | Answer::Changes(_)
+                | Answer::Schema(..) => {
                     unreachable!("{answer:?} does not answer an admission")
+                }
+            }
+        }
+    }
+
+    /// Passes on a batch's attaches to the topics in which its schema was `found`. The others ask for admission.
+    pub fn on_recognition(&mut self, id: BatchId, found: &BTreeMap<TopicPath, SchemaVersion>) {
+        for shard in self.catalogue.recognitions.finish(id) {
+            let Some(owned) = self.shards.table.touch(shard) else { continue };
+            for mut waiting in owned.waitlist.take_arriving(|waiting| waiting.wait == Wait::Recognition(id)) {
+                let (topic, open) =
+                    (&waiting.attach.topic, self.shards.table.get(shard).and_then(OwnedShard::open));
+                let is_still_there =
+                    open.is_some_and(|open| open.topics.has(topic) && !open.topics.is_held(topic));
+                if let Some(&version) = found
+                    .get(&*topic.path())
+                    .filter(|_| is_still_there && !self.may_lack_its_rule(&waiting.attach))
+                {
+                    self.pass(shard, waiting, Some(version));
+                } else {
+                    waiting.asks_alone = true;
+                    self.release(shard, [waiting]);
                 }
             }
         }
@@ -164,9 +201,9 @@ impl<P: Protocol> Attaching<'_, P> {
             let owned = self.shards.table.touch(shard).expect("it was just listed");
             let is_ready = owned.is_ready();
             let overdue = owned.waitlist.take_arriving(|it| it.until <= self.now.time);
-            let unasked = owned
-                .waitlist
-                .take_arriving(|it| is_ready && !matches!(it.wait, Wait::Catalogue(_) | Wait::Bookmarks(_)));
+            let unasked = owned.waitlist.take_arriving(|it| {
+                is_ready && !matches!(it.wait, Wait::Catalogue(_) | Wait::Recognition(_) | Wait::Bookmarks(_))
+            });
             owned.waitlist.shrink();
             self.shards.turn_away(shard, overdue, self.now, self.out);
             self.release(shard, unasked);

@@ -257,7 +257,7 @@ fn catalogue_response(request_id: u64, question: &Question, answer: Option<Answe
     let expected = match question {
         Question::Partitions { .. } => Expected::Partitions,
         Question::Schema { .. } => Expected::Schema,
-        Question::Admit(_) => Expected::SchemaVersion,
+        Question::Admit(_) | Question::Recognise(_) => Expected::SchemaVersion,
         Question::Topics(_) | Question::Changes { .. } => Expected::Other,
     };
     match answer {
@@ -286,7 +286,9 @@ fn catalogue_response(request_id: u64, question: &Question, answer: Option<Answe
             let schema_version = Some(version_bytes(version));
             GetOrCreateSchemaResponse { request_id, schema_version, ..Default::default() }.into()
         }
-        Some(Answer::Changes(_)) => unreachable!("only the lane's own watchers ask for changes"),
+        Some(Answer::Changes(_) | Answer::Recognised(_)) => {
+            unreachable!("only the lane itself asks for these")
+        }
     }
 }
 

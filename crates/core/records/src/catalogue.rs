@@ -21,6 +21,8 @@ pub enum Question {
     },
     /// Answered with [`Answer::Admitted`].
     Admit(Admission),
+    /// Answered with [`Answer::Recognised`].
+    Recognise(Recognition),
     /// Answered with [`Answer::Topics`].
     Topics(Selection),
     /// Answered with [`Answer::Changes`]. Without a revision, the answer adds every topic that is selected now.
@@ -47,6 +49,7 @@ impl Question {
             Self::Partitions { topic, .. }
             | Self::Admit(Admission { topic, .. })
             | Self::Schema { topic, .. } => namespace_of(topic),
+            Self::Recognise(recognition) => &recognition.namespace,
             Self::Topics(selection) | Self::Changes { selection, .. } => &selection.namespace,
         }
     }
@@ -100,6 +103,17 @@ pub struct Admission {
     pub requires_schema: bool,
 }
 
+/// Asks which version one schema is, in each of many topics that exist. It changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recognition {
+    /// That of all the topics.
+    pub namespace: SmolStr,
+    /// What their clients have brought.
+    pub schema: Schema,
+    /// In order, each once.
+    pub topics: Vec<TopicPath>,
+}
+
 /// Whether a client produces or consumes with its schema.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SchemaUse {
@@ -125,6 +139,8 @@ pub enum Answer {
         /// If a producer's topic had schemas before it shared a feed's, that feed's number for each of them.
         translation: Vec<u32>,
     },
+    /// For each topic, the version with which it would admit the client, or `None` if only an [`Admission`] can tell.
+    Recognised(Vec<Option<SchemaVersion>>),
     /// The topics that are selected.
     Topics(TopicList),
     /// The selected topics that have come or gone.

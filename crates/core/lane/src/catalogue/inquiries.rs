@@ -172,6 +172,9 @@ fn bytes_of(question: &Question) -> usize {
                 schema.map_or(0, |schema| schema.bytes() + 3 * schema.properties.len() * PROPERTY_OVERHEAD);
             admission.topic.len() + bytes
         }
+        Question::Recognise(asked) => {
+            asked.schema.bytes() + asked.topics.iter().map(|topic| topic.len()).sum::<usize>()
+        }
         Question::Topics(selection) | Question::Changes { selection, .. } => {
             selection.namespace.len() + selection.pattern.as_ref().map_or(0, SmolStr::len)
         }

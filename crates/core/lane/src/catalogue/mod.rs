@@ -8,6 +8,7 @@
 mod bookmarks;
 mod head_starts;
 mod inquiries;
+mod recognitions;
 mod watchers;
 
 use std::collections::BTreeMap;
@@ -15,13 +16,15 @@ use std::time::Duration;
 
 use ledger::meta::MetaId;
 use ledger::{ShardId, Time};
-use records::TopicPath;
 use records::catalogue::{Admission, Answer, Question};
+use records::{SchemaVersion, TopicPath};
 use topics::ClientId;
 
 use self::bookmarks::Bookmarks;
 use self::head_starts::HeadStarts;
 use self::inquiries::{Inquiries, Inquiry};
+pub use self::recognitions::BatchId;
+use self::recognitions::Recognitions;
 use self::watchers::Watchers;
 use crate::cluster::Cluster;
 use crate::config::Tuning;
@@ -33,6 +36,14 @@ pub const WATCHERS_MAX: usize = 2048;
 /// Pairs the catalogue's answer to an admission with the attaches that wait for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AdmissionId(pub u64);
+
+/// An answer that attaches wait for.
+pub enum ForAttaches {
+    /// There is none if the metadata store did not answer.
+    Admission(ShardId, AdmissionId, Option<Answer>),
+    /// The version of the batch's schema in each topic that has it.
+    Recognition(BatchId, BTreeMap<TopicPath, SchemaVersion>),
+}
 
 /// The lane's side of the catalogue.
 #[derive(Debug)]
@@ -51,6 +62,7 @@ pub struct Catalogue {
     has_followed: bool,
     /// Whether it has the lease of the limits, which covers growths too. Set it before anything that may respond.
     pub is_current: bool,
+    pub recognitions: Recognitions,
     pub watchers: Watchers,
     pub head_starts: HeadStarts,
     pub bookmarks: Bookmarks,
@@ -60,6 +72,7 @@ pub struct Catalogue {
 enum Asker {
     Client { client: ClientId, request_id: u64, until: Option<Time> },
     Attaches(ShardId, AdmissionId),
+    Batch(BatchId),
 }
 
 impl Asker {
@@ -80,6 +93,7 @@ impl Catalogue {
             was_following: false,
             has_followed: false,
             is_current: false,
+            recognitions: Recognitions::default(),
             watchers: Watchers::new(WATCHERS_MAX),
             head_starts: HeadStarts::new(Duration::from_millis(tuning.head_start_millis)),
             bookmarks: Bookmarks::default(),
@@ -133,6 +147,15 @@ impl Catalogue {
         Some(id)
     }
 
+    /// Queues the batches that are due, and returns those for which their namespaces have no room.
+    pub fn ask_recognitions(&mut self, now: Time) -> Vec<BatchId> {
+        let due = self.recognitions.take_due(now).into_iter();
+        due.filter_map(|(id, asked)| {
+            self.inquiries.push(Asker::Batch(id), Question::Recognise(asked), None).is_err().then_some(id)
+        })
+        .collect()
+    }
+
     /// Lets no further attach share an admission to this topic that has been asked for.
     pub fn forget_admissions(&mut self, topic: &str) {
         self.admissions.retain(|admission, _| admission.topic != topic);
@@ -170,7 +193,7 @@ impl Catalogue {
                     self.inquiries.finish(&inquiry);
                     self.respond(client, request_id, &inquiry.question, None, out);
                 }
-                Asker::Client { .. } | Asker::Attaches(..) => {
+                Asker::Client { .. } | Asker::Attaches(..) | Asker::Batch(_) => {
                     let id = MetaId(cluster.env.fresh_id());
                     out.peers().catalogue(id, inquiry.question.clone());
                     self.inquiries.asked(id, inquiry);
@@ -186,7 +209,7 @@ impl Catalogue {
         answer: Option<Answer>,
         cluster: &mut Cluster,
         out: &mut impl Protocol,
-    ) -> Option<(ShardId, AdmissionId, Option<Answer>)> {
+    ) -> Option<ForAttaches> {
         if answer.is_none() && self.inquiries.put_off_if(id, |asker| asker.may_wait(cluster.env.now.time)) {
             return None;
         }
@@ -196,7 +219,15 @@ impl Catalogue {
                     unreachable!("attaches ask only for admission")
                 };
                 self.admissions.remove(&admission);
-                return Some((shard, id, answer));
+                return Some(ForAttaches::Admission(shard, id, answer));
+            }
+            Some(Inquiry { asker: Asker::Batch(id), question, .. }) => {
+                let mut found = BTreeMap::new();
+                if let (Question::Recognise(asked), Some(Answer::Recognised(versions))) = (question, answer) {
+                    let pairs = asked.topics.into_iter().zip(versions);
+                    found.extend(pairs.filter_map(|(topic, version)| Some((topic, version?))));
+                }
+                return Some(ForAttaches::Recognition(id, found));
             }
             Some(Inquiry { asker: Asker::Client { client, request_id, .. }, question, .. }) => {
                 self.respond(client, request_id, &question, answer, out);
@@ -252,9 +283,11 @@ impl Catalogue {
             Question::Partitions { topic, may_create } => {
                 self.partitions.get(topic).copied().or(may_create.then_some(0)).map(Answer::Partitions)
             }
-            Question::Admit(_) | Question::Topics(_) | Question::Changes { .. } | Question::Schema { .. } => {
-                None
-            }
+            Question::Admit(_)
+            | Question::Recognise(_)
+            | Question::Topics(_)
+            | Question::Changes { .. }
+            | Question::Schema { .. } => None,
         }
     }
 }

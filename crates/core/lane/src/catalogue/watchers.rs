@@ -140,6 +140,7 @@ impl Watchers {
             }
             Some(
                 other @ (Answer::Partitions(_)
+                | Answer::Recognised(_)
                 | Answer::Admitted { .. }
                 | Answer::Topics(_)
                 | Answer::Schema(..)),

@@ -26,7 +26,7 @@ pub use self::stats::LaneStats;
 use crate::attaching::Attaching;
 use crate::balancer::Balancer;
 use crate::calls::Calls;
-use crate::catalogue::Catalogue;
+use crate::catalogue::{Catalogue, ForAttaches};
 use crate::clock::AwakeClock;
 use crate::cluster::Cluster;
 use crate::config::{LaneConfig, Tuning};
@@ -133,10 +133,14 @@ impl Lane {
             Input::Meta(id, reply) => self.on_meta(id, reply, out),
             Input::Catalogue(id, answer) => {
                 self.review_catalogue_lease();
-                if let Some((shard, id, answer)) =
-                    self.catalogue.on_answer(id, answer, &mut self.cluster, out)
-                {
-                    self.attaching(out).on_admission(shard, id, answer);
+                match self.catalogue.on_answer(id, answer, &mut self.cluster, out) {
+                    Some(ForAttaches::Admission(shard, id, answer)) => {
+                        self.attaching(out).on_admission(shard, id, answer)
+                    }
+                    Some(ForAttaches::Recognition(id, found)) => {
+                        self.attaching(out).on_recognition(id, &found)
+                    }
+                    None => {}
                 }
             }
             Input::Change(change) => {
@@ -194,6 +198,9 @@ impl Lane {
         self.limits.review(&mut self.shards, &self.cluster);
         if self.cluster.has_news {
             self.shards.review_unclaimed(&mut self.cluster, out);
+        }
+        for unasked in self.catalogue.ask_recognitions(now) {
+            self.attaching(out).on_recognition(unasked, &Default::default());
         }
         self.shards.table.touch_due(now);
         for (shard, ledger) in self.shards.shared.call_readers(now) {
@@ -263,6 +270,7 @@ impl Lane {
         }
         let timers = self.shards.table.deadline().min(self.links.deadline()).min(self.limits.deadline());
         let timers = timers.min(self.shards.shared.readers_deadline()).min(self.lookups.deadline());
+        let timers = timers.min(self.catalogue.recognitions.deadline());
         let timers = timers.min(self.shards.shared.rests.deadline()).min(self.next_tick).min(self.next_watch);
         self.clock.to_driver(timers).min(self.pulse.due)
     }

@@ -20,6 +20,8 @@ pub enum Wait {
     Shard,
     /// For the catalogue's answer to the question with this number.
     Catalogue(u64),
+    /// For the catalogue to recognise its schema, in the batch with this number.
+    Recognition(u64),
     /// For the pattern consumers of its new topic to subscribe.
     HeadStart,
     /// For its topic's later partitions to have bookmarks, by the request with this number.
@@ -43,6 +45,8 @@ pub struct WaitingAttach {
     pub bookmarked: u32,
     /// What the catalogue has said of a feed's numbers for its topic's schemas.
     pub translation: Vec<u32>,
+    /// Whether a batch has failed to recognise its schema, so that it must be admitted by itself.
+    pub asks_alone: bool,
     /// What its namespace pays until it is answered.
     pub(crate) charge: Charge,
     /// Once it has reached its topic, the room that is reserved for the producer or consumer.
@@ -58,6 +62,7 @@ impl WaitingAttach {
             wait: Wait::Shard,
             until,
             bookmarked: 0,
+            asks_alone: false,
             translation: Vec::new(),
             charge,
             reserved: None,

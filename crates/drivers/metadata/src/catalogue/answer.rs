@@ -12,6 +12,7 @@ pub async fn answer(store: &impl CatalogueStore, question: Question) -> Result<A
             topics::partitions(store, &topic, may_create).await.map(Answer::Partitions)
         }
         Question::Admit(admission) => admit(store, admission).await,
+        Question::Recognise(asked) => schemas::recognise(store, &asked).await.map(Answer::Recognised),
         Question::Topics(selection) => listing::select(store, &selection).await.map(Answer::Topics),
         Question::Changes { selection, after } => {
             listing::changes(store, &selection, after).await.map(Answer::Changes)

@@ -4,6 +4,7 @@
 //! A feed's sources share its schemas. One that had versions of its own keeps them, and numbers the feed's on from there.
 
 mod adoption;
+mod recognition;
 
 use ledger::Revision;
 use records::catalogue::{Refusal, SchemaUse};
@@ -12,6 +13,7 @@ use records::versions::{Summary, Versions, check_size, unfit};
 use records::{Compatibility, Layout, Schema, SchemaVersion, TopicPath, compatibility, namespace_of};
 
 pub(super) use self::adoption::{Adoption, translation};
+pub(super) use self::recognition::recognise;
 use super::listing::Pages;
 use super::usage::Change;
 use super::{CatalogueStore, Failure};
