@@ -1,7 +1,8 @@
 //! Reading the records under a prefix, a page at a time. Every record that exists throughout comes once, in order.
 //!
 //! etcd walks the whole rest of a range for each page, only to count it. So a page asks only for the *window*, a longer
-//! prefix that the last page's final keys share, which is widened whenever it is exhausted. See `journal/many-topics.md`.
+//! prefix that the last page's final keys share, and which moves on or is widened when it is exhausted. No unread
+//! record ever lies before it. See `journal/many-topics.md`.
 
 use super::Failure;
 use crate::kv::{Item, Op, Store, Txn};
@@ -14,13 +15,15 @@ const WINDOW_RECORDS_MIN: usize = 512;
 pub(super) struct Pages {
     prefix_bytes: usize,
     window: String,
+    /// Whether the window has moved on, and nothing has been found in it yet.
+    is_guess: bool,
     /// Where the next page begins, if there may be one.
     from: Option<String>,
 }
 
 impl Pages {
     pub fn under(prefix: String) -> Self {
-        Self { prefix_bytes: prefix.len(), from: Some(prefix.clone()), window: prefix }
+        Self { prefix_bytes: prefix.len(), from: Some(prefix.clone()), window: prefix, is_guess: false }
     }
 
     /// Only the last page can be empty.
@@ -31,6 +34,7 @@ impl Pages {
             let page = Op::Page { prefix: self.window.clone(), from, limit: PAGE_RECORDS };
             let items = store.transact(Txn::of([page])).await?.reads.swap_remove(0);
             if let Some(last) = items.last() {
+                self.is_guess = false;
                 self.from = Some(format!("{}\0", last.key));
             }
             if let Some(last) = items.get(PAGE_RECORDS - 1) {
@@ -38,7 +42,13 @@ impl Pages {
                 self.window = pairs.map_while(|(ours, theirs)| (ours == theirs).then_some(ours)).collect();
             } else if self.window.len() == self.prefix_bytes {
                 self.from = None;
+            } else if let (Some(last @ ..0x7f), false) = (self.window.bytes().last(), self.is_guess) {
+                // No key can lie between a prefix's own and those of the next.
+                self.window.pop();
+                self.window.push((last + 1).into());
+                self.is_guess = true;
             } else {
+                self.is_guess = false;
                 let kept = self.window.len().saturating_sub(widening).max(self.prefix_bytes);
                 self.window.truncate(self.window.floor_char_boundary(kept));
                 widening *= 2;
@@ -105,7 +115,7 @@ mod tests {
             }
             assert!(listed == store.keys[1..=COUNT], "names like {}", name(7));
             let (requests, walked) = (store.requests.get(), store.walked.get());
-            assert!(requests < COUNT / 500 && walked < COUNT * 15, "{requests} and {walked} for {}", name(7));
+            assert!(requests < COUNT / 500 && walked < COUNT * 10, "{requests} and {walked} for {}", name(7));
         }
     }
 }
