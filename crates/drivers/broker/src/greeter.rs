@@ -18,6 +18,8 @@ use crate::Error;
 
 /// A lane takes callers far faster than one greeter passes them on, but more would only take the lanes' cores.
 const GREETERS_PER_LANE: usize = 2;
+/// After so many, which take a few milliseconds, it accepts the callers that have come meanwhile.
+const READS_PER_TURN: usize = 32;
 
 struct Greeter {
     /// Each connection has the port that it has called.
@@ -55,6 +57,7 @@ impl Greeter {
         loop {
             self.network.wait(None)?;
             own_core::keep_clear_of_lanes();
+            let mut reads = 0..READS_PER_TURN;
             while let Some(event) = self.network.next_event() {
                 match event {
                     Event::Incoming(socket) => {
@@ -62,7 +65,8 @@ impl Greeter {
                             self.network.adopt(socket, called.port());
                         }
                     }
-                    Event::Readable(id) => self.greet(id),
+                    Event::Readable(id) if reads.next().is_some() => self.greet(id),
+                    Event::Readable(id) => self.network.postpone(id),
                     Event::Drained(_) | Event::Closed { .. } => {}
                 }
             }

@@ -33,6 +33,8 @@ pub(crate) const SCRATCH_BYTES: usize = 256 << 10;
 /// These bound the length of a turn. What is left over comes in the next.
 const EVENTS_PER_TURN: usize = 1024;
 const ACCEPTS_PER_TURN: usize = 256;
+/// A thread that only greets callers empties the kernel's queue. One that finds that full calls again after a second.
+const GREETER_ACCEPTS_PER_TURN: usize = 4096;
 
 #[derive(Debug)]
 pub enum Event<T> {
@@ -381,7 +383,7 @@ impl<T> Network<T> {
     }
 
     fn accept_from(&mut self, listener: usize) {
-        for _ in 0..ACCEPTS_PER_TURN {
+        for _ in 0..if self.distrusts_all { GREETER_ACCEPTS_PER_TURN } else { ACCEPTS_PER_TURN } {
             let Some((stream, peer)) = self.listeners[listener].accept() else { break };
             if self.distrusts_all || credentials::installed().is_some() {
                 self.strangers.entrance.arrive(peer, stream);

@@ -23,7 +23,7 @@ const MEMORY: &str = "--set broker:memory_bytes=8589934592";
 /// One of two brokers is killed, and each of its vehicles returns with a TLS socket, a token and a schema.
 pub fn returning_vehicles(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     // One token gets nine sixteenths of a broker's open files.
-    let sockets_max = getrlimit(Resource::Nofile).maximum.map_or(u64::MAX, |files| files / 20 * 11);
+    let sockets_max = getrlimit(Resource::Nofile).maximum.map_or(u64::MAX, |files| files / 15 * 8);
     let mut cluster = Cluster::lay_out_secured(stage, 2, 3, &format!("--shards {SHARDS_PER_LANE}"))?;
     start(&mut cluster, true)?;
     let mut traffic = vehicles(stage, TOPICS_PER_LANE.min(sockets_max), 10, "--feed --schema --socket-each");
@@ -31,12 +31,19 @@ pub fn returning_vehicles(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     traffic.event += 5;
     traffic.end += 5;
     let load = Load::start(stage, &cluster, &traffic)?;
+    // The vehicles' generator is busy with their handshakes just when it should time the others.
+    let options = "--producer-sockets 8".into();
+    let others = Traffic { prefix: "other", topics: 500, rate: 2_000, options, ..traffic };
+    let bystander =
+        Load::start(&Stage { args: stage.args, dir: stage.dir.join("others") }, &cluster, &others)?;
     load.await_event(-0.3);
     let brokers = cluster.metrics(Role::Broker);
     load.await_event(0.0);
     cluster.kill(fullest(&brokers))?;
-    let report = load.finish()?;
-    let storm = traffic.after(0..report.slowest_return.seconds as u64 + 1);
+    let killed = others.event as f64 + bystander.since_event();
+    let (report, others) = (load.finish()?, bystander.finish()?);
+    others.verify()?;
+    let storm = killed as u64..(killed + report.slowest_return.seconds) as u64 + 1;
     let figures = [
         Figure::at_least(
             "vehicles moved, as `ulimit -Hn` allows",
@@ -45,7 +52,7 @@ pub fn returning_vehicles(stage: &Stage<'_>) -> Result<Vec<Figure>> {
         ),
         Figure::at_most("until busy topics and feeds are back, s", report.slowest_busy_return.seconds, 0.3),
         Figure::at_most("until all are, s", report.slowest_return.seconds, 5.0),
-        Figure::at_most("others' publish p99 meanwhile, ms", report.undisturbed_p99_ms(storm), 10.0),
+        Figure::at_most("others' publish p99 meanwhile, ms", others.undisturbed_p99_ms(storm), 10.0),
     ];
     Ok(with_basics(&mut cluster, &report, &traffic, figures))
 }

@@ -4,7 +4,7 @@
 //! Nothing is remembered between questions, and an attach joins only a batch that has not been asked yet. So its answer is
 //! read after it arrived, as if it had asked alone, and a schema that was deleted before that admits nobody.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledger::{ShardId, Time};
@@ -12,8 +12,9 @@ use records::catalogue::Recognition;
 use records::{Schema, TopicName, TopicPath};
 use smol_str::SmolStr;
 
-const BATCH_TOPICS_MAX: usize = 1024;
-/// A batch of so many shows that a crowd is arriving, and the next then gathers for this long.
+/// All of a batch's attaches are carried out in one turn, so it is small, and only one at a time is asked.
+const BATCH_TOPICS_MAX: usize = 256;
+/// A batch of so many shows that a crowd is arriving, and the next then gathers for this long, or until it is full.
 const CROWD_MIN: usize = 4;
 const GATHER_FOR: Duration = Duration::from_millis(20);
 
@@ -34,7 +35,7 @@ pub struct Recognitions {
 #[derive(Debug, Default)]
 struct Line {
     /// All but the last are full.
-    unasked: Vec<(BatchId, BTreeSet<TopicPath>)>,
+    unasked: VecDeque<(BatchId, BTreeSet<TopicPath>)>,
     /// The batch that was asked last, and when the next may be.
     asked: BatchId,
     ask_at: Time,
@@ -44,11 +45,11 @@ impl Recognitions {
     /// Returns the batch for which the attach must wait.
     pub fn join(&mut self, shard: ShardId, topic: &TopicName, schema: &Schema) -> BatchId {
         let unasked = &mut self.lines.entry((topic.namespace().into(), schema.clone())).or_default().unasked;
-        if unasked.last().is_none_or(|(_, topics)| topics.len() == BATCH_TOPICS_MAX) {
+        if unasked.back().is_none_or(|(_, topics)| topics.len() == BATCH_TOPICS_MAX) {
             self.last_id += 1;
-            unasked.push((self.last_id, BTreeSet::new()));
+            unasked.push_back((self.last_id, BTreeSet::new()));
         }
-        let (id, topics) = unasked.last_mut().expect("there is one now");
+        let (id, topics) = unasked.back_mut().expect("there is one now");
         topics.insert(topic.path().into());
         self.shards.entry(*id).or_default().insert(shard);
         *id
@@ -58,11 +59,11 @@ impl Recognitions {
     pub fn take_due(&mut self, now: Time) -> Vec<(BatchId, Recognition)> {
         let mut due = Vec::new();
         self.lines.retain(|(namespace, schema), line| {
-            if now < line.ask_at || self.shards.contains_key(&line.asked) {
+            if (now < line.ask_at && line.unasked.len() <= 1) || self.shards.contains_key(&line.asked) {
                 return true;
             }
             let is_in_use = !line.unasked.is_empty();
-            for (id, topics) in line.unasked.drain(..) {
+            if let Some((id, topics)) = line.unasked.pop_front() {
                 line.asked = id;
                 if topics.len() >= CROWD_MIN {
                     line.ask_at = now + GATHER_FOR;

@@ -10,12 +10,13 @@ use std::time::Duration;
 use ledger::protocol::ReadResult;
 use ledger::{NodeName, Time};
 
-/// Fewer would spare the lane's own shards more, but a lane that is busy with attaches would take twice as long to load.
+/// Of the largest answers. Fewer would spare the lane's own shards more, but a busy lane would take twice as long to load.
 const ANSWERS_PER_FLUSH: usize = 32;
 /// How long after its claim a shard is late.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// A late shard's answer counts by its size, and this is what any other counts for.
+/// An answer counts by its size, within these bounds.
 const ANSWER_BYTES: usize = 128 << 10;
+const ANSWER_BYTES_MIN: usize = 16 << 10;
 const LATE_ANSWER_BYTES_MIN: usize = 4 << 10;
 
 /// The shards bound their reads, and so this queue. Each answer is kept with the time of its shard's claim.
@@ -37,9 +38,10 @@ impl Loads {
         while spent < ANSWERS_PER_FLUSH * ANSWER_BYTES
             && let Some((claimed_at, node, result)) = self.0.pop_front()
         {
-            let bytes = || result.payloads.iter().map(|payload| payload.bytes.len()).sum::<usize>();
+            let bytes = result.payloads.iter().map(|payload| payload.bytes.len()).sum::<usize>();
             let is_late = now - claimed_at >= PATIENCE;
-            spent += if is_late { bytes().clamp(LATE_ANSWER_BYTES_MIN, ANSWER_BYTES) } else { ANSWER_BYTES };
+            spent +=
+                bytes.clamp(if is_late { LATE_ANSWER_BYTES_MIN } else { ANSWER_BYTES_MIN }, ANSWER_BYTES);
             taken.push((node, result));
         }
         taken
@@ -79,7 +81,7 @@ mod tests {
 
     #[test]
     fn a_prompt_takeover_and_large_answers_are_taken_a_few_at_a_time() {
-        assert_eq!(load(3_000, 1_000, 5).1, ANSWERS_PER_FLUSH);
+        assert_eq!(load(3_000, 1_000, 5).1, 256);
         assert_eq!(load(3_000, 256 << 10, 65).1, ANSWERS_PER_FLUSH);
     }
 }
