@@ -20,7 +20,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             link_queue_bytes: 128 << 20,
-            connections: 200_000,
+            connections: 500_000,
             input_bytes: 256 << 20,
             output_bytes: 128 << 20,
             stall_seconds: 10,
