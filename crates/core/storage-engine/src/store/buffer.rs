@@ -203,16 +203,28 @@ impl Buffer {
         key: Key,
         ledgers: RangeInclusive<LedgerId>,
     ) -> impl Iterator<Item = Item<'_>> {
+        self.items_where(key, ledgers, |_| true)
+    }
+
+    /// The same for only some of those ledgers. The others' slots, which are cold, are not touched.
+    pub(super) fn items_where(
+        &self,
+        key: Key,
+        ledgers: RangeInclusive<LedgerId>,
+        is_wanted: impl Fn(LedgerId) -> bool + Copy,
+    ) -> impl Iterator<Item = Item<'_>> {
+        let is_wanted = move |&&place: &&u64| is_wanted(LedgerId((place >> INDEX_BITS) as u32));
         let first = rank(key, *ledgers.start());
         let last = rank(key, *ledgers.end()) | (SECTION_SLOTS as u64 - 1);
         let closed = self.closed.iter().enumerate().flat_map(move |(number, section)| {
             let places = &section.order[section.order.partition_point(|&place| place < first)..];
-            let places = places.iter().take_while(move |&&place| place <= last);
+            let places = places.iter().take_while(move |&&place| place <= last).filter(is_wanted);
             places
                 .map(|&place| (&**section, section.slot(place)))
                 .filter(move |(_, slot)| self.counts(number, slot))
         });
-        let open = self.open.order.iter().filter(move |place| (first..=last).contains(place));
+        let open =
+            self.open.order.iter().filter(move |place| (first..=last).contains(place)).filter(is_wanted);
         let slots = closed.chain(open.map(|&place| (&self.open, self.open.slot(place))));
         slots.filter(move |(_, slot)| slot.key == key).map(|(section, slot)| section.item(slot))
     }

@@ -147,7 +147,10 @@ impl Store {
     /// Offers what is in memory.
     pub fn add_to_harvest(&self, harvest: &mut Harvest) {
         let key = harvest.key;
-        for held in self.buffers().flat_map(|buffer| buffer.items(key, ALL_LEDGERS)).filter_map(Item::held) {
+        let ledgers: rustc_hash::FxHashSet<_> = harvest.missing().map(|(ledger, _)| ledger).collect();
+        let is_wanted = |ledger| ledgers.contains(&ledger);
+        let items = self.buffers().flat_map(|buffer| buffer.items_where(key, ALL_LEDGERS, is_wanted));
+        for held in items.filter_map(Item::held) {
             harvest.offer((held.entry.ledger, held.entry.id), || held.to_entry());
         }
     }

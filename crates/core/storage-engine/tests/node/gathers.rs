@@ -62,3 +62,17 @@ fn a_gather_that_is_out_of_order_or_endless_is_answered() {
         Gather::ENTRIES_MAX
     );
 }
+
+#[test]
+fn gathers_in_a_row_share_what_they_read() {
+    let mut rig = Rig::new();
+    (1..=30).for_each(|ledger| rig.fill(KEY, ledger, 0..1));
+    rig.churn();
+    let cost = [1, 2, 3].map(|first| {
+        let spans: Vec<_> = (first..=30).step_by(3).map(|ledger| (ledger, 0..1)).collect();
+        rig.disk.bytes_read.set(0);
+        assert_eq!(gather(&mut rig, &spans, u32::MAX), [true; 10]);
+        rig.disk.bytes_read.get()
+    });
+    assert!(cost[1] + cost[2] < cost[0] / 2, "{cost:?}");
+}

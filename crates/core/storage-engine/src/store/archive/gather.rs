@@ -2,13 +2,38 @@
 //! chunks, so neighbours share a transfer. See `journal/feeds.md`.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
+use std::sync::Mutex;
 
-use super::Archive;
+use bytes::Bytes;
+use lru::LruCache;
+use rustc_hash::FxBuildHasher;
+
 use super::groups::View;
 use super::slice::{Run, Slice};
+use super::{Archive, lock};
+use crate::Settings;
 use crate::disk::{Access, Disk};
 use crate::error::Result;
 use crate::store::harvest::Harvest;
+
+/// A piece is read whole for this many runs.
+const NEIGHBOURS_MIN: usize = 2;
+
+/// The pieces of chunks that gathers have lately read, by group, chunk and offset.
+///
+/// A chunk is sorted by ledger, and a feed by time. So each of many gathers in a row wants a little of the same pieces.
+#[derive(Debug)]
+pub(super) struct Pieces(Mutex<LruCache<(u64, u8, u64), Bytes, FxBuildHasher>>);
+
+impl Pieces {
+    /// With room for two chunks.
+    pub fn new(settings: &Settings) -> Self {
+        let count = (2 * settings.buffer_bytes / settings.piece_bytes) as usize;
+        let count = NonZeroUsize::new(count).unwrap_or(NonZeroUsize::MIN);
+        Self(LruCache::with_hasher(count, FxBuildHasher).into())
+    }
+}
 
 impl Archive {
     /// Adds the missing entries that the chunks have intact.
@@ -33,7 +58,8 @@ impl Archive {
             let (view, slice) = (&views[index], self.slice(disk, &views[index])?);
             let runs = runs_for(harvest, view, &slice);
             let is_close = !runs.is_empty();
-            self.read_runs(disk, view, runs, access, |entry| harvest.offer_copy(entry));
+            let others = self.reap_pieces(disk, view, &runs, access, harvest);
+            self.read_runs(disk, view, others, access, |entry| harvest.offer_copy(entry));
             match is_before_missing(&slice, harvest) {
                 Some(true) => (likely.start, neighbour) = (index + 1, is_close.then_some(index + 1)),
                 Some(false) => (likely.end, neighbour) = (index, index.checked_sub(1).filter(|_| is_close)),
@@ -41,6 +67,42 @@ impl Archive {
             }
         }
         Ok(())
+    }
+
+    /// Takes the runs that lie intact in a piece which is kept, or is worth reading whole. Returns the others.
+    fn reap_pieces<'a>(
+        &self,
+        disk: &dyn Disk,
+        view: &View,
+        runs: &[&'a Run],
+        access: Access,
+        harvest: &mut Harvest,
+    ) -> Vec<&'a Run> {
+        let (size, mut others) = (self.settings.piece_bytes, Vec::new());
+        let name_of = |run: &Run| (view.group, run.chunk, run.offset / size * size);
+        for neighbours in runs.chunk_by(|a, b| name_of(a) == name_of(b)) {
+            let name @ (.., offset) = name_of(neighbours[0]);
+            let mut piece = lock(&self.pieces.0).get(&name).cloned();
+            if piece.is_none() && neighbours.len() >= NEIGHBOURS_MIN {
+                piece = self.fetch(disk, view, &Run { offset, bytes: size as u32, ..*neighbours[0] }, access);
+                if let Some(piece) = &piece {
+                    probe::reached("store: a gather keeps a piece");
+                    lock(&self.pieces.0).put(name, piece.clone());
+                }
+            }
+            let piece = piece.unwrap_or_default();
+            for &run in neighbours {
+                let bytes = piece.get((run.offset - offset) as usize..(run.end() - offset) as usize);
+                let entries = run.decode(self.binding(view), piece.slice_ref(bytes.unwrap_or_default()), 0);
+                let mut missing = run.entries;
+                for entry in entries {
+                    harvest.offer_copy(entry);
+                    missing -= 1;
+                }
+                others.extend((missing > 0).then_some(run));
+            }
+        }
+        others
     }
 }
 

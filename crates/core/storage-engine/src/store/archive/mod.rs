@@ -91,6 +91,7 @@ impl Archive {
             counters: Counters { stored_bytes: groups.recount_stored_bytes().into(), ..Counters::default() },
             groups: groups.into(),
             cache: IndexCache::new(settings.index_cache_bytes).into(),
+            pieces: gather::Pieces::new(&settings),
             damaged: Mutex::default(),
             litter,
         })

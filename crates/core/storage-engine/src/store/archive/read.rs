@@ -187,7 +187,7 @@ impl Archive {
         is_intact
     }
 
-    fn fetch(&self, disk: &dyn Disk, view: &View, run: &Run, access: Access) -> Option<Bytes> {
+    pub(super) fn fetch(&self, disk: &dyn Disk, view: &View, run: &Run, access: Access) -> Option<Bytes> {
         let chunk = &view.chunks[&run.chunk];
         let offset = chunk.start.saturating_add(run.offset);
         let length = chunk.length.checked_sub(offset)?.min(run.bytes.into());
@@ -228,7 +228,7 @@ impl Archive {
         entries
     }
 
-    fn binding(&self, view: &View) -> Binding {
+    pub(super) fn binding(&self, view: &View) -> Binding {
         Binding::of_generation(self.cluster, view.key)
     }
 }

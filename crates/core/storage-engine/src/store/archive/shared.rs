@@ -7,6 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use ledger::ClusterId;
 
 use super::cache::IndexCache;
+use super::gather::Pieces;
 use super::groups::Groups;
 use crate::{Key, Settings};
 
@@ -16,6 +17,7 @@ pub(crate) struct Archive {
     pub(super) settings: Settings,
     pub(super) groups: Mutex<Groups>,
     pub(super) cache: Mutex<IndexCache>,
+    pub(super) pieces: Pieces,
     /// Damage that reconciling has not been told of.
     pub(super) damaged: Mutex<BTreeSet<Key>>,
     pub(super) counters: Counters,
