@@ -244,6 +244,24 @@ fn a_feeds_last_id_is_not_that_of_a_message_which_has_gone_with_its_topic() {
 }
 
 #[test]
+fn a_feeds_last_id_names_the_end_of_the_batch_that_is_left() {
+    for later in [1, 255, 256, 257] {
+        let mut rig = fleet();
+        rig.ask(B, send_with(&Metadata { batch_size: Some(100), ..metadata("gps", 1) }, 1));
+        drive(&mut rig, (0..later).map(|number| 2 * number));
+        skip_all(&mut rig);
+        run(&mut rig, "van-a", Verb::Delete);
+        let_retention_work(&mut rig);
+        rig.consume(C, billing(SubType::Failover), 1_000);
+        rig.heard(C);
+        let [Command::GetLastMessageIdResponse(answer)] = &rig.ask(C, GetLastMessageId::default())[..] else {
+            panic!()
+        };
+        assert_eq!(answer.last_message_id.batch_index, Some(99), "{later}");
+    }
+}
+
+#[test]
 fn a_partitioned_topic_that_had_a_feeds_name_before_there_were_feeds_stays_a_topic() {
     let (mut rig, name) = (Rig::new(), TopicName::parse(FEED).unwrap());
     let mut sharding = records::Sharding::new(1024);

@@ -22,6 +22,8 @@ pub enum Reader {
     Indexer,
     /// A review of a feed's last pointers.
     FeedEnd,
+    /// Its last step, which reads the last message that is left. The pointers from there to this offset lead nowhere.
+    FeedEdge(Offset),
     Subscription(SubscriptionKey),
     Operator(RequestId),
     /// Whoever needs this topic's page.
@@ -107,7 +109,9 @@ impl Reads {
 
     /// The review of a feed's last pointers that is under way.
     pub fn review_of(&self, feed: LedgerId) -> Option<ReadId> {
-        let is_it = |read: &Read| matches!(read.reader, Reader::FeedEnd) && read.span.ledger == feed;
+        let is_it = |read: &Read| {
+            matches!(read.reader, Reader::FeedEnd | Reader::FeedEdge(_)) && read.span.ledger == feed
+        };
         self.all.iter().find(|(_, read)| is_it(read)).map(|(&id, _)| id)
     }
 
@@ -119,6 +123,7 @@ impl Reads {
             | Reader::Replay(_)
             | Reader::Indexer
             | Reader::FeedEnd
+            | Reader::FeedEdge(_)
             | Reader::Subscription(_)
             | Reader::Page(_) => None,
         })

@@ -128,6 +128,7 @@ fn end_read(
         Reader::StateLoader => phase.on_state_read(shard, &read, fetched, cx),
         Reader::Replay(ledger) => phase.on_tail_read(shard, ledger, fetched, cx),
         Reader::FeedEnd => feed::end::on_read(shard, read.span.ledger, fetched, cx),
+        Reader::FeedEdge(end) => feed::end::on_last_read(shard, read.span.ledger, fetched, end, cx),
         Reader::Page(ledger) => {
             let page = fetched.payloads().next().expect("a read brings its first entry");
             pages::on_read(shard, ledger, read.span.generation, page, cx.log);
@@ -152,6 +153,7 @@ pub fn on_unreadable(shard: &mut Shard, id: ReadId, reason: &str) {
         Reader::Replay(_)
         | Reader::Indexer
         | Reader::FeedEnd
+        | Reader::FeedEdge(_)
         | Reader::Subscription(_)
         | Reader::Operator(_) => shard.table[read.span.ledger].name.to_string(),
     };

@@ -21,6 +21,7 @@ pub fn hand_over(
         Reader::StateLoader | Reader::Replay(_) | Reader::Indexer | Reader::FeedEnd | Reader::Page(_) => {
             unreachable!("the shard is ready")
         }
+        Reader::FeedEdge(end) => super::feed::end::on_last_read(shard, read.span.ledger, fetched, end, cx),
         Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, read.span.ledger, fetched))),
         Reader::Subscription(key) => {
             let topic = &mut shard.table[key.ledger];
