@@ -2,9 +2,11 @@
 
 **Verdict.** A feed has one partition in each shard. It is an ordinary topic, whose entries point at those of the shard's sources.
 A pointer is appended right behind its entry, so both share one sync and one recovery. Cursors, snapshots, merges and repair needed nothing new.
-A backlog costs a node 1.5 to 1.7 µs an entry, where a second copy would cost 0.5 to 0.7 and double the disks. **From a repaired copy it can cost 23 µs**, which misses our limit of 5. **It stands.**
+A feed over 500,000 topics costs 30.9 µs a message, and ordinary subscriptions to 3,750 topics cost 30.6.
+**A backlog drained at 2.5 times the live rate, where we wanted 3, and cost the nodes 22 µs an entry, where a trial had promised 1.7.** Two causes are mended, but that is not measured. **It stands.**
 
     tests/cases/run BINARY feeds
+    cargo run --release -p drills -- feed-backlog --feed-backlog-seconds 90
     git checkout 96007705 && cargo bench -p storage-node --bench gather -- --layout fresh
 
 ## The problem
@@ -28,6 +30,18 @@ The trial stored 3 million entries of 300 bytes, with 1,950 topics to a shard, a
 
 The index wins because [a node's files](shared-chunks.md) are slices of time: entries that arrived together lie in one file, whatever their topics. `Gather` asks for them all in one request, and a feed reads at least 1,024 ahead.
 Repair copies one ledger after another, which loses that order. Nothing records which holder has the original, so a reader cannot prefer it. That is the first thing to try if this matters.
+
+## What the trial missed
+
+In a cluster on a quiet machine, 90 s of 28,800 messages a second on 50,000 topics drained at 2.49 times that rate, with a publish p99 of 4.6 ms. That is one run, and an hour's backlog was not tried.
+The trial chose the size of its requests, and took no publishes meanwhile. A profile of the real thing showed two costs, each paid again for every gather, which [the background window](background-window.md) keeps small.
+
+| Cost | What a node does now |
+|---|---|
+| Over 40% of the nodes' CPU went on looking through all that the shard had in memory. | It touches only the slots of the ledgers that are wanted. |
+| They read 9.8 GB to deliver 0.4 GB, since each gather wanted a little of the same pieces. | It keeps the pieces that gathers have read, up to twice `buffer_bytes`. |
+
+Run the drill again before trusting either.
 
 ## What subscribing costs
 
@@ -54,6 +68,7 @@ We wanted 3 s and 100 MB. Java meets that only if the JVM's own start and memory
 
 - **Recovery keeps a prefix of each ledger, and not the same one.** So a takeover gives a pointer to each recovered entry that has none, and makes void each pointer whose entry is gone. Neither had a receipt.
 - **A pointer can outlive its entry,** once every subscription has acked it. Readers pass over it. At the feed's end it is made void, or a reader would wait for the last ID for ever.
+- **A source can be trimmed one round of housekeeping later than its feed.** If a reader's place has held the feed for two minutes, that is beyond the simulator's patience. One seed in about 26,000 fails so.
 - **Clients join chunks by their UUID, and ask for schemas by the topic that they subscribed to.** So the broker puts the source before each UUID, and sources share one list of schemas.
 - **A client makes a lookup for each shard,** which is slow [while its URL names a dead broker](bugs/a-dead-broker-in-the-url.md).
 - **Older partitioned topics may end in `*`.** They keep their shards, and patterns now leave them out. The console shows the wrong shard for them.
