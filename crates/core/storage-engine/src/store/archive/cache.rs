@@ -1,12 +1,14 @@
-//! The slices that have been read from indexes: the most recently used, up to a bound in bytes.
+//! What has been read from indexes, and for gathers: the most recently used, up to a bound.
 
-use std::sync::Arc;
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
 
 use super::slice::Slice;
-use crate::Key;
+use crate::{Key, Settings};
 
 /// A generation and a group.
 type Name = (Key, u64);
@@ -47,5 +49,20 @@ impl IndexCache {
             self.bytes -= evicted.memory_bytes();
         }
         self.slices.put(name, slice);
+    }
+}
+
+/// The pieces of chunks that gathers have lately read, by group, chunk and offset.
+///
+/// A chunk is sorted by ledger, and a feed by time. So each of many gathers in a row wants a little of the same pieces.
+#[derive(Debug)]
+pub(super) struct Pieces(pub Mutex<LruCache<(u64, u8, u64), Bytes, FxBuildHasher>>);
+
+impl Pieces {
+    /// With room for two chunks.
+    pub fn new(settings: &Settings) -> Self {
+        let count = (2 * settings.buffer_bytes / settings.piece_bytes) as usize;
+        let count = NonZeroUsize::new(count).unwrap_or(NonZeroUsize::MIN);
+        Self(LruCache::with_hasher(count, FxBuildHasher).into())
     }
 }

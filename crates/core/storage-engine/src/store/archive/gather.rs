@@ -2,38 +2,16 @@
 //! chunks, so neighbours share a transfer. See `journal/feeds.md`.
 
 use std::collections::BTreeSet;
-use std::num::NonZeroUsize;
-use std::sync::Mutex;
-
-use bytes::Bytes;
-use lru::LruCache;
-use rustc_hash::FxBuildHasher;
 
 use super::groups::View;
 use super::slice::{Run, Slice};
 use super::{Archive, lock};
-use crate::Settings;
 use crate::disk::{Access, Disk};
 use crate::error::Result;
 use crate::store::harvest::Harvest;
 
 /// A piece is read whole for this many runs.
 const NEIGHBOURS_MIN: usize = 2;
-
-/// The pieces of chunks that gathers have lately read, by group, chunk and offset.
-///
-/// A chunk is sorted by ledger, and a feed by time. So each of many gathers in a row wants a little of the same pieces.
-#[derive(Debug)]
-pub(super) struct Pieces(Mutex<LruCache<(u64, u8, u64), Bytes, FxBuildHasher>>);
-
-impl Pieces {
-    /// With room for two chunks.
-    pub fn new(settings: &Settings) -> Self {
-        let count = (2 * settings.buffer_bytes / settings.piece_bytes) as usize;
-        let count = NonZeroUsize::new(count).unwrap_or(NonZeroUsize::MIN);
-        Self(LruCache::with_hasher(count, FxBuildHasher).into())
-    }
-}
 
 impl Archive {
     /// Adds the missing entries that the chunks have intact.

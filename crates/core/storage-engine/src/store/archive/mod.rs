@@ -31,7 +31,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ledger::ClusterId;
 
-use self::cache::IndexCache;
+use self::cache::{IndexCache, Pieces};
 pub(crate) use self::chunk::Contents;
 use self::file::{DRAFT_SUFFIX, File};
 use self::groups::{FIRST_SHARED_GROUP, Groups, join, split};
@@ -91,7 +91,7 @@ impl Archive {
             counters: Counters { stored_bytes: groups.recount_stored_bytes().into(), ..Counters::default() },
             groups: groups.into(),
             cache: IndexCache::new(settings.index_cache_bytes).into(),
-            pieces: gather::Pieces::new(&settings),
+            pieces: Pieces::new(&settings),
             damaged: Mutex::default(),
             litter,
         })

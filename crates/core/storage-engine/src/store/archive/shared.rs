@@ -6,8 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use ledger::ClusterId;
 
-use super::cache::IndexCache;
-use super::gather::Pieces;
+use super::cache::{IndexCache, Pieces};
 use super::groups::Groups;
 use crate::{Key, Settings};
 
