@@ -62,6 +62,7 @@ A new cluster may really have one named rack. A broker that names a rack itself 
 - Merging after a restore at first let the later change win. A tester showed a revoked right come back with another grant, which had been added to the backup's record. Nodes now keep the store as they found it restored too, so the merge is three-way. Where both sides changed a record the earlier wins, and is named. Its fields are not merged.
 - [A second restore overwrote the copy that was set aside, and clients gave lost names new meanings](bugs/restores-before-a-rebuild.md).
 - A rebuild gave an empty seat to a recovery's substitute, in the rack of another seat, and the next recovery counted their two copies as a quorum. It now asks the racks whenever seats share one.
+- Draining nodes kept their places among those that copy the catalogue, so replacing all of them left no copy for 20 s. Only active nodes count now, and a drain waits for them.
 - The contents have the highest ledger ID, and the writer had just begun to index a vector by it: 137 GB for each shard.
 - The model was written after the rules that it calls, and not before. It found nothing in them: they hold in 6.2 million states with two swaps, and 2.2 million with two rebuilds.
 
@@ -71,6 +72,7 @@ A new cluster may really have one named rack. A broker that names a rack itself 
 - Disks' marks are not copied, so an old copy of a disk beside a lost node goes unnoticed.
 - A node takes a new snapshot of the catalogue at every start, and changes wait for two such snapshots after a power cut.
 - A trimmed generation from before the last cold start, which some disk still has, is kept for good, and counted as foreign. Shared files bring such generations back at a restart: a tester saw 7 to 14 at each rebuild after the first.
+- Contents list every closed generation, so they grow with a shard's age until merges bound it: by 8 kB a roll with 2,000 topics, as a tester measured.
 - Each rebuild uses one of about 240 skips of the generations' numbers.
 - A refusal that rests on an unsaved deletion, such as a 404 to a repeated request, does not wait.
 - The simulator drops its checks of topics for a shard whose newest generation is given up, which only the model covers. It excuses whatever a rebuild leaves aside.
