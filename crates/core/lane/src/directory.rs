@@ -269,6 +269,15 @@ impl Directory {
         self.members_changed |= is_news;
     }
 
+    /// Whether the broker names a rack, and every broker in that has been accused.
+    pub fn is_rack_accused(&self, owner: &Owner) -> bool {
+        let Some(rack) = self.member(owner).and_then(|member| member.record.rack.as_ref()) else {
+            return false;
+        };
+        let mut in_rack = self.members.values().filter(|member| member.record.rack.as_ref() == Some(rack));
+        in_rack.all(|member| member.accused_at.is_some())
+    }
+
     fn other_member(&mut self, owner: &Owner) -> Option<&mut Member> {
         let member = self.members.get_mut(&owner.name)?;
         (member.record.incarnation == owner.incarnation && *owner != self.me).then_some(member)

@@ -44,6 +44,13 @@ pub enum Reason {
     Balancing,
 }
 
+/// How long a successor leaves a failed owner's shard to those before it.
+#[derive(Clone, Copy, Default)]
+struct Wait {
+    usual: Duration,
+    after_silence: Duration,
+}
+
 /// The witnesses' reports, and the rules that turn them and the shards' records into claims.
 #[derive(Debug)]
 pub struct Failover {
@@ -85,17 +92,25 @@ impl Failover {
     pub fn weigh_reports(&self, shard: ShardId, directory: &mut Directory, now: Time) -> bool {
         let Some(known) = directory.shard(shard) else { return false };
         let owner = known.record.value.owner.clone();
-        if !self.has_failed(shard, known, Duration::ZERO, now) {
+        if !self.has_failed(shard, known, Wait::default(), now) {
             if self.is_suspected(shard, known, now) {
                 probe::reached("failover: an owner is suspected before it is accused");
                 directory.suspect(&owner, now);
             }
             return false;
         }
-        let wait = self.timeouts.stagger() * directory.rank(shard, usize::MAX) as u32;
+        let wait = self.wait(directory.rank(shard, usize::MAX), directory.is_rack_accused(&owner));
         let is_due = self.has_failed(shard, known, wait, now);
         directory.accuse(&owner, now);
         is_due
+    }
+
+    /// A rack that falls silent may take along the member of the store that the first successor talks to. Had that one no
+    /// time to find another, the few brokers that were luckier would get all of the rack's shards.
+    fn wait(&self, rank: usize, is_rack_accused: bool) -> Wait {
+        let usual = self.timeouts.stagger() * rank as u32;
+        let for_store = if rank > 0 && is_rack_accused { self.timeouts.silence() } else { Duration::ZERO };
+        Wait { usual, after_silence: usual + for_store }
     }
 
     /// The claims that follow from the records alone. The balancer's count only if the lane `takes_moves`.
@@ -187,13 +202,15 @@ impl Failover {
     }
 
     /// Whether the witnesses say that the owner failed at least `wait` ago.
-    fn has_failed(&self, shard: ShardId, known: &KnownShard, wait: Duration, now: Time) -> bool {
+    fn has_failed(&self, shard: ShardId, known: &KnownShard, wait: Wait, now: Time) -> bool {
         let allowance = self.slowness.allowance(now);
         if known.record.value.open.is_none() {
-            return now - known.since >= self.timeouts.first_opening() + allowance + wait;
+            return now - known.since >= self.timeouts.first_opening() + allowance + wait.usual;
         }
-        let accuses =
-            |report| self.failed_for(report, known, allowance, now).is_some_and(|failed| failed >= wait);
+        let accuses = |report: Suspicion| {
+            let wait = if report.closed { wait.usual } else { wait.after_silence };
+            self.failed_for(report, known, allowance, now).is_some_and(|failed| failed >= wait)
+        };
         self.enough_say(shard, known, now, accuses)
     }
 
@@ -299,5 +316,12 @@ mod tests {
     #[test]
     fn a_slow_store_excuses_only_an_owner_that_may_still_wait_for_it() {
         assert_eq!([1200, 3000].map(has_failed), [false, true]);
+    }
+
+    #[test]
+    fn after_a_racks_silence_the_first_successor_has_time_to_find_the_store() {
+        let failover = Failover::new(Timeouts::default(), Replication::default());
+        let millis = |(rank, is_rack)| failover.wait(rank, is_rack).after_silence.as_millis();
+        assert_eq!([(0, true), (1, false), (1, true)].map(millis), [0, 350, 1050]);
     }
 }
