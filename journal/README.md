@@ -14,7 +14,7 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 |---|---|
 | The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md) |
 | Disks | [storage layout](storage-layout.md), [shared chunks](shared-chunks.md), [one sync for each beat](one-sync-a-beat.md), [a node's memory](storage-memory.md), [stored formats](stored-formats.md), [an entry's kind](entry-kinds.md), [the upgrade to format 3](upgrade-to-format-3.md), [repair](repair.md), [racks](racks.md), [retention](retention.md), [one backlog](one-backlog.md), [lag by name](lag-by-name.md), [caps](caps.md) |
-| The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [sick machines](gauge.md), [false verdicts](false-verdicts.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md) |
+| The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [sick machines](gauge.md), [false verdicts](false-verdicts.md), [silent zones](silent-zones.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md) |
 | Disks | [storage layout](storage-layout.md), [stored formats](stored-formats.md), [an entry's kind](entry-kinds.md), [the upgrade to format 3](upgrade-to-format-3.md), [repair](repair.md), [racks](racks.md), [retention](retention.md), [one backlog](one-backlog.md), [lag by name](lag-by-name.md), [caps](caps.md) |
 | Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the roll call](roll-call.md), [the rebuild](rebuild.md), [merges](merges.md) |
 | The catalogue | [isolation](catalogue-isolation.md), [quotas](quotas.md), [one gate for control work](control-work.md), [the topic watcher](topic-watcher.md) |

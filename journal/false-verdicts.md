@@ -26,6 +26,7 @@ Failures among seeds 0 to 63. Any change of timing reshuffles which seeds fail: 
 - **No burst in a shortage.** A link that had drained got its full slack back, and took seconds of work at once. Alone that mended one of two failures in 32 seeds.
 - **A surge is load.** Half of the nodes were called sick 0.7 s into the shortage, when the others had gone from 1 ms to 18, below the fixed 25. Four times the usual delay, and 10 ms, now counts too.
 - **Stalls in turn.** Once more than half of the nodes, or more than three, have stalled for 0.1 s and gone on within 10 s, a node is behind only by a second. This is the rule for lost packets.
+  With 5% lost for 30 s on real processes, the builds before and after these three rules had 1,036 rolls and none, and a p99 of 1,245 and 627 ms, in one run each. Two slow disks were still left within 3 s.
 
 The seed that is left, 26, has no roll. Its queues at the end are counted as sent, which makes it just over 1.1 times.
 

@@ -56,7 +56,7 @@ With 5% of all packets lost for a minute, no shard moved. Thirty minutes were no
 
 ## What went wrong
 
-- **Lost packets make every link look sick in its turn.** At 5%, 1,024 shards rolled 11,677 times in a minute. The tolerance now follows the peers' worst delay of the last seconds, which left 4,263 in another run on a crowded machine. That is still too many.
+- **Lost packets make every link look sick in its turn.** At 5%, 1,024 shards rolled 11,677 times in a minute. The tolerance now follows the peers' worst delay of the last seconds, which left 4,263 in another run on a crowded machine. [A later rule](false-verdicts.md) left none.
 - **A crowded machine makes brokers sick for real.** With six times more work than cores, a scenario that had turned the balancer off saw its topic move. `balance = false` now forbids that too, and the scenarios keep 2 s of silence.
 - **There 0.7 s also fed a storm.** With four times more work than cores, brokers deposed each other for 35 s after a zone's loss, and sends timed out. A successor that has itself been 0.1 s late now waits six times that longer, up to the old 2 s, as in Lifeguard. Only the simulator has shown what that gains.
 - **A roll for size relied on the old limit.** It waited while the seats were slow, and when all are slow, none is any more. It now looks at the age of the queues.

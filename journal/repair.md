@@ -84,6 +84,19 @@ Real disks and links were not tried.
 
 Since a lane keeps to one set of seats, only two of the drill's four survivors receive anything, so it now divides by those. Two runs on a machine that was four times oversubscribed gave 28 and 31 MB/s for each, which misses the 42. No quiet machine was tried.
 
+## The limit is 64 MiB/s
+
+Dividing by the nodes that did receive would pass a planner that used only one. The drill now reads etcd, and divides by those that lack some of the lost node's generations. Given CPU, repair runs at its limit. But one node could take
+from two sets of seats, and so got half of the work. One run each, scheduled ahead of other work:
+
+| Limit, MiB/s | Messages a second | MB/s for each of three that can receive | Publish p99, over quiet |
+|---|--:|--:|--:|
+| 56 | 10,000 | 38.9 | 1.2 |
+| **64** | 28,800 | 47.0 | 0.85, of a quiet p99 of 10 ms |
+| 80 | 28,800 | 51.1 | 1.7 |
+
+Choosing targets by their queues would reach the limit on every node, and was not built.
+
 ## Wrong guesses
 
 - "The first present holder plans." A node that has just been forgotten is still present until its lease ends, so a third of its generations

@@ -43,6 +43,9 @@ began at three large answers a turn, with one more for each 4 ms that they had w
 
 So the loading does not go through [the background window](background-window.md). What delays the others is not known.
 
+With [the rebuild's contents and watches](rebuild.md), two runs on a crowded machine had the last shard serve after 0.22 and 0.15 s, the others' p99 at 6.1 and 2.6 times quiet, and 1.7 and 1.9 transactions for 10 topics. All three miss.
+A survivor's thread went from 30% busy to 65% for 0.1 s, with no function that stood out. A claim took up to 43 ms, and the opening 84 more. Storage nodes now watch every key, and each takeover trims the last contents; neither was measured by itself.
+
 ## The transactions
 
 The claims and openings themselves were well within the limit. The rest was housekeeping that the takeover set off, and it trickled.

@@ -15,3 +15,5 @@ and the last at 3.6 s and not 5.8 (one run each, on a busy machine). In both run
 
 A plan that moves over half of the shards now runs in 0.6 s, and not in 2.5. Before that, the drill `early-broker` saw the last move 4 s after the others' start, and the last delivery after 7 s, where 5 are allowed.
 The one run since took 18 s, on a machine so crowded that the quiet p99 was 1.2 s. So what the change gains is not known.
+
+Given CPU, one later run moved 740 shards within 1.9 s of the others' start, and no topic's stall outlasted that start. The early broker kept 28% of the shards, where the drill allows 25, since a plan evens out load and not shards.

@@ -28,7 +28,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             repair_after_seconds: 60,
-            repair_bytes_per_second: 56 << 20,
+            repair_bytes_per_second: 64 << 20,
             pull_bytes: 8 << 20,
             scrub_every_seconds: 7 * 24 * 3600,
             scrub_bytes_per_second: 16 << 20,
