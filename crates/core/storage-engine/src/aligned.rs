@@ -1,12 +1,13 @@
 //! Bytes that a disk can take straight from memory, so that a driver need not copy them first.
 
+use std::fmt;
 use std::ops::{Deref, DerefMut};
 
 /// Direct writes need their memory, offset and length aligned; this suits every device.
 pub const ALIGNMENT: usize = 4096;
 
 /// A growing buffer that starts at a multiple of [`ALIGNMENT`], once it is long enough for that to matter.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct Aligned {
     memory: Vec<u8>,
     start: usize,
@@ -40,6 +41,13 @@ impl Aligned {
         memory.resize(start, 0);
         memory.extend_from_slice(self);
         *self = Self { memory, start };
+    }
+}
+
+/// It leaves the padding out, which depends on an address, so that a seed's trace is always the same.
+impl fmt::Debug for Aligned {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.deref().fmt(formatter)
     }
 }
 
