@@ -2,7 +2,7 @@
 
 .PHONY: build profile dist chart check test long lint test-programs scenarios crate-tests ci-cases cases known-issues
 .PHONY: drills promises promises-self-test soak fingerprint replay model fuzz
-.PHONY: fuzz-guided mutants golden settings fixture demo example bench audit client-suites pulsar calls peers yardstick plots advisories help tools
+.PHONY: fuzz-guided mutants golden settings fixture demo example bench audit client-suites pulsar calls transactions peers yardstick plots advisories help tools
 
 # A command whose output is filtered must still be able to fail.
 SHELL := bash
@@ -163,6 +163,11 @@ calls: build
 	@tests/cases/build
 	PATH=$(CURDIR)/target/tools:$(CURDIR)/target/tools/go/bin:$$PATH tools/calls/compare \
 		'$(CURDIR)/target/release/ledgerline cluster init' tools/peers/pulsar/init
+
+## Time transactions beside Apache Pulsar.
+transactions: build
+	@scripts/provide java python3
+	PATH=$(CURDIR)/target/tools:$$PATH tools/peers/transactions/compare --kill 5 target/release/ledgerline pulsar pulsar-batched
 
 ## Put Ledgerline, Kafka and NATS under the same load. It wants a quiet machine with 32 cores.
 SERVER_CORES = $(shell cores=$$(nproc); echo $$((cores < 16 ? (cores + 1) / 2 : 8)))

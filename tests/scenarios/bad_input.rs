@@ -159,3 +159,13 @@ fn a_data_directory_of_another_cluster_is_refused() {
     let foreign = foreign.to_str().unwrap();
     assert_mentions(&cluster.refusal_of("storage-0", &["--data-dir", foreign]), &[foreign, "cluster"]);
 }
+
+#[test]
+fn a_link_from_a_lane_that_has_fallen_silent_is_closed() {
+    let cluster = Cluster::up("--meta 1 --storage 3 --brokers 1");
+    let mut link = TcpStream::connect(("127.0.0.1", cluster.node("broker-0").ports[0])).unwrap();
+    link.set_read_timeout(Some(PATIENCE)).unwrap();
+    link.write_all(&[lane::Mail::MAGIC, [1, 0, 0, 0]].concat()).unwrap();
+    assert_eq!(link.read(&mut [0]).unwrap(), 0);
+    assert_eq!(cluster.metric("broker-0", "ledgerline_broker_malformed_frames_total"), 0.0);
+}

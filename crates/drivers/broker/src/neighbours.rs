@@ -3,10 +3,33 @@
 //! A neighbour calls the port for clients, and is known by its first bytes. Where there are credentials, it must have
 //! shown a node's certificate, as on a link to a storage node.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use lane::{Mail, Post};
+use ledger::Time;
 use transport::{ConnectionId, Network};
 
 use crate::ports::{Peer, Wiring};
+
+/// A neighbour closes an idle link sooner, unless its machine has died.
+const SILENCE_MAX: Duration = Duration::from_secs(8);
+
+/// When each link from a neighbour last brought mail.
+#[derive(Default)]
+pub struct InboundLinks(BTreeMap<ConnectionId, Time>);
+
+impl InboundLinks {
+    pub fn heard(&mut self, id: ConnectionId, now: Time) {
+        self.0.insert(id, now);
+    }
+
+    pub fn close_silent(&mut self, network: &mut Network<Peer>, now: Time) {
+        for (id, _) in self.0.extract_if(.., |_, heard_at| now - *heard_at > SILENCE_MAX) {
+            network.close(id);
+        }
+    }
+}
 
 /// Whether a caller whose bytes are no client's frame is another lane.
 pub fn is_neighbour<T>(network: &Network<T>, id: ConnectionId, bytes: &[u8]) -> bool {
