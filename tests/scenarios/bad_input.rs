@@ -1,12 +1,12 @@
 //! Bad input gets an error that says what to do. It never ends a running node, touches another
 //! connection or loses data.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use pulsar_wire::{Command, Lookup, PartitionedMetadata, Producer, ServerError, Subscribe};
 
-use crate::harness::{Cluster, RawClient, assert_mentions, says_it_is_ready};
+use crate::harness::{Cluster, PATIENCE, RawClient, assert_mentions, says_it_is_ready};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 1";
 const TOPIC: &str = "persistent://public/default/freight";
@@ -162,7 +162,7 @@ fn a_data_directory_of_another_cluster_is_refused() {
 
 #[test]
 fn a_link_from_a_lane_that_has_fallen_silent_is_closed() {
-    let cluster = Cluster::up("--meta 1 --storage 3 --brokers 1");
+    let cluster = Cluster::up(SHAPE);
     let mut link = TcpStream::connect(("127.0.0.1", cluster.node("broker-0").ports[0])).unwrap();
     link.set_read_timeout(Some(PATIENCE)).unwrap();
     link.write_all(&[lane::Mail::MAGIC, [1, 0, 0, 0]].concat()).unwrap();
