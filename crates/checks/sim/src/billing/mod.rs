@@ -8,17 +8,19 @@ mod audit;
 mod endpoints;
 mod office;
 mod paper;
+mod refused_acks;
 mod worker;
 
 use std::time::Duration;
 
 use ledger::ClusterSettings;
-use pulsar_wire::SubType;
+use pulsar_wire::{SubType, TransactionAction};
 use topics::TopicTuning;
 
 use self::audit::Audit;
 use self::office::Office;
 pub use self::paper::{FIRST_HOST, INVOICES, is_billing};
+pub use self::refused_acks::RefusedAcks;
 use self::worker::Worker;
 use crate::client::Kind;
 use crate::dice::Dice;
@@ -82,7 +84,16 @@ impl Billing {
         (FIRST_HOST..=FIRST_HOST + self.workers.len()).map(Host::Client)
     }
 
+    /// A broker aborts Go's transaction when it refuses one of its acks.
+    fn note_refused_acks(&mut self, env: &mut Env) {
+        let refused = env.checker.refused_acks.take();
+        if self.workers[0].kind == Kind::Go {
+            refused.into_iter().for_each(|id| self.audit.on_wish(id, TransactionAction::Abort));
+        }
+    }
+
     pub fn tick(&mut self, env: &mut Env, host: Host) {
+        self.note_refused_acks(env);
         match host.number() - FIRST_HOST {
             _ if !self.undeclared.is_empty() => {}
             0 => {
@@ -96,6 +107,7 @@ impl Billing {
     }
 
     pub fn on_arrival(&mut self, env: &mut Env, host: Host, socket: Socket) {
+        self.note_refused_acks(env);
         match host.number() - FIRST_HOST {
             0 => self.office.on_arrival(env, socket, &mut self.audit),
             number => {

@@ -27,7 +27,7 @@ const CALL_PATIENCE: Duration = Duration::from_millis(1_500);
 
 pub struct Worker {
     pub endpoints: Endpoints,
-    kind: Kind,
+    pub kind: Kind,
     inbox: VecDeque<Item>,
     job: Option<Job>,
     /// Under Pulsar's rule it uses the sequence ids of an aborted transaction again.
@@ -272,10 +272,6 @@ impl Worker {
                 job.id.number = answer.txn_id_low;
                 job.calls.clear();
                 audit.on_begun(job.id, asked_at, job.timeout);
-                if self.kind == Kind::Go {
-                    // The broker aborts it if it refuses an ack, even if that refusal is lost.
-                    audit.on_wish(job.id, Abort);
-                }
                 self.work(env);
                 return None;
             }

@@ -139,6 +139,7 @@ pub struct Checker {
     rehearsers: Vec<Incarnation>,
     /// The connections of the billing service, which has an audit of its own.
     ignored: BTreeSet<Socket>,
+    pub refused_acks: crate::billing::RefusedAcks,
     /// Whether the feeds are that service's too.
     pub ignores_pointers: bool,
 }
@@ -182,6 +183,7 @@ impl Checker {
             unheeded: BTreeSet::new(),
             rehearsers: Vec::new(),
             ignored: BTreeSet::new(),
+            refused_acks: Default::default(),
             ignores_pointers: false,
             retention: scenario.retention.filter(|retention| retention.backlog_policy == BacklogPolicy::Skip),
         }
