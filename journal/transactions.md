@@ -31,7 +31,18 @@ A new kind of message between lanes is a new variant of `Letter`.
 
 ## Figures
 
-FIGURES
+`make transactions` acks a scan and publishes an invoice with Java, on three brokers and three storage nodes. These runs are rough: 6 s each, with data in memory, at a high priority on a machine with a load of over 200.
+Pulsar batched its transaction logs, and warmed up for only 25 s. Our build followed no profile.
+
+| | Ledgerline | Pulsar 4.2.4 |
+|---|--:|--:|
+| 128 workers, commits a second | 8,481; 8,186 | 915; 1,015 |
+| Their p99, ms | 35; 38 | 398; 420 |
+| Aborted with no fault | 14; 32 | 0; 0 |
+| One worker's p50, ms | 3.0 | 21 |
+
+Our aborts have the errors of a shard that moves, which fails the acks under way. In one earlier run, the slowest transaction across a broker's kill took 272 ms.
+Not measured: real or slow disks, and what the feature costs a plain message.
 
 ## How we know
 

@@ -20,8 +20,9 @@ EARLIEST = {"initial_position": pulsar.InitialPosition.Earliest}
 PARTITIONS = 8
 
 
-def three_brokers(folder):
-    return Cluster(folder, "broker:threads=2", meta=1, storage=3, brokers=3, shards=16)
+def three_brokers(folder, balance="false"):
+    """A shard's move may fail an ack, and only the billing workers try again."""
+    return Cluster(folder, "broker:threads=2", f"broker:balance={balance}", meta=1, storage=3, brokers=3, shards=16)
 
 
 def web_url(cluster):
@@ -132,7 +133,7 @@ def publish_scans(client, scans, batches):
 
 
 def bill(folder, program, scans, batches):
-    with three_brokers(folder) as cluster:
+    with three_brokers(folder, balance="true") as cluster:
         cluster.up()
         for topic in ("scans", "invoices"):
             cluster.must("PUT", f"persistent/public/default/{topic}/partitions", PARTITIONS)

@@ -182,7 +182,11 @@ func batchAcks() {
 		for range 3 {
 			scan, transaction := must(consumer.Receive(ever)), begin()
 			if err := consumer.AckWithTxn(scan, transaction); err != nil {
-				seen = append(seen, fmt.Sprint(index, string(scan.Payload()), strings.Contains(err.Error(), "EnableBatchIndexAcknowledgment")))
+				reason := err.Error()
+				if strings.Contains(reason, "EnableBatchIndexAcknowledgment") {
+					reason = "true"
+				}
+				seen = append(seen, fmt.Sprint(index, string(scan.Payload()), reason))
 			} else if string(scan.Payload()) == plan.aborted {
 				succeed(transaction.Abort(ever))
 			} else {
