@@ -226,6 +226,19 @@ fn a_new_consumer_waits_for_a_cumulative_hold_and_begins_where_that_leaves_it() 
 }
 
 #[test]
+fn only_the_active_failover_consumer_may_hold() {
+    let mut rig = Rig::new();
+    let (scans, id) = (rig.fill(1), rig.begin());
+    rig.consume(A, subscribe(SubType::Failover), 0);
+    rig.consume(B, subscribe(SubType::Failover), 10);
+    let (active, standby) = if rig.received(B).is_empty() { (A, B) } else { (B, A) };
+    rig.heard(A);
+    let ack = || ack_in(id, ack(&scans));
+    assert_eq!(error_in(&rig.ask_all(standby, ack())), Some(ServerError::TransactionConflict));
+    assert!(is_receipt(&rig.ask_all(active, ack())));
+}
+
+#[test]
 fn a_list_of_acks_is_held_whole_or_not_at_all() {
     let mut rig = Rig::new();
     let (scans, id) = (rig.fill(3), rig.begin());

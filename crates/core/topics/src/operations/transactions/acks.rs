@@ -42,7 +42,7 @@ pub fn hold(
 ) {
     let id = ack.transaction.as_ref().expect("only such acks come here").id;
     let key = cx.shared.attachments.subscription_of(handle);
-    let outcome = match key.map(|key| (key, try_hold(shard, address, key, id, &ack, cx))) {
+    let outcome = match key.map(|key| (key, try_hold(shard, (address, handle), key, id, &ack, cx))) {
         None => Err(Refusal::not_attached()),
         Some((_, Ok(()))) => Ok(()),
         Some((_, Err(Obstacle::Refused(refusal)))) => Err(refusal),
@@ -81,7 +81,7 @@ pub fn hold(
 /// Holds all of an ack or none of it.
 fn try_hold(
     shard: &mut Shard,
-    address: Address,
+    (address, handle): (Address, Handle),
     key: SubscriptionKey,
     id: TransactionId,
     ack: &Ack,
@@ -102,6 +102,9 @@ fn try_hold(
         return Err(not_allowed("only a durable subscription takes acks in a transaction"));
     } else if ack.is_cumulative && subscription.consumers.are_shared() {
         return Err(not_allowed("a shared subscription takes individual acks only"));
+    } else if subscription.consumers.active().is_some_and(|active| active != handle) {
+        // It is working through its queue, while the active one has been sent the same messages.
+        return Err(conflict("another consumer is the active one now".into()).into());
     }
     cx.shared.budgets.admit_to_transaction(topic.name.namespace())?;
     let holds = holds_of(ack, topic, subscription, cx.shared.connections.client(address.client))?;
