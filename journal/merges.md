@@ -30,12 +30,37 @@ The owner merges the neighbours that are most alike in size. With a limit of 16 
 
 | A shard's bytes an hour | 183 days: most records, rewrites of a byte | Ten years |
 |---|---|---|
-| 10 KiB | 30, 4.8 | 33, 8.0 |
-| 1 MiB | 31, 4.9 | 37, 8.5 |
-| 30 MiB | 75, 4.8 | |
-| 1 GiB | 475, 1.8 | |
+| 10 KiB | 22, 4.2 | 27, 7.4 |
+| 1 MiB | 24, 4.6 | 28, 7.7 |
+| 1 MiB, if a volume takes an eighth of the history, and not a quarter | 31, 4.9 | 37, 8.5 |
+| 30 MiB, with an eighth | 75, 4.8 | |
+| 1 GiB, with an eighth | 475, 1.8 | |
 
 A record of over 64 MiB waits a week, and a volume ends at 16 GiB. So a busy shard's records still follow its bytes, at a ninth of their earlier number.
+
+## Figures
+
+One real shard, with its share of 50,000 or of 2 million topics, in memory. Each roll set the brokers' clocks on by an hour, and each topic got about one message in it. The first day had merges too.
+These are medians of three, without huge pages, on a machine with a load of over 100, so the times are rough.
+
+| | 49 topics: a day | Ten years | 1,950 topics: a day | 183 days |
+|---|--:|--:|--:|--:|
+| Records | 14 | 24 | 12 | 16 |
+| All of etcd's keys and values, KB | 13.4 | 23.8 | 174 | 258 |
+| The owner's memory, MB; an idle broker has 8.7 | 9.7 | 10.2 | 17.1 | 34.3 |
+| A storage node's memory, MB | 7.0 | 9.9 | 12.9 | 16.7 |
+| A takeover, ms | 20 | 18 | 63 | 118 |
+| A cold start, s | 2.1 | 3.4 | 2.5 | 4.4 |
+| The oldest message, ms | 6 | 10 | 11 | 11 |
+| A seek by time, with the client's backoff, ms | 108 | 106 | 103 | 107 |
+
+**The memory of many topics misses twice the first day's:** beyond an idle broker's, it is three times. Of the 17 MB more, 9.4 were charged as fixed bytes, which merged history is not.
+They are probably the fingerprints of the killed producers, which go after six real hours. We did not check that.
+
+The histories were built with an eighth, and merged further with a quarter before these runs. With an eighth, etcd held 30 and 469 KB, which is over twice the first day's. The price of a quarter is that expired bytes stay twice as long.
+
+**Whether the gate holds during merges is not known.** `scripts/bench merging RATE 16` asks that, on disks that go from 76% to 85% full. Its one try on a quiet machine gave no figures, through a fault of the set-up.
+With a limit of 0, which merges nothing, the same cluster already missed the gate at 100,000 messages a second, with a p99 of 21, 14 and 12 ms. So try a lower rate.
 
 ## What went wrong
 
