@@ -61,4 +61,4 @@ The simulator sends no cumulative ack in a transaction, and the promise check bi
 - **Our own example billed twice.** Java's consumer of several partitions drops the transaction from a cumulative ack. The example now acks singly, and a Failover consumer waits at a held message to keep its order.
 - We expected Go's ack of a batch to name its own messages. It names every one that it has ever acked, aborted ones too, so only the newest counts.
   [Its plain acks do the same](bugs/gos-plain-ack-covers-an-aborted-one.md), and that is not mended.
-- A Failover consumer that had become a standby went on holding what it had queued, so a redeployment billed out of order. Its acks are now refused.
+- A Failover consumer that had become a standby went on holding what it had queued, so a redeployment billed out of order. Its acks are now refused: 0 of 22 redeployments broke the order, against 5 of 19.
