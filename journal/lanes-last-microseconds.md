@@ -1,7 +1,7 @@
 # A lane's last microseconds, and who else runs on its core
 
-**Verdict.** A lane's time in the kernel equals the floor's, so only its own code and its waits were left. No change to the code gains more than half a microsecond but [the profile](profile-guided-build.md).
-What raised the rate was keeping others off the lanes' cores, and [two stalls](warm-memory.md). The flat path's short cuts gain 0.5 µs, and stay. **This stands.**
+**Verdict.** A lane's time in the kernel equals the floor's, so only its own code and its waits were left. No change to the code gains more than a microsecond but [the profile](profile-guided-build.md).
+The yardstick's rate is just met, and [its CPU is not](#the-yardstick-at-the-end). What raised the rate was keeping others off the lanes' cores, and [two stalls](warm-memory.md). The flat path's short cuts gain 0.5 µs, and stay. **This stands.**
 
 ## The roofline
 
@@ -12,7 +12,7 @@ One profile each at 100,000 messages a second, with data in memory, before any o
 | A lane | 15.2 | 2.2 | 1.1 | 2.0 | 10.1 |
 | The floor's, with turns of 1 ms | 17.3 | 2.1 | 1.2 | 2.5 | 2.3 |
 
-No symbol of the kernel was higher by more than 0.1. Two thirds of a send are the client's own TCP. The gate holds until about 85% of the 8 cores are used, so each microsecond is worth 8,000 messages a second.
+Of the kernel's busiest symbols, none was much higher than the floor's. Two thirds of a send are the client's own TCP. The gate holds until about 85% of the 8 cores are used, so each microsecond is worth 8,000 messages a second.
 
 ## The code
 
@@ -81,3 +81,18 @@ One run each at `41935382` on an idle EPYC, with the servers on 8 cores and a di
 `scripts/bench run 100000` cost 36.6 µs a message, and 41.5 with `--tls`.
 
 One round of the yardstick in the same hour met a host that withheld 135 s of the processors in 193 s. The floor held 206,000 a second and Ledgerline 125,000, at 31 and 46 µs.
+
+## The yardstick at the end
+
+`ratio --rounds 1 --seconds 6`, three times, at `ee242a8e` on an EPYC that ran nothing else. The default of 10 s did not fit the time. Its host withheld 14, 9 and 3 s of the processors, in rounds of 300 s.
+
+| | The floor | `ee242a8e` | `dafac1f` | Medians over the floor | Goal |
+|---|---|---|---|--:|---|
+| Highest rate, thousands | 273; 265; 274 | 192; 136; 194 | 87; 84; 82 | 0.70 | 0.7, just met |
+| µs a message at 100,000 | 32.0; 30.3; 32.3 | 39.3; 48.2; 43.2 | 54.8; 63.2; 64.2 | 1.35 | 1.25, **missed** |
+| p50, ms | 1.88; 1.80; 1.90 | 2.50; 3.04; 2.62 | 4.48; 4.61; 4.86 | 1.40 | 1.5 |
+| p99, ms | 3.0; 2.8; 3.3 | 4.1; 6.2; 4.4 | 12.7; 14.6; 19.1 | 1.45 | 2 |
+| Bytes written for each | 4.78; 4.85; 4.79 | 9.18; 9.42; 9.18 | 8.88; 8.83; 8.81 | 1.92 | 1.9, **missed** |
+
+The second round missed every goal, and we do not know why: from 80,000 a second on, each rung cost up to 10 µs more than in the first. On another machine the floor had held 335,000, of which 192,000 would be 0.57.
+With data in memory, in one round of 4 s steps, the floor held 316,000 and Ledgerline 186,000. That is 0.59, where the goal is 0.8; the generator was late from 160,000 on.
