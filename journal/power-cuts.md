@@ -287,3 +287,6 @@ In the first four nothing was lost, doubled or out of order, no receipted ack wa
 The controls stopped for good within the first three cuts, and the check named acknowledged messages that never arrived. Twelve cuts of `f7f19423` had the same six verdicts. No run was repeated.
 
 **Not checked here:** a direct write that a disk's own cache loses, a torn block, a missing sync of a directory (any sync here saves all names), slow disks, racks, TLS, feeds, transactions and merges.
+
+**The next question.** Do feeds, transactions and merges also outlive real cuts, on the final code? Their pointers, endings and volumes rest on syncs that a killed process does not test.
+It takes the same eight machines, with merges on in the cluster of small files, and Go workers that bill a feed in transactions there and in the default one.
