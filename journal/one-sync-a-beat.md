@@ -44,3 +44,19 @@ These came later, and were timed only on busy machines, one or two runs each:
 - **That a piece should go in the quiet part of the beat.** Now there is one, and it still gained nothing.
 - **That a sync costs 110 µs**, which was the total over their number. The last one costs 58. The rest comes with each frame: a wake-up, cold caches, and a reply that must wake a lane.
 - **That blocks of 512 bytes are a free way to write less.** Not built. Many disks tear 4 KiB at a time whatever they report, and an acknowledged batch would share that with the next.
+
+## Where that leaves the other loads
+
+`919f36ba` as `make build` makes it, on an idle EPYC. One or two short runs each, soon after a start.
+
+| Load | Result |
+|---|---|
+| 100,000 a second | 39.3 and 38.3 µs, of which storage 10.2; the floor 28.5 |
+| Batches of 1 KB on a disk, at 150,000, 200,000 and 240,000 | 56%, 74% and 89% of its bandwidth, with p99 of 12.4, 9.8 and 10.3 ms |
+| ...in memory, at 200,000 | 16.6 µs, which is 1.87 times the floor's. The goal of 1.6 is **missed**. |
+| Syncs of 2.3 ms, at 100,000 and 125,000 | p99 14.1 and 11.9 ms: **missed**. A frame waits for the running sync and then its own. Two in flight would save half a sync, but replay takes a missing batch before a later one for damage. |
+| Two minutes at 150,000, with 22 rolls a second and deletion | p99 10.8 and 14.7 ms: **missed** |
+| The Java auditor's `steady`, earlier and on a contended host | 81 µs, of which storage 28.5, where it was 33 to 37. The goal of 45 is **missed**. A beat of 2.2 ms saved 18 µs in one sample of 6 s. |
+
+With a retention of seconds, tidying wrote as much as the flushes did, at over twice their CPU. We tried to let chunks that are still dying wait while a node has room in plenty.
+Four tests then failed, rightly: the manual says that space comes back once a quarter is dead. It was dropped.

@@ -1,6 +1,7 @@
 # A storage node's memory follows its setting
 
-**Verdict.** A node with less than 384 MiB does without huge pages and returns freed memory at once. Reads and repair shrink with `memory_bytes`. **This stands.**
+**Verdict.** A node with less than 384 MiB does without huge pages and returns freed memory at once. A larger one does so once it has five eighths of `memory_bytes` resident. Reads and repair shrink with the setting.
+**This stands, but it is no hard bound, and memory has not been shown to stay flat under constant rolls and deletion.**
 
     target/release/drills catch-up --storage-memory 120
 
@@ -21,6 +22,18 @@ Nodes that were sized for 120 MB, and confined to that, were killed. Their buffe
 
 To return part of a huge page breaks it up, and half of a default node's heap had gone that way. Without returning, 99% stays in huge pages at the same 169 MB.
 The flush's gathering fell by a quarter, and [warming](warm-memory.md) from 0.37 µs a message to 0.13. That had been 0.83 while it populated the same pages at every look.
-**But with rolls and deletion the nodes then grew from 200 MB to 400 in 13 minutes.** A short run cannot show that. It was withdrawn.
+With rolls and deletion the nodes then grew from 200 MB to 400 in 13 minutes, so it was withdrawn. **That was a wrong guess too:** they grow as much without it.
+
+## Under rolls and deletion
+
+30,000 messages a second were offered, with generations of 512 KiB and a retention of one second. One run each, on a machine so overloaded that deletion fell behind at the end.
+
+| `memory_bytes` | Resident MB after 1 minute | 5 | 12 | 23 |
+|---|---|---|---|---|
+| 512 MiB, before it could turn sparing | 164 to 208 | 314 to 401 | 347 to 451 | 390 to 487, after a peak of 515 |
+| 120 MB | 57 to 65 | 83 to 101 | 113 to 131, with 2,100 generations awaiting deletion | |
+
+We think that the large node's excess is blocks of every size in each of 44 threads, all resident in full. So it now turns sparing before it reaches its setting. No long run has tried that.
+The small node's growth has not been traced. A profile of its heap is the next step.
 
 Not counted against the setting: one unfinished frame for each connection, and [what describes the chunks](shared-chunks.md#a-node-that-holds-3-tb).

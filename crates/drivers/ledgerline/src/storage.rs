@@ -50,8 +50,8 @@ pub fn run(args: &Args) -> Result<()> {
         Some(Command::Forget(args)) => forget::run(args),
         None => {
             let config: storage_node::Config = args.sources.load(defaults(), args)?;
-            if config.affords_huge_pages() {
-                crate::warm_memory::keep()?;
+            if let Some(bytes_max) = config.lavish_bytes_max() {
+                crate::warm_memory::keep_below(Some(bytes_max))?;
             } else {
                 crate::process::use_memory_sparingly();
             }

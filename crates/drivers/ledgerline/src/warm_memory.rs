@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::time::Duration;
-use std::{io, ptr, thread};
+use std::{fs, io, ptr, thread};
 
 use rustix::mm::{Advice, madvise};
 use rustix::time::{ClockId, clock_gettime};
@@ -25,6 +25,11 @@ const PROBES: [(usize, usize); 2] = [(8 << 10, 64), (64 << 10, 12)];
 
 /// Starts the thread.
 pub fn keep() -> io::Result<()> {
+    keep_below(None)
+}
+
+/// The same, but once the process has `bytes_max` resident, it is [sparing](crate::process::use_memory_sparingly) for good.
+pub fn keep_below(bytes_max: Option<u64>) -> io::Result<()> {
     let worked = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     let run = move || {
         let mut warm = BTreeSet::new();
@@ -32,6 +37,13 @@ pub fn keep() -> io::Result<()> {
             let before = worked();
             thread::sleep(LOOK_EVERY);
             if worked() >= before + BUSY {
+                if bytes_max.is_some_and(|bytes_max| resident_bytes() > Some(bytes_max)) {
+                    tracing::info!(
+                        "memory is running short, so from now on it is given back as soon as it is free"
+                    );
+                    crate::process::use_memory_sparingly();
+                    return mimalloc::collect(true);
+                }
                 transport::own_core::keep_clear_of_lanes();
                 let next = next_pages();
                 next.difference(&warm).copied().for_each(populate);
@@ -42,6 +54,13 @@ pub fn keep() -> io::Result<()> {
         }
     };
     thread::Builder::new().name("warm-memory".into()).spawn(run).map(drop)
+}
+
+/// Without the program's own pages, which the system can drop.
+fn resident_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
+    line.split_whitespace().next()?.parse::<u64>().ok().map(|kib| kib << 10)
 }
 
 /// The numbers of the huge pages that the allocator will use next.
@@ -63,6 +82,12 @@ fn populate(page: usize) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn memory_that_is_in_use_counts_as_resident() {
+        let in_use = std::hint::black_box(vec![7_u8; 20 << 20]);
+        assert!(resident_bytes().unwrap() >= in_use.len() as u64);
+    }
 
     #[test]
     fn memory_that_is_in_use_keeps_its_bytes() {

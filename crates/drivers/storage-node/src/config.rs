@@ -47,7 +47,7 @@ pub struct Config {
     /// outlives any one, and a node that names none gets no seats.
     pub rack: Option<String>,
 
-    /// The memory that the node is sized for; it needs 120 MB at least. An eighth holds entries on their way to their files, and an eighth
+    /// The memory that the node is sized for; allow 200 MB at least. An eighth holds entries on their way to their files, and an eighth
     /// caches indexes. The rest is for connections, reads and repair.
     #[serde_inline_default(MEMORY_BYTES_DEFAULT)]
     memory_bytes: u64,
@@ -96,9 +96,10 @@ impl Config {
         }
     }
 
-    /// Whether the node can spare what huge pages waste, which is about 60 MB over all its threads.
-    pub fn affords_huge_pages(&self) -> bool {
-        self.memory_bytes >= MEMORY_BYTES_DEFAULT * 3 / 4
+    /// Up to how much resident memory the node may waste some for speed, if at all. Huge pages waste 60 MB from the
+    /// start, and more as each thread comes to use blocks of more sizes.
+    pub fn lavish_bytes_max(&self) -> Option<u64> {
+        (self.memory_bytes >= MEMORY_BYTES_DEFAULT * 3 / 4).then_some(self.memory_bytes / 8 * 5)
     }
 
     fn scaled(&self, bytes: u64) -> u64 {

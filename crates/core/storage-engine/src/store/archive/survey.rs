@@ -104,6 +104,10 @@ impl Archive {
             let mut groups = lock(&self.groups);
             groups.forget(view.group, key, &slice, keep);
             next = groups.view_from(key, view.group + 1);
+            drop(groups);
+            if keep.is_none() {
+                lock(&self.cache).take((key, view.group));
+            }
         }
         Ok(())
     }
