@@ -16,7 +16,7 @@ Nodes that were sized for 120 MB, and confined to that, were killed. Their buffe
 | ...with smaller reads and pulls, while six brokers write a backlog at full speed | Four of five were killed |
 | **...and freed memory returned at once**, with frames read into one buffer; half that backlog | 56 to 67 |
 
-**The wrong guess** was that huge pages were all of it. Freed blocks stay for four seconds, and a burst of large frames leaves many that nothing fits.
+In the drill itself no node is killed any more (one run). **The wrong guess** was that huge pages were all of it. Freed blocks stay for four seconds, and a burst of large frames leaves many that nothing fits.
 
 ## Never returning memory, withdrawn
 
@@ -33,7 +33,7 @@ With rolls and deletion the nodes then grew from 200 MB to 400 in 13 minutes, so
 | 512 MiB, before it could turn sparing | 164 to 208 | 314 to 401 | 347 to 451 | 390 to 487, after a peak of 515 |
 | 120 MB | 57 to 65 | 83 to 101 | 113 to 131, with 2,100 generations awaiting deletion | |
 
-We think that the large node's excess is blocks of every size in each of 44 threads, all resident in full. So it now turns sparing before it reaches its setting. No long run has tried that.
+We think that the large node's excess is blocks of every size in each of 44 threads, all resident in full. So it now turns sparing before it reaches its setting. In five minutes at 384 MiB one node did, and ended at 146 MB; no longer run has tried it.
 The small node's growth has not been traced. A profile of its heap is the next step.
 
 Not counted against the setting: one unfinished frame for each connection, and [what describes the chunks](shared-chunks.md#a-node-that-holds-3-tb).
