@@ -59,8 +59,9 @@ They are probably the fingerprints of the killed producers, which go after six r
 
 The histories were built with an eighth, and merged further with a quarter before these runs. With an eighth, etcd held 30 and 469 KB, which is over twice the first day's. The price of a quarter is that expired bytes stay twice as long.
 
-**Whether the gate holds during merges is not known.** `scripts/bench merging RATE 16` asks that, on disks that go from 76% to 85% full. Its one try on a quiet machine gave no figures, through a fault of the set-up.
-With a limit of 0, which merges nothing, the same cluster already missed the gate at 100,000 messages a second, with a p99 of 21, 14 and 12 ms. So try a lower rate.
+**Merging at its full pace missed the gate in two runs of three.** `scripts/bench merging 60000 16` ran on a quiet machine, with a backlog of 2,500 MB and disks that went from 76% to 87% full.
+The publish p99 was 9.7, 13.4 and 11.6 ms, against 7.6, 5.0 and 6.4 with a limit of 0. The generator was busy in both misses, and in one of the others. The storage nodes took a further core of the eight, to copy about 430 MB.
+Try a slower pace and gathered reads before links and seals.
 
 ## What went wrong
 
