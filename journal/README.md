@@ -48,7 +48,7 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 | Repair | [seat moved onto the other copy](bugs/seat-moved-onto-the-other-copy.md), [emptied node counted twice](bugs/emptied-node-counted-twice.md), [close counted an emptied node](bugs/close-counted-an-emptied-node.md), [extra holder caught up](bugs/extra-holder-caught-up.md), [neither readable nor lost](bugs/neither-readable-nor-lost.md), [deleted before the watch](bugs/deleted-before-the-watch.md), [read overtaken by a rewrite](bugs/read-overtaken-by-a-rewrite.md) |
 | Damaged disks | [torn flush taken for damage](bugs/torn-flush-taken-for-damage.md), [old journal gap counted again](bugs/old-journal-gap-counted-again.md), [unreadable journal came back](bugs/unreadable-journal-came-back.md), [truncated entries came back](bugs/truncated-entries-came-back.md), [bad sectors fetch for ever](bugs/bad-sectors-fetch-for-ever.md), [unreadable identity](bugs/unreadable-identity.md) |
 | Upgrades | [ordinary commit taken for a snapshot](bugs/ordinary-commit-taken-for-a-snapshot.md), [older format called a loss](bugs/older-format-called-a-loss.md), [unreadable files taken for damage](bugs/unreadable-files-taken-for-damage.md), [up started the old binary](bugs/up-started-the-old-binary.md) |
-| Syncs and checks | [no test saw a missing sync](bugs/no-test-saw-a-missing-sync.md), [directory name never synced](bugs/directory-name-never-synced.md), [sync believed after a failed one](bugs/sync-believed-after-a-failed-one.md), [restart trusted the page cache](bugs/restart-trusted-the-page-cache.md), [tests that judged nothing](bugs/tests-that-judged-nothing.md) |
+| Syncs and checks | [three open seeds](bugs/three-open-seeds.md), [no test saw a missing sync](bugs/no-test-saw-a-missing-sync.md), [directory name never synced](bugs/directory-name-never-synced.md), [sync believed after a failed one](bugs/sync-believed-after-a-failed-one.md), [restart trusted the page cache](bugs/restart-trusted-the-page-cache.md), [tests that judged nothing](bugs/tests-that-judged-nothing.md) |
 | One tenant against another | [partial acks killed every owner](bugs/partial-acks-killed-every-owner.md), [held requests kept their properties](bugs/held-requests-kept-their-properties.md), [subscriptions stalled a lane](bugs/subscriptions-stalled-a-lane.md), [buffers had no sum](bugs/buffers-had-no-sum.md), [silent sockets blocked a port](bugs/silent-sockets-blocked-a-port.md), [large entry overran the read budget](bugs/large-entry-overran-the-read-budget.md), [dispatch had no end](bugs/dispatch-had-no-end.md), [consumers left one by one](bugs/consumers-left-one-by-one.md), [memory that no budget saw](bugs/memory-that-no-budget-saw.md), [topics could crowd one shard](bugs/topics-could-crowd-one-shard.md), [one backlog starved the others](bugs/one-backlog-starved-the-others.md), [answers outgrew their questions](bugs/answers-outgrew-their-questions.md), [a byte bought a roll](bugs/a-byte-bought-a-roll.md), [defaults too small for one lane](bugs/defaults-too-small-for-one-lane.md) |
 | Out of room | [burst overran the reserve](bugs/burst-overran-the-reserve.md), [full cluster locks out consumers](bugs/full-cluster-locks-out-consumers.md), [catch up exhausts a node](bugs/catch-up-exhausts-a-node.md) |
 | Operators | [policies accepted and ignored](bugs/policies-accepted-and-ignored.md), [a web page deleted a topic](bugs/web-page-deleted-a-topic.md), [forget risked nothing](bugs/forget-risked-nothing.md), [forget overlooked a lost history](bugs/forget-overlooked-a-lost-history.md), [false alarm of lost messages](bugs/false-alarm-of-lost-messages.md), [verify passed with every node down](bugs/verify-passed-with-every-node-down.md), [commands changed what they were not told to](bugs/commands-changed-what-they-were-not-told-to.md), [admin requests had no bound](bugs/admin-requests-had-no-bound.md) |
