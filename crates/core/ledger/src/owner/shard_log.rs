@@ -340,15 +340,11 @@ impl ShardLog {
         }
     }
 
-    /// Takes everything from the fresh records but their ledgers, because the read may be older than a trim made
-    /// since.
     fn adopt_holders(&mut self, fresh: Vec<ClosedGeneration>, events: &mut Vec<LogEvent>) {
         let mut has_lost_more = false;
         for generation in fresh {
             if let Some(index) = volume::place_in(&self.closed, generation.id) {
-                has_lost_more |= generation.lost != self.closed[index].lost;
-                let ledgers = std::mem::take(&mut self.closed[index].ledgers);
-                self.closed[index] = ClosedGeneration { ledgers, ..generation };
+                has_lost_more |= self.closed[index].refresh(generation);
             }
         }
         if has_lost_more {

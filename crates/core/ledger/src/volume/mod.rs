@@ -49,6 +49,17 @@ impl ClosedGeneration {
         !self.sources().is_empty()
     }
 
+    /// Takes everything from the store's record but its ledgers, because the read may be older than a trim. It may even
+    /// show a volume as the draft that it was, and is then ignored. Returns whether other entries are now lost.
+    pub fn refresh(&mut self, read: Self) -> bool {
+        if read.is_draft() {
+            return false;
+        }
+        let has_lost_others = read.lost != self.lost;
+        *self = Self { ledgers: std::mem::take(&mut self.ledgers), ..read };
+        has_lost_others
+    }
+
     /// The size of its ledgers together.
     pub fn bytes(&self) -> u64 {
         self.ledgers.values().map(|extent| extent.bytes).sum()

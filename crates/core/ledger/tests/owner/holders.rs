@@ -4,7 +4,7 @@ use ledger::log::{Log, LogEvent};
 use ledger::meta::Cause;
 use ledger::protocol::{Class, ReadResult, Request, Span};
 use ledger::reconcile::Question;
-use ledger::{ClosedGeneration, GenerationId, LedgerId, Payload, ShardId, StorageState};
+use ledger::{ClosedGeneration, GenerationId, LedgerId, Payload, ShardId, StorageState, volume};
 use metadata::{at_once, seats};
 use storage_engine::MemoryDisk;
 
@@ -45,6 +45,18 @@ fn rewrite(cluster: &mut Cluster, change: impl FnOnce(&mut ClosedGeneration)) {
         after: after.into(),
         roll_call,
     });
+}
+
+#[test]
+fn a_volume_stays_in_the_history_although_a_late_read_shows_its_draft() {
+    let sources = with_three_entries_closed().closed();
+    let seats = sources[0].seats.iter().flatten().cloned().collect();
+    let draft = ClosedGeneration { id: GenerationId(9), ..volume::draft(&sources, 0..1, seats) };
+    let mut in_force = draft.clone();
+    in_force.volume.as_mut().unwrap().sources.clear();
+    let mut refreshed = in_force.clone();
+    refreshed.refresh(draft);
+    assert_eq!(volume::sort_out(vec![refreshed]), (vec![in_force], vec![]));
 }
 
 #[test]
