@@ -7,4 +7,4 @@
 | 84555700011342 | After a rebuild, a node has a new disk and no rack. A closed generation names its old disk. The node does not take that seat, nobody else does, and so it never catches up. | The product's |
 | 84555700015057 | A reader of a feed's source gets nothing, under a retention of 0 s. A slow subscription of the feed still pins the ledgers. | The checker learns of a moved start only from trims |
 | 70644400000662 | A feed's last ID names a pointer that the checker has no message for. The seed may lose more disks than the promises allow. | Not traced |
-| 5836600015119 | A storage node stays two generations behind. | Not traced |
+| 5836600015119 | With merges above two generations, a shard rolls 5,800 times in two minutes, and repair never catches up. | Merges ask for rolls without end |
