@@ -290,3 +290,9 @@ The controls stopped for good within the first three cuts, and the check named a
 
 **The next question.** Do feeds, transactions and merges also outlive real cuts, on the final code? Their pointers, endings and volumes rest on syncs that a killed process does not test.
 It takes the same eight machines, with merges on in the cluster of small files, and Go workers that bill a feed in transactions there and in the default one.
+
+## The second run
+
+At `dbfafe4d`, 64 cuts and a rebuild of etcd lost and doubled none of 6.05 million messages and 3.98 million receipted acks. One of the four clusters merged. Both controls, which ignore syncs, failed as they must.
+
+One of eight Go services that billed from a feed stood still halfway, and a fresh consumer then got the rest. That is not traced.
