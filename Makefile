@@ -32,7 +32,7 @@ check: tools
 # Real clusters go last: beside the simulator, which takes every core, their nodes would rightly be judged sick.
 ## Run what CI runs: the linters, every Rust test, and the cases that guard against losses. None depends on chance.
 test: tools
-	scripts/provide java python go chromium promtool prometheus strace network haproxy linters python-linters
+	scripts/provide java python go chromium promtool prometheus strace network haproxy seaweedfs linters python-linters
 	scripts/together 'make test-programs' 'tests/cases/build'
 	scripts/together 'make lint' 'make crate-tests'; status=$$?; \
 		scripts/together 'make scenarios' 'make ci-cases' && exit $$status

@@ -1,0 +1,15 @@
+//! The client of an object store: Amazon S3, anything that speaks its protocol, or a directory.
+//!
+//! An object appears whole or not at all, and is durable once its write returns. A request that fails may still have
+//! been carried out. Nothing here knows what the objects hold.
+
+#![warn(missing_docs)]
+
+mod address;
+mod client;
+mod error;
+mod keys;
+
+pub use address::Address;
+pub use client::{Bucket, Object};
+pub use error::Error;
