@@ -58,6 +58,10 @@ def go_mixed_batch(folder):
     return scripted(folder, GO, "mixed-batch")
 
 
+def go_mixed_acks(folder):
+    return scripted(folder, GO, "mixed-acks")
+
+
 def go_batch_acks(folder):
     return scripted(folder, GO, "batch-acks")
 
@@ -184,6 +188,7 @@ CASES = by_name(
     go_plain_after_commit,
     go_mixed_batch,
     go_batch_acks,
+    go_mixed_acks,
     go_conflict_holds_nothing_back,
     commit_after_every_broker_has_died,
     retry_after_abort,

@@ -25,7 +25,7 @@ func main() {
 	}))
 	map[string]func(){
 		"work": work, "aborted": aborted, "plain-after-commit": plainAfterCommit, "mixed-batch": mixedBatch, "batch-acks": batchAcks,
-		"conflict": conflict,
+		"conflict": conflict, "mixed-acks": mixedAcks,
 	}[os.Args[1]]()
 }
 
@@ -205,4 +205,31 @@ func conflict() {
 	succeed(consumer.AckWithTxn(scan, first))
 	must(must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices"})).Send(ever, message("twice", second)))
 	verdict(append([]string{fmt.Sprint(consumer.AckWithTxn(scan, second) != nil)}, invoices()...), "true", "end")
+}
+
+// The plain ack of b names a too, whose transaction was aborted. Whoever comes next must still be able to commit a.
+func mixedAcks() {
+	producer := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "scans", BatchingMaxPublishDelay: time.Hour}))
+	for _, batch := range [][]string{{"a", "b"}, {"end"}} {
+		for _, text := range batch {
+			producer.SendAsync(ever, message(text, nil), func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
+		}
+		succeed(producer.FlushWithCtx(ever))
+	}
+	var seen []string
+	for _, hasReceipt := range []bool{false, true} {
+		options := pulsar.ConsumerOptions{
+			Topic: "scans", SubscriptionName: fmt.Sprint(hasReceipt), Type: pulsar.Shared, AckWithResponse: hasReceipt,
+			SubscriptionInitialPosition: pulsar.SubscriptionPositionEarliest, EnableBatchIndexAcknowledgment: true,
+		}
+		consumer, transaction := must(client.Subscribe(options)), begin()
+		succeed(consumer.AckWithTxn(must(consumer.Receive(ever)), transaction))
+		succeed(transaction.Abort(ever))
+		succeed(consumer.Ack(must(consumer.Receive(ever))))
+		consumer.Close()
+		consumer = must(client.Subscribe(options))
+		scan := must(consumer.Receive(ever))
+		seen = append(seen, fmt.Sprint(string(scan.Payload()), " ", consumer.AckWithTxn(scan, begin())))
+	}
+	verdict(seen, "a <nil>", "a <nil>")
 }

@@ -28,6 +28,7 @@ mod large_state;
 mod log;
 mod loss;
 mod merges;
+mod mixed_acks;
 mod names;
 mod non_persistent;
 mod operator;

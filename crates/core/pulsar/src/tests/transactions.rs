@@ -25,7 +25,7 @@ impl Rig {
         answers
     }
 
-    fn exchange(&mut self) -> Vec<Answer> {
+    pub(super) fn exchange(&mut self) -> Vec<Answer> {
         let mut answers = self.post();
         while self.confirm_one() || self.answer_one() {
             answers.extend(self.post());
@@ -45,24 +45,24 @@ impl Rig {
         self.exchange()[0]
     }
 
-    fn begin(&mut self) -> TransactionId {
+    pub(super) fn begin(&mut self) -> TransactionId {
         TransactionId {
             coordinator: 0,
             number: self.call("", Call::Begin { timeout_millis: MINUTE }).unwrap(),
         }
     }
 
-    fn end(&mut self, id: TransactionId, ending: Ending) -> Result<(), Fault> {
+    pub(super) fn end(&mut self, id: TransactionId, ending: Ending) -> Result<(), Fault> {
         self.call("", Call::End(id.number, ending)).map(drop)
     }
 
-    fn ask_all(&mut self, client: ClientId, request: impl Into<Frame>) -> Vec<Command> {
+    pub(super) fn ask_all(&mut self, client: ClientId, request: impl Into<Frame>) -> Vec<Command> {
         self.tell(client, request);
         self.exchange();
         self.heard(client)
     }
 
-    fn pass(&mut self, millis: u64) {
+    pub(super) fn pass(&mut self, millis: u64) {
         self.tick(millis);
         self.exchange();
     }
@@ -74,7 +74,7 @@ fn send_in(id: TransactionId, mut frame: Frame) -> Frame {
     frame
 }
 
-fn ack_in(id: TransactionId, ack: Ack) -> Ack {
+pub(super) fn ack_in(id: TransactionId, ack: Ack) -> Ack {
     Ack { txn_id_low: Some(id.number), ..ack }
 }
 

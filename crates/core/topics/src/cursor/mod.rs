@@ -8,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 
 pub use self::acked::Acked;
 pub use self::costs::{ACK_SET_WORDS_MAX, RANGE_BYTES, ack_set_bytes};
+pub use self::partial_acks::all_but;
 use self::partial_acks::{AckSet, PartialAcks};
 use crate::entries::Offset;
 use crate::prefetch::prefetch_boxed;

@@ -9,6 +9,15 @@ use crate::entries::Offset;
 /// The messages of a batch that are still unacked, one bit each, as clients send it.
 pub type AckSet = Vec<i64>;
 
+/// One bit for each message of a batch, but for those that are set in `except`.
+pub fn all_but(except: &[i64], messages: u32) -> Vec<i64> {
+    let word = |index: u32| {
+        let all = (u64::MAX >> 64u32.saturating_sub(messages - 64 * index)).cast_signed();
+        all & !except.get(index as usize).unwrap_or(&0)
+    };
+    (0..messages.div_ceil(64)).map(word).collect()
+}
+
 /// The unacked messages of each partly acked entry. No set is empty.
 #[derive(Debug, Default)]
 pub struct PartialAcks {

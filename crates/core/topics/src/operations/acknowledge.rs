@@ -2,6 +2,7 @@
 
 use ledger::log::Log;
 
+use super::transactions::summed_acks;
 use super::{detach, readers};
 use crate::api::{Ack, Address, Event, Events, Handle, Redeliver, Refusal, RefusalKind};
 use crate::log::Action;
@@ -17,10 +18,14 @@ pub fn acknowledge(
     address: Address,
     handle: Handle,
     key: SubscriptionKey,
-    ack: &Ack,
+    ack: &mut Ack,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
-    let is_durable = shard.table.subscription(key).0.durable;
+    let subscription = shard.table.subscription(key).0;
+    let is_durable = subscription.durable;
+    if subscription.quirks.may_mix_acks() {
+        summed_acks::cut_down(shard, address, key, ack, cx);
+    }
     let outcome = apply_ack(shard, address, handle, key, ack, cx);
     let Some(request_id) = ack.request_id else { return is_durable && outcome.is_ok() };
     if outcome.is_err() || probe::planted(probe::Bug::ReceiptBeforeDurable) {

@@ -7,11 +7,13 @@ use smol_str::SmolStr;
 
 use super::consumer::ConsumerQuirks;
 use super::kept_start::AbsentStart;
+use super::mixed_acks::MixedAcks;
 use super::packed_start::PackedStart;
 use super::sibling_seeks::OTHER_SEEKS;
 use super::skip_at_a_crash::SkipWatch;
 use super::stale_acks::StaleAcks;
 use crate::api::MessageId;
+use crate::cursor::Cursor;
 use crate::entries::Offset;
 use crate::stored::{Host, QuirkRecord, SkipRisk, SubscriptionId};
 
@@ -33,6 +35,9 @@ pub struct SubscriptionQuirks {
     last_doubted: Option<Box<(SmolStr, u64)>>,
     absent_start: AbsentStart,
     skip_watch: SkipWatch,
+    mixed_acks: Option<Box<MixedAcks>>,
+    /// Whether the state ledger has yet to hear that it has that, or has it no longer.
+    is_mixing_unsaved: bool,
     pub packed_start: PackedStart,
 }
 
@@ -46,6 +51,8 @@ pub struct Joining<'a> {
     pub is_alone: bool,
     /// Where the topic ends.
     pub end: Offset,
+    /// Where the entries begin and end that applications may be working on.
+    pub in_hand: (Offset, Offset),
 }
 
 /// Its life.
@@ -62,6 +69,8 @@ impl SubscriptionQuirks {
             last_doubted: None,
             absent_start: AbsentStart::default(),
             skip_watch: SkipWatch::default(),
+            mixed_acks: None,
+            is_mixing_unsaved: false,
             packed_start: PackedStart::default(),
         }
     }
@@ -77,7 +86,10 @@ impl SubscriptionQuirks {
     }
 
     pub fn on_join(&mut self, consumer: &mut ConsumerQuirks, joining: Joining, now: Time) {
-        let Joining { name, epoch, is_durable, is_alone, end } = joining;
+        let Joining { name, epoch, is_durable, is_alone, end, in_hand } = joining;
+        if let Some(mixed) = &mut self.mixed_acks {
+            mixed.on_join(self.has_lost_consumer, in_hand.0..in_hand.1);
+        }
         if consumer.start().is_some() || is_alone {
             self.absent_start.set(consumer.start());
         }
@@ -102,6 +114,9 @@ impl SubscriptionQuirks {
     /// A consumer has been detached, for whatever reason.
     pub fn on_detach(&mut self) {
         self.has_lost_consumer = true;
+        if let Some(mixed) = &mut self.mixed_acks {
+            mixed.on_detach();
+        }
     }
 
     /// That was its own close. The subscription `had_lost_another` before, and still has others if it `has_consumers`.
@@ -109,6 +124,7 @@ impl SubscriptionQuirks {
         self.has_lost_consumer = had_lost_another && has_consumers;
         if !has_consumers {
             self.skip_watch.on_last_close();
+            self.is_mixing_unsaved |= self.mixed_acks.take_if(|_| !had_lost_another).is_some();
         }
     }
 
@@ -136,6 +152,33 @@ impl SubscriptionQuirks {
     #[inline]
     pub fn on_ack(&mut self, is_cumulative: bool) {
         self.skip_watch.on_ack(is_cumulative);
+    }
+
+    /// Whether a client that sums the acks of a batch has acked in a transaction.
+    #[inline]
+    pub fn may_mix_acks(&self) -> bool {
+        self.mixed_acks.is_some()
+    }
+
+    /// What is kept from then on.
+    pub fn watch_mixed_acks(&mut self) -> &mut MixedAcks {
+        self.is_mixing_unsaved |= self.mixed_acks.is_none();
+        self.mixed_acks.get_or_insert_default()
+    }
+
+    /// A consumer asks for these entries again.
+    pub fn on_nack(&mut self, offsets: &[Offset]) {
+        let Some(mixed) = &mut self.mixed_acks else { return };
+        for &offset in offsets {
+            mixed.on_nack(offset);
+        }
+    }
+
+    /// Forgets what it has kept of entries that are acked.
+    pub fn shrink(&mut self, cursor: &Cursor) {
+        if let Some(mixed) = &mut self.mixed_acks {
+            mixed.shrink(cursor);
+        }
     }
 
     /// The first entry for which an ack without a receipt was made before a seek, and must be ignored.
@@ -195,17 +238,20 @@ impl SubscriptionQuirks {
 impl SubscriptionQuirks {
     /// Whether the state ledger should hear of a change before any delivery.
     pub fn is_unsaved(&self) -> bool {
-        self.skip_watch.is_unsaved()
+        self.skip_watch.is_unsaved() || self.is_mixing_unsaved
     }
 
     /// What a commit must say.
     pub fn take_changes(&mut self, id: SubscriptionId) -> impl Iterator<Item = QuirkRecord> + use<> {
-        self.absent_start.take_change(id).into_iter().chain(self.skip_watch.take_change(id))
+        let mixing = QuirkRecord::MixesAcks(id, self.may_mix_acks());
+        let mixing = std::mem::take(&mut self.is_mixing_unsaved).then_some(mixing);
+        self.absent_start.take_change(id).into_iter().chain(self.skip_watch.take_change(id)).chain(mixing)
     }
 
     /// What a snapshot must say.
     pub fn save(&self, id: SubscriptionId) -> impl Iterator<Item = QuirkRecord> + use<> {
-        self.absent_start.save(id).into_iter().chain(self.skip_watch.save(id))
+        let mixing = self.may_mix_acks().then_some(QuirkRecord::MixesAcks(id, true));
+        self.absent_start.save(id).into_iter().chain(self.skip_watch.save(id)).chain(mixing)
     }
 
     /// Whether a snapshot must also repeat its last seek. The cursor is at `floor`, and the topic ends at `end`.
@@ -222,6 +268,10 @@ impl SubscriptionQuirks {
 
     pub fn load_start(&mut self, start: Option<(i64, i64)>) {
         self.absent_start.load(start);
+    }
+
+    pub fn load_mixing(&mut self, may_mix_acks: bool) {
+        self.mixed_acks = may_mix_acks.then(|| MixedAcks::inherited().into());
     }
 
     pub fn load_skip_risk(&mut self, risk: SkipRisk) {

@@ -9,7 +9,7 @@ use budget::Charge;
 use message::TransactionId;
 use smallvec::SmallVec;
 
-use crate::cursor::{Cursor, ack_set_bytes};
+use crate::cursor::{Cursor, ack_set_bytes, all_but};
 use crate::entries::Offset;
 use crate::stored::SavedHold as Hold;
 
@@ -41,15 +41,6 @@ pub enum Conflict {
     HeldBy(TransactionId),
 }
 
-/// One bit for each message of a batch, but for those that are set in `except`.
-pub fn all_but(except: &[i64], messages: u32) -> Vec<i64> {
-    let word = |index: u32| {
-        let all = (u64::MAX >> 64u32.saturating_sub(messages - 64 * index)).cast_signed();
-        all & !except.get(index as usize).unwrap_or(&0)
-    };
-    (0..messages.div_ceil(64)).map(word).collect()
-}
-
 fn overlap(first: &[i64], second: &[i64]) -> bool {
     first.iter().zip(second).any(|(first, second)| first & second != 0)
 }
@@ -77,6 +68,11 @@ impl Holds {
 
     pub fn iter(&self) -> impl Iterator<Item = &(TransactionId, Hold)> {
         self.entries.values().flat_map(|entry| &entry.holds)
+    }
+
+    /// No entry from here on is held.
+    pub fn end(&self) -> Offset {
+        self.entries.last_key_value().map_or(0, |(offset, _)| offset + 1)
     }
 
     fn at(&self, offset: Offset) -> &[(TransactionId, Hold)] {

@@ -4,16 +4,17 @@ use ledger::log::Log;
 use message::TransactionId;
 
 use super::queries::{self, WAITING_BYTES};
+use super::summed_acks;
 use crate::api::transactions::{Fault, Status};
 use crate::api::{Ack, Address, EntryPart, Event, Events, Handle, Refusal, RefusalKind};
-use crate::cursor::ACK_SET_WORDS_MAX;
+use crate::cursor::{ACK_SET_WORDS_MAX, all_but};
 use crate::log::Action;
 use crate::participant::WaitingAck;
 use crate::quirks::Client;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{Record, SavedHold as Hold, TransactionRecord};
-use crate::subscription::{Conflict, Subscription, all_but};
+use crate::subscription::{Conflict, Subscription};
 use crate::topic::Topic;
 
 /// Why an ack is not held now.
@@ -42,6 +43,9 @@ pub fn hold(
 ) {
     let id = ack.transaction.as_ref().expect("only such acks come here").id;
     let key = cx.shared.attachments.subscription_of(handle);
+    if let Some(key) = key {
+        summed_acks::note(shard, address, key, &ack, cx);
+    }
     let outcome = match key.map(|key| (key, try_hold(shard, (address, handle), key, id, &ack, cx))) {
         None => Err(Refusal::not_attached()),
         Some((_, Ok(()))) => Ok(()),

@@ -16,3 +16,4 @@ pub mod inquiries;
 pub mod queries;
 pub mod sends;
 pub mod settle;
+pub mod summed_acks;

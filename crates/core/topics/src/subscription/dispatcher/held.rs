@@ -6,8 +6,9 @@ use super::Dispatcher;
 use super::parts::Parts;
 use crate::api::SubscriptionKind;
 use crate::api::transactions::Ending;
+use crate::cursor::all_but;
 use crate::entries::Offset;
-use crate::subscription::holds::{Holds, all_but};
+use crate::subscription::holds::Holds;
 
 impl Dispatcher {
     #[inline]
@@ -59,7 +60,8 @@ impl Dispatcher {
         self.update_charges(parts.cursor);
     }
 
-    fn give_back(&mut self, parts: &mut Parts, offset: Offset, is_passed: bool) {
+    /// Has an entry sent again. It `is_passed` if it was left out for being held.
+    pub fn give_back(&mut self, parts: &mut Parts, offset: Offset, is_passed: bool) {
         let borrower =
             parts.consumers.iter().position(|consumer| self.sharing.is_lent_to(offset, consumer.handle));
         if offset >= self.next {

@@ -1,0 +1,91 @@
+//! Shows the acks of a client that sums those of a batch to `quirks/mixed_acks.rs`.
+
+use budget::Account;
+use ledger::log::Log;
+
+use crate::api::{Ack, Address, EntryPart, Events};
+use crate::cursor::{ACK_SET_WORDS_MAX, Cursor, all_but};
+use crate::entries::Offset;
+use crate::shard::Shard;
+use crate::shared::{Context, SubscriptionKey};
+
+/// Notes what an ack in a transaction names, whether or not that will be held.
+pub fn note(
+    shard: &mut Shard,
+    address: Address,
+    key: SubscriptionKey,
+    ack: &Ack,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let is_summed = cx.shared.connections.client(address.client).repeats_acks_of_a_batch();
+    if !is_summed || !shard.table.subscription(key).0.durable {
+        return;
+    }
+    let account = cx.shared.budgets.transactions.account(shard.table[key.ledger].name.namespace());
+    for part in ack.entries.iter().flatten() {
+        let Some((offset, messages)) = find_unacked(shard, key, part) else { continue };
+        let subscription = shard.table.subscription(key).0;
+        let mixed = subscription.quirks.watch_mixed_acks();
+        mixed.make_room(offset, &subscription.cursor);
+        mixed.on_named(offset, messages, &part.unacked, &account);
+        if subscription.quirks.is_unsaved() {
+            shard.writer.touch(key.ledger, cx.now);
+        }
+    }
+}
+
+/// Cuts a plain ack down to what it is surely for, and has the rest sent again when no other ack of that need come.
+#[cold]
+pub fn cut_down(
+    shard: &mut Shard,
+    address: Address,
+    key: SubscriptionKey,
+    ack: &mut Ack,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if let Ok(parts) = &mut ack.entries
+        && cx.shared.connections.client(address.client).repeats_acks_of_a_batch()
+        && !(ack.is_cumulative || ack.is_unreadable)
+    {
+        let account = cx.shared.budgets.transactions.account(shard.table[key.ledger].name.namespace());
+        parts.retain(|part| spare(shard, key, part, &account));
+        shard.agenda.wake(key.ledger);
+    }
+}
+
+/// Returns whether anything is left of the part.
+fn spare(shard: &mut Shard, key: SubscriptionKey, part: &mut EntryPart, account: &Account) -> bool {
+    let Some((offset, messages)) = find_unacked(shard, key, part) else { return true };
+    let subscription = shard.table.subscription(key).0;
+    let mixed = subscription.quirks.watch_mixed_acks();
+    let messages = match mixed.messages_at(offset).or(messages) {
+        _ if !mixed.doubts(offset) => return true,
+        Some(0 | 1) => return true,
+        Some(messages) => messages,
+        None => {
+            // Its size will be known once it has been read again.
+            subscription.give_back(offset);
+            return false;
+        }
+    };
+    let holds = subscription.dispatcher.holds();
+    let held = all_but(&holds.free(offset, messages, &Cursor::default()), messages);
+    let free = holds.free(offset, messages, &subscription.cursor);
+    mixed.make_room(offset, &subscription.cursor);
+    let reading = mixed.read((offset, messages), &part.unacked, &held, &free, account);
+    if reading.must_resend {
+        subscription.give_back(offset);
+    }
+    part.unacked = reading.unacked;
+    true
+}
+
+/// The entry that an ack names, and its messages if they are known. Too many to be acked in parts count as one.
+fn find_unacked(shard: &mut Shard, key: SubscriptionKey, part: &EntryPart) -> Option<(Offset, Option<u32>)> {
+    let (subscription, chain) = shard.table.subscription(key);
+    let id = chain.meant_by_ack(part.id, false).filter(|&id| !chain.is_foreign(id))?;
+    let offset = chain.find(id).ok().filter(|&offset| !subscription.cursor.is_acked(offset))?;
+    let counted =
+        |messages: u32| if messages.div_ceil(64) as usize > ACK_SET_WORDS_MAX { 1 } else { messages };
+    Some((offset, shard.table[key.ledger].sizes.messages_at(offset).map(counted)))
+}
