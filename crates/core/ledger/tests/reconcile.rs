@@ -475,3 +475,13 @@ fn a_striped_drain_ends_although_the_only_nodes_that_could_take_its_seat_have_on
         assert!(closed.named().all(|holder| holder.node != "b1"), "{closed:?}");
     }
 }
+
+#[test]
+fn a_node_without_a_rack_refills_a_seat_of_its_last_disk_that_no_other_can_take() {
+    let mut roster = roster(&["a1", "a2", "a3", "b1", "c1", "u1"]);
+    let emptied = StorageRecord { rack: None, disk: DiskId(2), ..roster.record("u1").unwrap().clone() };
+    roster.set_record(START, "u1".into(), emptied);
+    let striped = closed(&["b1", "c1", "u1", "a1", "a2"], 1);
+    assert_eq!(repaired(striped, &roster, Replication::new(5, 3, 2).unwrap()), ("bcuaa".into(), 1));
+    assert_eq!(sorted_racks(closed(&["a1", "b1", "u1"], 1), &roster), ("abc".into(), 1));
+}

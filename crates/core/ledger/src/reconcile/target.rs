@@ -150,9 +150,11 @@ impl<'a> Outlook<'a> {
         };
         self.roster.targets().filter_map(move |(target, presence)| {
             let merit = (self.spread_with(seat, &target.node), Reverse(self.clashes(seat, &target.node)));
+            // A node without a rack gets no new seat. But no other may be fit for one that it had on its last disk.
+            let was_its_own = self.closed.seats[seat].as_ref().is_some_and(|it| it.node == target.node);
             let is_fit = !self.has_other_seat(seat, &target.node)
                 && (may_merge || !self.closed.has_extra_holder(&target.node))
-                && racks.admits(self.replication, self.roster.rack(&target.node), [])
+                && (was_its_own || racks.admits(self.replication, self.roster.rack(&target.node), []))
                 && merit.0.least >= least_min;
             let repair = Repair { seat, target };
             (is_fit && self.has_room(&repair, presence)).then_some(Choice {
