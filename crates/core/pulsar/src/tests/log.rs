@@ -20,6 +20,7 @@ pub struct MemoryLog {
     pub reads_started: u64,
     pub barriers: u64,
     pub wants_roll: bool,
+    pub is_merge_held_up: bool,
     /// Reads stop short after this many entries.
     pub read_entries_max: Option<usize>,
     /// This ledger's trims do not reach the metadata store.
@@ -232,7 +233,7 @@ impl Log for MemoryLog {
     }
 
     fn is_merge_held_up(&self) -> bool {
-        false
+        self.is_merge_held_up
     }
 
     fn report_impasse(&mut self, cause: Cause) {

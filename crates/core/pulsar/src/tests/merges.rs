@@ -249,3 +249,22 @@ fn clients_and_operators_hear_the_same_with_merges_as_without() {
         assert_eq!(with.len(), without.len(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_snapshot_that_fills_generations_calls_for_no_other() {
+    let mut rig = Rig::tuned(|tuning| tuning.state_entry_bytes = 8);
+    for _ in 0..2 {
+        rig.fill(1);
+        rig.wait(1_000);
+        rig.roll();
+    }
+    rig.log.is_merge_held_up = true;
+    let before = rig.shared.stats().snapshots;
+    for _ in 0..60 {
+        rig.tick(1_000);
+        while rig.confirm_one() {
+            rig.roll();
+        }
+    }
+    assert_eq!(rig.shared.stats().snapshots, before + 1);
+}

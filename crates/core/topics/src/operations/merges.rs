@@ -45,7 +45,7 @@ pub fn on_merged(shard: &mut Shard, volume: GenerationId, cx: &mut Context<impl 
 /// Brings a snapshot about, if only the state ledger keeps old generations from being merged.
 pub fn make_way(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     if cx.log.is_merge_held_up()
-        && shard.writer.is_in_several_generations()
+        && shard.writer.is_worth_a_snapshot()
         && let Some(topic) = shard.table.iter_mut().next()
     {
         // Any record will do.

@@ -68,6 +68,8 @@ pub struct Writer {
     /// Where the last whole snapshot begins.
     snapshot_at: Option<Offset>,
     snapshot_bytes: usize,
+    /// How many generations it reached into after its first, if this owner wrote it.
+    snapshot_rolls: usize,
     /// What has been written since that snapshot, all of which a new owner must read.
     gap_bytes: usize,
     snapshot_wanted: bool,
@@ -194,9 +196,9 @@ impl Writer {
         self.chain.generations().map(|all| *all.end()).unwrap_or_default()
     }
 
-    /// Whether a snapshot would let go of more than the last.
-    pub fn is_in_several_generations(&self) -> bool {
-        self.chain.links().len() > 1
+    /// Whether a snapshot would let go of more generations than it fills. Otherwise each would call for the next.
+    pub fn is_worth_a_snapshot(&self) -> bool {
+        !self.is_snapshot_in_flight && self.chain.links().len() >= 2 * (self.snapshot_rolls + 1)
     }
 
     /// Writes a snapshot at once if an operator has given up entries that a successor would read. Only this owner's
@@ -404,6 +406,7 @@ impl Writer {
             self.respite_until = now + RESPITE * took.min(CLIENT_BACKOFF);
             self.snapshot_at = snapshot_at;
             self.trim(log);
+            self.snapshot_rolls = self.chain.links().len().saturating_sub(1);
         }
     }
 
