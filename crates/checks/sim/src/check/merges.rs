@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use ledger::meta::Swap;
 use ledger::volume::{Part, page};
-use ledger::{ClosedGeneration, EntryId, Key, LedgerId, Payload};
+use ledger::{ClosedGeneration, EntryId, GenerationId, Key, LedgerId, Payload, ShardId};
 
 use super::{Checker, ensure};
 
@@ -45,6 +45,12 @@ impl Checker {
             last == Some(&key) && self.closed[&key].is_draft()
         };
         self.closed.keys().copied().find(|&key| !self.counts(key) && !may_be_under_way(key))
+    }
+
+    /// The last generation of the record in force that stands for this one. A volume's ledger is trimmed only as a whole.
+    pub(super) fn trimmed_along_with(&self, shard: ShardId, generation: GenerationId) -> GenerationId {
+        let mut records = self.closed.iter().filter(|(key, _)| key.shard == shard && self.counts(**key));
+        records.find(|(_, it)| it.stands_for().contains(&generation)).map_or(generation, |(_, it)| it.last())
     }
 
     /// A swap has written a draft or a volume.

@@ -376,15 +376,20 @@ impl Checker {
     pub fn first_owed(&self) -> Option<String> {
         self.subscriptions.iter().find_map(|((index, name), subscription)| {
             let topic = &self.topics[*index];
-            // A trim shows what a backlog limit has skipped, unless a later message's first chunk holds its ledger back.
+            // A trim shows what a backlog limit has skipped, unless a later message's first chunk holds its ledger back, or
+            // its volume has a later entry that the limit spares.
             let is_held = |ordinal: usize| {
-                let generation = topic.log[ordinal].position.generation;
+                let generation = self.trimmed_along_with(topic.shard, topic.log[ordinal].position.generation);
                 let begins_earlier = |it: &topic::Stored| {
                     it.chunks.first().is_some_and(|&first| topic.log[first].position.generation <= generation)
                 };
-                topic.log[ordinal..]
-                    .iter()
-                    .any(|it| it.position.generation > generation && begins_earlier(it))
+                topic.log.iter().enumerate().skip(ordinal).any(|(later, it)| {
+                    if it.position.generation > generation {
+                        begins_earlier(it)
+                    } else {
+                        !self.is_beyond_backlog_limit(topic, later)
+                    }
+                })
             };
             let may_be_skipped = |ordinal| self.is_beyond_backlog_limit(topic, ordinal) && is_held(ordinal);
             let mut entries = topic.log.iter().enumerate().filter(|(_, stored)| !stored.trimmed);
