@@ -12,12 +12,10 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 
 | About | Files |
 |---|---|
-| The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md) |
+| The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md), [sick machines](gauge.md), [false verdicts](false-verdicts.md), [silent zones](silent-zones.md) |
 | Disks | [storage layout](storage-layout.md), [shared chunks](shared-chunks.md), [one sync for each beat](one-sync-a-beat.md), [a node's memory](storage-memory.md), [stored formats](stored-formats.md), [an entry's kind](entry-kinds.md), [the upgrade to format 3](upgrade-to-format-3.md), [repair](repair.md), [racks](racks.md), [retention](retention.md), [one backlog](one-backlog.md), [lag by name](lag-by-name.md), [caps](caps.md) |
-| The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [sick machines](gauge.md), [false verdicts](false-verdicts.md), [silent zones](silent-zones.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md) |
-| Disks | [storage layout](storage-layout.md), [stored formats](stored-formats.md), [an entry's kind](entry-kinds.md), [the upgrade to format 3](upgrade-to-format-3.md), [repair](repair.md), [racks](racks.md), [retention](retention.md), [one backlog](one-backlog.md), [lag by name](lag-by-name.md), [caps](caps.md) |
 | Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the roll call](roll-call.md), [the rebuild](rebuild.md), [merges](merges.md) |
-| The catalogue | [isolation](catalogue-isolation.md), [quotas](quotas.md), [one gate for control work](control-work.md), [the topic watcher](topic-watcher.md) |
+| The catalogue | [isolation](catalogue-isolation.md), [quotas](quotas.md), [one gate for control work](control-work.md), [the topic watcher](topic-watcher.md), [overlapping growths](bugs/overlapping-growths.md), [schema stopped the control thread](bugs/schema-stopped-the-control-thread.md), [schema names copied their namespace](bugs/schema-names-copied-their-namespace.md), [schema read fetched every version](bugs/schema-read-fetched-every-version.md), [namespace could fill etcd](bugs/namespace-could-fill-etcd.md), [listing spelled out every partition](bugs/listing-spelled-out-every-partition.md), [slow questions delayed failover](bugs/slow-questions-delayed-failover.md), [pattern missed a new topic](bugs/pattern-missed-a-new-topic.md) |
 | Clients | [feeds](feeds.md), [transactions](transactions.md), [workarounds behind hooks](workarounds.md), [a hung Key_Shared consumer](stalled-keys.md), [Pulsar's protocol](pulsar-protocol.md), [codec](client-codec.md), [the schema check](schema-check.md), [deduplication](deduplication.md), [what producers' names may cost](producer-names.md), [stored time](stored-time.md), [the broker's time in each entry](append-time.md), [spaced IDs](spaced-ids.md), [delayed delivery](delayed-delivery.md), [a reader after a seek](reader-after-a-seek.md), [a first subscribe](first-subscribe.md), [their own test suites](clients-own-suites.md) |
 | Under stress | [a takeover's cost](takeover-cost.md), [balancer](balancer.md), [overload](overload.md), [a window on each link](link-windows.md), [one rule for memory](one-rule.md), [the first budgets](budgets.md), [slow links](slow-links.md), [a hostile tenant](hostile-tenant.md), [the background window](background-window.md), [the pace before it](backlog-pace.md) |
 | Speed and size | [baseline](baseline.md), [bottlenecks](bottlenecks.md), [event loop](event-loop.md), [a port for each lane](lane-ports.md), [the door](door.md), [pacing](pacing.md), [frames](frames.md), [the stream](stream.md), [the flat path](flat-path.md), [a first attempt at more, withdrawn](speed-first-attempt.md), [sync timing](sync-timing.md), [copysets](copysets.md), [the tail cache](tail-cache.md), [growth](growth.md), [separate machines](scale.md), [the present code at full size](full-size.md) |
@@ -25,6 +23,8 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 | Speed and size | [baseline](baseline.md), [bottlenecks](bottlenecks.md), [event loop](event-loop.md), [a port for each lane](lane-ports.md), [the door](door.md), [pacing](pacing.md), [a core for each lane](own-cores.md), [the courier](courier.md), [two stalls](warm-memory.md), [a lane's last microseconds](lanes-last-microseconds.md), [a build that follows a profile](profile-guided-build.md), [frames](frames.md), [the stream](stream.md), [the flat path](flat-path.md), [a first attempt at more, withdrawn](speed-first-attempt.md), [sync timing](sync-timing.md), [copysets](copysets.md), [the tail cache](tail-cache.md), [growth](growth.md), [separate machines](scale.md), [the present code at full size](full-size.md) |
 | Speed and size | [baseline](baseline.md), [bottlenecks](bottlenecks.md), [event loop](event-loop.md), [a port for each lane](lane-ports.md), [the door](door.md), [pacing](pacing.md), [a core for each lane](own-cores.md), [the courier](courier.md), [returning clients](returning-clients.md), [many topics](many-topics.md), [frames](frames.md), [the stream](stream.md), [the flat path](flat-path.md), [a first attempt at more, withdrawn](speed-first-attempt.md), [sync timing](sync-timing.md), [copysets](copysets.md), [the tail cache](tail-cache.md), [growth](growth.md), [separate machines](scale.md), [the present code at full size](full-size.md) |
 | Operators | [settings](settings.md), [switches that are off](off-by-default.md), [contexts](contexts.md), [standalone](standalone.md), [admin API](admin-api.md), [what to refuse](refusals.md), [web pages](web-pages.md), [forgetting a node](forgetting.md), [console](console.md), [security](security.md), [certificates](certificates.md), [logins](logins.md) |
+| Speed and size | [baseline](baseline.md), [bottlenecks](bottlenecks.md), [event loop](event-loop.md), [a port for each lane](lane-ports.md), [the door](door.md), [pacing](pacing.md), [frames](frames.md), [the stream](stream.md), [the flat path](flat-path.md), [a first attempt at more, withdrawn](speed-first-attempt.md), [sync timing](sync-timing.md), [copysets](copysets.md), [the tail cache](tail-cache.md), [growth](growth.md), [separate machines](scale.md), [a core for each lane](own-cores.md), [the courier](courier.md), [two stalls](warm-memory.md), [a lane's last microseconds](lanes-last-microseconds.md), [a build that follows a profile](profile-guided-build.md), [returning clients](returning-clients.md), [many topics](many-topics.md) |
+| Operators | [settings](settings.md), [switches that are off](off-by-default.md), [contexts](contexts.md), [standalone](standalone.md), [admin API](admin-api.md), [what to refuse](refusals.md), [web pages](web-pages.md), [forgetting a node](forgetting.md), [console](console.md), [security](security.md), [certificates](certificates.md), [logins](logins.md), [policies accepted and ignored](bugs/policies-accepted-and-ignored.md), [a web page deleted a topic](bugs/web-page-deleted-a-topic.md), [forget risked nothing](bugs/forget-risked-nothing.md), [forget overlooked a lost history](bugs/forget-overlooked-a-lost-history.md), [false alarm of lost messages](bugs/false-alarm-of-lost-messages.md), [verify passed with every node down](bugs/verify-passed-with-every-node-down.md), [commands changed what they were not told to](bugs/commands-changed-what-they-were-not-told-to.md), [admin requests had no bound](bugs/admin-requests-had-no-bound.md) |
 | How we know | [three tiers](three-tiers.md), [layers](layers.md), [three layers of a broker](three-layers.md), [a borrowed lane, and `control`](control.md), [the topics crate](topics-crate.md), [simulator](simulator.md), [finite capacity](finite-capacity.md), [model check](model-check.md), [fuzzing](fuzzing.md), [real processes](real-process-tests.md), [load generator](load-generator.md), [power cuts](power-cuts.md), [checks that can fail](mutants.md), [bugs of haste](bugs-of-haste.md), [an attack with real clients](attack-with-real-clients.md), [the promise check's first runs](promise-check.md) |
 
 ## Records
@@ -43,7 +43,6 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 | Message IDs | [equal ids in two topics](bugs/equal-ids-in-two-topics.md), [a salvage gave a topic another's messages](bugs/a-salvage-gave-a-topic-anothers-messages.md), [deleted topic repeated its ids](bugs/deleted-topic-repeated-its-ids.md), [untagged id rewound](bugs/untagged-id-rewound.md), [ids fell after a loss](bugs/ids-fell-after-a-loss.md) |
 | Limits and retention | [a feed gave up chunks first](bugs/a-feed-gave-up-chunks-first.md), [delayed messages waited for their own gaps](bugs/delayed-messages-waited-for-their-own-gaps.md), [expired by the producer's clock](bugs/expired-by-the-producers-clock.md), [younger after a takeover](bugs/younger-after-a-takeover.md), [receipts waited for a snapshot](bugs/receipts-waited-for-a-snapshot.md), [deposed owner delivered expired messages](bugs/deposed-owner-delivered-expired-messages.md), [slow successor expired a backlog](bugs/slow-successor-expired-a-backlog.md), [backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md), [slow roll counted many times](bugs/slow-roll-counted-many-times.md), [retention of size zero](bugs/retention-of-size-zero.md), [limits hid retained messages](bugs/limits-hid-retained-messages.md), [new topic inherited a time to live](bugs/new-topic-inherited-a-time-to-live.md) |
 | Consumers and producers | [a late send wedged Java's producer](bugs/a-late-send-wedged-javas-producer.md), [Go's plain ack covers an aborted one](bugs/gos-plain-ack-covers-an-aborted-one.md), [a dead broker in the URL](bugs/a-dead-broker-in-the-url.md), [a bookmark outlived its subscription](bugs/a-bookmark-outlived-its-subscription.md), [delays stopped a subscription](bugs/delays-stopped-a-subscription.md), [overdue delays drained slowly](bugs/overdue-delays-drained-slowly.md), [key ranges ignored](bugs/key-ranges-ignored.md), [forged batch starved consumers](bugs/forged-batch-starved-consumers.md), [seek misled by a slow clock](bugs/seek-misled-by-a-slow-clock.md), [non persistent waited for acks](bugs/non-persistent-waited-for-acks.md), [cleared delays blocked a subscription](bugs/cleared-delays-blocked-a-subscription.md), [standby refused for its name](bugs/standby-refused-for-its-name.md) |
-| The catalogue | [overlapping growths](bugs/overlapping-growths.md), [schema stopped the control thread](bugs/schema-stopped-the-control-thread.md), [schema names copied their namespace](bugs/schema-names-copied-their-namespace.md), [schema read fetched every version](bugs/schema-read-fetched-every-version.md), [namespace could fill etcd](bugs/namespace-could-fill-etcd.md), [listing spelled out every partition](bugs/listing-spelled-out-every-partition.md), [slow questions delayed failover](bugs/slow-questions-delayed-failover.md), [pattern missed a new topic](bugs/pattern-missed-a-new-topic.md) |
 | Takeovers | [a stuck shard hid its owner](bugs/a-stuck-shard-hid-its-owner.md), [marooned owner kept its clients](bugs/marooned-owner-kept-its-clients.md), [new seats unwatched](bugs/new-seats-unwatched.md), [idle cluster moved a shard](bugs/idle-cluster-moved-a-shard.md), [noise moved a shard](bugs/noise-moved-a-shard.md), [faded burst moved a shard](bugs/faded-burst-moved-a-shard.md), [endless flush](bugs/endless-flush.md), [topic starts in the future](bugs/topic-starts-in-the-future.md), [questions crowded out claims](bugs/questions-crowded-out-claims.md) |
 | Repair | [a late read made a volume a draft](bugs/a-late-read-made-a-volume-a-draft.md), [seat moved onto the other copy](bugs/seat-moved-onto-the-other-copy.md), [emptied node counted twice](bugs/emptied-node-counted-twice.md), [close counted an emptied node](bugs/close-counted-an-emptied-node.md), [extra holder caught up](bugs/extra-holder-caught-up.md), [neither readable nor lost](bugs/neither-readable-nor-lost.md), [deleted before the watch](bugs/deleted-before-the-watch.md), [read overtaken by a rewrite](bugs/read-overtaken-by-a-rewrite.md) |
 | Damaged disks | [torn flush taken for damage](bugs/torn-flush-taken-for-damage.md), [old journal gap counted again](bugs/old-journal-gap-counted-again.md), [unreadable journal came back](bugs/unreadable-journal-came-back.md), [truncated entries came back](bugs/truncated-entries-came-back.md), [bad sectors fetch for ever](bugs/bad-sectors-fetch-for-ever.md), [unreadable identity](bugs/unreadable-identity.md) |
@@ -51,5 +50,4 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 | Syncs and checks | [open seeds](bugs/open-seeds.md), [no test saw a missing sync](bugs/no-test-saw-a-missing-sync.md), [directory name never synced](bugs/directory-name-never-synced.md), [sync believed after a failed one](bugs/sync-believed-after-a-failed-one.md), [restart trusted the page cache](bugs/restart-trusted-the-page-cache.md), [tests that judged nothing](bugs/tests-that-judged-nothing.md) |
 | One tenant against another | [partial acks killed every owner](bugs/partial-acks-killed-every-owner.md), [held requests kept their properties](bugs/held-requests-kept-their-properties.md), [subscriptions stalled a lane](bugs/subscriptions-stalled-a-lane.md), [buffers had no sum](bugs/buffers-had-no-sum.md), [silent sockets blocked a port](bugs/silent-sockets-blocked-a-port.md), [large entry overran the read budget](bugs/large-entry-overran-the-read-budget.md), [dispatch had no end](bugs/dispatch-had-no-end.md), [consumers left one by one](bugs/consumers-left-one-by-one.md), [memory that no budget saw](bugs/memory-that-no-budget-saw.md), [topics could crowd one shard](bugs/topics-could-crowd-one-shard.md), [one backlog starved the others](bugs/one-backlog-starved-the-others.md), [answers outgrew their questions](bugs/answers-outgrew-their-questions.md), [a byte bought a roll](bugs/a-byte-bought-a-roll.md), [defaults too small for one lane](bugs/defaults-too-small-for-one-lane.md) |
 | Out of room | [burst overran the reserve](bugs/burst-overran-the-reserve.md), [full cluster locks out consumers](bugs/full-cluster-locks-out-consumers.md), [catch up exhausts a node](bugs/catch-up-exhausts-a-node.md) |
-| Operators | [policies accepted and ignored](bugs/policies-accepted-and-ignored.md), [a web page deleted a topic](bugs/web-page-deleted-a-topic.md), [forget risked nothing](bugs/forget-risked-nothing.md), [forget overlooked a lost history](bugs/forget-overlooked-a-lost-history.md), [false alarm of lost messages](bugs/false-alarm-of-lost-messages.md), [verify passed with every node down](bugs/verify-passed-with-every-node-down.md), [commands changed what they were not told to](bugs/commands-changed-what-they-were-not-told-to.md), [admin requests had no bound](bugs/admin-requests-had-no-bound.md) |
 | etcd | [resumed etcd had no roll call](bugs/resumed-etcd-had-no-roll-call.md), [etcd alone lost its last write](bugs/etcd-alone-lost-its-last-write.md), [recover alone left in a unit file](bugs/recover-alone-left-in-a-unit-file.md), [restored metadata reused ids](bugs/restored-metadata-reused-ids.md), [a majority missed a restore](bugs/a-majority-missed-a-restore.md), [a late member vouched for a restore](bugs/a-late-member-vouched-for-a-restore.md), [copy of etcd wrote to production](bugs/copy-of-etcd-wrote-to-production.md), [copy of a member took the quorum](bugs/copy-of-a-member-took-the-quorum.md), [forgotten repair dropped the copy](bugs/forgotten-repair-dropped-the-copy.md) |

@@ -48,7 +48,8 @@ Members on empty directories make a new cluster, emptied storage nodes join it, 
 | A file beside a broker's settings | Rejected. That folder is read-only under systemd and Helm. |
 | **A broker serves an unused cluster only once it has more nodes than may be lost with etcd** | Chosen: an ack quorum, and not all in one named rack. It needs no memory and no setting. |
 
-A new cluster may really have one named rack. A broker that names a rack itself was set up for several, and waits for good. One that names none, as all of `dafac1f`'s do, waits for a full set of seats and then 10 s for a note.
+A new cluster with one named rack looks exactly like an emptied rack of a lost one. At first a broker that named no rack served it after 10 s, so that every setting of `dafac1f` kept working. That lost messages when the survivors booted later.
+Now it waits for good, and says to name no rack, which changes nothing else for such a cluster. The 10 s remain where every node is on loopback and the broker names no rack. There a rack is only a label, and no machine's loss takes one alone; deleting those folders by hand still fools the broker.
 
 ## What went wrong
 

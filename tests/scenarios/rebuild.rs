@@ -226,8 +226,12 @@ fn a_refused_storage_node_keeps_brokers_from_a_blank_cluster_until_it_is_emptied
 }
 
 #[test]
-fn a_new_cluster_may_have_only_one_rack() {
-    let cluster = Cluster::up("--meta 1 --storage 3 --racks 1 --brokers 1 --shards 1");
+fn a_new_cluster_on_loopback_may_have_only_one_rack() {
+    let mut cluster = Cluster::init("--meta 1 --storage 3 --racks 1 --brokers 1 --shards 1");
+    cluster.configure("storage", "rack=a");
+    cluster.start("meta");
+    cluster.start("storage");
+    cluster.start("broker");
     cluster.produce("topic", &["a"]);
     assert_eq!(cluster.consume("topic -n 1"), ["a"]);
 }

@@ -9,18 +9,19 @@ use std::time::Duration;
 
 use ledger::racks::Racks;
 use ledger::{ClusterId, ClusterSettings, NodeName, Replication, RollCallId};
+use transport::Host;
 
 use crate::kv::{Op, Store, Txn};
 use crate::{Error, cluster, key, lineage};
 
-/// How long a cluster that may have only one rack waits for the nodes of others to speak up.
+/// How long a cluster on loopback that may have only one rack waits for the nodes of others to speak up.
 pub(crate) const ONE_RACK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Whether a cluster can be told from a blank one in a lost one's place.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     Founded,
-    /// All its nodes are in one rack, and nothing says whether there should be others.
+    /// All its nodes name one rack, but are on loopback, where no rack can fail without the others.
     OneRack,
     /// With what is missing.
     Waiting(String),
@@ -44,18 +45,21 @@ pub(crate) async fn judge(
              begin a new cluster instead, start {name} on an empty directory"
         )));
     }
-    Ok(judge_nodes(nodes.len(), &Racks::of(nodes.values()), settings.replication, names_rack))
+    let addresses: Vec<_> = nodes.values().map(|node| node.address.as_str()).collect();
+    Ok(judge_nodes(&addresses, &Racks::of(nodes.values()), settings.replication, names_rack))
 }
 
-fn judge_nodes(nodes: usize, racks: &Racks, replication: Replication, names_rack: bool) -> Verdict {
+fn judge_nodes(addresses: &[&str], racks: &Racks, replication: Replication, names_rack: bool) -> Verdict {
+    let nodes = addresses.len();
+    let is_local = addresses.iter().all(|it| Host::with_port(it).is_ok_and(|(host, _)| host.is_loopback()));
     let is_one_rack = racks.sizes().values().eq([&nodes]) && replication.ack_quorum() > 1;
     if nodes < replication.ack_quorum() {
         Verdict::Waiting(format!("a new cluster's first {} storage nodes", replication.ack_quorum()))
     } else if !is_one_rack {
         Verdict::Founded
-    } else if names_rack {
+    } else if names_rack || !is_local {
         Verdict::Waiting(
-            "a new cluster's storage nodes in a second rack; if it is to have only one, give the brokers no `rack`".into(),
+            "a new cluster's storage nodes in a second rack; if it is to have only one, give no storage node a `rack`".into(),
         )
     } else if nodes < replication.seats() {
         Verdict::Waiting(format!(
@@ -92,16 +96,29 @@ mod tests {
 
     /// Each letter is a node in that rack, and each dot a node in none.
     fn verdict(nodes: &str, names_rack: bool) -> Verdict {
+        verdict_at("127.0.0.1:3181", nodes, names_rack)
+    }
+
+    fn verdict_at(address: &str, nodes: &str, names_rack: bool) -> Verdict {
         let names: Vec<_> =
             nodes.chars().map(|rack| (rack != '.').then(|| rack.to_string().into())).collect();
         let racks = names.iter().map(Option::as_ref).collect();
-        judge_nodes(nodes.len(), &racks, Replication::new(3, 3, 2).unwrap(), names_rack)
+        judge_nodes(&vec![address; nodes.len()], &racks, Replication::new(3, 3, 2).unwrap(), names_rack)
     }
 
     #[test]
     fn what_may_be_lost_with_etcd_founds_no_cluster() {
         for (nodes, names_rack) in [("", false), (".", false), ("aa", false), ("aaaaaa", true)] {
             assert!(matches!(verdict(nodes, names_rack), Verdict::Waiting(_)), "{nodes}");
+        }
+    }
+
+    #[test]
+    fn one_rack_of_real_machines_founds_none_whatever_the_broker_names() {
+        for address in ["store1:3181", "10.0.0.7:3181", "[fd00::7]:3181"] {
+            assert!(matches!(verdict_at(address, "aaa", false), Verdict::Waiting(_)), "{address}");
+            assert_eq!(verdict_at(address, "aab", false), Verdict::Founded);
+            assert_eq!(verdict_at(address, "...", false), Verdict::Founded);
         }
     }
 

@@ -35,6 +35,11 @@ impl Host {
         self.0.trim_matches(['[', ']'])
     }
 
+    /// Whether only its own machine can call it.
+    pub fn is_loopback(&self) -> bool {
+        self.0 == "localhost" || self.bare().parse().is_ok_and(|address: IpAddr| address.is_loopback())
+    }
+
     /// Reads `host` or `host:port`.
     pub fn with_port(text: &str) -> Result<(Self, Option<u16>), BadHost> {
         let text = tidy(text);

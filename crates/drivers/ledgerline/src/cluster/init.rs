@@ -237,10 +237,8 @@ impl Args {
         } else if self.insecure {
             put("insecure", true.into());
         }
-        // A broker that names a rack waits for a new cluster to have a second one.
-        let names_rack =
-            |racks: usize| place.role == Role::Storage || (place.role == Role::Broker && racks > 1);
-        if let Some(racks) = self.racks.filter(|racks| names_rack(racks.get())) {
+        // A new cluster that names one rack waits for a second.
+        if let Some(racks) = self.racks.filter(|racks| racks.get() > 1 && place.role != Role::Meta) {
             put("rack", format!("rack-{}", place.index % racks).into());
         }
         match place.role {

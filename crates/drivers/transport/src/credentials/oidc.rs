@@ -164,9 +164,8 @@ impl Fetcher {
 /// Whoever could change the keys on their way could make any token.
 fn check_url(text: &str) -> Result<Uri, String> {
     let url: Uri = text.parse().map_err(|_| format!("{text:?} is not a URL"))?;
-    let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
     let is_loopback =
-        host == "localhost" || host.parse().is_ok_and(|address: std::net::IpAddr| address.is_loopback());
+        url.host().unwrap_or_default().parse().is_ok_and(|host: crate::Host| host.is_loopback());
     match url.scheme_str() {
         Some("https") => Ok(url),
         Some("http") if is_loopback => Ok(url),
