@@ -69,7 +69,7 @@ cases: build
 known-issues: build
 	tests/cases/run target/release/ledgerline --open
 
-## Rewrite the golden files, after a deliberate change to a stored or transmitted format. See docs/reference/formats.md.
+## Rewrite the golden files, after a deliberate change to a stored or transmitted format. See crates/core/formats/README.md.
 golden:
 	UPDATE_GOLDEN=1 cargo test --quiet --workspace --lib golden -- --nocapture
 

@@ -29,13 +29,13 @@ pub fn reconcile(path: &Path, format: Format, actual: &str, mode: Mode) -> Resul
     if file.starts_with(FROZEN) {
         return Err(format!(
             "{changed}\nVersion {version} has been released, and must never change. Undo the change, or add \
-             version {} as docs/reference/formats.md describes.",
+             version {} as crates/core/formats/README.md describes.",
             version + 1
         ));
     }
     let consequence = format!(
         "Version {version} is still a draft, so it keeps its number, but data that earlier builds wrote under that \
-         number may no longer be readable. See docs/reference/formats.md."
+         number may no longer be readable. See crates/core/formats/README.md."
     );
     match mode {
         Mode::Compare => {

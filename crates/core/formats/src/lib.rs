@@ -5,7 +5,7 @@
 //! must never be taken for damage, for a torn tail or for absence, because repairing those would destroy them.
 //!
 //! The exact bytes of each format are recorded in this crate's `golden` folder, and a test fails when they
-//! change. `docs/reference/formats.md` says where each format is defined, and how to change one.
+//! change. `docs/reference/formats.md` says where each format is defined, and this crate's README how to change one.
 
 #![warn(missing_docs)]
 

@@ -1,7 +1,7 @@
 //! The types of [`formats::STATE_LEDGER`], and nothing else.
 //!
 //! They are made of numbers, strings and identifiers, and of no type that a topic keeps in memory. So the rest
-//! of this crate can be reshaped freely, while any edit here changes stored bytes. See `docs/reference/formats.md`.
+//! of this crate can be reshaped freely, while any edit here changes stored bytes. See `crates/core/formats/README.md`.
 
 mod backlog;
 mod entries;

@@ -12,7 +12,7 @@ struct Envelope<T> {
     body: T,
 }
 
-/// Wraps a message of [`NODE_API`]. Give its type golden bytes, as `docs/reference/formats.md` describes.
+/// Wraps a message of [`NODE_API`]. Give its type golden bytes, as `crates/core/formats/README.md` describes.
 pub fn encode<T: Serialize>(body: &T) -> String {
     let envelope = Envelope { format: NODE_API.version.into(), body };
     serde_json::to_string(&envelope).expect("a message is plain data")
