@@ -53,6 +53,7 @@ Now it waits for good, and says to name no rack, which changes nothing else for 
 
 ## What went wrong
 
+- **Real nodes could delete too soon after a rebuild.** A rebuilt shard's reads are in doubt until a takeover has written new contents, but etcd's client overwrote that mark with its own. The simulator does not use that client. It was found by reading; only a second rebuild before the takeover could have missed those ledgers.
 - **A roll lost a trim.** New contents listed the trims whose notes the owner had seen confirmed at its last tick. One that was confirmed between that tick and the roll was in neither generation's contents, and a rebuild listed deleted
   ledgers. The simulator found it in 1,000 seeds, before it landed. The model has no ticks, and could not.
 - The simulator also found a lost node without a record, for which recoveries waited for ever; a copy that was left unseated because one seat had everything; and limits that were suspended for a roll call that no copy knew.

@@ -58,7 +58,8 @@ impl Adviser {
             let is_seconded = self.is_seconded(&txn, &read).await;
             tries += 1;
             if is_seconded != Some(false) || tries == TRIES {
-                let is_in_doubt = is_seconded != Some(true) || (is_seated && status.closed.is_none());
+                let is_in_doubt =
+                    status.is_in_doubt || is_seconded != Some(true) || (is_seated && status.closed.is_none());
                 return Ok(GenerationStatus { is_in_doubt, ..status });
             }
         }

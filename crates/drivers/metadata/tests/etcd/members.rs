@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::path::Path;
 
 use etcd_supervisor::Recover;
+use ledger::meta::MetaRequest;
 use ledger::reconcile::{Answer, GenerationStatus, Question};
-use ledger::{Revision, ShardId};
+use ledger::{GenerationId, Revision, ShardId};
 use metadata::{Adviser, Client, broker, seats};
 
 use crate::client::claim;
@@ -223,6 +224,18 @@ async fn a_record_that_has_gone_without_its_seat_key_is_in_doubt() {
     let members = with_a_damaged_member(1, b"/closed/", b"/blosed/").await;
     let status = advice_for(&members, "a").await;
     assert!(status.closed.is_none() && status.is_in_doubt, "{status:?}");
+}
+
+#[tokio::test]
+async fn a_rebuilt_shard_is_in_doubt_until_it_has_opened_a_generation() {
+    let members = Members::start(1).await;
+    let client = members.client().await;
+    let MetaRequest::Swap(mut rebuilt) = swap(0, Revision::ABSENT, 1, Some(closed(10))) else { panic!() };
+    rebuilt.record.given_up_below = GenerationId(rebuilt.record.open.as_ref().unwrap().id.0 + 1);
+    let write = || broker::answer(&client, "broker", None, MetaRequest::Swap(rebuilt.clone()));
+    eventually_some("a swap", async || write().await.ok()).await;
+    let status = advice_for(&members, "a").await;
+    assert!(status.closed.is_some() && status.is_in_doubt, "{status:?}");
 }
 
 #[tokio::test]
