@@ -16,7 +16,7 @@ use std::fmt;
 
 pub use pulsar_client::Id;
 use pulsar_client::Sharing;
-use ranges::Ranges;
+use ranges::{Ids, Ranges};
 use records::TopicName;
 pub use violation::{Kind, Violations};
 
@@ -39,7 +39,7 @@ impl fmt::Display for Entry {
 
 /// The acks that had been confirmed when a consumer asked to attach.
 #[derive(Default)]
-pub struct Settled(Ranges);
+pub struct Settled(Ids);
 
 #[derive(Clone, Copy, Default)]
 struct Totals {
@@ -65,8 +65,8 @@ struct Seen {
     totals: Totals,
     /// By producer.
     sequences: Vec<Ranges>,
-    ids: Ranges,
-    confirmed_acks: Ranges,
+    ids: Ids,
+    confirmed_acks: Ids,
 }
 
 pub struct TopicCheck {
@@ -92,8 +92,8 @@ impl TopicCheck {
         let seen = |_| Seen {
             totals: Totals::default(),
             sequences: vec![Ranges::default(); producers],
-            ids: Ranges::default(),
-            confirmed_acks: Ranges::default(),
+            ids: Ids::default(),
+            confirmed_acks: Ids::default(),
         };
         Self {
             name,
@@ -154,8 +154,8 @@ impl TopicCheck {
     ) -> bool {
         let (seen, sequence) = (&self.subscriptions[index], u128::from(entry.sequence));
         let known_message = seen.sequences[entry.producer as usize].contains(sequence);
-        let fault = match (known_message, seen.ids.contains(id.0)) {
-            (true, true) if settled.0.contains(id.0) => {
+        let fault = match (known_message, seen.ids.contains(id)) {
+            (true, true) if settled.0.contains(id) => {
                 Some((Kind::AckForgotten, "after its ack was confirmed"))
             }
             (true, true) => None,
@@ -167,7 +167,7 @@ impl TopicCheck {
             let (topic, name) = (&self.name, &subscription.name);
             found.add(kind, 1, format_args!("{topic}, {name}: {entry} came as {id} {why}"));
         }
-        self.subscriptions[index].ids.insert(id.0..id.0 + 1);
+        self.subscriptions[index].ids.insert(id);
         if !known_message {
             self.note_stored(entry, id);
             self.note_seen((index, subscription), entry, id, found);
@@ -185,7 +185,7 @@ impl TopicCheck {
         };
         let why = match sharing {
             Sharing::Exclusive | Sharing::Failover if skipped(1) => "before its producer's previous message",
-            Sharing::Exclusive | Sharing::Failover if id.0 < seen.ids.end() => "after a higher id",
+            Sharing::Exclusive | Sharing::Failover if Some(id) < seen.ids.highest() => "after a higher id",
             Sharing::KeyShared if skipped(self.key_period) => "before the previous message of its key",
             Sharing::Exclusive | Sharing::Failover | Sharing::Shared | Sharing::KeyShared => return None,
         };
@@ -230,7 +230,7 @@ impl TopicCheck {
     }
 
     pub fn ack_confirmed(&mut self, subscription: usize, id: Id) {
-        self.subscriptions[subscription].confirmed_acks.insert(id.0..id.0 + 1);
+        self.subscriptions[subscription].confirmed_acks.insert(id);
     }
 
     pub fn settled(&self, subscription: usize) -> Settled {

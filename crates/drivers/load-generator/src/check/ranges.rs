@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use pulsar_client::Id;
 use smallvec::SmallVec;
 
 /// Sorted ranges that neither overlap nor touch.
@@ -25,14 +26,36 @@ impl Ranges {
         self.0.insert(first, merged);
     }
 
-    /// One more than the highest member.
-    pub fn end(&self) -> u128 {
-        self.0.last().map_or(0, |range| range.end)
-    }
-
     /// The lowest number that is not a member.
     pub fn first_absent(&self) -> u128 {
         self.0.first().filter(|range| range.start == 0).map_or(0, |range| range.end)
+    }
+}
+
+/// A set of message IDs. Ledgerline numbers a ledger's entries 0, 4, 8, ..., which as they are would take a range each.
+#[derive(Clone, Default)]
+pub struct Ids {
+    ranges: Ranges,
+    highest: Option<Id>,
+}
+
+impl Ids {
+    pub fn contains(&self, id: Id) -> bool {
+        self.ranges.contains(Self::member(id))
+    }
+
+    pub fn insert(&mut self, id: Id) {
+        self.ranges.insert(Self::member(id)..Self::member(id) + 1);
+        self.highest = self.highest.max(Some(id));
+    }
+
+    pub fn highest(&self) -> Option<Id> {
+        self.highest
+    }
+
+    /// Makes neighbours of entries that are four apart. No two IDs get the same number.
+    fn member(id: Id) -> u128 {
+        id.0 >> 64 << 64 | u128::from((id.0 as u64).rotate_right(2))
     }
 }
 
@@ -55,8 +78,20 @@ mod tests {
                 assert!((0..128).all(|bit| ranges.contains(bit) == (bitmap >> bit & 1 == 1)));
                 assert_eq!(ranges.0.len() as u32, (bitmap & !(bitmap << 1)).count_ones());
                 assert_eq!(ranges.first_absent(), bitmap.trailing_ones().into());
-                assert_eq!(ranges.end(), (128 - bitmap.leading_zeros()).into());
             }
+        }
+    }
+
+    #[test]
+    fn ids_take_few_ranges_whether_they_are_dense_or_spaced() {
+        let id = |entry: u128| Id(7 << 64 | entry);
+        for spacing in [1, 4] {
+            let mut ids = Ids::default();
+            (0..1000).for_each(|entry| ids.insert(id(entry * spacing)));
+            assert!(ids.ranges.0.len() <= 4);
+            let is_member = |entry| entry % spacing == 0 && entry < 1000 * spacing;
+            assert!((0..5000).all(|entry| ids.contains(id(entry)) == is_member(entry)));
+            assert_eq!(ids.highest(), Some(id(999 * spacing)));
         }
     }
 }
