@@ -352,6 +352,45 @@ fn a_feed_awaits_a_last_chunk_for_as_long_as_its_source_does() {
 }
 
 #[test]
+fn a_feed_loses_no_chunked_message_although_its_sources_await_more_than_it_can_follow() {
+    let mut rig = fleet();
+    let send_piece = |rig: &mut Rig, client, sequence: u64, index| {
+        let uuid = format!("gps-{sequence}");
+        let chunk = Some(Chunk { uuid: uuid.as_bytes(), index, count: 2 });
+        rig.ask(client, send_with(&Metadata { chunk, ..metadata("gps", sequence) }, sequence + u64::from(index)));
+    };
+    let at_once = Retention { age_seconds: Some(0), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(at_once));
+    for van in ["van-a", "van-b"] {
+        limit(&mut rig, van, Retention { age_seconds: Some(3_600), ..at_once });
+    }
+    send_piece(&mut rig, A, 5_000, 0);
+    rig.roll();
+    for sequence in 0..1_024 {
+        send_piece(&mut rig, B, sequence, 0);
+    }
+    skip_all(&mut rig);
+    let_retention_work(&mut rig);
+    rig.crash();
+    attach_vans(&mut rig);
+    let_retention_work(&mut rig);
+    send_piece(&mut rig, A, 5_000, 1);
+    send_piece(&mut rig, B, 1_023, 1);
+    let_retention_work(&mut rig);
+    assert_eq!(unacked(&mut rig), [5_000, 5_001, 1_023, 1_024]);
+
+    // Nothing stays for good.
+    limit(&mut rig, "van-b", at_once);
+    drive(&mut rig, [6_000]);
+    skip_all(&mut rig);
+    for _ in 0..3 {
+        let_retention_work(&mut rig);
+    }
+    rewind(&mut rig);
+    assert_eq!(unacked(&mut rig), [0; 0]);
+}
+
+#[test]
 fn an_older_topics_schema_versions_are_translated() {
     let versions = || {
         let mut rig = fleet();

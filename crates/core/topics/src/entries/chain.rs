@@ -222,6 +222,13 @@ impl Chain {
         self.start = offset.max(self.base.offset);
     }
 
+    /// Its entries before this lie in earlier generations than the one at `offset` in `other`, a chain of the same shard.
+    pub fn first_as_late_as(&self, other: &Self, offset: Offset) -> Offset {
+        let Some(theirs) = other.links.iter().find(|link| link.end > offset) else { return self.start };
+        let earlier = self.links.partition_point(|link| link.generation < theirs.generation);
+        self.first_of(earlier).max(self.start)
+    }
+
     pub fn link_of(&self, offset: Offset) -> &Link {
         &self.links[self.index_of(offset)]
     }

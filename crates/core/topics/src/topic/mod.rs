@@ -182,7 +182,8 @@ impl Topic {
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
     pub fn note_chunk(&mut self, offset: Offset, metadata: &Metadata) {
         if let Some(piece) = Piece::of(metadata).filter(|_| self.life == Life::Live) {
-            self.producers.uploads.get_or_insert_default().confirm(piece, offset, &self.entries.chain);
+            let uploads = self.producers.uploads.get_or_insert_default();
+            uploads.confirm(piece, offset, &self.entries.chain, self.feed.is_some());
         }
     }
 

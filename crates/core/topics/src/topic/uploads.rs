@@ -20,10 +20,13 @@ use crate::entries::{Chain, Offset};
 use crate::settings::TopicTuning;
 use crate::stored::{EntriesRecord, Record, SavedUpload};
 
-/// Beyond this many, the upload that has waited longest is given up, and its last chunk will be refused.
+/// Beyond this many, the upload that has waited longest is given up, and its last chunk will be refused. A feed can refuse
+/// none, so it keeps that upload's entries by a crossing whose end is [`UNKNOWN`].
 const UPLOADS_MAX: usize = 1024;
 /// The same, for a namespace that has overdrawn its memory.
 const UPLOADS_MAX_OVERDRAWN: usize = 32;
+/// The end of a crossing that stands for uploads which a feed no longer follows one by one. There is at most one such.
+const UNKNOWN: Offset = Offset::MAX;
 
 #[derive(Clone, Copy, Debug)]
 struct Upload {
@@ -90,9 +93,6 @@ impl Series {
         if piece.is_last() {
             return Some(first);
         }
-        if self.0.len() >= UPLOADS_MAX {
-            self.0.remove(0);
-        }
         self.0.push(Upload {
             next: Piece { index, ..piece },
             first,
@@ -101,6 +101,11 @@ impl Series {
             idle: Idle::default(),
         });
         None
+    }
+
+    /// Call it after each [`Self::advance`]. Returns the upload for which there is no room.
+    fn shed(&mut self) -> Option<Upload> {
+        (self.0.len() > UPLOADS_MAX).then(|| self.0.remove(0))
     }
 }
 
@@ -143,11 +148,13 @@ impl Uploads {
 
     /// Counts a chunk that is being appended.
     pub fn append(&mut self, piece: Piece, sender: Option<Handle>) {
-        self.appended.get_or_insert_with(|| self.confirmed.clone()).advance(piece, Offset::MAX, sender);
+        let appended = self.appended.get_or_insert_with(|| self.confirmed.clone());
+        appended.advance(piece, Offset::MAX, sender);
+        appended.shed();
     }
 
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
-    pub fn confirm(&mut self, piece: Piece, offset: Offset, chain: &Chain) {
+    pub fn confirm(&mut self, piece: Piece, offset: Offset, chain: &Chain, is_of_feed: bool) {
         self.is_changed[0] = true;
         self.is_changed[2] |= self.chunks_from.is_none();
         self.chunks_from.get_or_insert(offset);
@@ -155,21 +162,31 @@ impl Uploads {
             self.early = if self.early.end == offset { self.early.start } else { offset }..offset + 1;
         }
         let held = chain.start()..offset;
-        let Some(first) = self.confirmed.advance(piece, offset, None).filter(|first| held.contains(first))
-        else {
-            return;
-        };
+        let completed = self.confirmed.advance(piece, offset, None);
+        if let Some(oldest) = self.confirmed.shed().filter(|_| is_of_feed) {
+            self.keep_from(oldest.first.max(chain.start()));
+        }
+        let Some(first) = completed.filter(|first| held.contains(first)) else { return };
         let ledger_end = chain.link_of(first).end;
         if ledger_end <= offset {
             probe::reached("publish: a chunked message crosses from one ledger to another");
             self.is_changed[1] = true;
             let is_alike = |it: &&mut Range<Offset>| {
-                held.contains(&it.start) && chain.link_of(it.start).end == ledger_end
+                it.end != UNKNOWN && held.contains(&it.start) && chain.link_of(it.start).end == ledger_end
             };
             match self.crossings.iter_mut().rfind(is_alike) {
                 Some(crossing) => *crossing = crossing.start.min(first)..offset,
                 None => self.crossings.push(first..offset),
             }
+        }
+    }
+
+    /// Has the entries from `first` on kept for messages whose ends will pass unnoticed.
+    fn keep_from(&mut self, first: Offset) {
+        self.is_changed[1] = true;
+        match self.crossings.iter_mut().find(|crossing| crossing.end == UNKNOWN) {
+            Some(open) => open.start = open.start.min(first),
+            None => self.crossings.push(first..UNKNOWN),
         }
     }
 
@@ -220,7 +237,8 @@ impl Uploads {
     /// ledger begin is not kept.
     pub fn start_by(&self, wanted: Offset, chain: &Chain) -> Offset {
         let whole_end = self.whole_end(chain.stored_end());
-        let first_unfinished = self.confirmed.0.iter().map(|upload| upload.first).min();
+        let unfollowed = self.crossings.iter().filter(|crossing| crossing.end == UNKNOWN);
+        let first_unfinished = unfollowed.map(|open| open.start).chain(self.first_unfinished()).min();
         if self.early.end <= chain.start() && self.crossings.is_empty() {
             wanted
         } else if whole_end <= wanted && first_unfinished.is_none_or(|first| first >= whole_end) {
@@ -228,6 +246,10 @@ impl Uploads {
         } else {
             0
         }
+    }
+
+    fn first_unfinished(&self) -> Option<Offset> {
+        self.confirmed.0.iter().map(|upload| upload.first).min()
     }
 
     /// Gives up the uploads that have been idle under this owner for as long as a producer is remembered, or for less if
@@ -255,13 +277,30 @@ impl Uploads {
 
     /// What a feed does in place of [`tidy`](Self::tidy). It cannot refuse a last chunk, so it gives up only what its
     /// `sources` have. They know an upload by another uuid, so it goes by the size.
-    pub fn follow(&mut self, start: Offset, sources: &[&Self]) -> bool {
+    pub fn follow(&mut self, chain: &Chain, sources: &[(&Self, &Chain)]) -> bool {
+        self.release_unfollowed(chain, sources);
         let counts = [self.confirmed.0.len(), self.crossings.len()];
         let size = |upload: &Upload| (upload.next.count, upload.next.bytes);
-        let awaited: BTreeSet<_> = sources.iter().flat_map(|source| &source.confirmed.0).map(size).collect();
-        self.crossings.retain(|crossing| crossing.start >= start);
+        let awaited: BTreeSet<_> = sources.iter().flat_map(|(source, _)| &source.confirmed.0).map(size).collect();
+        self.crossings.retain(|crossing| crossing.start >= chain.start());
         self.confirmed.0.retain(|upload| awaited.contains(&size(upload)));
         self.note_changes_since(counts)
+    }
+
+    /// Ends the open crossing once the sources await nothing that began in its generation. No pointer lies in an earlier
+    /// generation than its entry.
+    fn release_unfollowed(&mut self, chain: &Chain, sources: &[(&Self, &Chain)]) {
+        let last = self.whole_end(chain.stored_end()).saturating_sub(1);
+        let Some(open) = self.crossings.iter_mut().find(|crossing| crossing.end == UNKNOWN) else { return };
+        let firsts = sources.iter().filter_map(|(uploads, theirs)| {
+            Some(chain.first_as_late_as(theirs, uploads.first_unfinished()?))
+        });
+        let awaited_from = firsts.min();
+        if awaited_from.is_none_or(|first| first > open.start) {
+            open.end = last.max(open.start);
+            self.is_changed[1] = true;
+            self.crossings.extend(awaited_from.map(|first| first..UNKNOWN));
+        }
     }
 
     fn note_changes_since(&mut self, [uploads, crossings]: [usize; 2]) -> bool {
