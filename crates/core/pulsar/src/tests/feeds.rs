@@ -357,7 +357,10 @@ fn a_feed_loses_no_chunked_message_although_its_sources_await_more_than_it_can_f
     let send_piece = |rig: &mut Rig, client, sequence: u64, index| {
         let uuid = format!("gps-{sequence}");
         let chunk = Some(Chunk { uuid: uuid.as_bytes(), index, count: 2 });
-        rig.ask(client, send_with(&Metadata { chunk, ..metadata("gps", sequence) }, sequence + u64::from(index)));
+        rig.ask(
+            client,
+            send_with(&Metadata { chunk, ..metadata("gps", sequence) }, sequence + u64::from(index)),
+        );
     };
     let at_once = Retention { age_seconds: Some(0), ..Retention::default() };
     rig.shared.policies.set_retention("public/default".into(), Some(at_once));

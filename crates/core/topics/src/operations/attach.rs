@@ -247,6 +247,7 @@ fn enrol(
         shard.writer.touch(ledger, cx.now);
     }
     let attached = Attached {
+        has_only_listened: matches!(party, Party::Consumer(_)),
         address: waiting.attach.address,
         ledger,
         party,

@@ -95,8 +95,9 @@ pub fn evict(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, imp
 /// A client's own close. It is answered after the receipts of its sends and acks.
 pub fn close(shard: &mut Shard, address: Address, request_id: u64, cx: &mut Context<impl Log, impl Events>) {
     // A client also closes an attach that has timed out. That says nothing of an earlier attachment's sends.
-    let mut is_final = false;
-    if !cx.waitlist.overtake(address, cx.events)
+    let (mut is_final, has_overtaken) = (false, cx.waitlist.overtake(address, cx.events));
+    let is_prompt = !has_overtaken && leaves_nothing_to_save(shard, address, cx.shared);
+    if !has_overtaken
         && let Some(handle) = shard.roster.get(address)
         && let Attached { ledger, party: Party::Producer(producer), .. } = cx.shared.attachments[handle]
         && let names = &mut shard.table[ledger].producers.names
@@ -123,7 +124,24 @@ pub fn close(shard: &mut Shard, address: Address, request_id: u64, cx: &mut Cont
     if is_final {
         cx.shared.connections.on_producer_closed(address);
     }
-    shard.writer.when_durable(Action::Emit(address, Event::Closed(request_id)));
+    if is_prompt {
+        shard.writer.hurry(cx.now.time);
+        cx.events.emit(address, Event::Closed(request_id));
+    } else {
+        shard.writer.when_durable(Action::Emit(address, Event::Closed(request_id)));
+    }
+}
+
+/// Go's client closes a feed's partitions one after another, and after a failed subscribe it hangs for good if any of them
+/// moves meanwhile. A sync for each would make that last for seconds. See `journal/bugs/go-subscribe-never-returned.md`.
+fn leaves_nothing_to_save(shard: &mut Shard, address: Address, shared: &Shared) -> bool {
+    let listener = shard.roster.get(address).filter(|&handle| shared.attachments[handle].has_only_listened);
+    let key = listener.and_then(|handle| shared.attachments.subscription_of(handle));
+    // While the shard is about to move, a seek may wait to be relayed.
+    key.filter(|_| !shard.is_moving).is_some_and(|key| {
+        let subscription = shard.table.subscription(key).0;
+        subscription.durable && subscription.consumers.at(address).is_some_and(|consumer| consumer.welcomed)
+    })
 }
 
 /// Detaches the producers and consumers of a connection that has closed.

@@ -161,7 +161,9 @@ fn follow_uploads(shard: &mut Shard, feed: LedgerId, cx: &mut Context<impl Log, 
     // What awaits its pointer may be a last chunk, whose upload only the feed still has.
     let is_fed =
         |it: &Topic| it.source.as_ref().is_some_and(|source| source.fed_end >= it.entries.chain.stored_end());
-    let theirs: Vec<_> = sources().filter_map(|source| Some((source.producers.uploads.as_deref()?, &source.entries.chain))).collect();
+    let theirs: Vec<_> = sources()
+        .filter_map(|source| Some((source.producers.uploads.as_deref()?, &source.entries.chain)))
+        .collect();
     if sources().all(is_fed) && uploads.follow(&shard.table[feed].entries.chain, &theirs) {
         shard.writer.touch(feed, cx.now);
     }

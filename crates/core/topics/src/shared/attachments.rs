@@ -27,6 +27,8 @@ pub struct Attached {
     pub labels: Labels,
     /// What it is known by when it returns.
     pub identity: Clients,
+    /// Whether it is a consumer that has sent nothing but permits, so that its close need wait for nothing.
+    pub has_only_listened: bool,
     /// What it costs its namespace.
     pub charge: Charge,
 }

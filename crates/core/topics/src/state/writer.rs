@@ -133,6 +133,11 @@ impl Writer {
         }
     }
 
+    /// Has the changes so far committed without the usual delay.
+    pub fn hurry(&mut self, now: Time) {
+        self.commit_at = self.commit_at.map(|time| time.min(now));
+    }
+
     /// Runs `action` once every change so far is confirmed, and a barrier begun after now has passed.
     pub fn when_durable(&mut self, action: Action) {
         self.is_urgent |= matches!(action, Action::ProducerAttached { .. } | Action::ConsumerAttached { .. });

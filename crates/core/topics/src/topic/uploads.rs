@@ -281,7 +281,8 @@ impl Uploads {
         self.release_unfollowed(chain, sources);
         let counts = [self.confirmed.0.len(), self.crossings.len()];
         let size = |upload: &Upload| (upload.next.count, upload.next.bytes);
-        let awaited: BTreeSet<_> = sources.iter().flat_map(|(source, _)| &source.confirmed.0).map(size).collect();
+        let awaited: BTreeSet<_> =
+            sources.iter().flat_map(|(source, _)| &source.confirmed.0).map(size).collect();
         self.crossings.retain(|crossing| crossing.start >= chain.start());
         self.confirmed.0.retain(|upload| awaited.contains(&size(upload)));
         self.note_changes_since(counts)

@@ -7,7 +7,7 @@ use super::queries::{self, WAITING_BYTES};
 use super::summed_acks;
 use crate::api::transactions::{Fault, Status};
 use crate::api::{Ack, Address, EntryPart, Event, Events, Handle, Refusal, RefusalKind};
-use crate::cursor::{ACK_SET_WORDS_MAX, all_but};
+use crate::cursor::{ACK_SET_WORDS_MAX, Cursor, all_but};
 use crate::log::Action;
 use crate::participant::WaitingAck;
 use crate::quirks::Client;
@@ -116,7 +116,7 @@ fn try_hold(
         match subscription.dispatcher.holds().check(id, hold, &subscription.cursor) {
             Ok(()) => {}
             Err(Conflict::HeldBy(rival)) if rival != id => return Err(Obstacle::Rival(rival)),
-            Err(_) => return Err(conflict("that message has been acknowledged already".into()).into()),
+            Err(_) => return Err(acked_already()),
         }
         if !(hold.is_cumulative
             || subscription.dispatcher.has_room_for_ack(&subscription.cursor, hold.offset, hold.taken.len()))
@@ -152,7 +152,9 @@ fn holds_of(
     let sizes = &ack.transaction.as_ref().expect("only such acks come here").batch_sizes;
     let (mut holds, mut words) = (Vec::<Hold>::new(), 0);
     for (part, &size) in ack.entries.as_ref().map_err(Refusal::clone)?.iter().zip(sizes) {
-        let Some(mut hold) = hold_of(part, size, ack, topic, client)? else { continue };
+        let Some(mut hold) = hold_of(part, size, ack, (topic, &subscription.cursor), client)? else {
+            continue;
+        };
         words += hold.taken.len();
         if words > 16 * ACK_SET_WORDS_MAX {
             return Err(not_allowed("that ack names too many parts of large batches; send several"));
@@ -185,7 +187,7 @@ fn hold_of(
     part: &EntryPart,
     size: Option<u32>,
     ack: &Ack,
-    topic: &Topic,
+    (topic, cursor): (&Topic, &Cursor),
     client: &Client,
 ) -> Result<Option<Hold>, Obstacle> {
     let chain = &topic.entries.chain;
@@ -204,6 +206,8 @@ fn hold_of(
         (Some(messages), _) if messages.div_ceil(64) as usize > ACK_SET_WORDS_MAX => {
             return Err(not_allowed("that batch is too large to be acked in parts"));
         }
+        // The sizes of acked entries are soon summed, and a consumer's queue may still hold a second copy of one.
+        (None, _) if cursor.is_acked(offset) && !ack.is_cumulative => return Err(acked_already()),
         (None, _) if !part.unacked.is_empty() || client.repeats_acks_of_a_batch() => {
             return Err(
                 conflict("that message was delivered too long ago, and will come again".into()).into()
@@ -220,6 +224,10 @@ fn hold_of(
         _ => Vec::new(),
     };
     Ok(Some(Hold { offset, messages: messages.unwrap_or(1), taken, is_cumulative: ack.is_cumulative }))
+}
+
+fn acked_already() -> Obstacle {
+    conflict("that message has been acknowledged already".into()).into()
 }
 
 fn not_allowed(reason: &'static str) -> Obstacle {
