@@ -9,6 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import billing
 import history
 from deployment import Deployment, Wrong, call, eventually, expect
 
@@ -31,12 +32,12 @@ def check_twice(site, record):
     """The second time it has the new build's entries and acks too, and has crashed."""
     for _ in range(2):
         site.start(*["--binary", "this"] * bool(site.manifest))
-        history.check(site, record)
+        (billing if "fed" in record else history).check(site, record)
         if site.manifest:
             expect(site.etcd_releases() <= {"3.6", "3.7"}, f"etcd is at {site.etcd_releases()}")
             eventually(lambda: site.attempt("cluster", "verify")[0], "`cluster verify` passes")
         site.kill()
-    return f"{sum(map(len, record['messages'].values()))} messages are there, with their IDs, acks, policies and schemas"
+    return f"{sum(map(len, record['messages'].values()))} messages are there, with their IDs and all else that was recorded"
 
 
 def opens(folder, fixture):
@@ -141,6 +142,7 @@ def judged(case, *arguments):
 OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again, separate_machines, undone_and_done_again, what_is_refused]
 CASES = {
     **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
+    "dbfafe4d-transactions": judged(opens, "dbfafe4d/transactions"),
     "dafac1f-rejoined": judged(opens, "dafac1f/rejoined"),
     **{case.__name__.replace("_", "-"): judged(case) for case in OTHERS},
 }

@@ -1,4 +1,4 @@
-"""write_fixtures.py BINARY FOLDER: has that build write the directories that the cases open. Start it through scripts/fixture."""
+"""write_fixtures.py BINARY FOLDER [KIND...]: has that build write the directories that the cases open. Start it through scripts/fixture."""
 
 import json
 import re
@@ -9,6 +9,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import billing
 import history
 from deployment import PORT, SMALL, Deployment, eventually
 
@@ -104,13 +105,21 @@ def losses(site):
     return record
 
 
-def main(binary, out):
+def transactions(site):
+    """A feed, and the transactions that have billed from it."""
+    init(site, 1)
+    return billing.write(site)
+
+
+def main(binary, out, kinds):
     out.mkdir(parents=True)
-    for write in (standalone, cluster, rejoined, losses):
+    for write in (standalone, cluster, rejoined, losses, transactions):
+        if kinds and write.__name__ not in kinds:
+            continue
         with tempfile.TemporaryDirectory() as scratch:
             site, archive = Deployment(binary, Path(scratch) / "site"), out / f"{write.__name__}.tar.xz"
             record = write(site)
-            if write is not rejoined:
+            if write not in (rejoined, transactions):
                 history.note_ids(site, record)
                 site.kill()
             tear_tail(site.storage_dirs()[0])
@@ -120,11 +129,11 @@ def main(binary, out):
             # The build that wrote it must pass, or the record is wrong.
             site = Deployment.unpack(binary, archive, site.folder)
             site.start(*["--binary", "this"] * bool(site.manifest))
-            history.check(site, record)
+            (billing if write is transactions else history).check(site, record)
             site.kill()
     version = subprocess.check_output([binary, "--version"], text=True)
     (out / "written-by.txt").write_text(version)
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]).resolve(), Path(sys.argv[2]))
+    main(Path(sys.argv[1]).resolve(), Path(sys.argv[2]), sys.argv[3:])
