@@ -138,6 +138,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps leaving clients unread"
 
+      - alert: ArchiveBehind
+        expr: ledgerline_broker_unarchived_seconds > 300
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is behind with its uploads to the bucket, so the disks are filling"
+
       - alert: MetadataLarge
         expr: ledgerline_meta_database_used_bytes > 4 * 1024 * 1024 * 1024
         for: 10m

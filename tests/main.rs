@@ -8,6 +8,7 @@ mod harness;
 mod scenarios {
     mod admin;
     mod admin_input;
+    mod archive;
     mod bad_input;
     mod behind;
     mod catalogue;

@@ -32,7 +32,7 @@ fn read_catalogue(cluster: &Cluster) -> Vec<String> {
 }
 
 /// The manual's steps for separate machines, up to the command. The brokers stop by themselves.
-fn replace_etcd(cluster: &mut Cluster, left: &[&str]) {
+pub fn replace_etcd(cluster: &mut Cluster, left: &[&str]) {
     cluster.kill("meta");
     cluster.nodes("meta").iter().for_each(|member| cluster.wipe(&member.name));
     cluster.kill("storage");
@@ -53,7 +53,7 @@ fn replace_etcd(cluster: &mut Cluster, left: &[&str]) {
     }
 }
 
-fn rebuild(cluster: &Cluster, flags: &str) -> (bool, String) {
+pub fn rebuild(cluster: &Cluster, flags: &str) -> (bool, String) {
     let urls: Vec<_> =
         cluster.nodes("storage").iter().map(|node| node.ready_url.replace("/ready", "")).collect();
     cluster.operate(format!("cluster rebuild-metadata --storage {} {flags}", urls.join(",")).trim_end())

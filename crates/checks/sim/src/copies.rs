@@ -33,6 +33,9 @@ impl World {
         closed: &ClosedGeneration,
         seats: SeatSet,
     ) -> Option<String> {
+        if !closed.is_on_disks() {
+            return None;
+        }
         let replication = self.scenario.settings.replication.for_seats(closed.seats.len());
         for (&ledger, extent) in &closed.ledgers {
             let mut read = (0, Vec::new());
@@ -162,7 +165,9 @@ impl World {
         }
         let kept: Vec<_> = (0..self.storage.len()).filter(|&node| self.nemesis.lost != Some(node)).collect();
         let mut disks: Vec<_> = kept.into_iter().map(|node| self.inspect(node)).collect();
-        for (key, closed) in self.closed_generations().filter(|&(key, _)| is_old(key)) {
+        for (key, closed) in
+            self.closed_generations().filter(|&(key, closed)| is_old(key) && closed.is_on_disks())
+        {
             for (&ledger, extent) in &closed.ledgers {
                 for entry in (0..extent.entries).filter(|&entry| !is_given_up(closed, ledger, entry)) {
                     let copies = disks.iter_mut().filter_map(|disk| disk.read(key, ledger, entry).pop());
@@ -207,6 +212,24 @@ impl World {
             .iter()
             .find_map(|&node| self.stray_on(node))
             .or_else(|| running.iter().find_map(|&node| self.lack_of(node, |_, _| true)))
+    }
+
+    /// A generation that should be in the bucket by now, or only there.
+    pub fn unarchived(&mut self) -> Option<String> {
+        let recent = self.scenario.tuning.log.archive?.generations_on_disk.max(2);
+        for (key, closed) in self.closed_generations() {
+            let is_later = |(other, it): &(Key, &ClosedGeneration)| {
+                other.shard == key.shard && it.last() > closed.last()
+            };
+            if closed.awaits_upload()
+                || (closed.is_on_disks()
+                    && closed.ledgers.keys().any(|ledger| ledger.is_topic())
+                    && self.closed_generations().filter(is_later).count() >= recent)
+            {
+                return Some(format!("{key} has not gone to the bucket: {closed:?}"));
+            }
+        }
+        None
     }
 
     fn stray_on(&self, node: usize) -> Option<String> {

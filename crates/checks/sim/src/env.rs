@@ -7,6 +7,7 @@ use strum::EnumIter;
 
 use crate::agenda::Agenda;
 use crate::aside::Look;
+use crate::bucket::FaultyBucket;
 use crate::changes;
 use crate::check::Checker;
 use crate::dice::Dice;
@@ -32,6 +33,8 @@ pub enum Event {
     Question(Box<Question>),
     Answer(Box<Answer>),
     Work(usize, Box<Work>),
+    /// A broker's jobs in the bucket can go on.
+    Bucket(usize),
 
     Act(Act),
 }
@@ -66,11 +69,19 @@ pub struct Env {
     pub trace: Trace,
     pub checker: Checker,
     pub ambush: Option<Ambush>,
+    pub bucket: Option<FaultyBucket>,
 }
 
 impl Env {
     pub fn new(network: Network, checker: Checker, in_words: bool) -> Self {
-        Self { agenda: Agenda::new(), network, trace: Trace::new(in_words), checker, ambush: None }
+        Self {
+            agenda: Agenda::new(),
+            network,
+            trace: Trace::new(in_words),
+            checker,
+            ambush: None,
+            bucket: None,
+        }
     }
 
     pub fn now(&self) -> Time {

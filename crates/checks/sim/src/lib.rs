@@ -9,6 +9,7 @@ mod agenda;
 mod aside;
 mod billing;
 mod broker;
+mod bucket;
 mod capacity;
 mod changes;
 mod check;

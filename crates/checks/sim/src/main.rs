@@ -44,12 +44,17 @@ struct Args {
     /// Give every seed a billing service that uses transactions, and not only one in eight.
     #[arg(long, conflicts_with = "compare_paths")]
     billing: bool,
+    /// Give every seed a bucket, and not only one in seven.
+    #[arg(long, conflicts_with_all = ["compare_paths", "billing"])]
+    bucket: bool,
 }
 
 impl Args {
     fn way_to_run(&self) -> fn(Run) -> Report {
         if self.compare_paths {
             Run::compare_paths
+        } else if self.bucket {
+            |run| Run { has_bucket: true, ..run }.execute()
         } else if self.billing {
             |run| Run { bills: true, ..run }.execute()
         } else {

@@ -204,6 +204,7 @@ impl Metadata {
             Inquiry::Broker(_, request) => match *request {
                 MetaRequest::Swap(swap) => self.on_swapped(env, author, &swap),
                 MetaRequest::Trim(trim) => env.checker.on_trim(&trim),
+                MetaRequest::Archive(mark) => env.checker.on_archived(mark),
                 _ => {}
             },
             Inquiry::Storage(reconcile::Question::Rewrite { shard, before, after, .. }) => {

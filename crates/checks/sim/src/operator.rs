@@ -151,7 +151,9 @@ impl World {
                 .keys()
                 .copied()
                 .filter(may_have_holes)
-                .filter(|&key| self.env.checker.counts(key))
+                .filter(|&key| {
+                    self.env.checker.counts(key) && self.env.checker.closed()[&key].archived.is_none()
+                })
                 .collect();
             for key in keys {
                 let record = self.read_closed(key).expect("the checker follows the records");

@@ -8,6 +8,7 @@ use std::sync::Once;
 use probe::{Bug, FlatPath};
 
 use crate::billing::Billing;
+use crate::bucket::FaultyBucket;
 use crate::check::{Promise, Violation};
 use crate::client::Kind;
 use crate::dice::Dice;
@@ -20,6 +21,9 @@ use crate::world::World;
 const SHORT_OF_MEMORY_BYTES: usize = 1024;
 /// The share of seeds that have a feed, unless they are drills or restore the metadata.
 const FEED_SHARE: f64 = 0.3;
+/// One seed in so many has a bucket, beyond the first seeds, whose runs the tests rely on.
+const BUCKET_EVERY: u64 = 7;
+const FIXED_SEEDS: u64 = 100_000;
 
 /// One seed in so many has a billing service, if its scenario allows.
 const BILLING_EVERY: u64 = 8;
@@ -42,6 +46,8 @@ pub struct Run {
     pub seekers: Option<Kind>,
     /// Whether a billing service uses transactions, if the scenario allows. A bug that needs them has that effect too.
     pub bills: bool,
+    /// Whether the brokers have a bucket, unless it is a drill or follows a script. So they have with a bug that needs one.
+    pub has_bucket: bool,
     /// It must make no difference. The seeds take each way in turn.
     pub flat_path: FlatPath,
     /// Whether to keep a trace in words, which is many times slower.
@@ -80,6 +86,7 @@ impl Run {
             drill: None,
             seekers: None,
             bills: seed % BILLING_EVERY == 3,
+            has_bucket: seed >= FIXED_SEEDS && seed % BUCKET_EVERY == 4,
             flat_path: flat_paths(seed)[(seed % 3) as usize],
             traced: false,
         }
@@ -133,7 +140,12 @@ impl Run {
         // With dice of its own, so that the other seeds stay as they are.
         let billing = (self.bills || self.bug.is_some_and(Bug::needs_transactions))
             .then(|| Billing::draw(&mut scenario, Dice::new(!self.seed)));
+        let has_bucket = self.has_bucket || self.bug.is_some_and(Bug::needs_bucket);
+        let bucket = (has_bucket && scenario.drill.is_none() && scenario.script.is_none())
+            .then(|| FaultyBucket::draw(&mut scenario, Dice::new(self.seed.rotate_left(16))));
         let mut world = World::new(scenario, &mut dice, self.traced);
+        world.env.checker.bucket = bucket.as_ref().map(|bucket| bucket.objects.clone()).unwrap_or_default();
+        world.env.bucket = bucket;
         world.billing = billing.flatten();
         if has_feed {
             world.add_feed(&mut feed_dice);

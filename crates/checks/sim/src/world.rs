@@ -9,6 +9,7 @@ use records::Retention;
 
 use crate::billing::{Billing, FIRST_HOST, INVOICES};
 use crate::broker::Broker;
+use crate::bucket::FaultyBucket;
 use crate::changes::Changes;
 use crate::check::{Checker, Promise, Violation, ensure};
 use crate::client::Client;
@@ -135,6 +136,7 @@ impl World {
         }
         self.restore_metadata();
         self.heal();
+        self.env.bucket.iter().for_each(FaultyBucket::heal);
         self.outlive_a_rack();
         self.wind_down();
         self.demand("after healing", Self::unserved);
@@ -156,6 +158,8 @@ impl World {
         self.demand_within(PATIENCE_FOR_RETENTION, Promise::Progress, "with all acked", Self::untrimmed);
         self.demand("while draining", Self::undrained);
         self.demand("at the end", Self::unrepaired);
+        self.demand("at the end", Self::unarchived);
+        self.env.checker.check_bucket();
         self.demand_as(Promise::Racks, "at the end", Self::unspread);
         self.demand("at the end", |world| {
             Some(format!("accept-loss waits for shard {}", world.env.checker.unheeded.first()?))
@@ -230,6 +234,7 @@ impl World {
             Event::Lease(step) => step.addressee(),
             Event::Change(step) => step.addressee(),
             Event::Look(look) => Some(Host::Broker(look.broker)),
+            Event::Bucket(broker) => Some(Host::Broker(*broker)),
             Event::Work(node, _) => Some(Host::Storage(*node)),
             _ => None,
         }
@@ -255,6 +260,7 @@ impl World {
                 Host::Client(client) => self.clients[client].tick(env),
                 Host::Metadata => self.renew_leases(),
             },
+            Event::Bucket(broker) => self.brokers[broker].on_bucket(env),
             Event::Start(host) => self.start(host),
             Event::Lease(step) => self.on_lease_step(*step),
             Event::Change(step) => self.on_change_step(*step),

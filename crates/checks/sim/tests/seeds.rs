@@ -22,6 +22,15 @@ fn the_fixed_seeds_keep_every_promise() {
 }
 
 #[test]
+fn the_fixed_seeds_keep_every_promise_with_a_bucket() {
+    let soak = Soak { seeds: 0..150, bug: None, faults: None, threads: threads(), failures_max: 1 };
+    let [first, second] = [(); 2].map(|()| soak.execute_by(|run| Run { has_bucket: true, ..run }.execute()));
+    assert_eq!(first.failures.first_key_value(), None, "`sim --bucket --replay SEED` prints its trace");
+    assert_eq!(first.digest, second.digest);
+    assert!(first.reached.contains_key("archive: a read is answered from the bucket"));
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     for seed in 0..10 {
         let traced = Run { traced: true, ..Run::new(seed) };
@@ -52,6 +61,7 @@ fn assert_caught(bug: Bug) {
     println!("{bug} is caught by seed {seed}: {violation}");
     let mut without = Run { faults: faults_for(bug), ..Run::new(seed) };
     without.bills |= bug.needs_transactions();
+    without.has_bucket |= bug.needs_bucket();
     assert_eq!(without.execute().violation, None, "seed {seed} fails without {bug} too");
 }
 

@@ -55,6 +55,9 @@ pub const JOURNAL: Format = Format { name: "journal", version: 3, oldest: 2 };
 /// A storage node's sorted files of entries, and their indexes.
 pub const CHUNK: Format = Format { name: "chunk", version: 3, oldest: 2 };
 
+/// The heads and packs in a bucket, and their names.
+pub const PACK: Format = Format { name: "pack", version: 3, oldest: 3 };
+
 /// The JSON that nodes and operators' commands exchange over HTTP.
 pub const NODE_API: Format = Format { name: "node-api", version: 3, oldest: 3 };
 
@@ -65,7 +68,7 @@ pub const MANIFEST: Format = Format { name: "manifest", version: 2, oldest: 2 };
 pub const TOKEN: Format = Format { name: "token", version: 2, oldest: 2 };
 
 /// Every format, as `--version` and the metrics list them.
-pub const ALL: [Format; 12] = [
+pub const ALL: [Format; 13] = [
     STATE_LEDGER,
     METADATA,
     METADATA_FILE,
@@ -75,6 +78,7 @@ pub const ALL: [Format; 12] = [
     DATA_DIRECTORY,
     JOURNAL,
     CHUNK,
+    PACK,
     NODE_API,
     MANIFEST,
     TOKEN,

@@ -23,8 +23,10 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(config: &LaneConfig, now: Now) -> Self {
         let LaneConfig { settings, tuning, .. } = config;
+        let mut env = Env::new(now, settings.replication, tuning.log, tuning.timeouts, config.seed);
+        env.cluster = settings.id;
         Self {
-            env: Env::new(now, settings.replication, tuning.log, tuning.timeouts, config.seed),
+            env,
             directory: Directory::new(config.me.clone(), settings.shards, tuning.timeouts.shun()),
             lane: config.lane,
             has_news: false,

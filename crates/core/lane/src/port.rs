@@ -1,8 +1,9 @@
 //! A lane's boundary: what comes in from the cluster, and what goes out to the cluster and to clients.
 
-use ledger::Incarnation;
+use ledger::archive::{ArchiveReply, ArchiveRequest};
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{Reply, Request};
+use ledger::{Incarnation, ShardId};
 use records::Change;
 use records::catalogue::{Answer, Question, Refusal};
 use topics::{Attachment, ClientId, Events, admin, transactions};
@@ -24,6 +25,8 @@ pub enum Input {
     LinkClosed(LinkId),
     /// The metadata store has answered [`Peers::meta`].
     Meta(MetaId, MetaReply),
+    /// The bucket's threads have answered [`Peers::archive`].
+    Archive(ShardId, MetaId, ArchiveReply),
     /// The catalogue has answered [`Peers::catalogue`]. `None` means that the metadata store did not answer.
     Catalogue(MetaId, Option<Answer>),
     /// A watched record has changed.
@@ -54,6 +57,11 @@ pub trait Peers {
 
     /// Asks the metadata store, which answers once, with [`Input::Meta`].
     fn meta(&mut self, id: MetaId, request: MetaRequest);
+
+    /// Asks the bucket's threads, which answer once, with [`Input::Archive`]. Only a lane that has a bucket does.
+    fn archive(&mut self, _shard: ShardId, _id: MetaId, _request: ArchiveRequest) {
+        unreachable!("this driver has no bucket")
+    }
 
     /// Asks the catalogue, which answers once, with [`Input::Catalogue`].
     fn catalogue(&mut self, id: MetaId, question: Question);

@@ -12,10 +12,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::put;
-use crate::{ClosedGeneration, GenerationId, LedgerId, Payload, RollCallId, ShardRecord};
+use crate::record::{Archived, Volume};
+use crate::{
+    ClosedGeneration, Extent, GenerationFormat, GenerationId, Holder, LedgerId, NodeName, Payload, Ranges,
+    Repair, Revision, RollCallId, SeatSet, ShardRecord, Tenure, WallTime,
+};
 
 /// A shard's records, as they were when a generation was opened.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct Contents {
     /// The one under which it was opened.
     pub roll_call: RollCallId,
@@ -27,6 +32,60 @@ pub struct Contents {
     pub closed: Vec<ClosedGeneration>,
     /// Those that were under way.
     pub trims: Trims,
+}
+
+/// The layout of [`Contents`]. A record in the middle of it cannot gain a field, so the records' later fields come last.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Contents")]
+struct Stored {
+    roll_call: RollCallId,
+    first_free_number: GenerationId,
+    record: ShardRecord,
+    closed: Vec<Listed>,
+    trims: Trims,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    archived: BTreeMap<GenerationId, Archived>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Listed(#[serde(with = "ListedFields")] ClosedGeneration);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ClosedGeneration", rename = "ClosedGeneration")]
+struct ListedFields {
+    id: GenerationId,
+    tenure: Tenure,
+    closed_at: WallTime,
+    seats: Vec<Option<Holder>>,
+    extra_holders: Vec<Holder>,
+    ledgers: BTreeMap<LedgerId, Extent>,
+    repairs: Vec<Repair>,
+    vouched: SeatSet,
+    lost: Ranges,
+    released: BTreeMap<NodeName, Revision>,
+    format: GenerationFormat,
+    volume: Option<Box<Volume>>,
+    #[serde(skip)]
+    archived: Option<Archived>,
+}
+
+impl From<Contents> for Stored {
+    fn from(Contents { roll_call, first_free_number, record, closed, trims }: Contents) -> Self {
+        let archived = closed.iter().filter_map(|closed| Some((closed.id, closed.archived?))).collect();
+        let closed = closed.into_iter().map(Listed).collect();
+        Self { roll_call, first_free_number, record, closed, trims, archived }
+    }
+}
+
+impl From<Stored> for Contents {
+    fn from(Stored { roll_call, first_free_number, record, closed, trims, archived }: Stored) -> Self {
+        let mark = |Listed(closed): Listed| ClosedGeneration {
+            archived: archived.get(&closed.id).copied(),
+            ..closed
+        };
+        Self { roll_call, first_free_number, record, closed: closed.into_iter().map(mark).collect(), trims }
+    }
 }
 
 /// For each chain with ledgers that are to go, its first generation that stays.
@@ -79,7 +138,11 @@ pub fn encode(fields: &impl Serialize) -> Payload {
 pub fn decode<T: DeserializeOwned>(entry: &[u8]) -> Result<T, Unreadable> {
     let (version, fields) = METADATA.take::<u8>(entry)?;
     METADATA.check(version)?;
-    METADATA.decode(fields)
+    // The zero stands for a last field that was left out.
+    match METADATA.take(&[fields, &[0]].concat())? {
+        (value, [] | [0]) => Ok(value),
+        (_, rest) => Err(METADATA.undecodable(format!("{} bytes are left over", rest.len() - 1))),
+    }
 }
 
 #[cfg(test)]
@@ -94,5 +157,23 @@ mod tests {
         golden.heading("Each later entry");
         golden.binary::<Trims>(|fields| encode(fields).bytes.into(), |entry| decode(entry).unwrap());
         golden.check();
+    }
+
+    #[test]
+    fn contents_say_nothing_of_the_bucket_until_something_is_in_it() {
+        let ledgers = [(LedgerId(1), Extent { entries: 2, bytes: 3 })].into();
+        let mut contents = Contents {
+            roll_call: RollCallId(4),
+            first_free_number: GenerationId(5),
+            record: ShardRecord::unused(crate::Owner { name: "".into(), incarnation: Default::default() }),
+            closed: Vec::from_iter(crate::OpenGeneration::default().close(ledgers, Vec::new(), WallTime(6))),
+            trims: Trims::default(),
+        };
+        let closed = [0, 0, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 1, 1, 2, 3, 0, 0, 0, 0, 1, 0];
+        let as_before = [&[3, 4, 5, 0, 0, 0, 0, 0, 0, 0, 1][..], &closed, &[0]].concat();
+        assert_eq!(encode(&contents).bytes, as_before);
+        assert_eq!(decode(&as_before), Ok(contents.clone()));
+        contents.closed[0].archived = Some(Archived { home: crate::ClusterId(7), is_index: false });
+        assert_eq!(decode(&encode(&contents).bytes), Ok(contents));
     }
 }

@@ -5,6 +5,7 @@
 
 #![warn(missing_docs)]
 
+pub mod archive;
 pub mod catalogue_copy;
 pub mod contents;
 mod entry;

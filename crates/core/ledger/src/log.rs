@@ -42,7 +42,7 @@ pub trait Log {
     /// Gives up the merge that has [just begun](LogEvent::MergeBegun).
     fn call_off_merge(&mut self);
 
-    /// Whether the shard has too many generations, and old ones cannot be merged because the state ledger is in them.
+    /// Whether old generations should be merged, or leave the disks, and cannot because the state ledger is in them.
     fn is_merge_held_up(&self) -> bool;
 
     /// Has the ledger's entries deleted from the generations before `keep_from`, some time later. Asking again is

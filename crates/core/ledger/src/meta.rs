@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::Fork;
+use crate::record::{Archived, Fork};
 use crate::roll_call::RollCall;
 use crate::{
     ClosedGeneration, Epoch, GenerationId, Key, LedgerId, NodeName, Revision, RollCallId, ShardId,
@@ -34,6 +34,8 @@ pub enum MetaRequest {
     ReadDraft(Key),
     /// Answered with [`MetaReply::Done`], or with [`MetaReply::Shard`] if the epoch differs.
     Trim(Trim),
+    /// Answered as a trim is.
+    Archive(Archiving),
     /// Answered with [`MetaReply::Storage`].
     ReadStorage(NodeName),
     /// Tells the balancer how busy a lane's shards are. Answered with [`MetaReply::Done`]. The record is deleted
@@ -149,6 +151,31 @@ pub struct Trim {
     pub generation: GenerationId,
     /// The ledgers to take out of its record.
     pub ledgers: Vec<LedgerId>,
+}
+
+/// Records that the [bucket](crate::archive) has a closed generation, on the same conditions as a [`Trim`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Archiving {
+    /// The sender's claim.
+    pub epoch: Epoch,
+    /// The owner's open generation.
+    pub open: Key,
+    /// The closed generation to change.
+    pub generation: GenerationId,
+    /// Its mark.
+    pub archived: Archived,
+    /// Whether the storage nodes may now delete it.
+    pub leaves_disks: bool,
+}
+
+impl Archiving {
+    /// Makes the change.
+    pub fn apply(self, record: &mut ClosedGeneration) {
+        record.archived = Some(self.archived);
+        if self.leaves_disks {
+            record.leave_disks();
+        }
+    }
 }
 
 /// A shard has stopped, and cannot go on without an operator.

@@ -124,7 +124,7 @@ pub struct ClosedGeneration {
     pub tenure: Tenure,
     /// By the clock of the broker that closed it.
     pub closed_at: WallTime,
-    /// Who keeps each seat's share. Repair may move a seat to another node.
+    /// Who keeps each seat's share. Repair may move a seat to another node. It has no seats once only the bucket keeps it.
     pub seats: Vec<Option<Holder>>,
     /// Further nodes that hold some of it: those that took recovered entries when too few seats could, and those
     /// that found a copy which the record did not name. They never replace a seat.
@@ -145,6 +145,17 @@ pub struct ClosedGeneration {
     pub format: GenerationFormat,
     /// Present if it was never open, but made by merging others.
     pub volume: Option<Box<Volume>>,
+    /// Present once the [bucket](crate::archive) has all of it.
+    pub archived: Option<Archived>,
+}
+
+/// Where in the bucket a closed generation is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Archived {
+    /// The cluster that uploaded it, which after a restore is not this one.
+    pub home: ClusterId,
+    /// It is a volume of which only the pages were written. Its entries are in the packs of what it stands for.
+    pub is_index: bool,
 }
 
 /// What a [volume's](crate::volume) record has beside those of other generations.
@@ -332,6 +343,7 @@ impl OpenGeneration {
             released: BTreeMap::new(),
             format: self.format,
             volume: None,
+            archived: None,
         })
     }
 }
@@ -340,6 +352,21 @@ impl ClosedGeneration {
     /// The name under which storage nodes keep it.
     pub fn key(&self, shard: ShardId) -> Key {
         Key { shard, generation: self.id, tenure: self.tenure }
+    }
+
+    /// Whether storage nodes keep it. Otherwise it has no write sets, and needs no repair.
+    pub fn is_on_disks(&self) -> bool {
+        self.archived.is_none() || !self.seats.is_empty()
+    }
+
+    /// Leaves it to the bucket alone. Every node may then delete its copy.
+    pub fn leave_disks(&mut self) {
+        assert!(self.archived.is_some(), "only what is archived leaves the disks");
+        self.seats = Vec::new();
+        self.extra_holders = Vec::new();
+        self.repairs = Vec::new();
+        self.vouched = SeatSet::EMPTY;
+        self.released.clear();
     }
 
     /// The disks that should have some of it already: those of the seats, and the extra holders.

@@ -321,6 +321,24 @@ pub enum Bug {
     /// A read that a merge overtakes asks the volume for the source's entry numbers.
     #[strum(props(caught_by = "a_read_that_a_merge_overtakes_asks_for_the_same_entries"))]
     ReadKeepsItsNumbers,
+    /// A record is marked as archived when its upload starts.
+    #[strum(props(needs = "bucket"))]
+    ArchivedBeforeUpload,
+    /// A head is written whether or not its packs have been.
+    #[strum(props(needs = "bucket"))]
+    HeadBeforePacks,
+    /// A read takes a missing object for entries that are gone.
+    #[strum(props(needs = "bucket"))]
+    MissingObjectIsTrimmed,
+    /// A generation leaves the disks before confirmed contents show it as archived.
+    #[strum(props(needs = "bucket"))]
+    LeaveDisksUnlisted,
+    /// A sweep deletes generations that are later than its owner's open one.
+    #[strum(props(caught_by = "a_sweep_deletes_only_what_has_had_no_record_for_long"))]
+    SweepBeyondOpen,
+    /// A sweep deletes the generations that an index stands for.
+    #[strum(props(caught_by = "a_sweep_deletes_only_what_has_had_no_record_for_long"))]
+    SweepMergedOriginals,
     /// A topic lets go of some of the ledgers that are being merged.
     TrimInsideMerge,
     /// A request goes ahead without the page that says which message it names.
@@ -383,6 +401,11 @@ impl Bug {
     /// Whether only clients that use transactions can meet it.
     pub fn needs_transactions(self) -> bool {
         self.get_str("needs") == Some("transactions")
+    }
+
+    /// Whether only a cluster with a bucket can meet it.
+    pub fn needs_bucket(self) -> bool {
+        self.get_str("needs") == Some("bucket")
     }
 
     /// The test that catches it, or `None` if that is the simulator's job.

@@ -6,9 +6,11 @@
 use std::net::SocketAddr;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::thread;
+use std::time::Duration;
 
 use lane::Tuning;
 use lane::traffic::{Limits, Pacing};
+use ledger::owner::ArchiveTuning;
 use ledger::{NodeName, Timeouts};
 use metadata::catalogue;
 use schemars::JsonSchema;
@@ -119,6 +121,21 @@ pub struct Config {
     /// A shard with more closed generations than this has old ones merged, so that history costs etcd and brokers nothing. 16 suits most clusters, 2 merges all the time, and 0 never.
     #[serde_inline_default(Tuning::default().log.merge_above_generations as u16)]
     merge_above_generations: u16,
+    // It makes long retention cheap, repair short and backups possible. It is unset by default because only the operator
+    // can provide one. Set it wherever messages are kept for days, or must outlast the site. See journal/archive.md.
+    /// The object store that closed generations go to, as `s3://BUCKET/PREFIX?credentials=FILE` or `file:///DIRECTORY`.
+    /// Give all brokers the same one.
+    #[schemars(with = "Option<String>")]
+    pub bucket: Option<bucket::Address>,
+    /// With a bucket, an active shard closes and uploads a generation this often.
+    #[serde_inline_default(NonZeroU32::new(ArchiveTuning::default().period.as_secs() as u32).unwrap())]
+    pub bucket_seconds: NonZeroU32,
+    /// How long the bucket keeps what retention has let go.
+    #[serde_inline_default(ArchiveTuning::default().keep.as_secs() as u32)]
+    pub bucket_keep_seconds: u32,
+    /// How many of a shard's newest archived generations stay on the disks too.
+    #[serde_inline_default(ArchiveTuning::default().generations_on_disk)]
+    generations_on_disk: usize,
     /// While etcd holds more than this, only a namespace that has been given a quota of its own gets new topics and
     /// schemas. That leaves room on its disk for what failover must write.
     #[serde_inline_default(catalogue::Limits::default().store_bytes)]
@@ -162,6 +179,13 @@ impl Config {
         tuning.log.roll_bytes = self.roll_bytes;
         tuning.log.roll_age_seconds = self.roll_age_seconds;
         tuning.log.merge_above_generations = self.merge_above_generations.into();
+        tuning.log.archive = self.bucket.as_ref().map(|_| ArchiveTuning {
+            period: Duration::from_secs(self.bucket_seconds.get().into()),
+            generations_on_disk: self.generations_on_disk,
+            keep: Duration::from_secs(self.bucket_keep_seconds.into()),
+            pack_bytes: memory::pack_bytes(self.lane_bytes()),
+            ..ArchiveTuning::default()
+        });
         tuning.topics.unacked_entries_max = self.unacked_entries_max;
         tuning.topics.ack_delay_millis = self.ack_delay_millis;
         tuning.topics.producer_memory_seconds = self.deduplication_seconds;

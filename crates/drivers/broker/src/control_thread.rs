@@ -20,6 +20,7 @@ use transport::browser::Hosts;
 use transport::{Clock, Descriptors, Handover, Network};
 use web_console::Console;
 
+use crate::archive::BucketThread;
 use crate::event_loop::EventLoop;
 use crate::handle::{Batch, LaneHandle};
 use crate::operator::Desk;
@@ -101,6 +102,7 @@ async fn start(
     console: Arc<Console>,
     failures: mpsc::Sender<Error>,
 ) -> Result<(Client, Service, Membership), Error> {
+    let bucket = config.bucket.as_ref().map(|address| BucketThread::start(address, config)).transpose()?;
     let rack = ledger::racks::named(config.rack.as_deref());
     let client = config.etcd.connect_broker(rack.is_some(), |what| overview.waiting_for(what)).await?;
     overview.waiting_for("etcd");
@@ -155,8 +157,9 @@ async fn start(
             )?);
         }
     }
-    for lane in lanes {
+    for (index, lane) in lanes.into_iter().enumerate() {
         let metadata = Metadata {
+            bucket: bucket.as_ref().map(|threads| threads[index].clone()),
             membership: membership.clone(),
             catalogue: catalogue.clone(),
             relays: relays.clone(),

@@ -22,6 +22,8 @@ pub enum Error {
     Metadata(#[from] metadata::Fatal),
     #[error(transparent)]
     Lane(#[from] lane::Fatal),
+    #[error("cannot use the `bucket`: {0}")]
+    Bucket(#[from] bucket::Error),
     #[error("the operating system refused: {0}")]
     System(#[from] io::Error),
 }

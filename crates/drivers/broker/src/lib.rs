@@ -5,6 +5,7 @@
 //! of the catalogue and of the admin API runs on two threads of its own, and TLS handshakes run on the greeters.
 
 mod advertised;
+mod archive;
 mod aside;
 mod backlog_metrics;
 mod config;

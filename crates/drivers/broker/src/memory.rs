@@ -7,6 +7,7 @@
 
 use lane::Tuning;
 use lane::traffic::Limits;
+use ledger::owner::ArchiveTuning;
 
 use crate::Error;
 
@@ -44,6 +45,12 @@ pub fn divide(lane_bytes: usize) -> (Tuning, Limits) {
     tuning.topics.state_window_bytes =
         tuning.topics.state_window_bytes.min(Tuning::default().topics.state_window_bytes);
     (tuning, limits)
+}
+
+/// A lane's uploads hold up to eight packs.
+pub fn pack_bytes(lane_bytes: usize) -> u64 {
+    ArchiveTuning::default().pack_bytes * lane_bytes.min(LANE_BYTES_DEFAULT) as u64
+        / LANE_BYTES_DEFAULT as u64
 }
 
 #[cfg(test)]

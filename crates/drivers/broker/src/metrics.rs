@@ -56,6 +56,7 @@ const GAUGES: &[Row<usize>] = &[
     ("shards_stuck",      "Shards that need an operator; see the log",   |r| r.lane.alerts.len() - usize::from(!r.lane.absent_nodes.is_empty())),
     ("shards_forked",     "Those of them whose history etcd has lost",   |r| r.lane.forked_shards),
     ("limits_unconfirmed", "Retentions that a restore has suspended",    |r| r.lane.unconfirmed_limits),
+    ("unarchived_generations", "Closed generations that await their upload", |r| r.lane.unarchived_generations),
     ("topics",            "Topics of the shards served",                 |r| r.lane.topics.topics),
     ("undecided_transactions", "Transactions that hold messages here, counted in each shard", |r| r.lane.undecided_transactions),
     ("producers",         "Attached producers",                          |r| r.lane.topics.producers),
@@ -84,6 +85,12 @@ pub fn export(reports: &[Report], metrics: &mut Metrics) {
     metrics.gauge(
         "broker_undecided_transaction_seconds",
         "For how long the oldest transaction has held messages",
+        longest,
+    );
+    let longest = reports.iter().map(|report| report.lane.unarchived_for.as_secs()).max().unwrap_or(0);
+    metrics.gauge(
+        "broker_unarchived_seconds",
+        "For how long the oldest generation has awaited its upload",
         longest,
     );
     let absent = Family::<[(&str, String); 1], Gauge>::default();

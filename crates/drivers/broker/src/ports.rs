@@ -8,9 +8,10 @@ use budget::{Budget, Limit};
 use lane::traffic::{Limits, Review, Traffic};
 use lane::turn::{Closing, Driver};
 use lane::{ClientId, LinkId, Peers};
-use ledger::Time;
+use ledger::archive::ArchiveRequest;
 use ledger::meta::{MetaId, MetaRequest};
 use ledger::protocol::{self, Request};
+use ledger::{ShardId, Time};
 use message::Body;
 use metadata::Membership;
 use metadata::catalogue::Service;
@@ -20,6 +21,7 @@ use records::catalogue::Question;
 use rustc_hash::FxHashMap;
 use transport::{Clock, ConnectionId, Network, OutputChange};
 
+use crate::archive::BucketThread;
 use crate::handle::{LaneHandle, SocketStats};
 use crate::relays::Relays;
 use crate::seat_polls::SeatPolls;
@@ -45,6 +47,8 @@ pub struct Metadata {
     pub relays: Relays,
     /// For the limits, while the store does not answer.
     pub polls: Arc<SeatPolls>,
+    /// For archived generations, if the broker has a bucket.
+    pub bucket: Option<BucketThread>,
 }
 
 /// The count of client connections. All lanes share it, as they share the process's file descriptors.
@@ -275,6 +279,12 @@ impl Peers for Ports<'_> {
         let Metadata { membership, polls, .. } = &self.wiring.metadata;
         let is_for_seats = polls.seats().intercept(&request);
         if is_for_seats { polls.ask(reply) } else { membership.request(request, reply) }
+    }
+
+    fn archive(&mut self, shard: ShardId, id: MetaId, request: ArchiveRequest) {
+        let lane = self.wiring.lane.clone();
+        let bucket = self.wiring.metadata.bucket.as_ref().expect("the lane has a bucket");
+        bucket.ask(request, move |reply| lane.send(vec![lane::Input::Archive(shard, id, reply)]));
     }
 
     fn catalogue(&mut self, id: MetaId, question: Question) {

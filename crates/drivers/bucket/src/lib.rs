@@ -8,6 +8,7 @@
 mod address;
 mod client;
 mod error;
+mod for_packs;
 mod keys;
 
 pub use address::Address;

@@ -55,8 +55,10 @@ async fn bulletin(console: Extension<Arc<Console>>, Query(Seen { seen }): Query<
         let census = Census::of_all(lanes.iter().flat_map(|lane| lane.censuses.iter()), bounds);
         let services =
             census.services().map(|(namespace, name, lag)| (namespace.clone(), name.clone(), lag.clone()));
-        let (services, alerts) =
-            (services.collect(), lanes.into_iter().flat_map(|lane| lane.alerts).collect());
+        let (services, alerts) = (
+            services.collect(),
+            lanes.into_iter().flat_map(|lane| lane.alerts.into_iter().chain(lane.upload_obstacle)).collect(),
+        );
         transport::json::encode(&Bulletin { alerts, leaders, services, timelines, seen })
     });
     json.await.expect("a panic ends the process")

@@ -60,7 +60,7 @@ impl Broker {
         let (incarnation, lanes) = (Incarnation(self.dice.any()), self.dice.within(1..=scenario.lanes_max));
         note!(env, "{} starts as {incarnation} with {lanes} lanes", self.host);
         let me = Owner { name: self.host.name(), incarnation };
-        let process = Rc::new(Process::new(&me, scenario.settings));
+        let process = Rc::new(Process::new(&me, scenario.settings, env.bucket.as_ref()));
         for port in 0..lanes {
             let mut tuning = scenario.tuning.clone();
             tuning.log.window_bytes_min = tuning.log.window_bytes_min.min(tuning.log.append_bytes as u64);
@@ -194,6 +194,14 @@ impl Broker {
             note!(env, "{} hears {:.80}", self.host, format!("{answer:?}"));
             self.threads[index].handle(env, self.clock.read(env.now()), Input::Cluster(answer));
             self.flush_soon(env, index);
+        }
+    }
+
+    pub fn on_bucket(&mut self, env: &mut Env) {
+        let Some(thread) = self.process().and_then(|process| process.bucket.as_ref()) else { return };
+        let replies = thread.borrow_mut().run(env, self.host.number());
+        for (caller, reply) in replies {
+            self.on_answer(env, caller, reply);
         }
     }
 

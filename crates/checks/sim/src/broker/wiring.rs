@@ -8,6 +8,8 @@ use budget::{Gather, Gathering};
 use lane::traffic::Traffic;
 use lane::turn::{Closing, Driver};
 use lane::{ClientId, LinkId, Mail, Peers, Post};
+use ledger::ShardId;
+use ledger::archive::ArchiveRequest;
 use ledger::meta::{MetaId, MetaRequest};
 use ledger::protocol::Request;
 use ledger::{Incarnation, Time};
@@ -284,6 +286,12 @@ impl Peers for Port<'_> {
             return self.env.agenda.after(Duration::ZERO, Event::Lease(Box::new(Step::Poll(caller, id))));
         }
         metadata::ask(self.env, caller, Inquiry::Broker(id, request.into()));
+    }
+
+    fn archive(&mut self, shard: ShardId, id: MetaId, request: ArchiveRequest) {
+        let Wiring { address, incarnation, .. } = *self.wiring;
+        let thread = self.wiring.process.bucket.as_ref().expect("the lane has a bucket");
+        thread.borrow_mut().ask(self.env, Caller { address, incarnation }, shard, id, request);
     }
 
     fn catalogue(&mut self, id: MetaId, question: Question) {

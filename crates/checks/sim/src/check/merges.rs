@@ -84,6 +84,7 @@ impl Checker {
             let sources: Vec<_> = sources.into_iter().map(|(&source, _)| source).collect();
             self.replaced.extend(sources);
         }
+        self.check_archived(key, record);
         self.histories.note_record(key, record);
         self.closed.insert(key, record.clone());
     }

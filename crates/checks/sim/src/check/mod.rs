@@ -5,6 +5,7 @@
 
 mod admin;
 mod answers;
+mod archives;
 mod attachment;
 mod chunks;
 mod duplicates;
@@ -90,6 +91,8 @@ struct Publisher {
 }
 
 pub struct Checker {
+    /// What the bucket really has.
+    pub bucket: pack::MemoryBucket,
     now: Step,
     /// What a true wall clock shows.
     wall_millis: u64,
@@ -148,6 +151,7 @@ impl Checker {
     pub fn new(scenario: &Scenario) -> Self {
         let Scenario { settings, topics, .. } = scenario;
         Self {
+            bucket: Default::default(),
             now: 0,
             wall_millis: 0,
             limits_hold_from: 0,

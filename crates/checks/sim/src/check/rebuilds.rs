@@ -77,6 +77,12 @@ impl Checker {
     fn check_rebuilt_ends(&mut self, shard: ShardId, rebuilt: &BTreeMap<Key, ledger::ClosedGeneration>) {
         let open = self.open_generation(shard);
         for (key, closed) in rebuilt {
+            let has_left = self.closed.get(key).is_some_and(|before| !before.is_on_disks());
+            ensure!(
+                !has_left || closed.archived.is_some(),
+                NeverLost,
+                "the rebuild forgets that {key} is in the bucket"
+            );
             for (ledger, extent) in &closed.ledgers {
                 let before = self.closed.get(key).and_then(|closed| closed.ledgers.get(ledger));
                 let before = before.or(self.rebuilds.trimmed_early.get(&(open, *key, *ledger)));

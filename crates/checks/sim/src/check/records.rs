@@ -230,7 +230,7 @@ impl Checker {
             Durable,
             "{node} drops {key}, of which the record may count too little"
         );
-        let is_needed = is_drop && self.closed.contains_key(key);
+        let is_needed = is_drop && self.closed.get(key).is_some_and(ClosedGeneration::is_on_disks);
         ensure!(
             !(is_needed && self.histories.has_forgotten(*key, node.name())),
             Durable,

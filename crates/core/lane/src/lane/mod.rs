@@ -131,6 +131,12 @@ impl Lane {
             Input::LinkClosed(link) if self.neighbours.closed(link) => {}
             Input::LinkClosed(link) => self.links.closed(link, &mut self.cluster.env),
             Input::Meta(id, reply) => self.on_meta(id, reply, out),
+            Input::Archive(shard, id, reply) => {
+                self.shards.with_log(shard, &mut self.cluster, out, |log, env, events| {
+                    log.on_archive(id, reply, env, events);
+                    Ok(())
+                })
+            }
             Input::Catalogue(id, answer) => {
                 self.review_catalogue_lease();
                 match self.catalogue.on_answer(id, answer, &mut self.cluster, out) {
@@ -231,6 +237,9 @@ impl Lane {
         for (id, waiter, request) in self.cluster.env.meta_requests.drain(..) {
             self.meta_waiters.insert(id, (waiter, now));
             out.peers().meta(id, request);
+        }
+        for (id, shard, request) in self.cluster.env.archive_requests.drain(..) {
+            out.peers().archive(shard, id, request);
         }
         self.review_catalogue_lease();
         self.catalogue.flush(&mut self.cluster, out);

@@ -77,6 +77,12 @@ pub struct LaneStats {
     pub alerts: Vec<String>,
     /// Set for good once the lane has met a shard whose state this build cannot read.
     pub unreadable: Option<String>,
+    /// Its shards' closed generations that await their upload.
+    pub unarchived_generations: usize,
+    /// How long the oldest of them has been closed.
+    pub unarchived_for: Duration,
+    /// Why some upload does not get on.
+    pub upload_obstacle: Option<String>,
 }
 
 impl Lane {
@@ -94,7 +100,12 @@ impl Lane {
                 .filter_map(|owned| owned.open())
                 .flat_map(|open| open.topics.undecided_for(env.now.time))
         };
+        let unarchived = || shards.table.iter().filter_map(|owned| owned.open()?.log.unarchived());
+        let unarchived_since = unarchived().filter_map(|shard| shard.since).min().unwrap_or(env.now.wall);
         LaneStats {
+            unarchived_generations: unarchived().map(|shard| shard.generations).sum(),
+            unarchived_for: Duration::from_millis(env.now.wall.0.saturating_sub(unarchived_since.0)),
+            upload_obstacle: shards.alerts.upload.clone(),
             unreported_queues: shards.shared.relayed_requests.unreported_queues(),
             owned_shards: shards.table.iter().count(),
             starting_shards: shards.table.iter().filter(|owned| !owned.is_ready()).count(),

@@ -16,6 +16,8 @@ pub struct Alerts {
     pub absent: Vec<NodeName>,
     /// The storage nodes that are out of reach, and without which some read cannot go on.
     pub awaited: BTreeSet<NodeName>,
+    /// Why some upload does not get on. No client notices that, so its shard is not stuck.
+    pub upload: Option<String>,
 }
 
 impl Alerts {
@@ -30,6 +32,14 @@ impl Alerts {
         }
         let logs = table.active().filter_map(|owned| Some(&owned.open()?.log));
         self.awaited = logs.flat_map(|log| log.awaited_holders()).cloned().collect();
+        let upload = table.active().find_map(|owned| {
+            let obstacle = owned.open()?.log.upload_obstacle(env.now.time, env.timeouts.alert())?;
+            Some(format!("shard {} cannot be archived, and deletes nothing meanwhile: {obstacle}", owned.id))
+        });
+        if let (None, Some(upload)) = (&self.upload, &upload) {
+            tracing::error!("{upload}");
+        }
+        self.upload = upload;
         self.review_roll_call(env);
     }
 

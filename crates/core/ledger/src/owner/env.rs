@@ -1,17 +1,20 @@
 //! What the shards of one thread share: the time, the storage nodes and the way to the metadata store.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use smol_str::SmolStr;
 
 use super::streams::{Notice, Pacing, Streams};
+use super::uploads::Uploads;
 use super::{Nodes, Rank};
+use crate::archive::ArchiveRequest;
 use crate::meta::{MetaId, MetaRequest};
 use crate::protocol::Appended;
 use crate::roll_call::RollCall;
-use crate::{Key, NodeName, Now, Replication, ShardId, Timeouts, racks};
+use crate::{ClusterId, Key, NodeName, Now, Replication, ShardId, Timeouts, racks};
 
 /// The settings of the writer: when it rolls, and how much it sends at once.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +36,35 @@ pub struct LogTuning {
     pub frame_bytes: usize,
     /// Even a link that answers nothing may have this much on its way.
     pub window_bytes_min: u64,
+    /// Present if the broker has a bucket.
+    pub archive: Option<ArchiveTuning>,
+}
+
+/// When closed generations go to the [bucket](crate::archive), and leave the disks.
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveTuning {
+    /// A generation that holds anything is closed, and uploaded, once in this time.
+    pub period: Duration,
+    /// How many of a shard's newest closed generations stay on the disks too.
+    pub generations_on_disk: usize,
+    /// Those leave the disks as well, once a seat has been away for this long. It is less than repair waits.
+    pub absence: Duration,
+    /// How long a generation stays in the bucket after its record has gone.
+    pub keep: Duration,
+    /// How much a pack holds before it is compressed. A lane's uploads take up to eight times as much memory.
+    pub pack_bytes: u64,
+}
+
+impl Default for ArchiveTuning {
+    fn default() -> Self {
+        Self {
+            period: Duration::from_secs(180),
+            generations_on_disk: 8,
+            absence: Duration::from_secs(45),
+            keep: Duration::from_secs(86_400),
+            pack_bytes: 16 << 20,
+        }
+    }
 }
 
 impl Default for LogTuning {
@@ -45,6 +77,7 @@ impl Default for LogTuning {
             append_bytes: 1 << 20,
             frame_bytes: 1 << 20,
             window_bytes_min: 16 << 10,
+            archive: None,
         }
     }
 }
@@ -53,6 +86,8 @@ impl Default for LogTuning {
 pub struct Env {
     /// The driver sets it before each call.
     pub now: Now,
+    /// Names the folder of the bucket that uploads go to.
+    pub cluster: ClusterId,
     /// The cluster's. A generation that was opened with too few nodes has fewer seats.
     pub replication: Replication,
     /// When to roll, and how much to send at once.
@@ -71,6 +106,9 @@ pub struct Env {
     pub rng: SmallRng,
     /// Requests yet to be sent, each with the shard that waits for its reply.
     pub meta_requests: Vec<(MetaId, Option<ShardId>, MetaRequest)>,
+    /// The same for the bucket.
+    pub archive_requests: Vec<(MetaId, ShardId, ArchiveRequest)>,
+    pub(super) uploads: Uploads,
     pub(super) streams: Streams,
     /// Each merge that is under way holds a clone.
     pub(super) merge_permits: Arc<()>,
@@ -83,6 +121,7 @@ impl Env {
         let rng = SmallRng::seed_from_u64(seed);
         Self {
             now,
+            cluster: ClusterId::default(),
             replication,
             tuning,
             timeouts,
@@ -93,6 +132,8 @@ impl Env {
             streams: Streams::new(SmallRng::seed_from_u64(!seed).random()),
             rng,
             meta_requests: Vec::new(),
+            archive_requests: Vec::new(),
+            uploads: Uploads::default(),
             merge_permits: Arc::default(),
             next_id: 0,
         }
@@ -103,6 +144,13 @@ impl Env {
     pub fn ask_meta(&mut self, shard: Option<ShardId>, request: MetaRequest) -> MetaId {
         let id = MetaId(self.fresh_id());
         self.meta_requests.push((id, shard, request));
+        id
+    }
+
+    /// The same for the bucket.
+    pub fn ask_archive(&mut self, shard: ShardId, request: ArchiveRequest) -> MetaId {
+        let id = MetaId(self.fresh_id());
+        self.archive_requests.push((id, shard, request));
         id
     }
 

@@ -3,6 +3,8 @@
 //!
 //! Only the owner that made a draft completes it, and only while each seat's node is still the run that it was then. So
 //! no vouch is older than a restart, and neither repair nor catching up need know of drafts.
+//!
+//! With a bucket, a draft has no seats, and the owner has only its index written there.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +12,7 @@ use std::time::Duration;
 use probe::Bug;
 
 use super::{Env, Health};
+use crate::archive::{ArchiveReply, ArchiveRequest, Archived};
 use crate::meta::{MetaId, MetaReply, MetaRequest};
 use crate::protocol::Room;
 use crate::volume::{self, Policy};
@@ -91,7 +94,11 @@ impl Env {
 impl Merger {
     pub fn new(env: &Env) -> Self {
         let roll_age = Duration::from_secs(env.tuning.roll_age_seconds.min(u32::MAX.into()));
-        let policy = Policy { records: env.tuning.merge_above_generations, roll_age };
+        let policy = Policy {
+            records: env.tuning.merge_above_generations,
+            roll_age,
+            is_for_bucket: env.tuning.archive.is_some(),
+        };
         Self { policy, merge: None, timeouts: 0, look_at: env.now.time + LOOK_INTERVAL, fruitless_rolls: 0 }
     }
 
@@ -117,7 +124,8 @@ impl Merger {
             return None;
         }
         let (chosen, _) = self.policy.choose(history, env.now.wall, is_busy)?;
-        let runs: Vec<Seat> = env.choose_seats()?.into_iter().collect::<Option<_>>()?;
+        let seats = if self.policy.is_for_bucket { Vec::new() } else { env.choose_seats()? };
+        let runs: Vec<Seat> = seats.into_iter().collect::<Option<_>>()?;
         let is_good =
             |run: &Seat| env.nodes.get(&run.node).is_some_and(|it| it.health(env.now.time) == Health::Good);
         if !runs.iter().all(|run| env.can_merge_on(run) && is_good(run)) {
@@ -168,7 +176,12 @@ impl Merger {
     }
 
     /// Asks how far the seats have got. Returns the draft if it has been called off instead.
-    pub fn tick(&mut self, shard: ShardId, env: &mut Env) -> Option<ClosedGeneration> {
+    pub fn tick(
+        &mut self,
+        shard: ShardId,
+        history: &[ClosedGeneration],
+        env: &mut Env,
+    ) -> Option<ClosedGeneration> {
         let (merge, now) = (self.merge.as_mut()?, env.now.time);
         let age = now - merge.began_at;
         if !merge.runs.iter().all(|run| env.can_merge_on(run)) && !probe::planted(Bug::VouchOutlivesRestart) {
@@ -180,7 +193,15 @@ impl Merger {
             self.timeouts += 1;
             return self.call_off();
         }
-        if poll.is_none() && *poll_at <= now {
+        if poll.is_none() && self.policy.is_for_bucket {
+            let sources = history.iter().filter(|record| merge.draft.stands_for().contains(&record.last()));
+            let sources: Vec<_> = sources.filter_map(|record| record.archive_name(shard)).collect();
+            assert_eq!(sources.len(), merge.draft.sources().len(), "a draft's sources stay as they are");
+            let name = Archived::index(env.cluster).name(shard, &merge.draft);
+            *poll = Some(
+                env.ask_archive(shard, ArchiveRequest::Merge(name, merge.draft.clone().into(), sources)),
+            );
+        } else if poll.is_none() && *poll_at <= now {
             *poll = Some(env.ask_meta(Some(shard), MetaRequest::ReadDraft(merge.draft.key(shard))));
             *poll_at = now + (age / 4).min(POLL_INTERVAL_MAX);
         }
@@ -199,6 +220,20 @@ impl Merger {
             return self.call_off();
         }
         let volume = ClosedGeneration { vouched: found.vouched, ..merge.draft.clone() }.completed()?;
+        merge.phase = Phase::Copied(volume.into());
+        None
+    }
+
+    /// Returns the draft if its index could not be written.
+    pub fn on_archive(&mut self, id: MetaId, reply: &ArchiveReply, env: &Env) -> Option<ClosedGeneration> {
+        let merge = self.merge.as_mut()?;
+        let Phase::Copying { poll, .. } = &mut merge.phase else { return None };
+        poll.take_if(|awaited| *awaited == id)?;
+        if *reply != ArchiveReply::Whole {
+            return self.call_off();
+        }
+        let volume =
+            ClosedGeneration { archived: Some(Archived::index(env.cluster)), ..merge.draft.completed()? };
         merge.phase = Phase::Copied(volume.into());
         None
     }

@@ -4,6 +4,8 @@
 //! rolls and reads until the shard is lost. Both act only through an [`Env`], which all the shards of
 //! one thread share, so that their requests leave in common frames.
 
+mod archiver;
+mod bucket_read;
 mod challenge;
 mod consent;
 mod copies;
@@ -26,13 +28,16 @@ mod streams;
 mod swap;
 mod takeover;
 mod trim;
+mod upload;
+mod uploads;
 mod window;
 mod writer;
 
+pub use archiver::Unarchived;
 pub use copies::extra_holders;
 pub use copyset::Rank;
 pub use decision::{Decision, Recovered, Testimony, decide};
-pub use env::{Env, LogTuning};
+pub use env::{ArchiveTuning, Env, LogTuning};
 pub use nodes::{Health, Node, Nodes, Outgoing};
 pub use report::{GenerationEnd, LedgerEnd, SeatReport, TakeoverReport, TestimonyKind};
 pub use roll::ENTRIES_MAX;

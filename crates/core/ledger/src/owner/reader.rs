@@ -1,5 +1,7 @@
 //! Reading confirmed entries. If a holder lacks one, or is slow, the next holder is asked. A read never skips an
 //! entry, unless an operator has accepted its loss.
+//!
+//! The bucket is asked for an archived generation when no holder is left.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,8 +9,11 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::bucket_read::BucketRead;
 use super::{Env, Health};
+use crate::archive::ArchiveReply;
 use crate::log::LogEvent;
+use crate::meta::MetaId;
 use crate::protocol::{Class, Gather, MoreEntries, Read, ReadId, ReadResult, Span};
 use crate::{
     ClosedGeneration, Entry, Epoch, GenerationId, Holder, NodeName, OpenGeneration, Payload, Replication,
@@ -17,6 +22,8 @@ use crate::{
 
 /// Stand-ins for lost entries weigh no bytes, so their number needs a bound of its own.
 const LOST_PER_READ: u64 = 1024;
+/// Is set in the IDs of the reads for uploads.
+const FOR_UPLOAD: u64 = 1 << 39;
 
 type Names = SmallVec<[NodeName; 3]>;
 
@@ -33,9 +40,24 @@ struct Outstanding {
     due: Time,
     /// Since when every holder that may have the entry has been out of reach, and who they are.
     stranded: Option<(Time, Names)>,
+    in_bucket: BucketRead,
 }
 
 impl Outstanding {
+    /// What the topics are told of an answer, unless that lacks the first entry.
+    fn accept(&self, id: ReadId, mut payloads: Vec<Payload>) -> Option<LogEvent> {
+        let wanted = self.span.entries.end - self.span.entries.start;
+        let is_sound = |payload: &Payload| !payload.is_lost() && payload.is_intact();
+        if self.more.is_none() {
+            payloads.truncate(
+                payloads.iter().take(wanted as usize).take_while(|payload| payload.is_intact()).count(),
+            );
+        } else if !payloads.first().is_some_and(is_sound) {
+            payloads.clear();
+        }
+        (!payloads.is_empty()).then(|| self.report(id, payloads, is_sound))
+    }
+
     /// What the topics are told of these payloads, of which the first is the span's first entry.
     fn report(&self, id: ReadId, payloads: Vec<Payload>, is_sound: impl Fn(&Payload) -> bool) -> LogEvent {
         let Some(more) = &self.more else { return LogEvent::Read { id, payloads } };
@@ -78,6 +100,8 @@ pub(super) struct Reader {
     /// The topics bound how many reads they start.
     reads: BTreeMap<ReadId, Outstanding>,
     schedule: BTreeSet<(Time, ReadId)>,
+    /// The requests to the bucket that are under way.
+    in_bucket: BTreeMap<MetaId, ReadId>,
     /// Some read has run out of holders. Repair may have moved them.
     wants_fresh_holders: bool,
 }
@@ -86,7 +110,23 @@ impl Reader {
     pub fn new(shard: ShardId, epoch: Epoch) -> Self {
         // A late answer to a read from an earlier time as owner must not pass for the answer to a new one.
         let next_id = epoch.0 << 40;
-        Self { shard, next_id, reads: BTreeMap::new(), schedule: BTreeSet::new(), wants_fresh_holders: false }
+        Self {
+            shard,
+            next_id,
+            reads: BTreeMap::new(),
+            schedule: BTreeSet::new(),
+            in_bucket: BTreeMap::new(),
+            wants_fresh_holders: false,
+        }
+    }
+
+    pub fn for_uploads(shard: ShardId, epoch: Epoch) -> Self {
+        let plain = Self::new(shard, epoch);
+        Self { next_id: plain.next_id | FOR_UPLOAD, ..plain }
+    }
+
+    pub fn is_for_upload(id: ReadId) -> bool {
+        id.0 & FOR_UPLOAD != 0
     }
 
     pub fn start(&mut self, span: Span, more: Option<MoreEntries>, class: Class) -> ReadId {
@@ -103,6 +143,7 @@ impl Reader {
             awaited: None,
             due,
             stranded: None,
+            in_bucket: BucketRead::default(),
         };
         self.reads.insert(id, read);
         self.schedule.insert((due, id));
@@ -139,6 +180,12 @@ impl Reader {
     /// Why some read has had nobody to ask for this long.
     pub fn alert(&self, now: Time, patience: Duration) -> Option<String> {
         self.reads.values().find_map(|read| {
+            if let Some(reason) = read.in_bucket.obstacle(now, patience) {
+                return Some(format!(
+                    "generation {} cannot be read from the bucket: {reason}",
+                    read.span.generation
+                ));
+            }
             let (_, holders) = read.stranded.as_ref().filter(|&&(since, _)| now - since >= patience)?;
             let (generation, holders) = (read.span.generation, holders.join(", "));
             Some(format!(
@@ -157,20 +204,11 @@ impl Reader {
     }
 
     pub fn on_result(&mut self, node: &NodeName, result: ReadResult, events: &mut Vec<LogEvent>) {
-        let ReadResult { id, mut payloads, .. } = result;
+        let ReadResult { id, payloads, .. } = result;
         let Some(read) = self.reads.get_mut(&id) else { return };
         read.awaited.take_if(|(awaited, _)| awaited == node);
-        let wanted = read.span.entries.end - read.span.entries.start;
-        let is_sound = |payload: &Payload| !payload.is_lost() && payload.is_intact();
-        if read.more.is_none() {
-            payloads.truncate(
-                payloads.iter().take(wanted as usize).take_while(|payload| payload.is_intact()).count(),
-            );
-        } else if !payloads.first().is_some_and(is_sound) {
-            payloads.clear();
-        }
-        if !payloads.is_empty() {
-            events.push(read.report(id, payloads, is_sound));
+        if let Some(event) = read.accept(id, payloads) {
+            events.push(event);
             self.cancel(id);
         } else if !read.denied.contains(node) {
             probe::reached("reader: a holder lacked the entry");
@@ -178,6 +216,30 @@ impl Reader {
         }
         if self.reads.get(&id).is_some_and(|read| read.asked.last() == Some(node)) {
             self.reschedule(id, Time::default());
+        }
+    }
+
+    pub fn awaits_bucket(&self, request: MetaId) -> bool {
+        self.in_bucket.contains_key(&request)
+    }
+
+    pub fn on_bucket(&mut self, request: MetaId, reply: ArchiveReply, now: Time, events: &mut Vec<LogEvent>) {
+        let Some(id) = self.in_bucket.remove(&request) else { return };
+        let Some(read) = self.reads.get_mut(&id) else { return };
+        let outcome = match reply {
+            ArchiveReply::Read(payloads) => {
+                read.accept(id, payloads).ok_or_else(|| "an entry fails its checksum".into())
+            }
+            ArchiveReply::Failed(reason) => Err(reason),
+            reply => unreachable!("{reply:?} answers no read"),
+        };
+        match outcome {
+            Ok(event) => {
+                probe::reached("archive: a read is answered from the bucket");
+                events.push(event);
+                self.cancel(id);
+            }
+            Err(reason) => read.in_bucket.fail(reason, now),
         }
     }
 
@@ -256,7 +318,16 @@ impl Reader {
             return wait;
         }
 
-        self.wants_fresh_holders = true;
+        let closed = generations.find_closed(read.span.generation);
+        self.wants_fresh_holders |= closed.is_none_or(ClosedGeneration::is_on_disks);
+        if let Some(name) = closed.and_then(|closed| closed.archive_name(self.shard)) {
+            let asked = read.in_bucket.ask(name, &read.span, &read.more, read.class, generations.closed, env);
+            self.in_bucket.extend(asked.map(|request| (request, id)));
+            read.asked.clear();
+            read.denied.clear();
+            read.stranded = None;
+            return env.timeouts.heartbeat();
+        }
         let hopes = holders.iter().filter(|holder| !read.denied.contains(&holder.node) && !is_lost(holder));
         let hopes: Names = hopes.map(|holder| holder.node.clone()).collect();
         let since = read.stranded.take().map_or(env.now.time, |(since, _)| since);
@@ -287,7 +358,7 @@ impl Reader {
 }
 
 impl<'a> Generations<'a> {
-    fn find_closed(self, generation: GenerationId) -> Option<&'a ClosedGeneration> {
+    pub fn find_closed(self, generation: GenerationId) -> Option<&'a ClosedGeneration> {
         Some(&self.closed[crate::volume::place_in(self.closed, generation)?])
     }
 
@@ -309,6 +380,9 @@ impl<'a> Generations<'a> {
     fn keep_to_write_set(self, span: &Span, more: &mut MoreEntries, replication: Replication) {
         let seats =
             self.find_closed(span.generation).map_or(self.open.seats.len(), |closed| closed.seats.len());
+        if seats == 0 {
+            return;
+        }
         let number = |ledger, entry| replication.for_seats(seats).write_set_number(ledger, entry);
         more.retain(|(ledger, ids)| number(*ledger, ids.start) == number(span.ledger, span.entries.start));
     }
@@ -320,7 +394,8 @@ impl<'a> Generations<'a> {
             let write_set = replication.for_seats(seats.len()).write_set(span.ledger, span.entries.start);
             return write_set.iter().filter_map(|seat| seats[seat].as_ref().map(Seat::holder)).collect();
         }
-        let Some(closed) = self.find_closed(span.generation) else { return SmallVec::new() };
+        let closed = self.find_closed(span.generation).filter(|closed| closed.is_on_disks());
+        let Some(closed) = closed else { return SmallVec::new() };
         closed.holders_of(replication, span.ledger, span.entries.start).cloned().collect()
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use probe::Bug;
 
+use super::archiver::{Archiver, Unarchived};
 use super::consent::ConsentRequest;
 use super::merge::Merger;
 use super::reader::{Generations, Reader};
@@ -11,6 +12,7 @@ use super::roll::{Rolled, Roller};
 use super::trim::Trimmer;
 use super::writer::Writer;
 use super::{Env, Loss, Notice};
+use crate::archive::ArchiveReply;
 use crate::contents::{self, Contents};
 use crate::log::{Log, LogEvent, Ticket};
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
@@ -29,6 +31,10 @@ pub struct ShardLog {
     reader: Reader,
     trimmer: Trimmer,
     merger: Merger,
+    /// Present if the broker has a bucket.
+    archiver: Option<Box<Archiver>>,
+    /// Whether that has an upload, which a flush must move on.
+    is_uploading: bool,
     /// Why the topics have stopped, if they have, and the request for an operator's consent.
     impasse: Option<(Cause, ConsentRequest)>,
     /// Once that consent has come: the generation that must be reached before the topics go on.
@@ -51,6 +57,10 @@ impl ShardLog {
         let open = record.value.open.clone().expect("a takeover opens a generation");
         let (mut closed, leftovers) = volume::sort_out(closed);
         closed.iter_mut().for_each(pack);
+        let archiver = env
+            .tuning
+            .archive
+            .map(|tuning| Archiver::new(tuning, open.key(shard), record.value.epoch, &closed, env).into());
         let mut log = Self {
             shard,
             writer: Writer::new(shard, record.value.epoch, open, roll_call, env),
@@ -58,6 +68,8 @@ impl ShardLog {
             roller: Roller::new(shard, record, env),
             trimmer: Trimmer::default(),
             merger: Merger::new(env),
+            archiver,
+            is_uploading: false,
             impasse: None,
             resumes_at: None,
             closed,
@@ -113,6 +125,22 @@ impl ShardLog {
         self.reader.alert(now, patience)
     }
 
+    /// Every generation under this number is in the bucket, unless it had been trimmed before there was one.
+    pub fn archived_below(&self) -> GenerationId {
+        let oldest = self.closed.iter().find(|record| record.awaits_upload());
+        oldest.map_or(self.open().id, |record| *record.stands_for().start())
+    }
+
+    /// What awaits its upload, as of the last second. `None` without a bucket.
+    pub fn unarchived(&self) -> Option<&Unarchived> {
+        Some(&self.archiver.as_ref()?.unarchived)
+    }
+
+    /// Why the upload that is under way does not get on.
+    pub fn upload_obstacle(&self, now: Time, patience: Duration) -> Option<String> {
+        self.archiver.as_ref()?.obstacle(now, patience)
+    }
+
     /// The holders that are out of reach, and without which some read cannot go on.
     pub fn awaited_holders(&self) -> impl Iterator<Item = &NodeName> {
         self.reader.awaited_holders()
@@ -152,7 +180,11 @@ impl ShardLog {
             // It can confirm nothing meanwhile, and if that lasts, a successor may do better.
             self.writer.let_go(env);
         }
-        self.reader.flush(Generations { open: self.writer.generation(), closed: &self.closed }, env, events);
+        let generations = Generations { open: self.writer.generation(), closed: &self.closed };
+        self.reader.flush(generations, env, events);
+        if let (true, Some(archiver)) = (self.is_uploading, &mut self.archiver) {
+            archiver.flush(generations, env);
+        }
         if let Some((cause, consent)) = &mut self.impasse {
             let epoch = self.roller.record().value.epoch;
             let generation = self.writer.generation().id;
@@ -173,7 +205,9 @@ impl ShardLog {
 
     /// When [`ShardLog::flush`] must next be called, if nothing else happens first.
     pub fn deadline(&self) -> Time {
-        self.roller.deadline().min(self.reader.deadline())
+        let upload =
+            self.archiver.as_ref().filter(|_| self.is_uploading).map_or(Time::NEVER, |it| it.deadline());
+        self.roller.deadline().min(self.reader.deadline()).min(upload)
     }
 
     /// Whether it waits for nothing that only a tick would bring.
@@ -183,6 +217,7 @@ impl ShardLog {
             && self.roller.is_quiet()
             && self.trimmer.is_quiet()
             && self.merging().is_none()
+            && self.archiver.as_ref().is_none_or(|archiver| archiver.is_quiet())
             && is_settled
     }
 
@@ -193,12 +228,22 @@ impl ShardLog {
         if self.stalled_for(now).is_zero() {
             self.waiting = self.writer.oldest_pending().map(|ticket| (ticket, now));
         }
-        self.trimmer.leftovers.extend(self.merger.tick(self.shard, env));
+        self.trimmer.leftovers.extend(self.merger.tick(self.shard, &self.closed, env));
         if self.impasse.is_none()
             && self.trimmer.leftovers.is_empty()
             && self.merger.wants_roll(&self.closed, env)
         {
             self.roller.request();
+        }
+        let mut wants_fresh_holders = false;
+        if let Some(archiver) = &mut self.archiver {
+            if archiver.tick(&self.writer, &self.closed, env) && self.impasse.is_none() {
+                self.roller.request();
+            }
+            let records = self.closed.iter().chain(&self.trimmer.leftovers).chain(self.merger.draft());
+            archiver.sweep(self.writer.key(), records, env);
+            self.is_uploading = archiver.is_uploading();
+            wants_fresh_holders = archiver.reader.take_wants_fresh_holders();
         }
         self.roller.consider(&self.writer, env);
         let has_noted = self.trimmer.note(&mut self.writer, &self.closed);
@@ -209,7 +254,7 @@ impl ShardLog {
             self.merger.draft(),
             env,
         );
-        if self.refresh.is_none() && self.reader.take_wants_fresh_holders() {
+        if self.refresh.is_none() && (self.reader.take_wants_fresh_holders() || wants_fresh_holders) {
             self.refresh = Some(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
         }
         self.writer.tick(env) || has_noted || self.impasse.is_some() || self.is_rolling()
@@ -220,6 +265,9 @@ impl ShardLog {
     pub fn on_health_changed(&mut self, env: &Env) {
         self.roller.consider(&self.writer, env);
         self.reader.on_health_changed(env);
+        if let Some(archiver) = &mut self.archiver {
+            archiver.reader.on_health_changed(env);
+        }
     }
 
     /// Takes what the streams have learnt of a generation, and confirms what it can. Fails if a seat has been fenced.
@@ -257,7 +305,21 @@ impl ShardLog {
 
     /// Takes a node's answer to a read. If the node lacked the entries, the next flush asks another.
     pub fn on_read(&mut self, node: &NodeName, result: ReadResult, events: &mut Vec<LogEvent>) {
-        self.reader.on_result(node, result, events);
+        match &mut self.archiver {
+            Some(archiver) if Reader::is_for_upload(result.id) => archiver.on_read(node, result),
+            _ => self.reader.on_result(node, result, events),
+        }
+    }
+
+    /// Takes the reply to one of this shard's requests to the bucket.
+    pub fn on_archive(&mut self, id: MetaId, reply: ArchiveReply, env: &mut Env, events: &mut Vec<LogEvent>) {
+        self.trimmer.leftovers.extend(self.merger.on_archive(id, &reply, env));
+        if self.reader.awaits_bucket(id) {
+            self.reader.on_bucket(id, reply, env.now.time, events);
+        } else if let Some(archiver) = &mut self.archiver {
+            archiver.on_reply(id, reply, self.writer.key(), &self.closed, env);
+            self.is_uploading = archiver.is_uploading();
+        }
     }
 
     /// Takes the metadata store's reply to one of this shard's requests. Fails if another broker has claimed the
@@ -282,6 +344,9 @@ impl ShardLog {
                     self.on_merge_written(volume, env, events);
 
                     self.writer.roll_to(open, roll_call, self.contents(roll_call, env), env);
+                    if let Some(archiver) = &mut self.archiver {
+                        archiver.on_opened(&self.closed);
+                    }
                 }
                 Rolled::Reread(fresh) => {
                     // Its answer could be the older one.
@@ -304,7 +369,15 @@ impl ShardLog {
                 consent.on_reply(id, &reply);
             }
             self.trimmer.leftovers.extend(self.merger.on_reply(id, &reply));
+            let records = self.closed.len() + self.trimmer.leftovers.len();
             self.trimmer.on_reply(id, &reply, &mut self.closed);
+            if let Some(archiver) = &mut self.archiver {
+                archiver.on_meta(id, &reply, &mut self.closed, env);
+                self.is_uploading = archiver.is_uploading();
+                if self.closed.len() + self.trimmer.leftovers.len() < records {
+                    archiver.want_sweep(env);
+                }
+            }
         }
         Ok(())
     }
@@ -398,7 +471,9 @@ impl Log for ShardLog {
     }
 
     fn is_merge_held_up(&self) -> bool {
-        self.merger.policy.is_held_up(&self.closed)
+        self.archiver
+            .as_ref()
+            .map_or_else(|| self.merger.policy.is_held_up(&self.closed), |archiver| archiver.is_held_up)
     }
 
     fn trim(&mut self, ledger: LedgerId, keep_from: GenerationId) {

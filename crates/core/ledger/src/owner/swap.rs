@@ -34,6 +34,7 @@ pub(super) enum Besides {
     Merge(MergeStep),
 }
 
+#[allow(clippy::large_enum_variant, reason = "most swaps apply")]
 pub(super) enum Outcome {
     Applied { record: Versioned<ShardRecord>, closed: Option<ClosedGeneration>, roll_call: RollCallId },
     Lost(Loss),

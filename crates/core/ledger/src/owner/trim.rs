@@ -1,7 +1,8 @@
 //! Taking trimmed ledgers out of the closed generations' records.
 //!
 //! Each request is conditional on the owner's epoch, so a deposed owner can delete nothing. None is made before the
-//! generation's [contents](crate::contents) have it.
+//! generation's [contents](crate::contents) have it, nor, if there is a [bucket](crate::archive), before that has the
+//! generation.
 
 use super::Env;
 use super::writer::Writer;
@@ -95,7 +96,7 @@ impl Trimmer {
         if !is_due || !self.in_flight.is_empty() {
             return;
         }
-        let open = writer.key();
+        let (open, has_bucket) = (writer.key(), env.tuning.archive.is_some());
         let mut ask = |generation, ledgers| {
             if self.in_flight.len() < IN_FLIGHT_MAX {
                 let trim = Trim { shard: open.shard, epoch, open, generation, ledgers };
@@ -111,7 +112,11 @@ impl Trimmer {
         for record in closed.iter().take_while(|_| !self.noted.is_empty()) {
             let ledgers = self.noted.ledgers_in(record);
             is_done &= ledgers.is_empty();
-            if !ledgers.is_empty() && !volume::must_keep(record, draft, !self.leftovers.is_empty()) {
+            let awaits_upload = has_bucket && record.awaits_upload();
+            if !ledgers.is_empty()
+                && !awaits_upload
+                && !volume::must_keep(record, draft, !self.leftovers.is_empty())
+            {
                 ask(record.id, ledgers);
             }
         }

@@ -49,8 +49,9 @@ impl ShardSurvey {
         let mut wanted = Vec::new();
         match self.newest()? {
             Some((_, contents)) => {
-                let moved =
-                    contents.closed.iter().filter(|closed| !self.is_in_place(shard, closed, replication));
+                let moved = contents.closed.iter().filter(|closed| {
+                    closed.archived.is_none() && !self.is_in_place(shard, closed, replication)
+                });
                 wanted.extend(
                     moved.map(|closed| closed.key(shard)).filter(|key| self.holders.contains_key(key)),
                 );
@@ -111,7 +112,10 @@ impl ShardSurvey {
         }
         for mut closed in contents.closed {
             let key = closed.key(shard);
-            if !self.is_in_place(shard, &closed, replication)
+            // Its nodes may have been let off since, and have begun to delete it.
+            if closed.archived.is_some() {
+                closed.leave_disks();
+            } else if !self.is_in_place(shard, &closed, replication)
                 && !reseat_closed(&mut closed, self.holdings.get(&key).unwrap_or(&Vec::new()), replication)
             {
                 rebuilt.doubts.push(Doubt::Missing(key));

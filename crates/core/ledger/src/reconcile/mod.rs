@@ -160,7 +160,7 @@ impl Question {
 
 impl GenerationStatus {
     /// Decides what `node` does with its copy. It may delete it only if the store opened this very generation and a
-    /// later one, the shard is not stopped, and either there is no record or the record has released the node.
+    /// later one, the shard is not stopped, and there is no record, or the record has released the node or left the disks.
     ///
     /// Any of the node's disks counts as named, since a disk that lost only its id still has the data. `named` is
     /// the last revision at which this process saw the record name the node, under this roll call. An older release does not count,
@@ -183,7 +183,7 @@ impl GenerationStatus {
         };
         let is_open = self.open.is_some_and(|open| open.generation == generation)
             && !probe::planted(Bug::DropOpenGeneration);
-        match self.closed {
+        match self.closed.filter(|closed| closed.value.is_on_disks()) {
             Some(closed) if is_named => Action::Reconcile(closed),
             Some(closed) if !is_released(&closed) => Action::Offer(closed),
             Some(_) | None if is_open => Action::Open,

@@ -21,6 +21,12 @@ impl ClosedGeneration {
         held.chain(awaited).collect()
     }
 
+    /// Its entries that are neither `held` nor given up.
+    pub(crate) fn lacking<'a>(&'a self, held: &'a Ranges) -> impl Iterator<Item = Gap> + 'a {
+        let whole = self.ledgers.iter().map(|(&ledger, extent)| Gap { ledger, entries: 0..extent.entries });
+        whole.flat_map(|gap| gap.without(held)).flat_map(|gap| gap.without(&self.lost))
+    }
+
     /// Everyone who should have this entry.
     pub fn holders_of(
         &self,
@@ -54,10 +60,8 @@ pub fn gaps<'a>(
     let replication = replication.for_seats(closed.seats.len());
     let is_striped = replication.seats() > replication.write_quorum();
     let stripe = if is_striped { Replication::STRIPE_ENTRIES } else { EntryId::MAX };
-    let whole = closed.ledgers.iter().map(|(&ledger, extent)| Gap { ledger, entries: 0..extent.entries });
-    whole
-        .flat_map(|gap| gap.without(held))
-        .flat_map(|gap| gap.without(&closed.lost))
+    closed
+        .lacking(held)
         .flat_map(move |gap| gap.cut_every(stripe))
         .filter(move |gap| !replication.write_set(gap.ledger, gap.entries.start).and(share).is_empty())
 }

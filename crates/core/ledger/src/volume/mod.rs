@@ -49,14 +49,19 @@ impl ClosedGeneration {
         !self.sources().is_empty()
     }
 
-    /// Takes everything from the store's record but its ledgers, because the read may be older than a trim. It may even
-    /// show a volume as the draft that it was, and is then ignored. Returns whether other entries are now lost.
+    /// Takes everything from the store's record but its ledgers and its way to the bucket, because the read may be older
+    /// than those. It may even show a volume as the draft that it was, and is then ignored. Returns whether other entries are now lost.
     pub fn refresh(&mut self, read: Self) -> bool {
         if read.is_draft() {
             return false;
         }
         let has_lost_others = read.lost != self.lost;
-        *self = Self { ledgers: std::mem::take(&mut self.ledgers), ..read };
+        let was_on_disks = self.is_on_disks();
+        let archived = self.archived.or(read.archived);
+        *self = Self { ledgers: std::mem::take(&mut self.ledgers), archived, ..read };
+        if !was_on_disks {
+            self.leave_disks();
+        }
         has_lost_others
     }
 
@@ -147,6 +152,7 @@ pub fn draft(history: &[ClosedGeneration], merged: Range<usize>, seats: Vec<Hold
         released: BTreeMap::new(),
         format: last.format,
         volume: Some(volume.into()),
+        archived: None,
     }
 }
 

@@ -8,7 +8,7 @@ use formats::{METADATA, Unreadable};
 
 use super::Part;
 use crate::protocol::{Span, put};
-use crate::{GenerationId, LedgerId, Payload};
+use crate::{ClosedGeneration, GenerationId, LedgerId, Payload};
 
 /// What to read for the page of `ledger` in the volume with this number.
 pub fn span(volume: GenerationId, ledger: LedgerId) -> Span {
@@ -24,6 +24,26 @@ pub fn encode(parts: &[Part]) -> Payload {
     let mut bytes = vec![METADATA.version];
     put(&parts.iter().map(step).collect::<Vec<_>>(), &mut bytes);
     Payload::new(bytes)
+}
+
+/// The page of one of a draft's ledgers, given those of the sources that are volumes, by their places. `None` if one of
+/// those is missing.
+pub fn merge<'a>(
+    draft: &ClosedGeneration,
+    ledger: LedgerId,
+    page_of: impl Fn(usize) -> Option<&'a Payload>,
+) -> Option<Payload> {
+    let mut parts = Vec::new();
+    for (place, source) in draft.sources().iter().enumerate() {
+        let Some(extent) = source.ledgers.get(&ledger) else { continue };
+        if source.is_volume() {
+            parts.extend(decode(&page_of(place)?.bytes).ok()?);
+        } else {
+            parts.push(Part { generation: source.id, entries: extent.entries });
+        }
+    }
+    // A draft that has come into force meanwhile lists no sources.
+    draft.is_draft().then(|| encode(&parts))
 }
 
 /// The inverse of [`encode`].

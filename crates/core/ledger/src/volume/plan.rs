@@ -31,6 +31,8 @@ pub struct Policy {
     pub records: usize,
     /// The age at which a generation is closed.
     pub roll_age: Duration,
+    /// It merges what is only in the bucket, where no entry moves. Otherwise it merges what is on the disks.
+    pub is_for_bucket: bool,
 }
 
 /// What decides whether records fit in one volume.
@@ -89,12 +91,18 @@ impl Policy {
         if self.records == 0 || history.len() <= self.records {
             return None;
         }
-        let sizes: Vec<_> = history.iter().map(Size::of).collect();
+        let size = |record| {
+            if self.is_for_bucket { Size { bytes: 0, ..Size::of(record) } } else { Size::of(record) }
+        };
+        let sizes: Vec<_> = history.iter().map(size).collect();
         let total = sizes.iter().copied().fold(Size::default(), Size::plus);
         let may_merge = |index: usize| {
             let age = Duration::from_millis(now.0.saturating_sub(history[index].closed_at.0));
             let must_wait = sizes[index].bytes > LARGE_BYTES && age < self.roll_age * LARGE_WAITS_FOR;
-            !must_wait && history[index].lost.is_empty() && sizes[index].plus(sizes[index]).fits(total)
+            history[index].is_on_disks() != self.is_for_bucket
+                && !must_wait
+                && history[index].lost.is_empty()
+                && sizes[index].plus(sizes[index]).fits(total)
         };
         let excess =
             (0..history.len()).filter(|&index| may_merge(index)).count().checked_sub(self.records + 1)?;
@@ -140,7 +148,7 @@ mod tests {
     use crate::volume::{draft, sort_out};
     use crate::{Extent, GenerationFormat, GenerationId, OpenGeneration};
 
-    const POLICY: Policy = Policy { records: 16, roll_age: Duration::from_secs(3600) };
+    const POLICY: Policy = Policy { records: 16, roll_age: Duration::from_secs(3600), is_for_bucket: false };
     const HOUR_MILLIS: u64 = 3_600_000;
 
     fn closed_in(hour: u64, bytes: u64) -> ClosedGeneration {

@@ -93,6 +93,7 @@ impl MemoryLog {
                 format: Default::default(),
                 released: Default::default(),
                 volume: None,
+                archived: None,
                 tenure: ledger::Tenure(1),
                 id,
                 closed_at,

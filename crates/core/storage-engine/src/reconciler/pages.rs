@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use ledger::reconcile::Gap;
-use ledger::volume::{Part, page};
+use ledger::volume::page;
 use ledger::{ClosedGeneration, Entry, EntryId, LedgerId, Payload};
 
 const BATCH_PAGES: u64 = 64;
@@ -46,16 +46,6 @@ impl Pages {
     }
 
     fn make(&self, number: EntryId, draft: &ClosedGeneration) -> Option<Payload> {
-        let mut parts = Vec::new();
-        for (place, source) in draft.sources().iter().enumerate() {
-            let Some(extent) = source.ledgers.get(&LedgerId(number as u32)) else { continue };
-            if source.is_volume() {
-                parts.extend(page::decode(&self.read.get(&(place, number))?.bytes).ok()?);
-            } else {
-                parts.push(Part { generation: source.id, entries: extent.entries });
-            }
-        }
-        // A draft that has come into force meanwhile lists no sources.
-        draft.is_draft().then(|| page::encode(&parts))
+        page::merge(draft, LedgerId(number as u32), |place| self.read.get(&(place, number)))
     }
 }

@@ -453,6 +453,7 @@ mod tests {
             lost: Default::default(),
             released: Default::default(),
             volume: None,
+            archived: None,
         });
         let mut table =
             gathering.finish(closed.as_slice(), LostTopicNamer { shard: ShardId(0), shards: 1 }).unwrap();

@@ -29,7 +29,7 @@ pub enum Command {
     /// Convert a stopped cluster's data to this build's formats. It can be interrupted and run again.
     Upgrade(upgrade::Args),
     /// Read every generation on every holder, and count the intact copies of each entry.
-    Verify(maintenance::Access),
+    Verify(maintenance::verify::Args),
     /// After etcd has restarted: go on without the storage nodes that its roll call waits for.
     SkipAbsent(maintenance::skip_absent::Args),
     /// After etcd is lost, or only an old backup is left: rebuild it from the storage nodes.
@@ -47,7 +47,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Status(mut args) => args.selection.locate(context::reach).and_then(|()| status::run(&args)),
         Command::Down(mut selection) => selection.locate(context::find).and_then(|()| down::run(&selection)),
         Command::Upgrade(args) => upgrade::run(&args),
-        Command::Verify(access) => maintenance::verify::run(&access),
+        Command::Verify(args) => maintenance::verify::run(&args),
         Command::SkipAbsent(args) => maintenance::skip_absent::run(&args),
         Command::RebuildMetadata(args) => rebuild::run(&args),
         Command::ImportShards(args) => maintenance::import_shards::run(&args),

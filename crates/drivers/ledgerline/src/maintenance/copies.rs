@@ -83,7 +83,7 @@ pub async fn for_each_shard<T: Send + 'static, F: Future<Output = Result<T>> + S
     Ok(())
 }
 
-/// Those of its closed generations that are `wanted`.
+/// Those of its closed generations that are `wanted`, and rest on the disks alone.
 pub async fn scrub_shard(
     etcd: Client,
     nodes: Arc<Nodes>,
@@ -95,7 +95,7 @@ pub async fn scrub_shard(
         let key = closed.key(shard);
         let mut current = seats::status(&etcd, key).await?.closed;
         // A trim or a repair meanwhile would look like a loss.
-        while let Some(record) = current {
+        while let Some(record) = current.filter(|record| record.value.archived.is_none()) {
             let held = scrub(key, record.value.named().map(|named| &named.node).collect(), &nodes).await;
             current = seats::status(&etcd, key).await?.closed;
             if current.take_if(|current| *current == record).is_some() {

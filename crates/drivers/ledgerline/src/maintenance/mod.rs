@@ -1,6 +1,7 @@
 //! An operator's commands on a running cluster. Each only reads or writes records; the nodes do the work.
 
 pub mod accept_loss;
+mod archived;
 mod audit;
 mod copies;
 pub mod drain;

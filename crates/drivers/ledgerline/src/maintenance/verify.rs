@@ -36,7 +36,16 @@ struct Findings {
     contents_copies: usize,
 }
 
-pub fn run(access: &Access) -> Result<()> {
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    access: Access,
+    /// The brokers' `bucket`, from which every archived byte is then read too
+    #[arg(long, value_name = "URL")]
+    bucket: Option<bucket::Address>,
+}
+
+pub fn run(Args { access, bucket }: &Args) -> Result<()> {
     access.run(async |etcd| {
         let unreadable = metadata::impasse::unreadable(&etcd).await?;
         unreadable.iter().take(EXAMPLES_MAX).for_each(|reason| println!("{reason}."));
@@ -89,6 +98,7 @@ let layout = Layout::new(&all, replication);
             "{} shards have stopped, and wait for an operator; `cluster accept-loss` says why",
             stopped.len()
         );
+        super::archived::verify(&etcd, bucket.as_ref()).await?;
         spread
     })
 }

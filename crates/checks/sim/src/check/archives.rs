@@ -1,0 +1,46 @@
+//! The checks on the bucket. They read its objects, and compare each entry with what was written.
+
+use futures_util::FutureExt;
+use ledger::meta::Archiving;
+use ledger::protocol::Span;
+use ledger::{ClosedGeneration, Key, LedgerId};
+use pack::Archive;
+
+use super::{Checker, ensure};
+
+impl Checker {
+    /// A record has been marked in the metadata store.
+    pub fn on_archived(&mut self, mark: Archiving) {
+        let key = self.ledgers.key(mark.open.shard, mark.generation);
+        mark.apply(self.closed.get_mut(&key).expect("a mark that writes has a record"));
+        if mark.leaves_disks {
+            probe::reached("archive: a generation leaves the disks");
+        }
+        self.check_archived(key, &self.closed[&key]);
+    }
+
+    /// Every record that is marked as archived must be whole in the bucket.
+    pub fn check_bucket(&self) {
+        for (&key, record) in &self.closed {
+            self.check_archived(key, record);
+        }
+    }
+
+    pub(super) fn check_archived(&self, key: Key, record: &ClosedGeneration) {
+        let Some(name) = record.archive_name(key.shard) else { return };
+        let archive = Archive::new(self.bucket.clone(), Default::default());
+        for (&ledger, extent) in record.ledgers.iter().filter(|(ledger, _)| **ledger != LedgerId::CONTENTS) {
+            let lost = record.lost.get(&ledger).map_or(&[][..], Vec::as_slice);
+            for entry in (0..extent.entries).filter(|entry| !lost.iter().any(|lost| lost.contains(entry))) {
+                let span =
+                    Span { generation: key.generation, ledger, entries: entry..entry + 1, bytes_max: 1 };
+                let found = archive.read(name, &span).now_or_never().expect("memory answers");
+                ensure!(
+                    found.as_ref().is_ok_and(|found| found.first() == self.written(key, ledger, entry)),
+                    Durable,
+                    "{key} counts as archived, but for entry {entry} of ledger {ledger} the bucket has {found:?}"
+                );
+            }
+        }
+    }
+}

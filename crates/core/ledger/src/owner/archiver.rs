@@ -1,0 +1,314 @@
+//! An owner's part in the [archive](crate::archive): when it rolls for the bucket's sake, what it uploads next, and which
+//! generations leave the disks.
+//!
+//! The state ledger, and every generation after it, stay on the disks. So a takeover does not wait for the bucket.
+
+use std::mem;
+use std::time::Duration;
+
+use probe::Bug;
+use rand::RngExt;
+
+use super::reader::{Generations, Reader};
+use super::upload::{self, Upload};
+use super::writer::Writer;
+use super::{ArchiveTuning, Env};
+use crate::archive::{ArchiveReply, ArchiveRequest, Archived, Sweep};
+use crate::log::LogEvent;
+use crate::meta::{Archiving, MetaId, MetaReply, MetaRequest};
+use crate::protocol::ReadResult;
+use crate::{
+    ClosedGeneration, Epoch, Extent, GenerationId, Holder, Key, LedgerId, NodeName, StorageState, Time,
+    WallTime, volume,
+};
+
+/// The records are looked over this often, and whenever one has been added or marked.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// A shard with expired objects is swept this many times while they are kept.
+const SWEEPS_PER_KEEP: u32 = 8;
+
+/// What a shard has closed, and the bucket does not have yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Unarchived {
+    /// How many generations that is.
+    pub generations: usize,
+    /// When the oldest of them was closed.
+    pub since: Option<WallTime>,
+}
+
+#[derive(Debug)]
+pub(super) struct Archiver {
+    tuning: ArchiveTuning,
+    epoch: Epoch,
+    /// The first generation that this owner has opened.
+    first: Key,
+    /// The uploads' own, so that the topics hear nothing of their reads.
+    pub reader: Reader,
+    read_events: Vec<LogEvent>,
+    upload: Option<Upload>,
+    pub unarchived: Unarchived,
+    marks: Vec<(MetaId, Archiving)>,
+    /// The generations on the disks that the open one's contents show as archived.
+    listed: Vec<GenerationId>,
+    review_at: Time,
+    roll_at: Time,
+    /// What the open generation had at the last tick.
+    counted: Extent,
+    /// Since when an archived generation has lacked one of its seats.
+    short_since: Option<Time>,
+    /// Whether only the state ledger keeps some generation on the disks, or is itself only in the bucket.
+    pub is_held_up: bool,
+    sweep: Option<MetaId>,
+    sweep_at: Time,
+}
+
+impl Env {
+    /// Whether the holder runs, on that disk, and is to stay.
+    fn keeps(&self, holder: &Holder) -> bool {
+        self.nodes.get(&holder.node).is_some_and(|node| {
+            node.record.state == StorageState::Active
+                && node.occupant().is_some_and(|run| run.disk == holder.disk)
+        })
+    }
+}
+
+impl Archiver {
+    pub fn new(
+        tuning: ArchiveTuning,
+        first: Key,
+        epoch: Epoch,
+        closed: &[ClosedGeneration],
+        env: &mut Env,
+    ) -> Self {
+        let mut archiver = Self {
+            tuning,
+            epoch,
+            first,
+            reader: Reader::for_uploads(first.shard, epoch),
+            read_events: Vec::new(),
+            upload: None,
+            unarchived: Unarchived::default(),
+            marks: Vec::new(),
+            listed: Vec::new(),
+            review_at: Time::default(),
+            // Shards that were opened together should not all roll together.
+            roll_at: env.now.time + tuning.period.mul_f64(env.rng.random()),
+            counted: Extent::default(),
+            short_since: None,
+            is_held_up: false,
+            sweep: None,
+            sweep_at: Time::NEVER,
+        };
+        archiver.on_opened(closed);
+        archiver.want_sweep(env);
+        archiver
+    }
+
+    /// A generation has been opened, whose contents have these records.
+    pub fn on_opened(&mut self, closed: &[ClosedGeneration]) {
+        let listed = closed.iter().filter(|record| record.archived.is_some() && record.is_on_disks());
+        self.listed = listed.map(|record| record.id).collect();
+        self.listed.sort_unstable();
+        self.counted = Extent::default();
+        self.review_at = Time::default();
+    }
+
+    /// Call it when a record has gone.
+    pub fn want_sweep(&mut self, env: &mut Env) {
+        let wait = (self.tuning.keep / SWEEPS_PER_KEEP).max(self.tuning.period);
+        self.sweep_at = self.sweep_at.min(env.now.time + wait.mul_f64(env.rng.random_range(0.5..1.0)));
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.unarchived.generations == 0 && self.marks.is_empty() && self.review_at != Time::default()
+    }
+
+    pub fn is_uploading(&self) -> bool {
+        self.upload.is_some()
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.upload.as_ref().map_or(Time::NEVER, |upload| upload.deadline().min(self.reader.deadline()))
+    }
+
+    /// Why the upload that is under way has last failed.
+    pub fn obstacle(&self, now: Time, patience: Duration) -> Option<String> {
+        self.upload.as_ref()?.obstacle.clone().or_else(|| self.reader.alert(now, patience))
+    }
+
+    /// Returns whether the shard should roll.
+    pub fn tick(&mut self, writer: &Writer, closed: &[ClosedGeneration], env: &mut Env) -> bool {
+        let (now, confirmed) = (env.now.time, writer.confirmed());
+        let earlier = mem::replace(&mut self.counted, confirmed);
+        env.uploads.note_written(upload::weight(confirmed) - upload::weight(earlier), now);
+        let mut wants_roll = false;
+        if self.review_at <= now {
+            self.review_at = now + REVIEW_INTERVAL;
+            self.review_uploads(writer.key(), closed, env);
+            // A generation that has entries rolls soon in any case.
+            wants_roll = self.review_disks(writer, closed, env) && confirmed.entries == 0;
+        }
+        // While uploads are behind, more generations would only take room in the metadata store.
+        if self.roll_at <= now && self.unarchived.generations < 2 {
+            let periods = (now - self.roll_at).div_duration_f64(self.tuning.period) as u32 + 1;
+            self.roll_at = self.roll_at + self.tuning.period * periods;
+            wants_roll |= confirmed.entries > 0;
+        }
+        wants_roll
+    }
+
+    fn review_uploads(&mut self, open: Key, closed: &[ClosedGeneration], env: &mut Env) {
+        let waiting = || closed.iter().filter(|record| record.awaits_upload());
+        let oldest = waiting().next();
+        self.unarchived = Unarchived { generations: waiting().count(), since: oldest.map(|it| it.closed_at) };
+        let is_over =
+            |upload: &mut Upload| oldest.is_none_or(|oldest| oldest.id != upload.name.key.generation);
+        if let Some(read) = self.upload.take_if(is_over).and_then(|upload| upload.read()) {
+            self.reader.cancel(read);
+        }
+        let Some(record) = oldest else { return };
+        let archived = Archived::whole(env.cluster);
+        match &self.upload {
+            Some(upload) if upload.is_whole() => self.mark(open, record.id, archived, false, env),
+            None if env.uploads.has_room() => {
+                let weight = record.ledgers.values().copied().map(upload::weight).sum();
+                let permit = env.uploads.permit(weight, self.tuning.pack_bytes);
+                let is_new = record.id >= self.first.generation;
+                self.upload = Some(Upload::start(archived.name(open.shard, record), record, is_new, permit));
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes from the disks what is old, or would need repair. Returns whether some of that waits for new contents.
+    fn review_disks(&mut self, writer: &Writer, closed: &[ClosedGeneration], env: &mut Env) -> bool {
+        let state = closed.iter().position(|record| record.ledgers.contains_key(&LedgerId::STATE));
+        let recent = closed.len().saturating_sub(self.tuning.generations_on_disk);
+        // Only messages are worth a snapshot, and only while its trim need not wait, or each snapshot could call for the next.
+        let has_messages = |record: &ClosedGeneration| record.ledgers.keys().any(|ledger| ledger.is_topic());
+        self.is_held_up = self.unarchived.generations == 0
+            && state.is_some_and(|at| {
+                !closed[at].is_on_disks() || closed[..recent].iter().skip(at).any(has_messages)
+            });
+        let is_overdue = self.short_since.is_some_and(|since| env.now.time - since >= self.tuning.absence);
+        let (mut has_short, mut has_unlisted) = (false, false);
+        for (index, record) in closed[..state.unwrap_or(closed.len())].iter().enumerate() {
+            let Some(archived) = record.archived.filter(|_| record.is_on_disks()) else { continue };
+            let is_short =
+                !record.seats.iter().all(|seat| seat.as_ref().is_some_and(|holder| env.keeps(holder)));
+            has_short |= is_short;
+            if !(index < recent || (is_short && is_overdue)) {
+                continue;
+            }
+            let is_listed = self.listed.binary_search(&record.id).is_ok();
+            has_unlisted |= !is_listed;
+            if (is_listed && writer.is_described()) || probe::planted(Bug::LeaveDisksUnlisted) {
+                self.mark(writer.key(), record.id, archived, true, env);
+            }
+        }
+        self.short_since = has_short.then(|| self.short_since.unwrap_or(env.now.time));
+        has_unlisted && self.unarchived.generations == 0
+    }
+
+    fn mark(
+        &mut self,
+        open: Key,
+        generation: GenerationId,
+        archived: Archived,
+        leaves_disks: bool,
+        env: &mut Env,
+    ) {
+        let is_asked = self.marks.iter().any(|(_, mark)| mark.leaves_disks == leaves_disks);
+        if !is_asked {
+            let mark = Archiving { epoch: self.epoch, open, generation, archived, leaves_disks };
+            self.marks.push((env.ask_meta(Some(open.shard), MetaRequest::Archive(mark)), mark));
+        }
+    }
+
+    /// Asks for a sweep, if one is due. `records` are all that the shard has, with its draft and its leftovers.
+    pub fn sweep<'a>(
+        &mut self,
+        open: Key,
+        records: impl Iterator<Item = &'a ClosedGeneration>,
+        env: &mut Env,
+    ) {
+        if env.now.time < self.sweep_at || self.sweep.is_some() {
+            return;
+        }
+        let mut sweep = Sweep {
+            home: env.cluster,
+            shard: open.shard,
+            open: open.generation,
+            records: Vec::new(),
+            merged: Vec::new(),
+            now: env.now.wall,
+            keep: self.tuning.keep,
+        };
+        for record in records {
+            sweep.records.push(record.id);
+            sweep
+                .merged
+                .extend(record.archived.filter(|archived| archived.is_index).map(|_| record.stands_for()));
+        }
+        sweep.records.sort_unstable();
+        self.sweep_at = Time::NEVER;
+        self.sweep = Some(env.ask_archive(open.shard, ArchiveRequest::Sweep(sweep)));
+    }
+
+    pub fn flush(&mut self, generations: Generations, env: &mut Env) {
+        let Some(upload) = &mut self.upload else { return };
+        let Some(record) = generations.find_closed(upload.name.key.generation) else { return };
+        loop {
+            for event in self.read_events.drain(..) {
+                match event {
+                    LogEvent::Gathered { id, entries } if upload.read() == Some(id) => {
+                        upload.on_gathered(entries, env)
+                    }
+                    LogEvent::Unreadable { reason, .. } => upload.obstacle = Some(reason),
+                    _ => {}
+                }
+            }
+            upload.flush(record, self.tuning.pack_bytes, &mut self.reader, env);
+            self.reader.flush(generations, env, &mut self.read_events);
+            if self.read_events.is_empty() {
+                return;
+            }
+        }
+    }
+
+    pub fn on_read(&mut self, node: &NodeName, result: ReadResult) {
+        self.reader.on_result(node, result, &mut self.read_events);
+    }
+
+    pub fn on_reply(
+        &mut self,
+        id: MetaId,
+        reply: ArchiveReply,
+        open: Key,
+        closed: &[ClosedGeneration],
+        env: &mut Env,
+    ) {
+        if self.sweep.take_if(|awaited| *awaited == id).is_some() {
+            if reply != (ArchiveReply::Swept { has_more: false }) {
+                self.want_sweep(env);
+            }
+        } else if let Some(upload) = &mut self.upload
+            && let Some(index) = volume::place_in(closed, upload.name.key.generation)
+        {
+            upload.on_reply(id, reply, &closed[index], env.now.time);
+            if upload.is_whole() {
+                self.review_uploads(open, closed, env);
+            }
+        }
+    }
+
+    /// A mark whose outcome is unknown is made again at the next review.
+    pub fn on_meta(&mut self, id: MetaId, reply: &MetaReply, closed: &mut [ClosedGeneration], env: &mut Env) {
+        let Some((_, mark)) = self.marks.extract_if(.., |(awaited, _)| *awaited == id).next() else { return };
+        if let (MetaReply::Done, Some(index)) = (reply, volume::place_in(closed, mark.generation)) {
+            mark.apply(&mut closed[index]);
+            self.review_at = Time::default();
+            self.review_uploads(mark.open, closed, env);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! Why a job in the bucket has failed.
+
+use formats::Unreadable;
+use ledger::{EntryId, LedgerId};
+
+/// None of these says that an entry has ceased to exist. The caller tries again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("{0}")]
+    Bucket(String),
+    #[error("the object {0} is missing")]
+    Missing(String),
+    #[error("the object {0} is damaged")]
+    Damaged(String),
+    #[error("the object {0} lacks entry {2} of ledger {1}")]
+    Lacks(String, LedgerId, EntryId),
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
+}
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,30 @@
+//! How closed generations lie in a bucket. [`ledger::archive`] says when they go there.
+//!
+//! A generation is some *packs* of compressed blocks, and one *head* that says where each entry is. No object is changed
+//! once it is whole, and every byte is under a checksum that the head binds to its place. So a missing, damaged or
+//! misplaced object can make a read fail, but never make it skip an entry or return another.
+//!
+//! The [`Bucket`] is a trait, so the simulator runs all of this under faults.
+
+#![warn(missing_docs)]
+
+mod archive;
+mod block;
+mod bucket;
+mod cache;
+mod error;
+pub mod expiry;
+mod head;
+mod memory;
+mod merge;
+pub mod names;
+mod read;
+mod serve;
+mod verify;
+mod write;
+
+pub use archive::{Archive, Settings};
+pub use bucket::Bucket;
+pub use error::Error;
+pub use head::Head;
+pub use memory::MemoryBucket;

@@ -1,0 +1,52 @@
+//! Writing a generation. A head is written only after its packs, and believed only once it has been read back.
+
+use futures_util::future::try_join_all;
+use ledger::archive::{Name, Pack};
+use ledger::{ClosedGeneration, Entry};
+use probe::Bug;
+
+use crate::archive::Archive;
+use crate::bucket::Bucket;
+use crate::error::{Error, Result};
+use crate::head::Head;
+use crate::{block, names};
+
+impl<B: Bucket> Archive<B> {
+    pub(crate) async fn write_pack(&self, name: Name, entries: Vec<Vec<Entry>>) -> Result<Pack> {
+        let (pack, bytes) = block::pack(&entries, self.settings.block_bytes);
+        drop(entries);
+        let written = self.bucket.put(&names::pack(name, &pack), bytes.into()).await;
+        if !probe::planted(Bug::HeadBeforePacks) {
+            written?;
+        }
+        Ok(pack)
+    }
+
+    /// Returns whether the generation is now whole. Of rival uploaders the first wins, unless its head is not.
+    pub(crate) async fn seal(&self, head: &Head) -> Result<bool> {
+        let object = names::head(head.name);
+        if !self.bucket.create(&object, head.encode().into()).await? {
+            probe::reached("archive: a head is there already");
+            if self.is_whole(head.name, &head.record).await? {
+                return Ok(true);
+            }
+            self.bucket.put(&object, head.encode().into()).await?;
+        }
+        self.is_whole(head.name, &head.record).await
+    }
+
+    /// Whether a head lists every entry of the record, and each of its packs is there in its full size.
+    pub async fn is_whole(&self, name: Name, record: &ClosedGeneration) -> Result<bool> {
+        let head = match self.head(name).await {
+            Err(Error::Missing(_) | Error::Damaged(_)) => return Ok(false),
+            found => found?,
+        };
+        let are_there = try_join_all(head.packs.iter().map(|pack| self.has_pack(name, pack))).await?;
+        let has_packs = !are_there.contains(&false) || probe::planted(Bug::HeadBeforePacks);
+        Ok(has_packs && record.unpacked(&head.packs).is_empty())
+    }
+
+    async fn has_pack(&self, name: Name, pack: &Pack) -> Result<bool> {
+        Ok(self.bucket.size(&names::pack(name, pack)).await? == pack.blocks.last().map(|last| last.place.end))
+    }
+}

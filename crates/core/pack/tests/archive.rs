@@ -1,0 +1,170 @@
+//! An owner's requests, over a bucket in memory.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use ledger::archive::{ArchiveRead, ArchiveReply, ArchiveRequest, Archived, Name, Pack, Sweep};
+use ledger::protocol::{MoreEntries, Span};
+use ledger::{
+    AppendTime, ClosedGeneration, ClusterId, Entry, Extent, GenerationId, LedgerId, OpenGeneration, Payload,
+    ShardId, WallTime, volume,
+};
+use pack::{Archive, MemoryBucket, Settings, names};
+use probe::Bug;
+
+const HOME: ClusterId = ClusterId(1);
+const SHARD: ShardId = ShardId(2);
+const ENTRIES: u64 = 20;
+
+fn ask(bucket: &MemoryBucket, request: ArchiveRequest) -> ArchiveReply {
+    let archive = Archive::new(bucket.clone(), Settings { block_bytes: 150, cache_bytes: 1 << 20 });
+    let mut answer = None;
+    archive.serve(request, |reply| answer = Some(reply)).now_or_never().unwrap();
+    answer.unwrap()
+}
+
+fn payload(generation: u64, ledger: u32, id: u64) -> Payload {
+    Payload { time: AppendTime(id + 1), ..Payload::new(format!("{generation}:{ledger}:{id}")) }
+}
+
+fn record(generation: u64) -> ClosedGeneration {
+    let ledgers = [1, 3].map(|ledger| (LedgerId(ledger), Extent { entries: ENTRIES, bytes: 1 }));
+    let open = OpenGeneration { id: GenerationId(generation), ..OpenGeneration::default() };
+    open.close(ledgers.into(), Vec::new(), WallTime(0)).unwrap()
+}
+
+fn name(generation: u64) -> Name {
+    Name::of(HOME, record(generation).key(SHARD))
+}
+
+fn write_pack(bucket: &MemoryBucket, generation: u64, ids: Range<u64>) -> Pack {
+    let entry = |ledger, id| Entry { ledger: LedgerId(ledger), id, payload: payload(generation, ledger, id) };
+    let entries = ids.rev().map(|id| vec![entry(3, id), entry(1, id)]).collect();
+    let ArchiveReply::Packed(pack) = ask(bucket, ArchiveRequest::Pack(name(generation), entries)) else {
+        panic!()
+    };
+    pack
+}
+
+fn seal(bucket: &MemoryBucket, generation: u64, packs: &[Pack]) -> ArchiveReply {
+    ask(bucket, ArchiveRequest::Seal(name(generation), record(generation).into(), packs.into()))
+}
+
+fn upload(bucket: &MemoryBucket, generation: u64) {
+    let packs = [7..ENTRIES, 0..7].map(|ids| write_pack(bucket, generation, ids));
+    assert_eq!(seal(bucket, generation, &packs), ArchiveReply::Whole);
+}
+
+fn read(bucket: &MemoryBucket, name: Name, entries: Range<u64>, more: Option<MoreEntries>) -> ArchiveReply {
+    let span = Span { generation: name.key.generation, ledger: LedgerId(1), entries, bytes_max: 40 };
+    ask(bucket, ArchiveRequest::Read(ArchiveRead { name, span, more, ahead: Some(Vec::new()) }))
+}
+
+/// Ledger 1, as far as it can be read.
+fn read_all(bucket: &MemoryBucket, name: Name, end: u64) -> Vec<Payload> {
+    let mut all = Vec::new();
+    while (all.len() as u64) < end
+        && let ArchiveReply::Read(payloads) = read(bucket, name, all.len() as u64..end, None)
+    {
+        all.extend(payloads);
+    }
+    all
+}
+
+fn written(generations: Range<u64>) -> Vec<Payload> {
+    generations.flat_map(|generation| (0..ENTRIES).map(move |id| payload(generation, 1, id))).collect()
+}
+
+fn merge(bucket: &MemoryBucket, id: u64, sources: &[(ClosedGeneration, Name)]) -> (ClosedGeneration, Name) {
+    let (records, names): (Vec<_>, Vec<_>) = sources.iter().cloned().unzip();
+    let draft =
+        ClosedGeneration { id: GenerationId(id), ..volume::draft(&records, 0..records.len(), Vec::new()) };
+    let name = Archived::index(HOME).name(SHARD, &draft);
+    assert_eq!(ask(bucket, ArchiveRequest::Merge(name, draft.clone().into(), names)), ArchiveReply::Whole);
+    (draft.completed().unwrap(), name)
+}
+
+#[test]
+fn no_damage_to_any_object_gives_a_wrong_entry() {
+    let bucket = MemoryBucket::default();
+    upload(&bucket, 1);
+    assert_eq!(read_all(&bucket, name(1), ENTRIES), written(1..2));
+    let objects = bucket.objects().clone();
+    upload(&bucket, 2);
+    let others: Vec<_> = bucket.objects().values().cloned().collect();
+    for (object, bytes) in objects {
+        let flipped =
+            (0..bytes.len()).map(|at| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat().into());
+        let cut = (0..bytes.len()).map(|at| bytes.slice(..at));
+        let mut failures = 0;
+        for damaged in flipped.chain(cut).chain(others.clone()) {
+            bucket.objects().insert(object.clone(), damaged);
+            let found = read_all(&bucket, name(1), ENTRIES);
+            assert!(written(1..2).starts_with(&found), "{object}");
+            failures += usize::from(found != written(1..2));
+        }
+        assert!(failures > bytes.len() / 2, "{object}");
+        bucket.objects().insert(object, bytes);
+    }
+}
+
+#[test]
+fn a_head_counts_only_with_every_entry_and_every_pack() {
+    let bucket = MemoryBucket::default();
+    let packs = [0..7, 7..ENTRIES].map(|ids| write_pack(&bucket, 1, ids));
+    assert_eq!(seal(&bucket, 1, &packs[..1]), ArchiveReply::Incomplete);
+    assert_eq!(seal(&bucket, 1, &packs), ArchiveReply::Whole);
+    assert_eq!(seal(&bucket, 1, &packs[..1]), ArchiveReply::Whole, "a rival leaves a whole head alone");
+    bucket.objects().remove(&names::pack(name(1), &packs[1]));
+    assert_eq!(ask(&bucket, ArchiveRequest::Check(name(1), record(1).into())), ArchiveReply::Incomplete);
+}
+
+#[test]
+fn an_index_of_indexes_leads_to_every_entry() {
+    let bucket = MemoryBucket::default();
+    (1..5).for_each(|generation| upload(&bucket, generation));
+    let [first, second, third, fourth] =
+        [1, 2, 3, 4].map(|generation| (record(generation), name(generation)));
+    let inner = merge(&bucket, 10, &[second, third]);
+    let (_, outer) = merge(&bucket, 12, &[first, inner.clone(), fourth]);
+    bucket.objects().retain(|object, _| names::parse(HOME, SHARD, object).unwrap().0 != inner.1);
+    assert_eq!(read_all(&bucket, outer, 4 * ENTRIES), written(1..5));
+    let gathered = vec![payload(1, 1, 19), Payload::lost(), payload(4, 3, 1)];
+    assert_eq!(read(&bucket, outer, 19..21, Some(vec![(LedgerId(3), 61..62)])), ArchiveReply::Read(gathered));
+}
+
+#[test]
+fn a_sweep_deletes_only_what_has_had_no_record_for_long() {
+    let survivors = |bug| {
+        probe::plant(bug);
+        let bucket = MemoryBucket::default();
+        (1..=5).chain([20]).for_each(|generation| upload(&bucket, generation));
+        let sources = [2, 3].map(|generation| (record(generation), name(generation)));
+        let (_abandoned, (volume, _)) = (merge(&bucket, 8, &sources), merge(&bucket, 10, &sources));
+        [5_000, 6_000, 6_001].map(|now| {
+            let sweep = Sweep {
+                home: HOME,
+                shard: SHARD,
+                open: GenerationId(20),
+                records: [5, 10].map(GenerationId).into(),
+                merged: vec![volume.stands_for()],
+                now: WallTime(now),
+                keep: Duration::from_secs(1),
+            };
+            assert_eq!(
+                ask(&bucket, ArchiveRequest::Sweep(sweep)),
+                ArchiveReply::Swept { has_more: now <= 6_000 }
+            );
+            let objects = bucket.objects();
+            let numbers =
+                objects.keys().map(|object| names::parse(HOME, SHARD, object).unwrap().0.key.generation.0);
+            Vec::from_iter(numbers.collect::<std::collections::BTreeSet<_>>())
+        })
+    };
+    let all = vec![1, 2, 3, 4, 5, 8, 10, 20];
+    let right = [all.clone(), all, vec![2, 3, 5, 10, 20]];
+    assert_eq!(survivors(None), right);
+    assert_ne!(survivors(Some(Bug::SweepBeyondOpen)), right);
+    assert_ne!(survivors(Some(Bug::SweepMergedOriginals)), right);
+}

@@ -1,0 +1,143 @@
+"""Cases about generations in a bucket, against a real S3 server. Under load, `ledgerline bench` checks every message."""
+
+import contextlib
+import json
+import os
+import random
+import time
+from pathlib import Path
+
+import pulsar
+from bucket import Bucket
+from harness import Cluster, by_name, ledgerline, require, wait_until
+
+OUTAGE_SECONDS = int(os.environ.get("OUTAGE_SECONDS", "40"))
+SECONDS = 400 + OUTAGE_SECONDS
+
+
+@contextlib.contextmanager
+def archiving(folder, *settings, retention="--age=1d", shards=8):
+    """Shards roll every two seconds, and the disks keep as little as they can."""
+    with Bucket(Path(folder, "s3")) as bucket:
+        settings = [f"broker:{each}" for each in (f"bucket={bucket.url}", "bucket_seconds=2", "generations_on_disk=0", *settings)]
+        with Cluster(Path(folder, "cluster"), 7000, *settings, meta=1, storage=4, brokers=2, shards=shards, threads=1) as cluster:
+            cluster.up()
+            require(*ledgerline("retention", "set", "public/default", retention, "--dir", cluster.folder))
+            yield bucket, cluster
+
+
+def start_load(cluster, seconds):
+    """One subscription keeps up, and one begins only at the end, when most messages are in the bucket alone."""
+    subscriptions = ["--subscription", "live:failover:receipts", "--subscription", f"late:exclusive:start={seconds - 2}"]
+    report = ["--json", cluster.folder / "report.json", "--quiet", "--read-back"]
+    return cluster.load("--rate", 2000, "--topics", 60, "--duration", seconds, *subscriptions, *report)
+
+
+def verdict(bucket, cluster, load):
+    load.wait()
+    report = json.loads((cluster.folder / "report.json").read_text())
+    require(bucket.paths("GET", ".pack-"), "nothing was read from the bucket")
+    has_caught_up = wait_until(lambda: cluster.metric("broker_unarchived_generations", "broker") == 0, 60)
+    is_whole, said = ledgerline("cluster", "verify", "--dir", cluster.folder, "--bucket", bucket.url, seconds=120)
+    seen = f"violations: {report['violations']}; uploads caught up: {has_caught_up}; {said.splitlines()[-1]}"
+    return report["verified"] and has_caught_up and is_whole, seen
+
+
+def await_uploads(bucket, count=40):
+    before = len(bucket.paths("PUT", ".head"))
+    require(wait_until(lambda: len(bucket.paths("PUT", ".head")) >= before + count, 60), "too little was uploaded")
+
+
+def bucket_is_down(folder):
+    """Publishing goes on, also after a takeover, and the metric of the alert rises."""
+    with archiving(folder) as (bucket, cluster):
+        load = start_load(cluster, 45 + OUTAGE_SECONDS)
+        await_uploads(bucket, 80)
+        bucket.is_down = True
+        time.sleep(OUTAGE_SECONDS / 2)
+        cluster.kill("broker-0")
+        cluster.up("broker-0")
+        time.sleep(OUTAGE_SECONDS / 2)
+        behind, starting = (cluster.metric(f"broker_{name}", "broker") for name in ("unarchived_seconds", "shards_starting"))
+        if behind < OUTAGE_SECONDS / 2 or not wait_until(lambda: cluster.metric("broker_shards_starting", "broker") == 0, 5):
+            return False, f"uploads were said to be {behind} s behind, and {starting} shards were not served"
+        bucket.is_down = False
+        return verdict(bucket, cluster, load)
+
+
+def uploader_is_killed(folder):
+    """Each broker dies once in the middle of a pack, and once between its packs and their head."""
+    with archiving(folder, "merge_above_generations=4") as (bucket, cluster):
+        load = start_load(cluster, 60)
+        for part in (b".pack-", b".head"):
+            await_uploads(bucket)
+            bucket.swallows, bucket.swallowed = part, 0
+            require(wait_until(lambda: bucket.swallowed >= 8, 30), "no upload was caught")
+            cluster.kill("broker")
+            bucket.swallows = None
+            cluster.up("broker")
+        return verdict(bucket, cluster, load)
+
+
+def fill(cluster, megabytes, seconds):
+    """One topic, until the disks have let go of nearly all of it. Returns the client and each message's time."""
+    client = pulsar.Client(cluster.url, logger=pulsar.ConsoleLogger(pulsar.LoggerLevel.Error))
+    producer, began, times = client.create_producer("log", batching_enabled=False), time.time(), []
+    for index in range(10 * megabytes):
+        time.sleep(max(0.002, began + seconds * index / (10 * megabytes) - time.time()))
+        times.append(int(1000 * time.time()))
+        producer.send(index.to_bytes(4) + os.urandom(99_996))
+    has_left = wait_until(lambda: cluster.metric("storage_generations", "storage") <= 9, 60)
+    require(has_left, "the disks still have the history")
+    return client, times
+
+
+def history_is_read_and_sought(folder):
+    """It reports the speeds, and judges only the answers."""
+    with archiving(folder, "merge_above_generations=4", shards=1) as (bucket, cluster):
+        client, times = fill(cluster, 600, 40)
+        cluster.kill("broker")
+        cluster.up("broker")
+        reader, slowest = client.create_reader("log", pulsar.MessageId.latest, receiver_queue_size=100), 0.0
+        for index in random.Random(1).sample(range(len(times)), 5):
+            began = time.monotonic()
+            reader.seek(times[index])
+            if (found := int.from_bytes(reader.read_next(30_000).data()[:4])) != index:
+                return False, f"a seek for message {index} found {found}"
+            slowest = max(slowest, time.monotonic() - began)
+        reader.close()
+        cluster.kill("broker")
+        cluster.up("broker")
+        reader, began = client.create_reader("log", pulsar.MessageId.earliest), time.monotonic()
+        read = [int.from_bytes(reader.read_next(30_000).data()[:4]) for _ in times]
+        speed = len(times) / 10 / (time.monotonic() - began)
+        require(bucket.paths("GET", "/indexes/"), "no index was read")
+        return read == list(range(len(times))), f"the slowest seek took {slowest:.2f} s, and one reader got {speed:.0f} MB/s"
+
+
+def lost_node_has_no_history_to_repair(folder):
+    with archiving(folder, shards=1) as (bucket, cluster):
+        fill(cluster, 100, 10)
+        lost = max(cluster.names("storage"), key=lambda name: cluster.metric("storage_generations", name))
+        cluster.kill(lost)
+        cluster.replace_disk(lost)
+        began = time.monotonic()
+        cluster.up(lost)
+        is_whole = wait_until(lambda: ledgerline("cluster", "verify", "--dir", cluster.folder)[0], 60)
+        seconds, copied = time.monotonic() - began, cluster.metric("storage_pulled_bytes_total", "storage")
+        is_whole = is_whole and ledgerline("cluster", "verify", "--dir", cluster.folder, "--bucket", bucket.url)[0]
+        return is_whole and copied < 10e6, f"whole: {is_whole}, after {seconds:.1f} s and {copied:.0f} bytes of repair"
+
+
+def retention_empties_the_bucket(folder):
+    with archiving(folder, "bucket_keep_seconds=2", retention="--age=5s", shards=1) as (bucket, cluster):
+        fill(cluster, 10, 6)
+        first = sorted(bucket.paths("PUT", ".head"))[0]
+        is_gone = wait_until(lambda: not bucket.has(first), 120)
+        is_whole, said = ledgerline("cluster", "verify", "--dir", cluster.folder, "--bucket", bucket.url)
+        return is_gone and is_whole, f"{first} is gone: {is_gone}; {said.splitlines()[-1]}"
+
+
+CASES = by_name(
+    bucket_is_down, uploader_is_killed, history_is_read_and_sought, lost_node_has_no_history_to_repair, retention_empties_the_bucket
+)
