@@ -39,6 +39,7 @@ MADE_UP_ANSWER = Excuse("it made up an answer that it had not heard", "develop/p
 JAVA_SORTS_LATE = Excuse("Java gave out a message of a connection that had ended", "develop/java.md", "java-skipped-messages-at-a-move.md")
 GO_READS_ON = Excuse("Go gave out a message of a connection that had ended", "develop/go.md", "go-read-a-closed-connection.md")
 GO_SEEKS_BACK = Excuse("Go cannot go back by time beyond the ID that it names", "develop/go.md", "go-reader-skipped-after-a-seek-back.md")
+GO_HANGS = Excuse("Go's subscribe never returned, as one partition moved and another failed", "develop/go.md", "go-subscribe-never-returned.md")
 RUST_QUEUE = Excuse("pulsar-rs got its queue again after a broken connection", "develop/rust.md", "pulsar-rs-got-its-queue-twice.md")
 RUST_NAMES = Excuse("pulsar-rs began again, as its reader's names look chosen", "develop/rust.md", "although_its_names_look_chosen")
 RUST_STREAM = Excuse("pulsar-rs ended its stream when one reconnection failed", "develop/rust.md", "pulsar-rs-ends-its-stream.md")
@@ -251,6 +252,29 @@ def holds_a_begun_batch(r: Record, closing: Event, missing: list[str]) -> Excuse
         if all(r.sends[label]["key"] in keys for label in missing):
             return BEGUN_BATCH
     return None
+
+
+def is_deadlocked(r: Record, last: Event) -> bool:
+    """Its last call is a subscribe, which did not reach every partition, and lost one that it had reached without ever asking for it again."""
+    if r.feed_actors[last["a"]]["language"] != "go" or last["e"] != "open" or not had_a_fault(r, last["t"], last["t"] + 10 * SECOND):
+        return False
+    if r.is_blind:
+        return True
+    asked = [each for each in r.wire if each["e"] == "subscribe" and (each.get("name", "") + "#").startswith(f"{last['a']}#{last['s']}#")]
+    latest = {id(each) for each in {each["topic"]: each for each in asked}.values()}
+    attaches = [attach for attach in r.feed_consumers if id(attach.request) in latest]
+    left_open = [attach for attach in attaches if all(close["down"] for close in attach.of("close-consumer"))]
+    has_lost_one = any(attach.ended < r.phases["closing"] for attach in left_open)
+    return has_lost_one and len(attaches) < r.plan["shape"]["shards"] and not any(attach.of("flow") for attach in attaches)
+
+
+def go_hangs_on_a_feed(r: Record, name: str) -> Excuse | None:
+    """One of the subscription's consumers hangs so. Any other, which then has all the work, was still getting messages at the end."""
+    events = (event for event in r.fed if r.feed_actors[event["a"]]["subscription"] == name)
+    lasts = {event["a"]: event for event in events if event["t"] < r.phases["closing"] or event["e"] in ("opened", "failed")}.values()
+    others = [last for last in lasts if not is_deadlocked(r, last)]
+    are_busy = all(last["e"] in ("got", "ack") and last["t"] > r.phases["closing"] - SECOND for last in others)
+    return GO_HANGS if len(others) < len(lasts) and are_busy else None
 
 
 def left_behind(r: Record, name: str, topic: str, missing: list[str]) -> Excuse | None:

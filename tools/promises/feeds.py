@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
+import excuses
 from plan import feed_subscriptions
 from record import Record, place_of
 
@@ -11,8 +12,8 @@ Judge = Callable[..., None]
 Event = dict[str, Any]
 
 
-def insist(judge: Judge, holds: bool, time: int, evidence: str, topic: str | None) -> None:
-    judge(holds, time, lambda: evidence, topic)
+def insist(judge: Judge, holds: bool, time: int, evidence: str, topic: str | None, excuse: excuses.Excuse | None = None) -> None:
+    judge(holds, time, lambda: evidence, topic, excuse=lambda: excuse)
 
 
 def first_deliveries(r: Record, subscription: str) -> dict[str, Event]:
@@ -25,12 +26,16 @@ def first_deliveries(r: Record, subscription: str) -> dict[str, Event]:
 
 
 def judge_completeness(r: Record, judge: Judge) -> None:
+    """A message can have an excuse only if its subscription has kept it for the last consumer."""
     for name, sources in feed_subscriptions(r.plan).items():
         got = first_deliveries(r, name)
+        kept = {event["m"]: event for event in r.owed if event["e"] == "got" and event["a"] == f"last-{name}"}
+        excuse = excuses.go_hangs_on_a_feed(r, name) if kept else None
         for topic in sources:
             for receipt in r.acked_on[topic]:
-                insist(judge, receipt["m"] in got, receipt["t"], f"{name} never got {receipt['m']} from its feed", topic)
-        for label, event in got.items():
+                evidence = f"{name} never got {receipt['m']} from its feed"
+                insist(judge, receipt["m"] in got, receipt["t"], evidence, topic, excuse if receipt["m"] in kept else None)
+        for label, event in [*got.items(), *kept.items()]:
             topic, _ = r.places.get(label, (None, None))
             is_stored = topic in sources and (event["crc"], event.get("key")) == (r.stored(label)["crc"], r.stored(label).get("key"))
             insist(judge, is_stored, event["t"], f"{event['a']} got {label} from its feed, and no source has it so", topic)

@@ -6,6 +6,8 @@ from collections.abc import Callable
 import excuses
 from checks import is_early_chunk
 from excuses import Event, Excuse
+from feeds import first_deliveries
+from plan import FEEDS
 from record import SECOND, Attach, Record, entry_of
 from selftest import doctor, gots, hold_up, keep_only, middle, rust_reader, stored
 
@@ -215,6 +217,29 @@ def stall_a_key(r: Record, has_cause: bool) -> None:
         ack["ids"] = [id for id in ack["ids"] if entry_of(id) != entry]
     message = {"e": "message", "t": closing["t"] - 1, "c": attach.request["c"], "who": attach.request["who"], "id": [*entry, None, None]}
     r.wire.insert(attach.request["answer"]["i"] + 1, message | ({"bits": "2"} if has_cause else {}))
+
+
+def hang_go_on_a_feed(r: Record, has_lost_a_partition: bool, is_kept: bool) -> None:
+    """Go's only consumer of a feed subscribes anew in place of taking its last message, and is never heard of again."""
+    actor = next(actor for actor in r.feed_actors.values() if actor["language"] == "go" and actor["topic"] == FEEDS[1])
+    got = [got for got in first_deliveries(r, actor["subscription"]).values() if got["m"] in r.receipts][-1]
+    r.fed[:] = [event for event in r.fed if event["a"] != got["a"] or event["t"] < got["t"]] + [{"a": got["a"], "s": 999, "e": "open", "t": got["t"]}]
+    add_fault(r, "kill-broker", got["t"], got["t"] + SECOND)
+    usual = {"c": -1, "t": got["t"], "request": 1}
+    names = {"name": f"{got['a']}#999", "topic": got["topic"], "subscription": actor["subscription"]}
+    r.wire += [usual | names | {"e": "subscribe", "who": 1, "down": 0}, usual | {"e": "success", "down": 1}]
+    r.wire += [{"e": "end", "c": -1, "t": got["t"] + 1}] * has_lost_a_partition
+    r.owed[:] = [got | {"a": f"last-{actor['subscription']}"}] * is_kept
+
+
+@both_ways(excuses.GO_HANGS, "feed-complete")
+def let_gos_subscribe_hang(r: Record, has_cause: bool) -> None:
+    hang_go_on_a_feed(r, has_lost_a_partition=has_cause, is_kept=True)
+
+
+@doctor("feed-complete")
+def lose_a_message_behind_a_subscribe_that_hangs(r: Record) -> None:
+    hang_go_on_a_feed(r, has_lost_a_partition=True, is_kept=False)
 
 
 # What the last ID must be where there are chunks
