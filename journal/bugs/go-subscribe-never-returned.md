@@ -14,4 +14,10 @@ Nothing is lost or held back, because such a consumer has granted no permits. Ca
 **Two more forms** showed in [finding 44](../promise-check.md#the-checks-at-e23c4ba). An eviction starts the same reconnection as a lost connection does. And the client runs the same code in the background for the partitions that
 a growth adds. It then [closes its old partitions](a-new-topics-subscribe-timed-out.md) and hangs at a new one, and the application's `Close` waits for it for ever. No test forces these two forms.
 
+**On feeds** it failed the promise check twice in one seed, 283428, and there the broker had its share. After a failure the client closes up to 1,024 partitions one after another, and hangs if any moves meanwhile.
+Each close waited for a commit, so that took up to 18 s under faults, and both times the next fault came first. One of the two looked like a slow Key_Shared subscription: its other consumer had all the work, at one ack receipt for each 3 ms.
+
+So a consumer that has sent nothing but permits is now closed at once. What is left is a fault that takes an answered partition while the others are still being asked for.
+The check excuses that from the wire, and only for messages that a last consumer then gets from the subscription.
+
 **Test.** `topics/go-subscribe-never-returns` forces it, and is expected to fail.

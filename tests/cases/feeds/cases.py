@@ -289,5 +289,21 @@ def dead_broker_in_the_url(folder):
         return not has_failed, "it gave up" if has_failed else "it subscribed"
 
 
+def go_reads_pythons_chunks(folder):
+    """The control compresses them."""
+    with small_cluster(folder, brokers=1, shards=2) as cluster:
+        client, payload = begin(cluster), b"scan " + random.Random(0).randbytes(6 << 20).replace(b"\n", b" ")
+        cluster.must("PUT", ROUTE)
+        compression = pulsar.CompressionType.LZ4 if CONTROL else pulsar.CompressionType.NONE
+        producer(client, "vehicle-0", chunking_enabled=True, compression_type=compression).send(payload)
+        with subprocess.Popen([*SERVICES["go"], cluster.url, FEED, "Failover"], stdout=subprocess.PIPE) as service:
+            got = next(line for line in service.stdout if line.startswith(b"got"))
+            service.kill()
+        is_whole = int(got.split()[-1]) == zlib.crc32(payload)
+        return is_whole, "it got the whole message" if is_whole else "it got other bytes"
+
+
 SECONDS = 400
-CASES = by_name(life, older_schemas, three_services_by_failover, three_services_by_key, as_wide_as_the_fleet, dead_broker_in_the_url)
+CASES = by_name(
+    life, older_schemas, three_services_by_failover, three_services_by_key, as_wide_as_the_fleet, dead_broker_in_the_url, go_reads_pythons_chunks
+)
