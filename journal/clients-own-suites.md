@@ -107,3 +107,8 @@ because its client's binary could not be downloaded. Its column shows the last r
 | Lost a race inside the client, and use no broker | | | | 1 | |
 
 Eleven listed tests have a race and only sometimes fail. C++'s `testCache` has the same race and is not listed: on a busy machine it failed 25 times in 300, with no server running.
+
+## The run at `dbfafe4d`
+
+Go passed 316 of 343, now with its tests of transactions; Python 159 of 173; pulsar-rs 62 of 63; and C++ 582 of 614. Node's client could still not be downloaded.
+Six tests had begun to fail, each through a choice that we keep. Five assert that entry numbers rise by one, where ours [rise by four](spaced-ids.md). One publishes to a topic whose name ends in `*`, which is now a feed's.

@@ -27,6 +27,8 @@ pub struct Withheld {
     /// Where each undecided or void range begins that may yet follow the last message which is shown. The last message
     /// id needs the batch size of the entry before it.
     edges: BTreeMap<Offset, Option<u32>>,
+    /// For each edge that early chunks precede, where those begin. The topic's uploads remember only the latest such row.
+    early_rows: BTreeMap<Offset, Offset>,
     /// What its namespace pays. It has none while the state ledger is being loaded.
     pub charge: Option<Charge>,
 }
@@ -71,6 +73,15 @@ impl Withheld {
         self.edges.insert(offset, batch_size_before);
     }
 
+    pub fn add_early_row(&mut self, row: &Range<Offset>) {
+        self.early_rows.insert(row.end, row.start);
+    }
+
+    /// Where the early chunks begin that end at this edge, if any do.
+    pub fn early_row_before(&self, edge: Offset) -> Option<Offset> {
+        self.early_rows.get(&edge).copied().filter(|&start| start < edge)
+    }
+
     pub fn void_mut(&mut self) -> &mut Acked {
         &mut self.void
     }
@@ -81,7 +92,10 @@ impl Withheld {
         self.firsts.remove(&ranges[0].start);
         for range in ranges {
             match ending {
-                Ending::Commit => _ = self.edges.remove(&range.start),
+                Ending::Commit => {
+                    self.edges.remove(&range.start);
+                    self.early_rows.remove(&range.start);
+                }
                 Ending::Abort => self.void.insert(&range),
             }
         }
@@ -99,7 +113,7 @@ impl Withheld {
         while let Some(edge) = self.edges.first_entry()
             && self.void.next_absent(*edge.key()) < readable.end
         {
-            edge.remove();
+            self.early_rows.remove(&edge.remove_entry().0);
         }
         if !self.void.contains(readable.start) {
             self.void.remove_before(readable.start);
@@ -112,7 +126,9 @@ impl Withheld {
 
     /// What it costs in its namespace's budget. Each undecided range has an edge.
     pub fn bytes(&self) -> usize {
-        self.undecided.len() * UNDECIDED_BYTES + self.edges.len() * 2 * RANGE_BYTES + self.void.footprint()
+        self.undecided.len() * UNDECIDED_BYTES
+            + (self.edges.len() + self.early_rows.len()) * 2 * RANGE_BYTES
+            + self.void.footprint()
     }
 
     /// All of it, for a snapshot.
@@ -122,8 +138,9 @@ impl Withheld {
         });
         let edges =
             self.edges.iter().map(|(&offset, &batch_size)| TransactionRecord::Edge(offset, batch_size));
+        let rows = self.early_rows.iter().map(|(&edge, &start)| TransactionRecord::EarlyRow(start..edge));
         let is_saved = self.void.len() > 0 && !probe::planted(probe::Bug::SnapshotForgetsAborts);
-        sent.chain(edges).chain(is_saved.then(|| TransactionRecord::Void(self.void.save())))
+        sent.chain(edges).chain(rows).chain(is_saved.then(|| TransactionRecord::Void(self.void.save())))
     }
 
     /// Panics if its indexes disagree.

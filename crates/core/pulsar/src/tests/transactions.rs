@@ -1,7 +1,7 @@
 //! Transactions in one shard, which is both the coordinator and the participant.
 
 use ledger::Incarnation;
-use message::TransactionId;
+use message::{Chunk, Metadata, TransactionId};
 use probe::Bug;
 use pulsar_wire::{Ack, Command, Frame, GetLastMessageId, MessageId, Seek, ServerError, SubType};
 use records::Retention;
@@ -123,6 +123,41 @@ fn plain_sends_keep_their_places_behind_one_that_waits_for_its_coordinator() {
     rig.shared.letters.reverse();
     rig.exchange();
     assert_eq!(rig.stored(), [0, 1, 2, 3]);
+}
+
+#[test]
+fn the_last_id_passes_over_aborted_messages_and_unfinished_ones_in_any_order() {
+    for tail in ["ac", "cac", "acaca", "cacac", "co", "acoc"] {
+        let mut rig = with_producer();
+        rig.ask(A, send_with(&Metadata { batch_size: Some(3), ..metadata("p", 0) }, 0));
+        let last_id = |rig: &mut Rig| {
+            rig.consume(B, subscribe(SubType::Shared), 0);
+            rig.heard(B);
+            let answers = rig.ask_all(B, GetLastMessageId::default());
+            let [Command::GetLastMessageIdResponse(answer)] = &answers[..] else { panic!("{answers:?}") };
+            rig.disconnect(B);
+            (answer.last_message_id.entry, answer.last_message_id.batch_index)
+        };
+        let expected = last_id(&mut rig);
+        for (number, kind) in (3..).zip(tail.chars()) {
+            if kind == 'c' {
+                let uuid = format!("p-{number}");
+                let chunk = Some(Chunk { uuid: uuid.as_bytes(), index: 0, count: 2 });
+                rig.ask_all(A, send_with(&Metadata { chunk, ..metadata("p", number) }, number));
+                continue;
+            }
+            let id = rig.begin();
+            rig.ask_all(A, send_in(id, send("p", number)));
+            if kind == 'a' {
+                rig.end(id, Ending::Abort).unwrap();
+            }
+        }
+        for _ in 0..3 {
+            rig.pass(2_000);
+            assert_eq!(last_id(&mut rig), expected, "{tail}");
+            rig.crash();
+        }
+    }
 }
 
 #[test]

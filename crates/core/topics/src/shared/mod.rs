@@ -89,6 +89,8 @@ pub struct Shared {
     pub sharding: records::Sharding,
     pub(crate) stats: TopicStats,
     pub(crate) background: Background,
+    /// From when to when a read was last seen to have waited for the budget, and longer than any other.
+    pub(crate) longest_read_wait: Option<std::ops::Range<Time>>,
     /// What each shard has appended to its state ledger and not had confirmed.
     pub(crate) state_window: Budget<ShardId>,
     pub(crate) commit_buffers: CommitBuffers,
@@ -131,6 +133,7 @@ impl Shared {
             upkeep: Effort::new(tuning.load_steps_per_turn),
             leftovers: Leftovers::default(),
             unheeded: UnheededAnswers::default(),
+            longest_read_wait: None,
             background: Background::new(tuning.backlog_bytes_per_second),
             tuning,
             stats: TopicStats::default(),

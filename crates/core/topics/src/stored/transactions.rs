@@ -25,6 +25,8 @@ pub enum TransactionRecord {
     Void(SavedSet),
     /// The topic stands for a coordinator.
     Coordinator(CoordinatorRecord),
+    /// These entries end at an edge, and are all chunks that others follow.
+    EarlyRow(Range<u64>),
 }
 
 /// An ack that takes effect if its transaction commits.

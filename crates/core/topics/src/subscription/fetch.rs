@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
+use ledger::Time;
 use ledger::log::Log;
 use ledger::protocol::{Class, ReadId};
 
@@ -37,6 +38,8 @@ pub struct Fetcher {
     dropped_bytes: u32,
     /// Where the last read began.
     last_start: Option<Offset>,
+    /// Since when its next read has waited for the budget.
+    waiting_since: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -78,7 +81,7 @@ impl Fetcher {
         } else {
             (Class::Tail, round.cx.shared.tuning.read_budget_bytes)
         };
-        if round.cx.shared.stats.read_bytes > budget {
+        if self.waits_for_budget(class, budget, round.cx.shared, round.cx.now.time) {
             probe::reached("dispatch: a read waits for the budget");
             round.wake_after(READ_BUDGET_POLL);
             return;
@@ -105,6 +108,20 @@ impl Fetcher {
         cx.shared.stats.read_bytes += reserved as usize;
         let reader = Reader::Subscription(SubscriptionKey { ledger: round.ledger, id });
         self.read = Some((round.reads.start(reader, offsets.start, span, class, cx.log), reserved));
+    }
+
+    /// Whoever has just given some of the budget back is the first to find it free, and could keep it through a whole
+    /// backlog. So a read of a backlog yields to any that has waited more than twice as long.
+    fn waits_for_budget(&mut self, class: Class, budget: usize, shared: &mut Shared, now: Time) -> bool {
+        let since = self.waiting_since.unwrap_or(now);
+        let longest = shared.longest_read_wait.take().filter(|wait| now <= wait.end + 2 * READ_BUDGET_POLL);
+        let longer = longest.filter(|wait| wait.start < since);
+        let is_used_up = shared.stats.read_bytes > budget;
+        let yields = class == Class::Backlog
+            && longer.as_ref().is_some_and(|wait| now - wait.start > 2 * (now - since));
+        shared.longest_read_wait = longer.or(is_used_up.then_some(since..now));
+        self.waiting_since = (is_used_up || yields).then_some(since);
+        self.waiting_since.is_some()
     }
 
     /// Whether its read is in the window's queue. Either way, tells the window what has been published meanwhile.

@@ -197,8 +197,7 @@ impl Topic {
 
     /// Where its last whole message ends. A reader would wait for the chunks after that, and might never get them.
     pub fn whole_end(&self) -> Offset {
-        let end = self.last_shown().0;
-        self.producers.uploads.as_ref().map_or(end, |uploads| uploads.whole_end(end))
+        self.last_shown().0
     }
 
     /// Whether it may have a subscription of this name.

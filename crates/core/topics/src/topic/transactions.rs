@@ -18,12 +18,31 @@ impl Topic {
         batch_size_before: Option<u32>,
     ) -> impl Iterator<Item = TransactionRecord> + use<> {
         let withheld = self.withheld.get_or_insert_default();
-        let edge = withheld.add(id, offset..offset + 1).then(|| {
-            withheld.add_edge(offset, batch_size_before);
-            TransactionRecord::Edge(offset, batch_size_before)
-        });
+        let begins_range = withheld.add(id, offset..offset + 1);
         self.entries.chain.set_stable_end(withheld.stable_end());
-        [TransactionRecord::Sent(id, offset..offset + 1)].into_iter().chain(edge)
+        let edge = begins_range.then(|| self.add_edge(offset, batch_size_before));
+        [TransactionRecord::Sent(id, offset..offset + 1)].into_iter().chain(edge.into_iter().flatten())
+    }
+
+    /// Notes what the last message id must know of the entries before some that are withheld. Returns the records for that.
+    pub fn add_edge(
+        &mut self,
+        offset: Offset,
+        batch_size_before: Option<u32>,
+    ) -> impl Iterator<Item = TransactionRecord> + use<> {
+        let row = self.before_early_chunks(offset)..offset;
+        let withheld = self.withheld.get_or_insert_default();
+        withheld.add_edge(offset, batch_size_before);
+        let row = Some(row).filter(|row| !row.is_empty()).inspect(|row| withheld.add_early_row(row));
+        [TransactionRecord::Edge(offset, batch_size_before)]
+            .into_iter()
+            .chain(row.map(TransactionRecord::EarlyRow))
+    }
+
+    /// `end`, less the chunks just before it that others follow.
+    fn before_early_chunks(&self, end: Offset) -> Offset {
+        let at_edge = self.withheld.as_ref().and_then(|withheld| withheld.early_row_before(end));
+        at_edge.or_else(|| Some(self.producers.uploads.as_ref()?.whole_end(end))).unwrap_or(end)
     }
 
     /// Carries out a transaction's ending.
@@ -44,9 +63,12 @@ impl Topic {
 
     /// Forgets what no longer matters of the entries that are withheld.
     pub fn tidy_withheld(&mut self) {
-        let chain = &self.entries.chain;
+        if self.withheld.is_none() {
+            return;
+        }
+        let shown = self.entries.chain.start()..self.whole_end();
         self.withheld.take_if(|withheld| {
-            withheld.tidy(chain.start()..chain.readable_end());
+            withheld.tidy(shown);
             let bytes = withheld.bytes();
             if let Some(charge) = &mut withheld.charge {
                 charge.set(bytes);
@@ -73,12 +95,19 @@ impl Topic {
             && self.withheld.as_ref().is_none_or(|withheld| !withheld.contains(offset))
     }
 
-    /// Where its last message that is shown ends, and that one's batch size.
+    /// Where its last whole message that is shown ends, and that one's batch size. Void entries and early chunks may
+    /// follow it in any order.
     pub fn last_shown(&self) -> (Offset, Option<u32>) {
         let chain = &self.entries.chain;
-        let last = self.withheld.as_ref().and_then(|withheld| withheld.last_shown(chain.readable_end()));
-        let (end, batch_size) = last.unwrap_or((chain.readable_end(), self.entries.last_batch_size));
-        (end.max(chain.start()), batch_size)
+        let mut last = (chain.readable_end(), self.entries.last_batch_size);
+        loop {
+            let (end, batch_size) =
+                self.withheld.as_ref().and_then(|it| it.last_shown(last.0)).unwrap_or(last);
+            last = (self.before_early_chunks(end), batch_size);
+            if last.0 == end {
+                return (end.max(chain.start()), batch_size);
+            }
+        }
     }
 
     /// The transactions that have entries or acks here. One may come several times.
@@ -125,6 +154,7 @@ impl Topic {
             TransactionRecord::Edge(offset, batch_size) => {
                 self.withheld.get_or_insert_default().add_edge(offset, batch_size)
             }
+            TransactionRecord::EarlyRow(row) => self.withheld.get_or_insert_default().add_early_row(&row),
             TransactionRecord::Holds(..) if probe::planted(probe::Bug::TakeoverLosesHolds) => {}
             TransactionRecord::Holds(id, subscription, hold) => {
                 self.subscriptions.with_id(subscription)?.dispatcher.holds_mut().add(id, hold)

@@ -192,7 +192,7 @@ impl Uploads {
 
     /// The end of the last whole message, of a topic whose entries end at `end`.
     pub fn whole_end(&self, end: Offset) -> Offset {
-        if self.early.end == end { self.early.start } else { end }
+        if self.early.start < end && end <= self.early.end { self.early.start } else { end }
     }
 
     /// Where a search for a message's earlier chunks may end.

@@ -111,11 +111,10 @@ pub fn make_void(
     batch_size_before: Option<u32>,
     now: Now,
 ) {
-    let withheld = shard.table[feed].withheld.get_or_insert_default();
-    withheld.void_mut().insert(&offsets);
-    withheld.add_edge(offsets.start, batch_size_before);
-    let edge = TransactionRecord::Edge(offsets.start, batch_size_before);
-    for record in [TransactionRecord::Void(SavedSet { ranges: vec![offsets], words: Vec::new() }), edge] {
+    shard.table[feed].withheld.get_or_insert_default().void_mut().insert(&offsets);
+    let edge = shard.table[feed].add_edge(offsets.start, batch_size_before);
+    let void = TransactionRecord::Void(SavedSet { ranges: vec![offsets], words: Vec::new() });
+    for record in [void].into_iter().chain(edge) {
         shard.writer.record(feed, &Record::Transaction(record), now);
     }
     shard.agenda.wake(feed);
