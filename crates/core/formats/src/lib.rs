@@ -53,7 +53,7 @@ pub const DATA_DIRECTORY: Format = Format { name: "data-directory", version: 3, 
 pub const JOURNAL: Format = Format { name: "journal", version: 3, oldest: 2 };
 
 /// A storage node's sorted files of entries, and their indexes.
-pub const CHUNK: Format = Format { name: "chunk", version: 3, oldest: 2 };
+pub const CHUNK: Format = Format { name: "chunk", version: 4, oldest: 2 };
 
 /// The heads and packs in a bucket, and their names.
 pub const PACK: Format = Format { name: "pack", version: 3, oldest: 3 };

@@ -159,7 +159,7 @@ fn an_unreadable_record_in_an_index_stops_the_node_before_it_denies_or_rewrites_
                     break failure;
                 }
             };
-            assert!(failure.to_string().contains("this build reads format 3"), "{failure}");
+            assert!(failure.to_string().contains("this build reads format 4"), "{failure}");
             assert!(disk.archived().iter().all(|name| rig.disk.contents(name) == disk.contents(name)));
         }
     }
@@ -170,7 +170,10 @@ fn a_directory_without_an_identity_is_not_adopted_over_another_versions_files() 
     for kind in ["chunk-", "index-", ".data"] {
         let disk = with_record(kind, 0, CHUNK.version + 1, |_| {});
         disk.remove("identity").unwrap();
-        assert_eq!(refusal_without_change(&disk), Unreadable::Version { format: CHUNK, found: 4 });
+        assert_eq!(
+            refusal_without_change(&disk),
+            Unreadable::Version { format: CHUNK, found: (CHUNK.version + 1).into() }
+        );
     }
 
     let disk = FaultyDisk::default();

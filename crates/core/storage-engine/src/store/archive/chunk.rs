@@ -12,7 +12,7 @@ use super::binding::Binding;
 use super::file::{Draft, File, Pace};
 use super::groups::{Chunk, Groups, split};
 use super::shared::{Archive, lock};
-use super::slice::{RUN_ENTRIES_MAX, Run, Slice, prefix, prefix_bytes, stored_bytes};
+use super::slice::{Prefix, RUN_ENTRIES_MAX, Run, Slice, stored_bytes};
 use crate::error::WriteError;
 use crate::{Access, Disk, Fatal, Result};
 
@@ -131,14 +131,19 @@ impl Archive {
         let length = Draft::new(disk, &self.settings, file, pace).publish(&record, |draft| {
             // The payloads lie all over the buffer's frames, and each would otherwise be waited for in turn.
             let mut ahead = contents.values().flat_map(|share| &share.entries).skip(FETCH_AHEAD);
-            for (&key, share) in contents {
-                let binding = Binding::of_generation(self.cluster, key);
-                for entry in &share.entries {
-                    if let Some(later) = ahead.next() {
-                        prefetch(later.bytes);
+            for (key, slice) in header {
+                let binding = Binding::of_generation(self.cluster, *key);
+                let mut entries = contents[key].entries.iter();
+                for run in &slice.runs {
+                    let mut earlier = None;
+                    for entry in entries.by_ref().take(run.entries.into()) {
+                        if let Some(later) = ahead.next() {
+                            prefetch(later.bytes);
+                        }
+                        let prefix = Prefix::of(entry, earlier.replace(entry.time));
+                        draft.put(&prefix.encode(binding, entry)[..prefix.bytes()])?;
+                        draft.put(entry.bytes)?;
                     }
-                    draft.put(&prefix(binding, entry)[..prefix_bytes(entry)])?;
-                    draft.put(entry.bytes)?;
                 }
             }
             Ok(())
@@ -156,13 +161,15 @@ fn prefetch(bytes: &[u8]) {
 
 fn list_runs(sorted: &[EntryRef], offset: &mut u64, run_bytes: u64) -> Vec<Run> {
     let mut runs: Vec<Run> = Vec::new();
-    for entry @ &EntryRef { ledger, id, .. } in sorted {
-        let bytes = stored_bytes(entry);
+    let mut earlier = None;
+    for entry @ &EntryRef { ledger, id, time, .. } in sorted {
         let continues = |run: &&mut Run| {
             let has_room = u64::from(run.bytes) < run_bytes && run.entries < RUN_ENTRIES_MAX;
             has_room && run.ledger == ledger && run.ids().end == id
         };
-        match runs.last_mut().filter(continues) {
+        let run = runs.last_mut().filter(continues);
+        let bytes = stored_bytes(entry, earlier.replace(time).filter(|_| run.is_some()));
+        match run {
             Some(run) => {
                 run.entries += 1;
                 run.bytes += bytes;

@@ -7,7 +7,7 @@ use super::binding::Binding;
 use super::chunk::Share;
 use super::file::{File, own_name};
 use super::groups::FIRST_SHARED_GROUP;
-use super::slice::{GROUP_CHUNKS, RUN_ENTRIES_MAX, Run, prefix, prefix_bytes};
+use super::slice::{GROUP_CHUNKS, Prefix, RUN_ENTRIES_MAX, Run};
 use super::{Archive, chunk, index, own_file};
 use crate::{Access, MemoryDisk, Settings};
 
@@ -15,17 +15,37 @@ fn entry(ledger: u32, id: u64, text: &'static str, time: u64) -> Entry {
     Entry { ledger: LedgerId(ledger), id, payload: Payload { time: AppendTime(time), ..Payload::new(text) } }
 }
 
+fn run_of(binding: Binding, entries: &[Entry]) -> (Run, Vec<u8>) {
+    let (mut bytes, mut earlier) = (Vec::new(), None);
+    for entry in entries.iter().map(Entry::to_ref) {
+        let prefix = Prefix::of(&entry, earlier.replace(entry.time));
+        bytes.extend(&prefix.encode(binding, &entry)[..prefix.bytes()]);
+        bytes.extend(entry.bytes);
+    }
+    let entries = entries.len() as u16;
+    (Run { ledger: LedgerId(1), first: 0, entries, chunk: 0, offset: 0, bytes: bytes.len() as u32 }, bytes)
+}
+
+#[test]
+fn entries_on_both_sides_of_the_longest_short_one_come_back_as_they_were() {
+    let binding = Binding::of_generation(ClusterId(1), golden::sample());
+    let make = |(id, length)| {
+        let payload = Payload { time: AppendTime(id + 1), ..Payload::new(vec![7; length]) };
+        Entry { ledger: LedgerId(1), id, payload }
+    };
+    let entries: Vec<_> = (0..).zip([1, 0, 16_383, 16_384, 16_385, 1]).map(make).collect();
+    let (run, bytes) = run_of(binding, &entries);
+    assert!(run.decode(binding, bytes.into(), 0).eq(entries));
+}
+
 #[test]
 fn an_entry_keeps_its_time_or_its_lack_of_one_and_no_flipped_bit_changes_that() {
     let binding = Binding::of_generation(ClusterId(1), golden::sample());
-    let entries =
-        [entry(1, 0, "a", 1_800_000_000_000), entry(1, 1, "old", 0), entry(1, 2, "a", 1_800_000_000_000)];
-    let encode = |entry: &Entry| {
-        [&prefix(binding, &entry.to_ref())[..prefix_bytes(&entry.to_ref())], &entry.payload.bytes].concat()
-    };
-    let bytes: Vec<_> = entries.iter().flat_map(encode).collect();
-    let run =
-        Run { ledger: LedgerId(1), first: 0, entries: 3, chunk: 0, offset: 0, bytes: bytes.len() as u32 };
+    let now = 1_800_000_000_000;
+    let times = [now, 0, now, now, now + 65_535, now + 131_071, now, 0, 5];
+    let entries: Vec<_> = (0..).zip(times).map(|(id, time)| entry(1, id, "a", time)).collect();
+    let (run, bytes) = run_of(binding, &entries);
+    assert_eq!(bytes.len(), 5 * 17 + 4 * 9);
     let decode = |bytes: &[u8]| -> Vec<_> { run.decode(binding, bytes.to_vec().into(), 0).collect() };
     assert_eq!(decode(&bytes), entries);
     for bit in 0..8 * bytes.len() {
@@ -59,9 +79,14 @@ fn golden_shared_files() {
 
     let key: Key = golden::sample();
     golden.heading(&format!(
-        "Whole files, padded to 64 bytes. In {key}, ledger 1 has 0 = a and 1 = bb, and ledger 2 has 7 = c with a time"
+        "Whole files, padded to 64 bytes. In {key}, ledger 1 has 0 = a and 1 = bb, and ledger 2 has 7 = c and 8 = d with times"
     ));
-    let entries = [entry(2, 7, "c", 1_800_000_000_000), entry(1, 0, "a", 0), entry(1, 1, "bb", 0)];
+    let entries = [
+        entry(2, 7, "c", 1_800_000_000_000),
+        entry(2, 8, "d", 1_800_000_000_003),
+        entry(1, 0, "a", 0),
+        entry(1, 1, "bb", 0),
+    ];
     let confirmed_ends = [(LedgerId(1), Extent { entries: 1, bytes: 1 })].into();
     let contents =
         [(key, Share { entries: entries.iter().map(Entry::to_ref).collect(), confirmed_ends })].into();

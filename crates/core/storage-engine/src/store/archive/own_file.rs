@@ -203,7 +203,7 @@ impl<'a> Walk<'a> {
         let bytes = bytes::Bytes::from(self.read(run.offset, length as usize));
         let mut parts: Vec<Run> = Vec::new();
         for entry in run.decode(self.binding, bytes.clone(), 0) {
-            let stored = stored_bytes(&entry.to_ref());
+            let stored = stored_bytes(&entry.to_ref(), None);
             match parts.last_mut().filter(|part| part.ids().end == entry.id) {
                 Some(part) => {
                     part.entries += 1;

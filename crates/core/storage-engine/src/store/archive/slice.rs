@@ -7,6 +7,9 @@
 //! | 8 or 0 | the time, which no entry of format 2 has |
 //! | | the payload |
 //!
+//! Since version 4, a small entry has no time of its own if it is at most a minute younger than the one before it in its
+//! run. Its first word then has 14 bits of length, 16 of milliseconds since that one, and bit 30 set.
+//!
 //! So a stale or misdirected slice can make a read miss, but never make it return another entry.
 
 use std::collections::BTreeMap;
@@ -20,6 +23,8 @@ use serde::{Deserialize, Serialize};
 use super::binding::Binding;
 
 const HAS_TIME: u32 = 1 << 31;
+const HAS_GAP: u32 = 1 << 30;
+const SHORT_LENGTH_BITS: u32 = 14;
 /// Bounds the search for the runs that cover an entry.
 pub(super) const RUN_ENTRIES_MAX: u16 = 1024;
 /// How many chunk numbers a group has. A set of its chunks fits one word.
@@ -84,22 +89,41 @@ pub(super) fn raise(known: &mut BTreeMap<LedgerId, Extent>, other: &BTreeMap<Led
     }
 }
 
-/// How many bytes come before an entry's payload.
-pub(super) fn prefix_bytes(entry: &EntryRef) -> usize {
-    if entry.time.get().is_some() { 16 } else { 8 }
+/// What comes before an entry's payload, but for the checksum.
+#[derive(Clone, Copy)]
+pub(super) struct Prefix(u32);
+
+impl Prefix {
+    /// `earlier` is the time of the entry before it in its run, if there is one.
+    #[inline]
+    pub fn of(entry: &EntryRef, earlier: Option<AppendTime>) -> Self {
+        let length = entry.bytes.len() as u32;
+        let gap = earlier.and_then(|earlier| u16::try_from(entry.time.0.checked_sub(earlier.get()?.0)?).ok());
+        Self(match gap {
+            _ if entry.time.get().is_none() => length,
+            Some(gap) if length < 1 << SHORT_LENGTH_BITS => {
+                length | u32::from(gap) << SHORT_LENGTH_BITS | HAS_GAP
+            }
+            _ => length | HAS_TIME,
+        })
+    }
+
+    #[inline]
+    pub fn bytes(self) -> usize {
+        if self.0 & HAS_TIME == 0 { 8 } else { 16 }
+    }
+
+    /// The first [`Self::bytes`] of these are stored.
+    #[inline]
+    pub fn encode(self, binding: Binding, entry: &EntryRef) -> [u8; 16] {
+        let crc = entry.crc ^ binding.of_entry(entry.ledger, entry.id, entry.time);
+        (u128::from(self.0) | u128::from(crc) << 32 | u128::from(entry.time.0) << 64).to_le_bytes()
+    }
 }
 
-/// What an entry takes in a run.
-pub(super) fn stored_bytes(entry: &EntryRef) -> u32 {
-    (prefix_bytes(entry) + entry.bytes.len()) as u32
-}
-
-/// The first [`prefix_bytes`] of these come before the entry's payload.
-#[inline]
-pub(super) fn prefix(binding: Binding, entry: &EntryRef) -> [u8; 16] {
-    let length = entry.bytes.len() as u32 | if entry.time.get().is_some() { HAS_TIME } else { 0 };
-    let crc = entry.crc ^ binding.of_entry(entry.ledger, entry.id, entry.time);
-    (u128::from(length) | u128::from(crc) << 32 | u128::from(entry.time.0) << 64).to_le_bytes()
+/// What an entry takes in a run, after one with the `earlier` time.
+pub(super) fn stored_bytes(entry: &EntryRef, earlier: Option<AppendTime>) -> u32 {
+    (Prefix::of(entry, earlier).bytes() + entry.bytes.len()) as u32
 }
 
 impl Run {
@@ -121,19 +145,27 @@ impl Run {
         self.unchecked(binding, bytes).filter(move |entry| entry.id >= from && entry.payload.is_intact())
     }
 
-    /// How far into the run an entry starts.
+    /// How far into the run an entry starts, in a file from before version 4.
     pub fn offset_of(&self, binding: Binding, bytes: Bytes, id: EntryId) -> u64 {
         let earlier = self.unchecked(binding, bytes).take_while(|entry| entry.id < id);
-        earlier.map(|entry| u64::from(stored_bytes(&entry.to_ref()))).sum()
+        earlier.map(|entry| u64::from(stored_bytes(&entry.to_ref(), None))).sum()
     }
 
     fn unchecked(&self, binding: Binding, mut bytes: Bytes) -> impl Iterator<Item = Entry> + use<> {
         let ledger = self.ledger;
+        let mut time = AppendTime(0);
         self.ids().map_while(move |id| {
             let flagged = bytes.try_get_u32_le().ok()?;
             let stored = bytes.try_get_u32_le().ok()?;
-            let time = AppendTime(if flagged & HAS_TIME == 0 { 0 } else { bytes.try_get_u64_le().ok()? });
-            let length = (flagged & !HAS_TIME) as usize;
+            let mut length = (flagged & !HAS_TIME) as usize;
+            if flagged & HAS_TIME != 0 {
+                time.0 = bytes.try_get_u64_le().ok()?;
+            } else if flagged & HAS_GAP != 0 {
+                time.0 = time.get()?.0.checked_add(((flagged & !HAS_GAP) >> SHORT_LENGTH_BITS).into())?;
+                length %= 1 << SHORT_LENGTH_BITS;
+            } else {
+                time.0 = 0;
+            }
             let bytes = (length <= bytes.len()).then(|| bytes.split_to(length))?;
             let crc = stored ^ binding.of_entry(ledger, id, time);
             Some(Entry { ledger, id, payload: Payload { crc, time, bytes } })
