@@ -372,7 +372,9 @@ impl Node {
         let overdue =
             self.journal.overdue(self.space.is_exhausted()).max(self.forgetting.and(self.gaps_through));
         let is_due = self.store.oldest_pin().is_some_and(|pin| Some(pin) <= self.journal.due());
-        if let Some(flush) = self.store.start_flush(overdue, is_due || !self.awaiting_flush.is_empty()) {
+        if let Some(flush) =
+            self.store.start_flush(self.now, overdue, is_due || !self.awaiting_flush.is_empty())
+        {
             // A flush that is tried again leaves out what has come since, so the scrubs then wait for the next.
             if !self.store.has_unfrozen_entries() {
                 self.flushing_for = std::mem::take(&mut self.awaiting_flush);

@@ -88,9 +88,10 @@ pub(crate) struct Buffer {
     pub(super) pin: Option<SegmentId>,
 }
 
-/// Orders slots by shard and ledger. Shards that are 2²⁰ apart rank alike, which only makes a search longer.
+/// Orders slots by shard, generation and ledger. It has only the low bits of the first two, which at worst makes a search
+/// longer. Without the generation, each trim of an old one would walk its shard's newest entries while the journal waits.
 fn rank(key: Key, ledger: LedgerId) -> u64 {
-    (u64::from(key.shard.0) << 32 | u64::from(ledger.0)) << INDEX_BITS
+    (u64::from(key.shard.0) << 39 | (key.generation.0 % 128) << 32 | u64::from(ledger.0)) << INDEX_BITS
 }
 
 impl<'a> Item<'a> {
@@ -251,7 +252,8 @@ impl Buffer {
 
     /// Stops counting what it has of a generation so far, but for the ledgers in `keep`, which must be in order.
     pub(super) fn give_up(&mut self, key: Key, keep: &[LedgerId]) {
-        if self.entries(key).any(|entry| keep.binary_search(&entry.ledger).is_err()) {
+        let is_unwanted = |ledger| keep.binary_search(&ledger).is_err();
+        if self.items_where(key, ALL_LEDGERS, is_unwanted).any(|item| item.held().is_some()) {
             self.close_section();
             self.given_up.insert(key, (self.closed.len(), keep.to_vec()));
         }
@@ -330,7 +332,7 @@ mod tests {
             generation: GenerationId(generation),
             ..Key::default()
         };
-        let keys = [key(1, 1), key(1, 2), key(1 + (1 << 20), 1), key(u32::MAX, 1)];
+        let keys = [key(1, 1), key(1, 129), key(1 + (1 << 20), 1), key(u32::MAX, 2)];
         let ledgers = [0, 7, u32::MAX].map(LedgerId);
         let mut buffer = Buffer::default();
         let all = 0..3 * SECTION_SLOTS + 100;

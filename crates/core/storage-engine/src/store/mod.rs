@@ -31,6 +31,9 @@ use crate::{Disk, Key, Result, Settings, Stats};
 
 /// How often tidying looks for chunks that have settled, while anything is dead.
 const TIDY_INTERVAL: Duration = Duration::from_secs(60);
+/// A node is *busy* for this long after it has filled a buffer of at least so many bytes.
+const BUSY_FOR: Duration = Duration::from_secs(5);
+const BUSY_BUFFER_BYTES: u64 = 8 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Store {
@@ -49,6 +52,7 @@ pub(crate) struct Store {
     freeze_at: u64,
     /// The [due bytes](Flush::due_bytes) of the flush that is under way, if one is.
     flushing: Option<Arc<AtomicU64>>,
+    busy_until: Time,
     tidying: Tidying,
     /// When tidying last [looked again](Tidy::looks_again).
     looked_again_at: Time,
@@ -78,6 +82,7 @@ impl Store {
             stale: Buffer::default(),
             freeze_at: settings.buffer_bytes - random % (settings.buffer_bytes * 3 / 4).max(1),
             flushing: None,
+            busy_until: Time::default(),
             tidying: Tidying::Idle,
             looked_again_at: Time(0),
         }
@@ -110,7 +115,7 @@ impl Store {
 
     /// Flushes if there is enough for a chunk, blocking on the disk. Returns false if that found no room.
     pub fn flush_now(&mut self, disk: &dyn Disk) -> Result<bool> {
-        let Some(flush) = self.start_flush(None, false) else { return Ok(true) };
+        let Some(flush) = self.start_flush(Time::default(), None, false) else { return Ok(true) };
         flush.due_bytes.store(u64::MAX, Relaxed);
         let fitted = fitted(flush.run(&self.archive, disk))?;
         self.finish_flush(fitted);
@@ -230,7 +235,7 @@ impl Store {
 
     /// Sets the pace of the flush that is under way, or else starts one if it is due. It is due at once if entries pin
     /// `overdue` or an earlier segment, or if the journal or a scrub `is_waiting` for it.
-    pub fn start_flush(&mut self, overdue: Option<SegmentId>, is_waiting: bool) -> Option<Flush> {
+    pub fn start_flush(&mut self, now: Time, overdue: Option<SegmentId>, is_waiting: bool) -> Option<Flush> {
         let taken = self.buffered_bytes() + self.written.bytes;
         self.stale.shrink_to((2 * self.settings.buffer_bytes).saturating_sub(taken));
         let is_overdue = self.oldest_pin().is_some_and(|pin| Some(pin) <= overdue);
@@ -240,9 +245,12 @@ impl Store {
             return None;
         }
         if self.frozen.is_none() {
-            let is_wanted = is_overdue || is_waiting || self.filling.has_waste();
+            let is_wanted = is_overdue || is_waiting || (self.filling.has_waste() && self.busy_until <= now);
             if self.filling.bytes < self.freeze_at && !(is_wanted && self.has_unfrozen_entries()) {
                 return None;
+            }
+            if self.filling.bytes >= self.freeze_at.max(BUSY_BUFFER_BYTES) {
+                self.busy_until = now + BUSY_FOR;
             }
             self.freeze_at = self.settings.buffer_bytes;
             self.filling.close_section();
@@ -262,9 +270,11 @@ impl Store {
     /// The space has been measured, and the node has so many `spare_bytes` beyond all that it keeps free.
     pub fn measured(&mut self, now: Time, spare_bytes: u64) {
         let dead_bytes = self.archive.dead_bytes();
+        let has_calmed = self.looked_again_at < self.busy_until && self.busy_until <= now;
         let is_due = match self.tidying {
             Tidying::Idle => {
-                dead_bytes > spare_bytes || (dead_bytes > 0 && now - self.looked_again_at >= TIDY_INTERVAL)
+                dead_bytes > spare_bytes
+                    || (dead_bytes > 0 && (has_calmed || now - self.looked_again_at >= TIDY_INTERVAL))
             }
             other => other == Tidying::Resting,
         };
@@ -283,7 +293,7 @@ impl Store {
             _ => return None,
         };
         self.tidying = Tidying::Running;
-        Some(Tidy { now, spare_bytes, looks_again, removes_unreadable })
+        Some(Tidy { now, spare_bytes, is_busy: now < self.busy_until, looks_again, removes_unreadable })
     }
 
     pub fn finish_tidying(&mut self, step: Tidy, fitted: bool) {

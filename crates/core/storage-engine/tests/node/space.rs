@@ -1,9 +1,10 @@
 //! Space comes back whatever is deleted beside whatever is kept, and at a bounded cost in writes.
 
-use ledger::LedgerId;
-use storage_engine::{Key, Maintenance, MaintenanceResult};
+use ledger::{Entry, LedgerId, Payload};
+use storage_engine::{Key, Maintenance, MaintenanceResult, Settings, Setup};
 
-use crate::rig::{Rig, entries, key};
+use crate::disk::FaultyDisk;
+use crate::rig::{Rig, entries, key, setup};
 
 const SHARDS: u32 = 6;
 const LEDGERS: u32 = 3;
@@ -123,4 +124,22 @@ fn a_deletion_that_is_small_beside_the_whole_node_is_freed_once_it_has_settled()
     rig.pass_seconds(90);
     assert!(dead > 50_000 && rig.disk.archived_bytes() < before - dead * 9 / 10);
     keys(1).for_each(|key| assert_eq!(rig.unreadable(key, 1, 0..ENTRIES), []));
+}
+
+#[test]
+fn half_dead_chunks_wait_while_the_node_is_busy_and_no_longer() {
+    let settings = Settings { buffer_bytes: 8 << 20, sync_wait_micros: 0, ..Settings::default() };
+    let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
+    let payload = Payload::new(vec![1; 1 << 20]);
+    for id in 0..8 {
+        for key in keys(1).take(2) {
+            let entry = Entry { ledger: LedgerId(1), id, payload: payload.clone() };
+            rig.append(key, vec![entry], vec![]).unwrap();
+        }
+    }
+    let whole = rig.disk.archived_bytes();
+    drop_generation(&mut rig, key(0, 1));
+    assert_eq!(rig.disk.archived_bytes(), whole);
+    rig.pass_seconds(7);
+    assert!(rig.disk.archived_bytes() < whole * 4 / 5);
 }

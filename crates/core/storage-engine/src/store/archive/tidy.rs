@@ -6,6 +6,9 @@
 //! - while a quarter of the whole archive is dead, or more is dead than the node can spare, and then the deadest first;
 //! - or once a third of it is dead, and nothing more has died in it for ten minutes.
 //!
+//! A busy node with room in plenty rewrites, for the first reason, only chunks that are three quarters dead. That copies
+//! a sixth as much for each byte that it frees.
+//!
 //! What the node cannot spare, and cannot free by rewriting, becomes holes.
 
 use std::sync::Arc;
@@ -25,6 +28,8 @@ use crate::{Access, Disk, Result};
 const STEP_CHUNKS: usize = 16;
 /// The most dead chunks that one step removes.
 const STEP_REMOVALS: usize = 256;
+/// A node has room in plenty while it can spare this many times what is dead.
+const PLENTY: u64 = 16;
 const SETTLED_AFTER: Duration = Duration::from_secs(600);
 
 /// One step of tidying.
@@ -33,6 +38,8 @@ pub(crate) struct Tidy {
     pub now: Time,
     /// The room that the node has beyond all that it keeps free.
     pub spare_bytes: u64,
+    /// The node takes in megabytes a second.
+    pub is_busy: bool,
     /// It looks for waste even if nothing has died since the last step, because time has passed or room has run short.
     pub looks_again: bool,
     /// Repair has replaced whatever the chunks held that could not be read at the start.
@@ -101,7 +108,9 @@ impl Archive {
     fn chunks_to_rewrite(&self, groups: &Groups, step: Tidy, dead_bytes: u64, free_bytes: u64) -> Vec<u64> {
         let live_bytes: u64 = movable(groups).map(|(_, chunk)| chunk.live_bytes).sum();
         let is_wasteful = dead_bytes > step.spare_bytes.min(live_bytes / 3);
+        let can_wait = step.is_busy && dead_bytes < step.spare_bytes / PLENTY;
         let is_due = |chunk: &Chunk| {
+            let is_wasteful = is_wasteful && !(can_wait && dead_share(chunk) < 0.75);
             let has_settled = chunk.unchanged_since.is_some_and(|since| step.now - since >= SETTLED_AFTER);
             // Even on a full disk, a byte that is freed is not worth more than fifteen that are written.
             let share_min = if is_wasteful { 1.0 / 16.0 } else { 1.0 / 3.0 };
