@@ -12,7 +12,7 @@ use super::meter::Meter;
 use super::producers::Producers;
 use super::{Life, Topic};
 use crate::deduplication::Leftovers;
-use crate::entries::{Chain, Late, Numbering, reserve_sparingly};
+use crate::entries::{Chain, Late, Numbering};
 use crate::places::Places;
 use crate::prefetch::Pass;
 use crate::shared::SubscriptionKey;
@@ -178,9 +178,9 @@ impl Table {
         self.topics.iter().map(|topic| topic.ordinal).max()
     }
 
-    /// Makes room for so many topics at once.
+    /// Makes room for so many topics at once, and for the newest few, which may have gone uncounted.
     pub fn reserve(&mut self, topics: usize) {
-        self.topics.reserve_exact(topics);
+        self.topics.reserve_exact(topics + topics.isqrt());
     }
 
     /// Puts a new topic in the place of a deleted one.
@@ -240,7 +240,10 @@ impl Table {
     /// Adds the place of a deleted topic.
     pub fn add_vacant(&mut self) -> LedgerId {
         let ledger = LedgerId(self.topics.len() as u32 + 1);
-        reserve_sparingly(&mut self.topics);
+        // A place takes over half of what a quiet topic does, so few are spare.
+        if self.topics.len() == self.topics.capacity() {
+            self.topics.reserve_exact(self.topics.len() / 16 + 1);
+        }
         self.topics.push(Topic::vacant(ledger));
         ledger
     }
