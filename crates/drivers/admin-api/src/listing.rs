@@ -6,11 +6,12 @@ use std::time::Duration;
 use axum::body::{Body, Bytes};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use futures_util::future::join;
 use futures_util::stream;
 use metadata::catalogue::listing::TopicPages;
 use metadata::catalogue::{Share, namespaces};
 use pulsar_wire::TopicsMode;
-use records::TopicName;
+use records::{TopicName, TopicPath};
 use tokio::sync::mpsc;
 
 use crate::api::{Api, DONE, Done};
@@ -78,26 +79,39 @@ impl Writer {
         mode: TopicsMode,
         listed: Listed,
     ) -> Result<(), Failure> {
-        while let Some(page) = pages.next(&store).await? {
-            for (path, partitions) in page {
-                let Some(topic) =
-                    TopicName::from_path(&path).ok().filter(|topic| mode.includes(topic.is_persistent()))
-                else {
-                    continue;
-                };
-                let partitions = match listed {
-                    Listed::ForPatterns if partitions > 0 && records::feed::is_feed(&path) => continue,
-                    Listed::Members | Listed::ForPatterns => partitions,
-                    Listed::Partitioned if partitions > 0 => 0,
-                    Listed::Partitioned => continue,
-                };
-                for name in records::partitions::members(topic.as_str(), partitions) {
-                    self.push(&name).await?;
-                }
-            }
+        let mut next = pages.next(&store).await?;
+        while let Some(page) = next {
+            let (read, written) = join(pages.next(&store), self.push_page(page, mode, listed)).await;
+            written?;
+            next = read?;
         }
         self.text.push(b']');
         self.flush().await
+    }
+
+    async fn push_page(
+        &mut self,
+        page: Vec<(TopicPath, u32)>,
+        mode: TopicsMode,
+        listed: Listed,
+    ) -> Result<(), Failure> {
+        for (path, partitions) in page {
+            let Some(topic) =
+                TopicName::from_path(&path).ok().filter(|topic| mode.includes(topic.is_persistent()))
+            else {
+                continue;
+            };
+            let partitions = match listed {
+                Listed::ForPatterns if partitions > 0 && records::feed::is_feed(&path) => continue,
+                Listed::Members | Listed::ForPatterns => partitions,
+                Listed::Partitioned if partitions > 0 => 0,
+                Listed::Partitioned => continue,
+            };
+            for name in records::partitions::members(topic.as_str(), partitions) {
+                self.push(&name).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn push(&mut self, name: &str) -> Result<(), Failure> {

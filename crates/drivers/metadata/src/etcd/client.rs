@@ -228,6 +228,8 @@ async fn send_batches(shared: Arc<Shared>, size: Size, mut queue: mpsc::Receiver
             answers.push(answer);
             next = queue.try_recv().ok();
         }
+        // Pages gain nothing by company, and each is asked for only when the last has come.
+        let has_page = batch.txns().iter().flat_map(Txn::ops).any(|op| matches!(op, Op::Page { .. }));
         let shared = shared.clone();
         tokio::spawn(async move {
             let outcomes = match shared.send(size, &batch).await {
@@ -243,7 +245,9 @@ async fn send_batches(shared: Arc<Shared>, size: Size, mut queue: mpsc::Receiver
             drop(permit);
         });
         if next.is_none() {
-            tokio::time::sleep(BATCH_SPACING).await;
+            if !has_page {
+                tokio::time::sleep(BATCH_SPACING).await;
+            }
             next = queue.recv().await;
         }
     }
