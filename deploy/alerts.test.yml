@@ -9,6 +9,7 @@ tests:
       - {series: ledgerline_broker_ready, values: 1x70}
       - {series: ledgerline_broker_shards_stuck, values: 0x70}
       - {series: ledgerline_broker_unarchived_seconds, values: 20x70}
+      - {series: ledgerline_broker_restore_point_age_seconds, values: 240x70}
       - {series: ledgerline_broker_shards_forked, values: 0x70}
       - {series: ledgerline_broker_limits_unconfirmed, values: 0x70}
       - {series: ledgerline_broker_roll_call_absent, values: 0x70}
@@ -62,10 +63,11 @@ tests:
       - {series: 'ledgerline_certificate_expiry_seconds{file="node.pem"}', values: 5000x70}
       - {series: 'ledgerline_certificate_lifetime_seconds{file="node.pem"}', values: 86400x70}
       - {series: ledgerline_broker_unarchived_seconds, values: 0+60x70}
+      - {series: ledgerline_broker_restore_point_age_seconds, values: 0+60x70}
       - {series: ledgerline_credentials_unusable, values: 1x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="0.1"}', values: 0+100x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="+Inf"}', values: 0+100x70}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{value: 24}]
+        exp_samples: [{value: 25}]

@@ -138,6 +138,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps leaving clients unread"
 
+      - alert: BackupBehind
+        expr: max(ledgerline_broker_restore_point_age_seconds) > 300
+        labels: {severity: page}
+        annotations:
+          summary: "The loss of this site would now cost the last {{ $value | humanizeDuration }}"
+
       - alert: ArchiveBehind
         expr: ledgerline_broker_unarchived_seconds > 300
         labels: {severity: page}

@@ -111,6 +111,29 @@ public class Billing {
         verdict(seen.equals(List.of("kept", "end")), seen);
     }
 
+    /** What comes of committing, in another cluster, a transaction that was open when this one was backed up. */
+    static String commitAfterMove(PulsarClient client) throws Exception {
+        Transaction done = begin(client, 3600), open = begin(client, 3600);
+        producer(client).newMessage(done).value("done".getBytes()).send();
+        done.commit().get();
+        producer(client).newMessage(open).value("open".getBytes()).send();
+        client.shutdown();
+        act("move");
+        var successor = (PulsarClientImpl) connect();
+        var answer = successor.getTcClient().commitAsync(open.getTxnID()).handle((none, failure) -> failure == null ? "committed" : "refused");
+        return answer.get() + " " + invoices(successor);
+    }
+
+    static void commitAfterRestore(PulsarClient client) throws Exception {
+        var seen = commitAfterMove(client);
+        verdict(seen.equals("refused [done, end]"), seen);
+    }
+
+    static void commitAfterHandOver(PulsarClient client) throws Exception {
+        var seen = commitAfterMove(client);
+        verdict(seen.equals("committed [done, open, end]"), seen);
+    }
+
     static void retryAfterAbort(PulsarClient client) throws Exception {
         var producer = client.newProducer().topic("invoices").producerName("billing").enableBatching(false).sendTimeout(0, SECONDS).create();
         for (boolean commits : List.of(false, true)) {

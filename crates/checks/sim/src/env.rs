@@ -29,6 +29,7 @@ pub enum Event {
     /// The end of a broker's look at the others.
     Look(Box<Look>),
     Change(Box<changes::Step>),
+    Backup(Box<crate::backup::Step>),
     Lease(Box<limits_lease::Step>),
     Question(Box<Question>),
     Answer(Box<Answer>),

@@ -7,6 +7,7 @@
 
 mod agenda;
 mod aside;
+mod backup;
 mod billing;
 mod broker;
 mod bucket;

@@ -47,6 +47,9 @@ struct Args {
     /// Give every seed a bucket, and not only one in seven.
     #[arg(long, conflicts_with_all = ["compare_paths", "billing"])]
     bucket: bool,
+    /// Give every seed both, so that it is backed up and restored.
+    #[arg(long, conflicts_with_all = ["compare_paths", "billing", "bucket"])]
+    backups: bool,
 }
 
 impl Args {
@@ -55,6 +58,8 @@ impl Args {
             Run::compare_paths
         } else if self.bucket {
             |run| Run { has_bucket: true, ..run }.execute()
+        } else if self.backups {
+            |run| Run { bills: true, has_bucket: true, ..run }.execute()
         } else if self.billing {
             |run| Run { bills: true, ..run }.execute()
         } else {

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ledger::catalogue_copy::Catalogue;
 use ledger::meta::{MetaId, MetaReply, MetaRequest, Swap};
 use ledger::reconcile;
 use ledger::roll_call::Roll;
@@ -92,6 +93,11 @@ pub struct Metadata {
     pub restarted_at: Option<Time>,
     /// How far each watch has been told.
     watches: BTreeMap<Socket, Revision>,
+}
+
+pub fn catalogue_of(store: &MemoryStore) -> Catalogue {
+    let mut snapshot = metadata::copy::Snapshot::default();
+    std::iter::from_fn(|| at_once(snapshot.next(store))).flatten().collect()
 }
 
 pub fn is_in_touch(env: &Env, host: Host) -> bool {

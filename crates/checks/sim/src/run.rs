@@ -4,9 +4,11 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
+use std::time::Duration;
 
 use probe::{Bug, FlatPath};
 
+use crate::backup::Backup;
 use crate::billing::Billing;
 use crate::bucket::FaultyBucket;
 use crate::check::{Promise, Violation};
@@ -143,10 +145,18 @@ impl Run {
         let has_bucket = self.has_bucket || self.bug.is_some_and(Bug::needs_bucket);
         let bucket = (has_bucket && scenario.drill.is_none() && scenario.script.is_none())
             .then(|| FaultyBucket::draw(&mut scenario, Dice::new(self.seed.rotate_left(16))));
+        let is_billed_by_wrong_clocks = matches!(billing, Some(Some(_))) && !scenario.has_true_clocks();
+        if let Some(archive) = scenario.tuning.log.archive.as_mut().filter(|_| is_billed_by_wrong_clocks) {
+            // A restore point is safe only from clocks that are wrong by a small part of this.
+            archive.keep = Duration::from_secs(1 << 30);
+        }
         let mut world = World::new(scenario, &mut dice, self.traced);
         world.env.checker.bucket = bucket.as_ref().map(|bucket| bucket.objects.clone()).unwrap_or_default();
         world.env.bucket = bucket;
         world.billing = billing.flatten();
+        if world.billing.is_some() && world.env.bucket.is_some() {
+            world.backup = Some(Backup::new(Dice::new(self.seed.rotate_left(24) ^ 0xbac)));
+        }
         if has_feed {
             world.add_feed(&mut feed_dice);
         } else if feed_dice.chance(0.4) {
@@ -158,11 +168,17 @@ impl Run {
         }
         probe::plant(self.bug);
         probe::set_flat_path(self.flat_path);
-        let violation = catch(|| world.live());
+        let mut entries = None;
+        let violation = catch(|| {
+            world.live();
+            entries = Some(world.env.checker.entries_logged());
+            world.rehearse_restores();
+        });
         probe::plant(None);
         probe::set_flat_path(FlatPath::On);
         let contents = world.env.trace.contents();
-        let (entries, virtual_seconds) = (world.env.checker.entries_logged(), world.env.now().0 / 1_000_000);
+        let (entries, virtual_seconds) =
+            (entries.unwrap_or(world.env.checker.entries_logged()), world.env.now().0 / 1_000_000);
         let (fingerprint, trace) = world.env.trace.finish();
         let reached = probe::take_reached();
         Report {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledger::{ShardId, StorageState};
 use records::Retention;
 
+use crate::backup::{self, Backup};
 use crate::billing::{Billing, FIRST_HOST, INVOICES};
 use crate::broker::Broker;
 use crate::bucket::FaultyBucket;
@@ -49,6 +50,7 @@ pub struct World {
     pub clients: Vec<Client>,
     pub workload: Workload,
     pub billing: Option<Billing>,
+    pub backup: Option<Backup>,
     pub leases: Leases,
     pub changes: Changes,
     pub limits_lease: LimitsLease,
@@ -78,6 +80,7 @@ impl World {
             nemesis: Nemesis::new(dice.fork()),
             clients: workload.populate(&mut env, &scenario),
             billing: None,
+            backup: None,
             paused: BTreeMap::new(),
             events: 0,
             events_max: EVENTS_MAX,
@@ -114,6 +117,9 @@ impl World {
         for host in self.billing.iter().flat_map(Billing::hosts) {
             self.env.agenda.after(Duration::ZERO, Event::Wake(Address { host, port: 0 }));
         }
+        if self.backup.is_some() {
+            self.env.agenda.after(Duration::ZERO, Event::Backup(Box::new(backup::Step::Begin)));
+        }
         self.begin_rack_promise();
         self.renew_leases();
         if let Some(drill) = self.scenario.drill {
@@ -141,6 +147,7 @@ impl World {
         self.wind_down();
         self.demand("after healing", Self::unserved);
         self.judge_changes();
+        self.demand_backup();
 
         note!(self.env, "READ-BACK");
         for host in self.nodes() {
@@ -264,6 +271,7 @@ impl World {
             Event::Start(host) => self.start(host),
             Event::Lease(step) => self.on_lease_step(*step),
             Event::Change(step) => self.on_change_step(*step),
+            Event::Backup(step) => self.on_backup_step(*step),
             Event::Look(look) => self.end_look(*look),
             Event::Question(question) => {
                 if let Some(Rewritten { key, before, after }) = self.metadata.on_question(env, question) {

@@ -31,6 +31,14 @@ fn the_fixed_seeds_keep_every_promise_with_a_bucket() {
 }
 
 #[test]
+fn restored_clusters_keep_every_promise() {
+    let soak = Soak { seeds: 0..60, bug: None, faults: None, threads: threads(), failures_max: 1 };
+    let tally = soak.execute_by(|run| Run { bills: true, has_bucket: true, ..run }.execute());
+    assert_eq!(tally.failures.first_key_value(), None, "replay it with --backups");
+    assert!(tally.reached.contains_key("backup: a restored cluster runs"));
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     for seed in 0..10 {
         let traced = Run { traced: true, ..Run::new(seed) };

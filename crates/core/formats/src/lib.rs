@@ -58,6 +58,9 @@ pub const CHUNK: Format = Format { name: "chunk", version: 4, oldest: 2 };
 /// The heads and packs in a bucket, and their names.
 pub const PACK: Format = Format { name: "pack", version: 3, oldest: 3 };
 
+/// The restore points in a bucket, and the markers by which one cluster takes another's place.
+pub const BACKUP: Format = Format { name: "backup", version: 3, oldest: 3 };
+
 /// The JSON that nodes and operators' commands exchange over HTTP.
 pub const NODE_API: Format = Format { name: "node-api", version: 3, oldest: 3 };
 
@@ -68,7 +71,7 @@ pub const MANIFEST: Format = Format { name: "manifest", version: 2, oldest: 2 };
 pub const TOKEN: Format = Format { name: "token", version: 2, oldest: 2 };
 
 /// Every format, as `--version` and the metrics list them.
-pub const ALL: [Format; 13] = [
+pub const ALL: [Format; 14] = [
     STATE_LEDGER,
     METADATA,
     METADATA_FILE,
@@ -79,6 +82,7 @@ pub const ALL: [Format; 13] = [
     JOURNAL,
     CHUNK,
     PACK,
+    BACKUP,
     NODE_API,
     MANIFEST,
     TOKEN,

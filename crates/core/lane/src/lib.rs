@@ -12,6 +12,7 @@
 
 mod attaching;
 mod balancer;
+pub mod beat;
 mod calls;
 mod catalogue;
 mod client_table;

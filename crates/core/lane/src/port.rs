@@ -42,6 +42,10 @@ pub enum Input {
     DoorLost(Incarnation),
     /// Another lane has written.
     Mail(Mail),
+    /// The keeper of the backup asks for this.
+    Beat(crate::beat::Step),
+    /// Whether the cluster is being handed over. While it is, the lane hangs up on every client, and rolls after each cut.
+    Seal(bool),
 }
 
 /// The way to the rest of the cluster.

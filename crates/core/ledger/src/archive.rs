@@ -108,7 +108,7 @@ pub struct ArchiveRead {
 /// Deletes a shard's objects that no record has needed for some time.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sweep {
-    /// Only this cluster's objects are deleted.
+    /// Only this cluster's objects are deleted, and those of clusters whose place it has taken.
     pub home: ClusterId,
     /// The shard.
     pub shard: ShardId,

@@ -140,6 +140,12 @@ impl GenerationId {
         Self(self.0 + Self::SKIPPED + 1).usable()
     }
 
+    /// The same for a restored cluster. The original may have skipped too since its last restore point, so this lies well
+    /// between the numbers that its skips lead to.
+    pub fn after_restore(self) -> Self {
+        Self(self.after_loss().0 + Self::SKIPPED / 4)
+    }
+
     /// Whether message IDs have room for [another skip](Self::after_loss).
     pub fn may_skip(self) -> bool {
         self.after_loss().skips() < Self::SKIPS.end - Self::SKIPS_RESERVED

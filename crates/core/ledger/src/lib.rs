@@ -8,6 +8,7 @@
 pub mod archive;
 pub mod catalogue_copy;
 pub mod contents;
+pub mod cut;
 mod entry;
 pub mod gauge;
 #[cfg(test)]

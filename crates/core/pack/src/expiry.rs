@@ -7,13 +7,13 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
-use ledger::WallTime;
 use ledger::archive::{Name, Sweep};
+use ledger::{ClusterId, WallTime};
 use probe::Bug;
 
 use crate::bucket::Bucket;
 use crate::error::Result;
-use crate::names;
+use crate::{backups, names};
 
 /// One generation's objects.
 #[derive(Default)]
@@ -23,13 +23,25 @@ struct Objects {
 }
 
 /// What has had no record since before this time may be deleted. `None` while a hold forbids all deleting.
-pub async fn horizon(bucket: &impl Bucket, sweep: &Sweep) -> Result<Option<WallTime>> {
-    let is_held = !bucket.list(&format!("{}/holds", sweep.home)).await?.is_empty();
-    Ok((!is_held).then_some(WallTime(sweep.now.0.saturating_sub(sweep.keep.as_millis() as u64))))
+pub async fn horizon(bucket: &impl Bucket, sweep: &Sweep, homes: &[ClusterId]) -> Result<Option<WallTime>> {
+    let keep = sweep.keep.as_millis() as u64;
+    // A restore point's time is by another broker's clock.
+    let needed_from = backups::needed_from(bucket, homes).await?.map(|time| time.0.saturating_sub(keep / 24));
+    Ok(needed_from.map(|time| WallTime(time.min(sweep.now.0.saturating_sub(keep)))))
 }
 
-/// Returns whether some generations wait for a later sweep.
+/// Sweeps the cluster's own objects, and those of its predecessors. Returns whether some wait for a later sweep.
 pub(crate) async fn sweep(bucket: &impl Bucket, sweep: &Sweep) -> Result<bool> {
+    let homes = [vec![sweep.home], backups::predecessors(bucket, sweep.home).await?].concat();
+    let horizon = horizon(bucket, sweep, &homes).await?;
+    let mut has_more = false;
+    for home in homes {
+        has_more |= sweep_home(bucket, &Sweep { home, ..sweep.clone() }, horizon).await?;
+    }
+    Ok(has_more)
+}
+
+async fn sweep_home(bucket: &impl Bucket, sweep: &Sweep, horizon: Option<WallTime>) -> Result<bool> {
     let shard = names::shard(sweep.home, sweep.shard);
     let mut has_more = false;
     for folder in bucket.folders(&shard).await? {
@@ -37,13 +49,18 @@ pub(crate) async fn sweep(bucket: &impl Bucket, sweep: &Sweep) -> Result<bool> {
             sweep.merged.iter().any(|merged| merged.contains(all.start()) && merged.contains(all.end()))
         });
         if !is_merged {
-            has_more |= sweep_folder(bucket, sweep, &format!("{shard}/{folder}")).await?;
+            has_more |= sweep_folder(bucket, sweep, &format!("{shard}/{folder}"), horizon).await?;
         }
     }
     Ok(has_more)
 }
 
-async fn sweep_folder(bucket: &impl Bucket, sweep: &Sweep, folder: &str) -> Result<bool> {
+async fn sweep_folder(
+    bucket: &impl Bucket,
+    sweep: &Sweep,
+    folder: &str,
+    horizon: Option<WallTime>,
+) -> Result<bool> {
     let mut generations = BTreeMap::<Name, Objects>::new();
     for object in bucket.list(folder).await? {
         match names::parse(sweep.home, sweep.shard, &object) {
@@ -52,8 +69,6 @@ async fn sweep_folder(bucket: &impl Bucket, sweep: &Sweep, folder: &str) -> Resu
             None => {}
         }
     }
-    let has_expired = generations.values().any(|objects| !objects.expired_at.is_empty());
-    let horizon = if has_expired { horizon(bucket, sweep).await? } else { None };
     let mut has_more = false;
     for (name, Objects { data, expired_at }) in generations {
         // One that is needed may have been noted all the same, if the metadata has since been restored.

@@ -9,6 +9,7 @@
 #![warn(missing_docs)]
 
 mod archive;
+pub mod backups;
 mod block;
 mod bucket;
 mod cache;

@@ -62,8 +62,9 @@ impl Bucket for MemoryBucket {
     }
 
     async fn folders(&self, folder: &str) -> Result<Vec<String>> {
-        let first_part = |name: &String| Some(name[folder.len() + 1..].split_once('/')?.0.to_owned());
-        let mut folders: Vec<_> = self.list(folder).await?.iter().filter_map(first_part).collect();
+        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+        let first_part = |name: &String| Some(name.strip_prefix(&prefix)?.split_once('/')?.0.to_owned());
+        let mut folders: Vec<_> = self.objects().keys().filter_map(first_part).collect();
         folders.dedup();
         Ok(folders)
     }

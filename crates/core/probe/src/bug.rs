@@ -383,6 +383,33 @@ pub enum Bug {
     /// A snapshot leaves out which entries are aborted.
     #[strum(props(needs = "transactions"))]
     SnapshotForgetsAborts,
+    /// A lane goes on opening letters between a beat's hold and its cut.
+    #[strum(props(needs = "backup"))]
+    BeatHoldsNoLetters,
+    /// A restore point takes the cut of an owner that has been deposed.
+    #[strum(props(needs = "backup"))]
+    CutByDeposedOwner,
+    /// A restore point is published before the generations that it cuts are in the bucket.
+    #[strum(props(needs = "backup"))]
+    PointBeforeUpload,
+    /// A restore lists ledgers that had been trimmed before its point.
+    #[strum(props(caught_by = "a_deleted_topics_entries_do_not_pass_to_the_next_with_its_ledger"))]
+    RestoreForgetsTrims,
+    /// A restored cluster numbers its generations on from its point.
+    #[strum(props(needs = "backup"))]
+    RestoreWithoutSkip,
+    /// A transaction that was open at a restore point can be committed in the restored cluster.
+    #[strum(props(needs = "backup"))]
+    RestoreLeavesTransactionsOpen,
+    /// Generations are deleted from the bucket although a restore point needs them.
+    #[strum(props(needs = "backup"))]
+    ExpiryIgnoresPoints,
+    /// They are deleted although a restored cluster reads them.
+    #[strum(props(needs = "backup"))]
+    ExpiryIgnoresHolds,
+    /// A promotion overwrites the marker of a rival's.
+    #[strum(props(caught_by = "only_one_of_two_promotions_wins"))]
+    PromoteUnconditionally,
     /// A takeover loses the acks that transactions hold.
     #[strum(props(needs = "transactions"))]
     TakeoverLosesHolds,
@@ -400,12 +427,17 @@ pub enum Bug {
 impl Bug {
     /// Whether only clients that use transactions can meet it.
     pub fn needs_transactions(self) -> bool {
-        self.get_str("needs") == Some("transactions")
+        self.get_str("needs") == Some("transactions") || self.needs_backup()
+    }
+
+    /// Whether only a restore from a bucket can show it.
+    pub fn needs_backup(self) -> bool {
+        self.get_str("needs") == Some("backup")
     }
 
     /// Whether only a cluster with a bucket can meet it.
     pub fn needs_bucket(self) -> bool {
-        self.get_str("needs") == Some("bucket")
+        self.get_str("needs") == Some("bucket") || self.needs_backup()
     }
 
     /// The test that catches it, or `None` if that is the simulator's job.

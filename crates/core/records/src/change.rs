@@ -36,6 +36,8 @@ pub enum Change {
     Growing(TopicPath, Option<u32>),
     /// The busiest topics of one lane, which is named by its broker and its number.
     BusyTopics(SmolStr, Vec<BusyTopics>),
+    /// The cluster has been restored from a bucket, so undecided transactions with lower numbers may lack some sends.
+    AbortedBelow(u64),
     /// Whether the watch is following the store. While it is not, every record may be stale.
     Following(bool),
 }

@@ -340,6 +340,13 @@ impl Topics {
         (1..=self.shard.table.len()).contains(&(ledger.0 as usize)).then(|| &self.shard.table[ledger].name)
     }
 
+    /// No coordinator of this shard has given a transaction this number, or a higher one.
+    pub fn transactions_below(&self) -> u64 {
+        let known = self.shard.participant.iter().flat_map(|participant| &participant.coordinators);
+        let coordinators = known.filter_map(|&(_, ledger)| self.shard.table[ledger].coordinator.as_ref());
+        coordinators.map(|coordinator| coordinator.reserved_end()).max().unwrap_or(0)
+    }
+
     /// The topic as an operator sees it, if it exists.
     pub fn inspect(&self, topic: &TopicName, shared: &Shared) -> Option<TopicReport> {
         self.shard.table.find(topic).map(|ledger| report::report(&self.shard, ledger, shared))

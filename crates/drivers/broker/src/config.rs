@@ -77,7 +77,7 @@ pub struct Config {
     /// How long an ack that asks for no receipt may wait, so that others share its write. A broker that dies loses
     /// such acks, and their messages are delivered again.
     #[serde_inline_default(Tuning::default().topics.ack_delay_millis)]
-    ack_delay_millis: u64,
+    pub ack_delay_millis: u64,
     /// How long a producer may stay away and still have its resends recognised, and under Pulsar's deduplication its
     /// last sequence ID kept.
     #[serde_inline_default(Tuning::default().topics.producer_memory_seconds)]

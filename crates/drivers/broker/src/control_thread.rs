@@ -29,7 +29,7 @@ use crate::relays::Relays;
 use crate::seat_polls::SeatPolls;
 use crate::shutdown::{self, Signals};
 use crate::status::Overview;
-use crate::{Config, Error, aside, door, greeter, memory, protocols, threads, watchdog};
+use crate::{Config, Error, aside, backup, door, greeter, memory, protocols, threads, watchdog};
 
 /// The kernel takes eight bytes for each.
 const DESCRIPTORS_RESERVED_MAX: usize = 1_000_000;
@@ -57,14 +57,19 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let relays = Relays::new(admin_thread.clone(), desk.clone());
     let admin = admin_api::router(desk.clone()).merge(console.topics_router(desk.clone()));
     let admin = threads::serve_on(admin_thread, admin);
-    let routes = overview.router().merge(admin);
+    let mut routes =
+        overview.router().merge(backup::refuse_changes_while_sealed(admin, overview.backup.clone()));
+    let backup_thread = config.bucket.as_ref().map(|_| threads::spawn("backup")).transpose()?;
+    if let Some(thread) = &backup_thread {
+        routes = routes.merge(threads::serve_on(thread.clone(), backup::router(overview.backup.clone())));
+    }
     let hosts =
         Hosts::new(config.allowed_hosts.iter().map(String::as_str).chain([config.advertise.host.as_str()]));
     tokio::spawn(transport::status::serve(http, routes.merge(console.router()), hosts));
 
     let (failures, mut failure) = mpsc::channel(1);
     let (client, catalogue, membership) = tokio::select! {
-        started = start(config, http_port, &overview, &desk, &relays, console, failures) => started?,
+        started = start(config, http_port, &overview, &desk, &relays, (console, backup_thread), failures) => started?,
         () = signals.next() => return Ok(()),
     };
     tracing::info!(name = %config.name, listen = %config.listen, lanes = config.threads(), "the broker has joined");
@@ -84,7 +89,12 @@ async fn serve(config: &Config) -> Result<(), Error> {
     tokio::select! {
         fatal = client.fatal() => return Err(fatal.into()),
         fatal = catalogue.client().fatal() => return Err(fatal.into()),
-        Some(error) = failure.recv() => return Err(error),
+        Some(error) = failure.recv() => {
+            if matches!(error, Error::Site(_)) {
+                shutdown::leave(membership).await;
+            }
+            return Err(error);
+        }
         () = watchdog::until_a_lane_is_lost(has_hung_lane) => return Err(Error::HungLane),
         never = aside::look_for_ever(config, &overview, &membership) => match never {},
         () = until_handed_over => {}
@@ -99,7 +109,7 @@ async fn start(
     overview: &Arc<Overview>,
     desk: &Arc<Desk>,
     relays: &Relays,
-    console: Arc<Console>,
+    (console, backup_thread): (Arc<Console>, Option<tokio::runtime::Handle>),
     failures: mpsc::Sender<Error>,
 ) -> Result<(Client, Service, Membership), Error> {
     let bucket = config.bucket.as_ref().map(|address| BucketThread::start(address, config)).transpose()?;
@@ -134,6 +144,13 @@ async fn start(
     };
     let watched = Arc::clone(overview);
     let membership = client.join(config.name.clone(), record, move || !watched.has_hung_lane()).await?;
+    overview.backup.lanes.get_or_init(|| handles.clone());
+    if let Err(ended) =
+        backup::start(config, &client, &overview.backup, backup_thread, failures.clone()).await
+    {
+        shutdown::leave(membership).await;
+        return Err(ended);
+    }
     catalogue.joined(membership.clone());
     let connections = Arc::new(Mutex::new(Budget::new(connections_max)));
     let polls = Arc::new(SeatPolls::new(Seats::new(me.clone(), client.settings().replication.ack_quorum())));

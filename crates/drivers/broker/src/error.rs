@@ -24,6 +24,8 @@ pub enum Error {
     Lane(#[from] lane::Fatal),
     #[error("cannot use the `bucket`: {0}")]
     Bucket(#[from] bucket::Error),
+    #[error(transparent)]
+    Site(#[from] metadata::backup::site::Site),
     #[error("the operating system refused: {0}")]
     System(#[from] io::Error),
 }

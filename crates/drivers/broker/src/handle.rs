@@ -1,10 +1,11 @@
 //! How the control thread reaches a lane, and learns how it is doing, without ever waiting for its loop.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use lane::beat::{Cuts, Step};
 use lane::{Input, LaneStats, Timeline};
 use metadata::catalogue::Room;
 use rustix::time::{ClockId, clock_gettime};
@@ -67,6 +68,8 @@ struct Shared {
     waker: Arc<Waker>,
     report: Mutex<(Instant, Report)>,
     askers: Mutex<BTreeMap<RequestId, oneshot::Sender<Outcome>>>,
+    /// Who waits for each step of a beat, in order.
+    keepers: Mutex<VecDeque<oneshot::Sender<Cuts>>>,
     timelines: Timelines,
     binding: Binding,
 }
@@ -82,6 +85,7 @@ impl LaneHandle {
                 report,
                 askers: Mutex::default(),
                 mailbox: Mutex::default(),
+                keepers: Mutex::default(),
                 timelines,
                 binding: Binding::default(),
             })),
@@ -132,6 +136,22 @@ impl LaneHandle {
         let asker = self.0.askers.lock().expect("a panic ends the process").remove(&id);
         // The HTTP client may have given up.
         asker.and_then(|asker| asker.send(outcome).ok());
+    }
+
+    /// Passes on a step of a beat, unless too many are unanswered: then no answer comes.
+    pub fn beat(&self, step: Step) -> oneshot::Receiver<Cuts> {
+        let (keeper, answer) = oneshot::channel();
+        let mut keepers = self.0.keepers.lock().expect("a panic ends the process");
+        if keepers.len() < ASKERS_MAX {
+            keepers.push_back(keeper);
+            self.send(vec![Input::Beat(step)]);
+        }
+        answer
+    }
+
+    pub fn answer_beat(&self, cuts: Cuts) {
+        let keeper = self.0.keepers.lock().expect("a panic ends the process").pop_front();
+        keeper.and_then(|keeper| keeper.send(cuts).ok());
     }
 
     pub fn publish(&self, report: Report, timelines: impl Iterator<Item = Timeline>) {

@@ -8,6 +8,7 @@ mod advertised;
 mod archive;
 mod aside;
 mod backlog_metrics;
+mod backup;
 mod config;
 mod control_thread;
 mod door;
@@ -29,6 +30,7 @@ mod status;
 mod threads;
 mod watchdog;
 
+pub use backup::backs_up;
 pub use config::Config;
 pub use control_thread::run;
 pub use error::Error;

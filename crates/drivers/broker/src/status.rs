@@ -11,6 +11,7 @@ use transport::status::axum::http::StatusCode;
 use transport::status::axum::routing::get;
 use transport::status::{Metrics, Router, Status};
 
+use crate::backup::Station;
 use crate::handle::{LaneHandle, REPORT_INTERVAL, Report};
 
 pub const VANTAGE_PATH: &str = "/vantage";
@@ -20,6 +21,7 @@ pub struct Overview {
     silence: Duration,
     is_pinned: bool,
     state: Mutex<State>,
+    pub backup: Arc<Station>,
 }
 
 #[derive(Default)]
@@ -35,7 +37,12 @@ struct State {
 
 impl Overview {
     pub fn new(tuning: &Tuning) -> Self {
-        Self { silence: tuning.timeouts.silence(), is_pinned: !tuning.balance, state: Mutex::default() }
+        Self {
+            silence: tuning.timeouts.silence(),
+            is_pinned: !tuning.balance,
+            state: Mutex::default(),
+            backup: Arc::default(),
+        }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -144,6 +151,7 @@ impl Status for Overview {
     fn metrics(&self, metrics: &mut Metrics) {
         metrics.gauge("broker_ready", "Whether /ready answers 200", self.ready().is_ok().into());
         crate::metrics::export(&self.reports(), metrics);
+        self.backup.export(metrics);
     }
 
     fn metrics_by_name(&self, metrics: &mut Metrics) {

@@ -130,6 +130,11 @@ pub fn is_superseded(set_aside: Summary, current: &Catalogue) -> Result<bool, Er
     Ok(record::<RollCallId>(current, key::REBUILT)? > Some(version.roll_call))
 }
 
+/// How many namespaces, topics and versions of schemas a copy has.
+pub(crate) fn counts(copy: &Catalogue) -> [usize; 3] {
+    [key::NAMESPACES, key::TOPICS, key::SCHEMAS].map(|prefix| items(copy, prefix).count())
+}
+
 /// A copy's records under a prefix.
 pub(crate) fn items(copy: &Catalogue, prefix: &str) -> impl Iterator<Item = Item> {
     let under = copy.range(prefix.to_owned()..).take_while(move |(key, _)| key.starts_with(prefix));

@@ -75,6 +75,8 @@ impl Event {
             item.map(Item::decode).transpose()?.map(Change::RollCall)
         } else if let Some(lane) = under(key::BUSY) {
             Some(Change::BusyTopics(lane.into(), item.map(Item::decode).transpose()?.unwrap_or_default()))
+        } else if self.key() == key::ABORTED_BELOW {
+            item.map(Item::decode).transpose()?.map(Change::AbortedBelow)
         } else if self.key() == key::MOVES {
             Some(Change::Moves(item.map(Item::decode).transpose()?.unwrap_or_default()))
         } else {

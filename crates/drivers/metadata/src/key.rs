@@ -50,7 +50,7 @@ pub const TENANTS: &str = "/ledgerline/tenant/";
 pub const TOPICS: &str = "/ledgerline/topic/";
 /// The topics that are being deleted, and those that are being given more partitions.
 pub const DELETIONS: &str = "/ledgerline/deletion/";
-const GROWTHS: &str = "/ledgerline/growth/";
+pub(crate) const GROWTHS: &str = "/ledgerline/growth/";
 /// The subscriptions with a skip whose caller may not have had its answer.
 pub const SKIPS: &str = "/ledgerline/skip/";
 /// Each namespace's grants, and a key that is rewritten with those and with each tenant.
@@ -76,7 +76,7 @@ const SEATS: &str = "/ledgerline/seat/";
 /// The closed generations that have an empty seat, each with the nodes in its other seats.
 pub const VACANCIES: &str = "/ledgerline/vacant/";
 /// For each shard and closed generation, the checksum of its record.
-const CHECKSUMS: &str = "/ledgerline/checksum/";
+pub(crate) const CHECKSUMS: &str = "/ledgerline/checksum/";
 
 /// For each storage node that copies the catalogue, how far it has saved that.
 pub const CATALOGUE_SAVED: &str = "/ledgerline/catalogue-saved/";
@@ -87,6 +87,11 @@ pub const REBUILT: &str = "/ledgerline/rebuilt";
 
 /// For each storage node that an unused store has refused, the cluster to which it belongs.
 pub const STRANGERS: &str = "/ledgerline/strangers/";
+
+/// Present while the cluster is being restored or handed over, and once another has taken its place.
+pub const SITE: &str = "/ledgerline/site";
+/// The transactions with lower numbers are from before the cluster was restored from a bucket.
+pub const ABORTED_BELOW: &str = "/ledgerline/live/aborted-below";
 
 /// What clients and administrators change. Storage nodes copy it, and a rebuild writes it back as it was.
 pub(crate) const CATALOGUE: &[&str] = &[
@@ -109,6 +114,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
     SCHEMA_INDEXES,
     QUOTAS,
     USAGE,
+    ABORTED_BELOW,
     CATALOGUE_TOUCHED,
 ];
 /// What else they copy, for a rebuild to decide by.
@@ -301,7 +307,7 @@ mod tests {
             uncopied.map(|(name, _)| name).collect::<Vec<_>>().join(" "),
             "ROOT FORMATS CLOCK BARRIER TERM LIVE SHARDS BROKERS NODES PRESENCE LIMITS_CHANGED BUSY MOVES \
              WATCHERS LOADS MARKS LIMITS_SAVED CLOSED LINEAGE SEATS VACANCIES CHECKSUMS CATALOGUE_SAVED \
-             STRANGERS"
+             STRANGERS SITE"
         );
     }
 

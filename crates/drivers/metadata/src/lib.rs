@@ -3,6 +3,7 @@
 //! What each request means is written once, as small transactions on a [`kv::Store`]. Three stores run
 //! them: etcd or an [`Embedded`] file, behind a [`Client`], and a deterministic [`MemoryStore`] for the simulator.
 
+pub mod backup;
 pub mod broker;
 pub mod catalogue;
 pub mod checksum;

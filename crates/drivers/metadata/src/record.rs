@@ -70,4 +70,5 @@ records! {
     "catalogue-saved" => ledger::catalogue_copy::Saved,
     "rebuilt" => ledger::RollCallId,
     "predecessor" => ledger::ClusterId,
+    "site" => crate::backup::site::Site,
 }

@@ -72,6 +72,8 @@ fn may_change(method: &Method, path: &str, requester: Option<&Requester>) -> boo
         // A broker passes a request on to a topic's owner, and has written the line itself.
         ["", "admin", "v2", "persistent" | "non-persistent", _, _, _, "owner"]
         | ["", "admin", "v2", "owners", _, _] => is_by_token,
+        // One broker leads the others through a backup's beat.
+        ["", "beat"] => is_by_token,
         _ => true,
     }
 }

@@ -31,6 +31,7 @@ impl Records {
             | Change::LimitsChanged(_)
             | Change::Policies(..)
             | Change::BusyTopics(..)
+            | Change::AbortedBelow(_)
             | Change::Growing(..)
             | Change::Partitions(..) => {}
         }

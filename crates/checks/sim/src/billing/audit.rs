@@ -14,6 +14,7 @@ use crate::scenario::Scenario;
 /// A message id. Those of one topic rise.
 pub type Place = (i64, i64);
 
+#[derive(Clone)]
 pub struct Audit {
     pub is_winding_down: bool,
     /// The book that is read through a feed, whose ids are not those of the receipts.
@@ -24,10 +25,13 @@ pub struct Audit {
     transactions: BTreeMap<TransactionId, Transaction>,
     /// The scans that have been sent.
     pub scans: Scan,
+    /// Those before this one have had receipts.
+    pub scans_stored: Scan,
     books: [Book; 2],
     readings: Vec<Reading>,
 }
 
+#[derive(Clone)]
 struct Transaction {
     /// It cannot have begun earlier.
     asked_at: Time,
@@ -38,15 +42,19 @@ struct Transaction {
 }
 
 /// One topic of invoices.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Book {
     stored: BTreeMap<Place, Paper>,
     billed: BTreeMap<Scan, Place>,
     /// When each place was first heard of.
     heard_at: BTreeMap<Place, Time>,
+    /// After a restore: all that the original ever stored, and the scans whose invoices retention may have taken.
+    in_original: BTreeMap<Place, Paper>,
+    excused: BTreeSet<Scan>,
 }
 
 /// What one subscription has been sent of a book, in order.
+#[derive(Clone)]
 struct Reading {
     book: usize,
     seen: BTreeSet<Place>,
@@ -73,9 +81,37 @@ impl Audit {
             memory: Duration::from_secs(scenario.tuning.topics.transaction_memory_seconds),
             transactions: BTreeMap::new(),
             scans: 0,
+            scans_stored: 0,
             books: Default::default(),
             readings: vec![reading(0), reading(1)],
         }
+    }
+
+    /// The audit for a cluster that is restored from this one. It must have all that was told `before` its point's beat.
+    pub fn after_restore(&self, [before, after]: [Self; 2]) -> Self {
+        let mut audit =
+            Self { is_winding_down: true, scans: before.scans_stored, readings: Vec::new(), ..before };
+        for (&id, transaction) in &self.transactions {
+            let known = audit.transactions.get(&id).and_then(|earlier| earlier.known);
+            let wishes = [&transaction.wishes[..], &[Abort]].concat();
+            audit.transactions.insert(id, Transaction { known, wishes, ..*transaction });
+        }
+        for (index, book) in audit.books.iter_mut().enumerate() {
+            book.in_original = self.books[index].stored.clone();
+            book.excused =
+                after.books[index].billed.keys().copied().filter(|_| !self.keeps_everything).collect();
+            let is_whole = self.keeps_everything;
+            audit.readings.push(Reading { book: index, seen: BTreeSet::new(), is_whole, awaits_last: true });
+        }
+        audit
+    }
+
+    pub fn wished_commits(&self) -> Vec<TransactionId> {
+        self.transactions
+            .iter()
+            .filter(|(_, it)| it.wishes.first() == Some(&Commit))
+            .map(|(&id, _)| id)
+            .collect()
     }
 
     pub fn read_again(&mut self, book: usize) {
@@ -121,6 +157,12 @@ impl Audit {
 
     pub fn on_stored(&mut self, book: usize, place: Place, paper: Paper, now: Time) {
         ensure!(place.0 >= 0, Transactions, "{paper:?} is acknowledged and dropped");
+        let original = *self.books[book].in_original.get(&place).unwrap_or(&paper);
+        ensure!(
+            original == paper,
+            Order,
+            "{place:?} is {original:?} before a restore, and {paper:?} after it"
+        );
         self.books[book].heard_at.entry(place).or_insert(now);
         let first = *self.books[book].stored.entry(place).or_insert(paper);
         ensure!(first == paper, Transactions, "{place:?} is given to {first:?} and to {paper:?}");
@@ -185,8 +227,9 @@ impl Audit {
     }
 
     pub fn unfinished(&self) -> Option<Lack> {
-        let unbilled =
-            (0..self.scans).rfind(|scan| self.books.iter().any(|book| !book.billed.contains_key(scan)));
+        let unbilled = (0..self.scans).rfind(|scan| {
+            self.books.iter().any(|book| !book.billed.contains_key(scan) && !book.excused.contains(scan))
+        });
         let unread = self.readings.iter().find(|reading| reading.awaits_last);
         unbilled.map(Lack::Invoice).or(unread.map(|reading| Lack::LastOfBook(reading.book)))
     }

@@ -25,7 +25,7 @@ const PERMITS: u32 = 8;
 
 pub struct Endpoints {
     links: Links,
-    name: String,
+    pub name: String,
     brokers: usize,
     pub dice: Dice,
     /// How many partitions a feed has, if consumers are to read those topics through feeds that have one.

@@ -17,7 +17,7 @@ use ledger::ClusterSettings;
 use pulsar_wire::{SubType, TransactionAction};
 use topics::TopicTuning;
 
-use self::audit::Audit;
+pub use self::audit::Audit;
 use self::office::Office;
 pub use self::paper::{FIRST_HOST, INVOICES, is_billing};
 pub use self::refused_acks::RefusedAcks;
@@ -31,7 +31,8 @@ use crate::scenario::Scenario;
 
 pub struct Billing {
     dice: Dice,
-    audit: Audit,
+    pub audit: Audit,
+    sharing: SubType,
     office: Office,
     workers: Vec<Worker>,
     /// The feeds for which it waits before it begins.
@@ -63,11 +64,25 @@ impl Billing {
             (1..=dice.within(1..=3)).map(|number| Worker::new(number, kind, sharing, scenario, dice.fork()));
         Some(Self {
             workers: workers.collect(),
-            office: Office::new(kind == Kind::Java, scenario, dice.fork()),
+            office: Office::new(kind == Kind::Java, "accounts", scenario, dice.fork()),
             audit: Audit::new(scenario),
             undeclared: Vec::new(),
+            sharing,
             dice,
         })
+    }
+
+    /// The service as it starts afresh on a cluster that is restored from this one's. It had been `told` this much when the
+    /// point's beat began, and when that ended.
+    pub fn after_restore(&self, told: [Audit; 2], scenario: &Scenario, mut dice: Dice) -> Self {
+        let mut office = Office::after_restore(self.audit.wished_commits(), scenario, dice.fork());
+        let mut worker = Worker::new(1, self.workers[0].kind, self.sharing, scenario, dice.fork());
+        for endpoints in [&mut office.endpoints, &mut worker.endpoints] {
+            endpoints.name += "-restored";
+            endpoints.feed_partitions = self.office.endpoints.feed_partitions;
+        }
+        let audit = self.audit.after_restore(told);
+        Self { dice, audit, sharing: self.sharing, office, workers: vec![worker], undeclared: Vec::new() }
     }
 
     pub fn use_feeds(&mut self, shards: u32) {

@@ -1,7 +1,8 @@
 //! The host that publishes the scans, and reads the invoices.
 
 use ledger::Time;
-use pulsar_wire::{Ack, AckId, Command, GetLastMessageId, SubType};
+use message::TransactionId;
+use pulsar_wire::{Ack, AckId, Command, EndTransaction, GetLastMessageId, SubType, TransactionAction};
 
 use super::audit::{Audit, Place};
 use super::endpoints::{Endpoints, Form, News};
@@ -23,18 +24,25 @@ pub struct Office {
     next_scan_at: Time,
     /// The latest question for a book's last id, and the least that the answer may be.
     question: Option<(u64, usize, Option<Place>)>,
+    /// After a restore, the original's transactions that it has yet to try to commit.
+    late_commits: Vec<TransactionId>,
 }
 
 impl Office {
-    pub fn new(batches: bool, scenario: &Scenario, dice: Dice) -> Self {
+    pub fn new(batches: bool, subscription: &'static str, scenario: &Scenario, dice: Dice) -> Self {
         let mut endpoints = Endpoints::new(Host::Client(FIRST_HOST), Kind::Java, scenario.brokers, dice);
         for topic in INVOICES.into_iter().chain([SCANS]) {
             endpoints.add(topic, None);
         }
         for topic in INVOICES {
-            endpoints.add(topic, Some(("accounts", SubType::Exclusive)));
+            endpoints.add(topic, Some((subscription, SubType::Exclusive)));
         }
-        Self { endpoints, batches, next_scan_at: Time(0), question: None }
+        Self { endpoints, batches, next_scan_at: Time(0), question: None, late_commits: Vec::new() }
+    }
+
+    /// It publishes no scans, and reads both books from their starts to their ends.
+    pub fn after_restore(late_commits: Vec<TransactionId>, scenario: &Scenario, dice: Dice) -> Self {
+        Self { late_commits, next_scan_at: Time::NEVER, ..Self::new(false, "restored", scenario, dice) }
     }
 
     pub fn read_back(&mut self, env: &mut Env, audit: &mut Audit) {
@@ -51,6 +59,13 @@ impl Office {
         // Retention must not take what a subscription has yet to be made for.
         if !(is_billing_subscribed && self.endpoints.have_all_attached()) {
             return;
+        }
+        for TransactionId { coordinator, number } in std::mem::take(&mut self.late_commits) {
+            let (request_id, action) = (self.endpoints.request_id(), TransactionAction::Commit.into());
+            self.endpoints.call(
+                env,
+                EndTransaction { request_id, txn_id_high: coordinator, txn_id_low: number, action },
+            );
         }
         if self.next_scan_at == Time::NEVER {
             self.next_scan_at = env.now();
@@ -98,6 +113,7 @@ impl Office {
                         audit.on_last_id(book, (last.ledger, last.entry), at_least, env.now());
                     }
                 }
+                News::Sent(SCANNER, Paper::Scan(scan), Some(_)) => audit.scans_stored = scan + 1,
                 News::Sent(..) | News::Answer(_) => {}
             }
         }

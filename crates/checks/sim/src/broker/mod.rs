@@ -205,6 +205,10 @@ impl Broker {
         }
     }
 
+    pub fn beat_answers(&mut self) -> impl Iterator<Item = lane::beat::Cuts> {
+        self.threads.iter_mut().flat_map(|thread| thread.server.lane.beat_answers())
+    }
+
     pub fn administer(&mut self, env: &mut Env, request: admin::Request, shards: u32) -> Option<()> {
         self.record.as_ref()?;
         // A lane keeps the outcome of an id with the top bit to itself, as that of a request which it has relayed.

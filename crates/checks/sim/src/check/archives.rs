@@ -1,9 +1,11 @@
 //! The checks on the bucket. They read its objects, and compare each entry with what was written.
 
+use std::collections::BTreeMap;
+
 use futures_util::FutureExt;
 use ledger::meta::Archiving;
 use ledger::protocol::Span;
-use ledger::{ClosedGeneration, Key, LedgerId};
+use ledger::{ClosedGeneration, Key, LedgerId, ShardId};
 use pack::Archive;
 
 use super::{Checker, ensure};
@@ -23,6 +25,21 @@ impl Checker {
     pub fn check_bucket(&self) {
         for (&key, record) in &self.closed {
             self.check_archived(key, record);
+        }
+    }
+
+    /// So must every record of a restore point.
+    pub fn check_restorable(&self, shards: &BTreeMap<ShardId, Vec<ClosedGeneration>>) {
+        for (&shard, records) in shards {
+            records.iter().for_each(|record| self.check_archived(record.key(shard), record));
+        }
+    }
+
+    /// The cluster begins with the records of a restore point. It has seen none of their tenures.
+    pub fn inherit(&mut self, shards: &BTreeMap<ShardId, Vec<ClosedGeneration>>) {
+        for (&shard, records) in shards {
+            self.closed
+                .extend(records.iter().map(|record| (self.ledgers.key(shard, record.id), record.clone())));
         }
     }
 

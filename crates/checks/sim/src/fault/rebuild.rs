@@ -19,6 +19,7 @@ use crate::check::{ensure, violated};
 use crate::disk::Disk;
 use crate::env::Event;
 use crate::host::Host;
+use crate::metadata::catalogue_of;
 use crate::network::Cut;
 use crate::trace::note;
 use crate::world::World;
@@ -55,11 +56,6 @@ impl Surveyor for Nodes<'_> {
     async fn ask(&self, questions: Vec<(usize, Survey)>) -> Result<Vec<Finding>, Failure> {
         Ok(questions.into_iter().map(|question| self.answer(question)).collect())
     }
-}
-
-fn catalogue_of(store: &MemoryStore) -> Catalogue {
-    let mut snapshot = copy::Snapshot::default();
-    std::iter::from_fn(|| at_once(snapshot.next(store))).flatten().collect()
 }
 
 impl World {

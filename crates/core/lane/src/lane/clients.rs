@@ -16,6 +16,9 @@ impl Lane {
     /// Notes a new connection.
     pub fn client_opened(&mut self, client: ClientId) {
         self.shards.routes.open(client);
+        if self.beats.is_sealed {
+            self.shards.shared.hang_up.push(client);
+        }
     }
 
     /// Notes the IP address that a connection comes from. Those of which nothing is said count as one host.

@@ -67,7 +67,8 @@ impl Lane {
         owner.map(|owner| LaneId { broker: owner.record.incarnation, lane: shard.lane(owner.record.lanes) })
     }
 
-    fn open_letter(&mut self, letter: Letter, out: &mut impl Protocol) {
+    pub(super) fn open_letter(&mut self, letter: Letter, out: &mut impl Protocol) {
+        let Some(letter) = self.beats.let_through(letter) else { return };
         match letter {
             Letter::ToCaller(Caller(lane, number), answer) if lane == self.neighbours.me => {
                 self.calls.finish(number, answer, out)

@@ -5,6 +5,7 @@
 //! is how the cost of a message gets shared across topics.
 
 mod admin;
+mod beats;
 mod clients;
 mod letters;
 mod stats;
@@ -25,6 +26,7 @@ use topics::{ClientId, Errand, RelayedRequests};
 pub use self::stats::LaneStats;
 use crate::attaching::Attaching;
 use crate::balancer::Balancer;
+use crate::beat::Beats;
 use crate::calls::Calls;
 use crate::catalogue::{Catalogue, ForAttaches};
 use crate::clock::AwakeClock;
@@ -55,6 +57,7 @@ pub struct Lane {
     links: Links,
     neighbours: Neighbours,
     calls: Calls,
+    beats: Beats,
     failover: Failover,
     balancer: Balancer,
     unreadable: UnreadableShards,
@@ -93,6 +96,7 @@ impl Lane {
                 LaneId { broker: config.me.incarnation, lane: config.lane },
             ),
             calls: Calls::default(),
+            beats: Beats::default(),
             failover: Failover::new(tuning.timeouts, settings.replication),
             balancer: Balancer::new(now),
             unreadable: UnreadableShards::default(),
@@ -128,6 +132,8 @@ impl Lane {
             }
             Input::LinkProgressed(link) => self.links.progressed(link, self.cluster.env.now.time),
             Input::Mail(mail) => self.on_mail(mail, out),
+            Input::Seal(is_sealed) => self.seal(is_sealed),
+            Input::Beat(step) => self.on_beat(step, out),
             Input::LinkClosed(link) if self.neighbours.closed(link) => {}
             Input::LinkClosed(link) => self.links.closed(link, &mut self.cluster.env),
             Input::Meta(id, reply) => self.on_meta(id, reply, out),
@@ -405,6 +411,7 @@ impl Lane {
         self.review_moves(out);
         self.put_off_moves();
         self.shards.shared.tick(now);
+        self.end_overdue_hold(out);
         self.neighbours.tick(now);
         self.calls.tick(self.neighbours.me, now, &mut self.shards.shared.letters, out);
 
@@ -556,6 +563,7 @@ impl Lane {
             }
             Change::Growing(topic, partitions) => self.catalogue.set_growing(topic, partitions),
             Change::BusyTopics(lane, busy) => self.lookups.busy_first.hear(&lane, busy),
+            Change::AbortedBelow(number) => shards.shared.aborted_below = number,
             Change::Following(following) => cluster.directory.set_following(following, now),
         }
     }

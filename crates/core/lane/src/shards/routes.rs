@@ -86,8 +86,12 @@ impl Routes {
         self.0.get(client).is_some_and(|routes| !routes.is_empty())
     }
 
+    pub fn open_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.0.iter().map(|(client, _)| client)
+    }
+
     pub fn attached_clients(&self) -> Vec<ClientId> {
-        self.0.iter().map(|(client, _)| client).filter(|&client| self.is_attached(client)).collect()
+        self.open_clients().filter(|&client| self.is_attached(client)).collect()
     }
 
     /// The clients with a producer or consumer on any of these shards, which are in order.

@@ -14,6 +14,7 @@ use super::writer::Writer;
 use super::{Env, Loss, Notice};
 use crate::archive::ArchiveReply;
 use crate::contents::{self, Contents};
+use crate::cut::Cut;
 use crate::log::{Log, LogEvent, Ticket};
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Class, MoreEntries, ReadId, ReadResult, Refusal, Span};
@@ -101,6 +102,21 @@ impl ShardLog {
     /// The generation that is being written.
     pub fn open(&self) -> &OpenGeneration {
         self.writer.generation()
+    }
+
+    /// All that is confirmed now, for a restore point.
+    pub fn cut(&self) -> Cut {
+        let (contents, trims) = self.writer.contents();
+        let mut ends = self.writer.confirmed_ends();
+        ends.remove(&LedgerId::CONTENTS);
+        Cut {
+            key: self.writer.key(),
+            epoch: self.record().value.epoch,
+            ends,
+            contents: contents.clone(),
+            trims: trims.to_vec(),
+            archived_below: self.archived_below(),
+        }
     }
 
     /// When that generation was opened, unless it is still empty.

@@ -280,7 +280,9 @@ impl Recovering {
             let fence = Fence { shard, epoch: claim.value.epoch, generation: open.id, tenure: open.tenure };
             Box::new(Recovery::new(fence, open, env))
         });
-        let earlier = if recovery.is_some() { Earlier::Due(env.now.time) } else { Earlier::Read(Vec::new()) };
+        // A shard that has been restored from a bucket has closed generations, and no open one.
+        let has_past = recovery.is_some() || claim.value.given_up_below.0 > 0;
+        let earlier = if has_past { Earlier::Due(env.now.time) } else { Earlier::Read(Vec::new()) };
         let needs_consent = claim.value.fork.is_some() && !probe::planted(Bug::ServeDespiteFork);
         let consent = needs_consent.then(ConsentRequest::default);
         Self { claim, recovery, earlier, challenge: Challenge::default(), consent }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use probe::Bug;
 use smallvec::SmallVec;
 
@@ -78,6 +79,8 @@ pub(super) struct Writer {
     confirmed: Extent,
     /// The part of that which is the generation's own [contents](crate::contents). The topics hear nothing of it.
     contents: Extent,
+    /// Its entries, for [cuts](crate::cut).
+    contents_entries: Vec<Bytes>,
     announced_bytes: u64,
     /// When a tick first found confirmed ends that are still unannounced.
     unannounced_since: Option<Time>,
@@ -336,6 +339,7 @@ impl Writer {
             let position = Position { generation: self.generation.id, entry: id };
             if ledger == LedgerId::CONTENTS {
                 self.contents.push(&payload);
+                self.contents_entries.push(payload.bytes);
             } else {
                 events.push(LogEvent::Confirmed { ticket, ledger, position, payload });
             }
@@ -442,6 +446,14 @@ impl Writer {
     /// Whether the generation's first ticket, which is its contents, is confirmed.
     pub fn is_described(&self) -> bool {
         self.contents.entries > 0
+    }
+
+    /// The first entry of the generation's contents, confirmed or not, and the later ones that are confirmed.
+    pub fn contents(&self) -> (&Bytes, &[Bytes]) {
+        self.contents_entries.split_first().unwrap_or_else(|| {
+            let first = self.pending.front().and_then(|pending| pending.entry.as_ref());
+            (&first.expect("the contents are the first ticket").payload.bytes, &[])
+        })
     }
 
     pub fn pending_bytes(&self) -> usize {

@@ -10,6 +10,12 @@ use smol_str::SmolStr;
 
 use super::message_id::MessageId;
 
+/// An owner that begins its first transaction at this time gives it no lower number. So none is used again even after the
+/// state has been lost.
+pub fn first_number_at(time: WallTime) -> u64 {
+    time.0.saturating_mul(1 << 16).min(1 << 62)
+}
+
 /// How a transaction ends. The state ledger numbers these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {

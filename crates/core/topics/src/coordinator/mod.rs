@@ -21,7 +21,9 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 use self::block::{Block, Stage, rounded_seconds};
-use crate::api::transactions::{Answer, Caller, Ending, Fault, Status, TransactionId, TransactionReport};
+use crate::api::transactions::{
+    Answer, Caller, Ending, Fault, Status, TransactionId, TransactionReport, first_number_at,
+};
 use crate::cursor::Acked;
 use crate::settings::TopicTuning;
 use crate::stored::CoordinatorRecord;
@@ -35,9 +37,6 @@ const DEFAULT_TIMEOUT_MILLIS: u64 = 60_000;
 const OPEN_BYTES: usize = 512;
 /// An operator is shown this many of a transaction's topics and subscriptions.
 const PLACES_MAX: usize = 32;
-/// An owner's first number is no less than the time in milliseconds, times this. So none is used again even after the
-/// state has been lost.
-const NUMBERS_PER_MILLISECOND: u64 = 1 << 16;
 
 /// The shards that have been told that a transaction is open.
 pub type Participants = SmallVec<[ShardId; 4]>;
@@ -116,8 +115,8 @@ impl Coordinator {
     }
 
     fn reserve(&mut self, purpose: &(SmolStr, u32), account: &Account, count: u64, now: WallTime) {
-        let by_clock = if self.in_use.is_empty() { now.0.saturating_mul(NUMBERS_PER_MILLISECOND) } else { 0 };
-        let first = self.reserved_end.max(by_clock.min(1 << 62));
+        let by_clock = if self.in_use.is_empty() { first_number_at(now) } else { 0 };
+        let first = self.reserved_end.max(by_clock);
         let (subject, timeout_seconds) = purpose.clone();
         self.change(CoordinatorRecord::Reserved {
             numbers: first..first + count.max(1),
@@ -136,6 +135,10 @@ impl Coordinator {
         self.open
             .insert(number, Open { began: now.wall, timeout_millis, deadline, participants, places, charge });
         self.deadlines.insert((deadline, number));
+    }
+
+    pub fn reserved_end(&self) -> u64 {
+        self.reserved_end
     }
 
     /// Whether a successor would know that this number may have been given out.

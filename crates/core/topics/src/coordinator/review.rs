@@ -16,6 +16,19 @@ const RETIRED_BYTES_MAX: usize = 4 << 20;
 const IDLE_SHARE: u64 = 36;
 
 impl Coordinator {
+    /// Aborts all that is undecided from before a restore, and gives none of the original's numbers out again. Its client
+    /// may have sent more than was restored, and must not be able to commit a part.
+    pub fn abort_below(&mut self, number: u64, now: WallTime) {
+        self.reserved_end = self.reserved_end.max(number);
+        let undecided = self.blocks.range(..number).filter(|(_, block)| {
+            matches!(block.stage, Stage::Inherited(_))
+                && !probe::planted(probe::Bug::RestoreLeavesTransactionsOpen)
+        });
+        for first in undecided.map(|(&first, _)| first).collect::<Vec<_>>() {
+            self.change(CoordinatorRecord::Retired(first, now));
+        }
+    }
+
     /// Gives the blocks that have been loaded their timeouts anew, unless an earlier successor has.
     pub fn take_over(&mut self, budget: &mut Budget, now: WallTime) {
         let mut changes = Vec::new();

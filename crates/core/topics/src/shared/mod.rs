@@ -64,6 +64,8 @@ pub struct Shared {
     pub outcomes: Vec<(RequestId, Outcome)>,
     /// What the lane must take to other shards, or to other lanes.
     pub letters: Vec<Letter>,
+    /// Undecided transactions with lower numbers are from before a restore, and abort.
+    pub aborted_below: u64,
     /// What consumers have asked between two attachments.
     pub relayed_requests: RelayedRequests,
     /// How long publishes take.
@@ -115,6 +117,7 @@ impl Shared {
             rests: Rests::default(),
             outcomes: Vec::new(),
             letters: Vec::new(),
+            aborted_below: 0,
             coordinators: (0..)
                 .map_while(records::TopicName::of_coordinator)
                 .map(|name| ShardId::of_topic(name.as_str(), shards))

@@ -2,9 +2,11 @@
 
 pub mod daemon;
 mod down;
+mod hand_over;
 mod init;
 mod layout;
 mod rebuild;
+mod restore;
 mod selection;
 mod status;
 mod up;
@@ -34,6 +36,10 @@ pub enum Command {
     SkipAbsent(maintenance::skip_absent::Args),
     /// After etcd is lost, or only an old backup is left: rebuild it from the storage nodes.
     RebuildMetadata(rebuild::Args),
+    /// Fill a new cluster from a bucket's backup: after the loss of a site, after a hand-over, or as a rehearsal.
+    Restore(restore::Args),
+    /// Stop for good, once the bucket has everything, so that another site can go on with nothing lost.
+    HandOver(hand_over::Args),
     /// After etcd has gone backwards: take the stopped shards' records from another copy of it.
     ImportShards(maintenance::import_shards::Args),
     /// After more was lost, of disks or of etcd, than the cluster can survive: give up what is gone, and go on.
@@ -50,6 +56,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Verify(args) => maintenance::verify::run(&args),
         Command::SkipAbsent(args) => maintenance::skip_absent::run(&args),
         Command::RebuildMetadata(args) => rebuild::run(&args),
+        Command::Restore(args) => restore::run(&args),
+        Command::HandOver(args) => hand_over::run(&args),
         Command::ImportShards(args) => maintenance::import_shards::run(&args),
         Command::AcceptLoss(args) => maintenance::accept_loss::run(&args),
     }

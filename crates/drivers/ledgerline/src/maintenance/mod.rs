@@ -55,7 +55,7 @@ impl Access {
         Context { dir: self.dir.clone(), etcd: self.etcd.clone(), ..Context::default() }
     }
 
-    fn run(&self, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+    pub fn run(&self, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
         let urls = self.urls()?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let etcd = tokio::select! {

@@ -12,6 +12,7 @@ use tokio::sync::{OnceCell, watch};
 
 use super::Client;
 use super::client::Backend;
+use super::tail::Tail;
 use crate::feed::Event;
 use crate::kv::{Op, Store, Txn};
 use crate::{Error, Record, copy, key};
@@ -110,9 +111,28 @@ impl Client {
     pub async fn follow_copied(
         &self,
         from: Version,
+        deliver: impl FnMut(Vec<(String, Write)>, Version) -> Result<(), Error>,
+    ) -> Result<Infallible, Error> {
+        self.tail_from(from.revision).follow_copied(from.roll_call, deliver).await
+    }
+
+    /// The same from this moment on, of an embedded store too. Nothing is delivered until the result is awaited.
+    pub async fn follow_copied_from_now(
+        &self,
+        mut deliver: impl FnMut(Vec<(String, Write)>, Revision) -> Result<(), Error>,
+    ) -> Result<impl Future<Output = Result<Infallible, Error>>, Error> {
+        let tail = self.tail().await?;
+        deliver(Vec::new(), tail.position())?;
+        Ok(tail.follow_copied(RollCallId::NONE, move |writes, version| deliver(writes, version.revision)))
+    }
+}
+
+impl Tail {
+    async fn follow_copied(
+        self,
+        mut roll_call: RollCallId,
         mut deliver: impl FnMut(Vec<(String, Write)>, Version) -> Result<(), Error>,
     ) -> Result<Infallible, Error> {
-        let mut roll_call: RollCallId = from.roll_call;
         let translate = |revision, events: Vec<Event>| {
             let mut writes = Vec::new();
             for event in events.into_iter().filter(|event| copy::is_copied(event.key())) {
@@ -128,6 +148,6 @@ impl Client {
             }
             deliver(writes, Version { roll_call, revision })
         };
-        self.tail_from(from.revision).follow(key::ROOT, translate).await
+        self.follow(key::ROOT, translate).await
     }
 }

@@ -4,12 +4,14 @@
 //! is half written, and a rebuild that was interrupted is simply made again.
 
 mod catalogue;
+mod filling;
 mod plan;
 mod surveyor;
 mod write;
 
 use ledger::{ClusterId, ClusterSettings, RollCallId};
 
+pub(crate) use self::filling::Filling;
 pub use self::plan::{Plan, plan};
 pub use self::surveyor::{Failure, Surveyor};
 pub use self::write::Target;

@@ -66,8 +66,7 @@ impl Plan {
 
     /// How many namespaces, topics and versions of schemas it has.
     pub fn counts(&self) -> [usize; 3] {
-        [key::NAMESPACES, key::TOPICS, key::SCHEMAS]
-            .map(|prefix| copy::items(&self.catalogue, prefix).count())
+        copy::counts(&self.catalogue)
     }
 }
 

@@ -7,15 +7,11 @@ use ledger::lineage::TenureEnd;
 use ledger::rebuild::{Finding, Survey};
 use ledger::{ClusterId, ClusterSettings, Revision, RollCallId};
 
-use super::{Failure, Plan, Surveyor};
-use crate::kv::{Item, Op, Store, Txn};
+use super::{Failure, Filling, Plan, Surveyor};
+use crate::kv::{Op, Store, Txn};
 use crate::starts::{self, Starts};
 use crate::{Error, checksum, copy, in_force, key, lineage, seats};
 
-/// Within etcd's limits for one transaction.
-const OPS_MAX: usize = 120;
-const BYTES_MAX: usize = 768 << 10;
-const WRITES_AT_ONCE: usize = 16;
 /// What the members keep of their own, and what a node reads while it waits to join.
 const KEPT: [&str; 5] = [key::FORMATS, key::TERM, key::CLOCK, key::BARRIER, key::REBUILT];
 
@@ -57,18 +53,11 @@ impl Plan {
         let claim =
             Txn::of([Op::Delete(key::CLUSTER.into()), Op::put(key::REBUILT.into(), &self.roll_call.id)]);
         let claimed = store.transact(claim.guarded(key::CLUSTER.into(), target.revision)).await?;
-        let writer = Writer {
-            store,
-            claimed_at: claimed.guards_held.then_some(claimed.revision).ok_or(Failure::Overtaken)?,
-        };
-        writer.clear().await?;
-        // Only limits that are written after the mark of a restore hold.
-        let suspended_up_to = self.suspended_up_to()?;
-        if suspended_up_to != Revision::ABSENT {
-            writer.write(self.catalogue_records(|item| item.revision <= suspended_up_to)).await?;
-            writer.write([starts::restored(None).into()]).await?;
-        }
-        writer.write(self.catalogue_records(|item| item.revision > suspended_up_to)).await?;
+        let claimed_at = claimed.guards_held.then_some(claimed.revision).ok_or(Failure::Overtaken)?;
+        let guards = [(key::CLUSTER, Revision::ABSENT), (key::REBUILT, claimed_at)];
+        let writer = Filling::new(store, guards, || Failure::Overtaken);
+        writer.clear(|key| !KEPT.contains(&key)).await?;
+        writer.write_catalogue(&self.catalogue, self.suspends_limits()).await?;
         writer.write(self.shard_records()).await?;
         writer
             .write(self.attendance.nodes.iter().map(|(name, node)| vec![Op::put(key::storage(name), node)]))
@@ -98,24 +87,6 @@ impl Plan {
         self.is_merged || self.attendance.doubt.is_some()
     }
 
-    fn suspended_up_to(&self) -> Result<Revision, Error> {
-        let restored =
-            copy::items(&self.catalogue, key::RESTORED).next().map(|item| item.versioned()).transpose()?;
-        Ok(if self.suspends_limits() { Revision(u64::MAX) } else { starts::restored_at(restored) })
-    }
-
-    /// A retention is written together with its checksum.
-    fn catalogue_records(&self, is_wanted: impl Fn(&Item) -> bool) -> impl Iterator<Item = Vec<Op>> {
-        let kinds = key::CATALOGUE.iter().filter(|&&prefix| prefix != key::RETENTION_CHECKSUMS);
-        kinds.flat_map(|prefix| copy::items(&self.catalogue, prefix)).filter(is_wanted).map(|item| {
-            let checksum = item.key.starts_with(key::RETENTION).then(|| key::checksum(&item.key));
-            let checksum =
-                checksum.and_then(|key| Some((self.catalogue.get(&key)?.value.as_ref()?.to_vec(), key)));
-            let records = [(item.value, item.key)].into_iter().chain(checksum);
-            records.map(|(value, key)| Op::Put { key, value, lease: None }).collect()
-        })
-    }
-
     fn shard_records(&self) -> impl Iterator<Item = Vec<Op>> {
         self.shards.iter().flat_map(|(&shard, rebuilt)| {
             let closed = rebuilt.closed.iter().map(move |closed| seats::rewrite(shard, None, closed));
@@ -139,42 +110,5 @@ impl Plan {
             }
         }
         Ok(())
-    }
-}
-
-struct Writer<'a, S> {
-    store: &'a S,
-    claimed_at: Revision,
-}
-
-impl<S: Store> Writer<'_, S> {
-    async fn clear(&self) -> Result<(), Failure> {
-        let found = self.store.list(key::ROOT.into()).await?;
-        let stale = found.into_iter().filter(|item| !KEPT.contains(&item.key.as_str()));
-        self.write(stale.map(|item| vec![Op::Delete(item.key)])).await
-    }
-
-    /// Each group stays in one transaction. They apply in any order.
-    async fn write(&self, groups: impl IntoIterator<Item = Vec<Op>>) -> Result<(), Failure> {
-        let mut groups = groups.into_iter().peekable();
-        let txns = std::iter::from_fn(|| {
-            let mut txn = Txn::of(groups.next()?);
-            while let Some(group) =
-                groups.next_if(|group| txn.then.len() + group.len() <= OPS_MAX && txn.bytes() < BYTES_MAX)
-            {
-                txn.then.extend(group);
-            }
-            Some(Ok(txn
-                .guarded(key::CLUSTER.into(), Revision::ABSENT)
-                .guarded(key::REBUILT.into(), self.claimed_at)))
-        });
-        let apply =
-            async |txn| self.store.transact(txn).await?.guards_held.then_some(()).ok_or(Failure::Overtaken);
-        futures_util::TryStreamExt::try_for_each_concurrent(
-            futures_util::stream::iter(txns),
-            WRITES_AT_ONCE,
-            apply,
-        )
-        .await
     }
 }

@@ -41,7 +41,7 @@ fn find_or_create(
     }
     let name = TopicName::of_coordinator(index).ok_or(Fault::Unknown)?;
     let ledger = create::topic_for(shard, &name, cx).map_err(|_| Fault::TooMany)?;
-    shard.table[ledger].coordinator = Some(Box::default());
+    shard.table[ledger].coordinator.insert(Box::default()).abort_below(cx.shared.aborted_below, cx.now.wall);
     shard.participant(cx.log).coordinators.push((index, ledger));
     Ok(ledger)
 }
@@ -52,6 +52,7 @@ pub fn take_over(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log,
     shard.participant(cx.log).coordinators.push((index.into(), ledger));
     let now = cx.now.wall;
     edit(shard, ledger, cx, |coordinator, shared| {
+        coordinator.abort_below(shared.aborted_below, now);
         coordinator.take_over(&mut shared.budgets.transactions, now)
     });
 }

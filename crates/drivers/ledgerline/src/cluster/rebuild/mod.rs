@@ -12,8 +12,8 @@ use anyhow::{Result, bail, ensure};
 use metadata::rebuild;
 
 use self::nodes::Nodes;
-pub use self::steps::Args;
-use self::steps::{ETCD_PATIENCE, agree_on_plan, block_on, connect};
+pub use self::steps::{Args, ETCD_PATIENCE, connect};
+use self::steps::{agree_on_plan, block_on};
 use crate::context::{self, Context};
 use crate::maintenance::{Access, is_standalone};
 use crate::manifest::{Manifest, Role};

@@ -1,0 +1,7 @@
+//! Backups, in the seeds that have both a bucket and a billing service.
+
+mod keeper;
+mod rehearsal;
+mod state;
+
+pub use self::state::{Backup, Step};

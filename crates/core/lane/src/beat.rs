@@ -1,0 +1,72 @@
+//! A *beat*: the two steps by which all lanes [cut](ledger::cut) their shards for one restore point.
+//!
+//! Every lane first *holds*: it puts off opening the letters to its shards. Once all hold, each cuts and at once goes on.
+//! So whatever a cut has learnt from a letter, or from a client's commit, was confirmed before any shard was cut, and is
+//! in the sender's cut too. That keeps transactions whole without a clock, and delays no plain message. See
+//! `journal/backup.md`.
+
+use ledger::cut::Cut;
+use ledger::{Epoch, ShardId, Time};
+use probe::Bug;
+use serde::{Deserialize, Serialize};
+use topics::transactions::Letter;
+
+/// More are dropped, and their senders ask again.
+const HELD_LETTERS_MAX: usize = 1 << 14;
+
+/// What the keeper of the backup asks of a lane. Each step gets one of [`Lane::beat_answers`](crate::Lane::beat_answers).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// Only shows that the lane runs, so that the others do not hold for one that is hung.
+    Prepare,
+    /// Begins the beat with this random number. It spoils any other.
+    Hold(u64),
+    /// Ends it.
+    Cut(u64),
+}
+
+/// The answer to a [`Step`]. Only that to a cut has anything, and only if the lane has held until then.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cuts {
+    /// Those of the shards that the lane has served from the hold on.
+    pub shards: Vec<Cut>,
+    /// Their coordinators have given no transaction this number, or a higher one.
+    pub transactions_below: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Beats {
+    pub hold: Option<Hold>,
+    pub answers: Vec<Cuts>,
+    pub is_sealed: bool,
+}
+
+pub(crate) struct Hold {
+    pub beat: u64,
+    pub until: Time,
+    /// A shard that comes later may have opened letters under its last owner, after that one's cut.
+    pub served: Vec<(ShardId, Option<Epoch>)>,
+    pub letters: Vec<Letter>,
+}
+
+impl Beats {
+    /// Gives the letter back unless it must wait.
+    pub fn let_through(&mut self, letter: Letter) -> Option<Letter> {
+        let Some(hold) = self.hold.as_mut().filter(|_| !probe::planted(Bug::BeatHoldsNoLetters)) else {
+            return Some(letter);
+        };
+        if hold.letters.len() < HELD_LETTERS_MAX {
+            probe::reached("backup: a letter waits for a cut");
+            hold.letters.push(letter);
+        }
+        None
+    }
+}
+
+impl Cuts {
+    /// Adds those of another lane.
+    pub fn add(&mut self, other: Self) {
+        self.shards.extend(other.shards);
+        self.transactions_below = self.transactions_below.max(other.transactions_below);
+    }
+}

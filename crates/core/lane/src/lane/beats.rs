@@ -1,0 +1,77 @@
+//! A lane's part in a [beat](crate::beat).
+
+use std::mem;
+use std::time::Duration;
+
+use ledger::log::Log;
+use ledger::{Epoch, ShardId};
+
+use super::Lane;
+use crate::beat::{Cuts, Hold, Step};
+use crate::port::Protocol;
+
+/// The first tick after this long gives up a beat whose keeper has died, or waits for a slow broker.
+const HOLD_MAX: Duration = Duration::from_millis(250);
+
+impl Lane {
+    /// The answers to [`Input::Beat`](crate::Input::Beat), in order.
+    pub fn beat_answers(&mut self) -> impl Iterator<Item = Cuts> {
+        self.beats.answers.drain(..)
+    }
+
+    pub(super) fn on_beat(&mut self, step: Step, out: &mut impl Protocol) {
+        let mut answer = Cuts::default();
+        match step {
+            Step::Prepare => {}
+            Step::Hold(beat) => {
+                self.end_hold(out);
+                let ready = self.shards.table.iter().filter(|owned| owned.is_ready());
+                let served = ready.map(|owned| (owned.id, owned.epoch())).collect();
+                let until = self.cluster.env.now.time + HOLD_MAX;
+                self.beats.hold = Some(Hold { beat, until, served, letters: Vec::new() });
+            }
+            Step::Cut(beat) => {
+                if let Some(hold) = self.beats.hold.as_mut().filter(|hold| hold.beat == beat) {
+                    let served = mem::take(&mut hold.served);
+                    answer = self.cut(served);
+                    self.end_hold(out);
+                }
+            }
+        }
+        self.beats.answers.push(answer);
+    }
+
+    pub(super) fn seal(&mut self, is_sealed: bool) {
+        self.beats.is_sealed = is_sealed;
+        self.shards.shared.hang_up.extend(self.shards.routes.open_clients().filter(|_| is_sealed));
+    }
+
+    fn cut(&mut self, served: Vec<(ShardId, Option<Epoch>)>) -> Cuts {
+        let mut cuts = Cuts::default();
+        for (shard, epoch) in served {
+            let owned = self.shards.table.get_mut(shard).filter(|owned| owned.epoch() == epoch);
+            let Some(open) = owned.and_then(|owned| owned.open_mut()) else { continue };
+            let cut = open.log.cut();
+            cuts.transactions_below = cuts.transactions_below.max(open.topics.transactions_below());
+            if self.beats.is_sealed && !cut.ends.is_empty() {
+                open.log.request_roll();
+                self.shards.table.touch(shard);
+            }
+            cuts.shards.push(cut);
+        }
+        cuts
+    }
+
+    pub(super) fn end_overdue_hold(&mut self, out: &mut impl Protocol) {
+        if self.beats.hold.as_ref().is_some_and(|hold| hold.until <= self.cluster.env.now.time) {
+            probe::reached("backup: a lane gives up a beat");
+            self.end_hold(out);
+        }
+    }
+
+    fn end_hold(&mut self, out: &mut impl Protocol) {
+        for letter in self.beats.hold.take().map(|hold| hold.letters).unwrap_or_default() {
+            self.open_letter(letter, out);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! Restore points in a bucket, and restoring a cluster from one.
+//!
+//! The archive has the entries. A *restore point* adds what the metadata store would say of them: a [cut](ledger::cut) of
+//! each shard, and the catalogue. One broker, the *keeper*, takes the cuts in a [beat](lane::beat) and writes them in a
+//! [`Series`]. Its [`Publisher`] marks a point as usable once the archive has all that it names. A [`Restore`] fills a new
+//! cluster's store from a point, and copies no entry.
+//!
+//! Nothing here has a clock or a socket, so the simulator runs it. Two keepers at once do no harm. See `journal/backup.md`.
+
+#![warn(missing_docs)]
+
+mod error;
+mod object;
+mod point;
+mod publisher;
+mod restore;
+mod series;
+pub mod succession;
+
+pub use error::Error;
+pub use point::Point;
+pub use publisher::{Published, Publisher};
+pub use restore::{Order, Restore};
+pub use series::{Beat, Series, Spoilt};

@@ -1,0 +1,86 @@
+//! What a restore point holds.
+
+use std::ops::Range;
+
+use ledger::catalogue_copy::Write;
+use ledger::cut::Cut;
+use ledger::{ClusterId, ClusterSettings, Key, Revision, WallTime};
+use pack::{Bucket, Error, backups};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::object;
+
+/// A whole cluster at one beat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    /// The cluster's.
+    pub settings: ClusterSettings,
+    /// It has all that was confirmed by this time of the keeper's clock. That is also its name.
+    pub time: WallTime,
+    /// Each shard that has been used, and where its contents are.
+    pub(crate) cuts: Vec<(Cut, Piece)>,
+    /// Lists of [`Writes`], which apply in this order.
+    pub(crate) catalogue: Vec<Piece>,
+    /// No transaction had this number, or a higher one.
+    pub(crate) transactions_below: u64,
+    /// The revision at which a hand-over began, if every broker had stopped serving for it.
+    pub(crate) sealed_by: Option<Revision>,
+}
+
+/// A page of the catalogue, or some later changes of it.
+pub(crate) type Writes = Vec<(String, Write)>;
+
+/// Where something is that many points share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub object: String,
+    pub place: Range<u64>,
+}
+
+impl Point {
+    /// The generation that each shard had open.
+    pub fn generations(&self) -> impl Iterator<Item = Key> {
+        self.cuts.iter().map(|(cut, _)| cut.key)
+    }
+
+    pub(crate) async fn read(
+        bucket: &impl Bucket,
+        cluster: ClusterId,
+        time: WallTime,
+    ) -> Result<Self, Error> {
+        let name = backups::cuts(cluster, time);
+        object::read(bucket, &name).await?.ok_or(Error::Missing(name))
+    }
+}
+
+impl Piece {
+    pub async fn read<T: DeserializeOwned>(&self, bucket: &impl Bucket) -> Result<T, Error> {
+        let bytes = bucket.get_range(&self.object, self.place.clone()).await?;
+        object::decode(&self.object, &bytes.ok_or_else(|| Error::Missing(self.object.clone()))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::succession::Promotion;
+
+    fn record<T: Serialize + DeserializeOwned + std::fmt::Debug>(golden: &mut golden::Golden, heading: &str) {
+        golden.heading(heading);
+        golden.binary::<T>(
+            |fields| object::encode("name", fields).into(),
+            |bytes| object::decode("name", bytes).unwrap(),
+        );
+    }
+
+    #[test]
+    fn golden_objects() {
+        let mut golden = golden::Golden::new(formats::BACKUP, "objects");
+        record::<Point>(&mut golden, "A restore point");
+        record::<Writes>(&mut golden, "A piece of the catalogue");
+        record::<Promotion>(&mut golden, "The marker of a promotion");
+        record::<WallTime>(&mut golden, "The marker of a hand-over");
+        golden.check();
+    }
+}

@@ -1,0 +1,165 @@
+//! Marking restore points as usable, and deleting old ones.
+//!
+//! A point is written at its beat, when the generations that it cuts are still open. It is *published* once the cuts of a
+//! later point show that they are all archived. The newest published point is never deleted, however old it is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::cut::Cut;
+use ledger::{ClusterId, GenerationId, Revision, ShardId, WallTime};
+use pack::{Bucket, Error, backups};
+
+use crate::point::Point;
+use crate::series::SERIES_MAX;
+
+/// While uploads lag by more beats than this, each new point takes the place of the one before it.
+const PENDING_MAX: usize = 32;
+/// So that a long backlog of deletions does not hold up the beats.
+const DELETIONS_MAX: usize = 16;
+
+/// A cluster's restore points, as its keeper knows them.
+pub struct Publisher {
+    cluster: ClusterId,
+    /// Every point in the bucket. Those that are neither pending nor published are to be deleted.
+    written: BTreeSet<WallTime>,
+    pending: BTreeMap<WallTime, Pending>,
+    published: BTreeSet<WallTime>,
+    /// Those that may still have restore points.
+    predecessors: Vec<ClusterId>,
+}
+
+struct Pending {
+    /// See [`Cut::needs_below`].
+    needs_below: Vec<(ShardId, GenerationId)>,
+    sealed_by: Option<Revision>,
+}
+
+/// A point that has just become usable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Published {
+    /// Its time.
+    pub time: WallTime,
+    /// The revision at which a hand-over began, if the point has all that any client was ever told.
+    pub sealed_by: Option<Revision>,
+}
+
+impl Publisher {
+    /// Takes up the points that an earlier keeper has left pending, so that its death does not age the backup.
+    pub async fn resume(bucket: &impl Bucket, cluster: ClusterId) -> Result<Self, Error> {
+        let written = backups::written(bucket, cluster).await?;
+        let published = backups::published(bucket, cluster).await?;
+        let mut pending = BTreeMap::new();
+        for &time in written.iter().filter(|&time| Some(time) > published.last()).take(PENDING_MAX) {
+            match Point::read(bucket, cluster, time).await {
+                Ok(point) => drop(pending.insert(time, Pending::of(&point))),
+                Err(Error::Missing(_) | Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Self {
+            cluster,
+            written,
+            pending,
+            published,
+            predecessors: backups::predecessors(bucket, cluster).await?,
+        })
+    }
+
+    /// The time for the next point. It is after all others, even if the clock has gone back.
+    pub fn next_time(&self, now: WallTime) -> WallTime {
+        self.written.last().map_or(now, |last| now.max(WallTime(last.0 + 1)))
+    }
+
+    /// The time of the newest point that can be restored.
+    pub fn newest(&self) -> Option<WallTime> {
+        self.published.last().copied()
+    }
+
+    /// Takes a point that has just been written, and publishes all that it shows to be usable. Returns the newest of those.
+    pub async fn advance(&mut self, bucket: &impl Bucket, point: &Point) -> Result<Option<Published>, Error> {
+        if self.pending.len() >= PENDING_MAX {
+            self.pending.pop_last();
+        }
+        self.written.insert(point.time);
+        self.pending.insert(point.time, Pending::of(point));
+        let cuts: BTreeMap<_, _> = point.cuts.iter().map(|(cut, _)| (cut.key.shard, cut)).collect();
+        // Numbers skip when a loss is accepted or risked, and then what a pending point names may never be archived.
+        self.pending.retain(|_, pending| {
+            pending.holds(&cuts, |below, cut| below.skips() == cut.key.generation.skips())
+        });
+        let mut newest = None;
+        while let Some(first) = self.pending.first_entry()
+            && first.get().holds(&cuts, |below, cut| below <= cut.archived_below)
+        {
+            bucket.put(&backups::point(self.cluster, *first.key()), Default::default()).await?;
+            let (time, Pending { sealed_by, .. }) = first.remove_entry();
+            self.published.insert(time);
+            newest = Some(Published { time, sealed_by });
+        }
+        Ok(newest)
+    }
+
+    /// Deletes some of what no restore to `keep_from` or later needs.
+    pub async fn prune(&mut self, bucket: &impl Bucket, keep_from: WallTime) -> Result<(), Error> {
+        let old: Vec<_> = self.published.range(..=keep_from).copied().take(DELETIONS_MAX).collect();
+        for pair in old.windows(2) {
+            bucket.delete(&backups::point(self.cluster, pair[0])).await?;
+            self.published.remove(&pair[0]);
+        }
+        let unused = self.written.difference(&self.published).filter(|time| !self.pending.contains_key(time));
+        for time in unused.copied().take(DELETIONS_MAX).collect::<Vec<_>>() {
+            // A rival keeper may have published it, or a write that seemed to fail.
+            if bucket.size(&backups::point(self.cluster, time)).await?.is_some() {
+                self.published.insert(time);
+            } else {
+                bucket.delete(&backups::cuts(self.cluster, time)).await?;
+                self.written.remove(&time);
+            }
+        }
+        if let Some(&ended) = self.predecessors.last().filter(|_| !old.is_empty())
+            && !delete_some_points(bucket, ended).await?
+        {
+            self.predecessors.pop();
+        }
+        let Some(oldest) = self.written.first() else { return Ok(()) };
+        let began_before = WallTime(oldest.0.saturating_sub(SERIES_MAX.as_millis() as u64));
+        delete_some_pieces(bucket, self.cluster, began_before).await.map(drop)
+    }
+}
+
+/// Of a cluster whose successor has points that are old enough to stand for them all. Returns whether there were any.
+async fn delete_some_points(bucket: &impl Bucket, cluster: ClusterId) -> Result<bool, Error> {
+    let times = backups::written(bucket, cluster).await?;
+    for &time in times.iter().take(DELETIONS_MAX) {
+        bucket.delete(&backups::point(cluster, time)).await?;
+        bucket.delete(&backups::cuts(cluster, time)).await?;
+    }
+    Ok(!times.is_empty() || delete_some_pieces(bucket, cluster, WallTime(u64::MAX)).await?)
+}
+
+/// Returns whether there were any.
+async fn delete_some_pieces(
+    bucket: &impl Bucket,
+    cluster: ClusterId,
+    began_before: WallTime,
+) -> Result<bool, Error> {
+    let mut names = Vec::new();
+    for folder in backups::series_before(bucket, cluster, began_before).await? {
+        names.extend(bucket.list(&folder).await?);
+    }
+    for name in names.iter().take(DELETIONS_MAX) {
+        bucket.delete(name).await?;
+    }
+    Ok(!names.is_empty())
+}
+
+impl Pending {
+    fn of(point: &Point) -> Self {
+        let needs_below = point.cuts.iter().map(|(cut, _)| (cut.key.shard, cut.needs_below())).collect();
+        Self { needs_below, sealed_by: point.sealed_by }
+    }
+
+    fn holds(&self, later: &BTreeMap<ShardId, &Cut>, test: impl Fn(GenerationId, &Cut) -> bool) -> bool {
+        self.needs_below.iter().all(|(shard, below)| later.get(shard).is_some_and(|cut| test(*below, cut)))
+    }
+}

@@ -1,0 +1,222 @@
+//! Restoring a new cluster from a restore point.
+//!
+//! [`Restore::plan`] only reads. Unless it is a promotion, [`Restore::carry_out`] writes nothing outside the new cluster's
+//! own folder, so a rehearsal cannot harm the original.
+
+use std::collections::BTreeSet;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ledger::catalogue_copy::Catalogue;
+use ledger::cut::Cut;
+use ledger::{ClosedGeneration, ClusterId, GenerationId, ShardId, WallTime};
+use metadata::backup::{Image, Vacancy};
+use metadata::kv::Store;
+use pack::{Bucket, backups, names};
+use probe::Bug;
+
+use crate::error::Error;
+use crate::point::{Piece, Point, Writes};
+use crate::succession::{self, Promotion};
+
+const REQUESTS_AT_ONCE: usize = 32;
+/// The original's clocks are taken to be no further ahead than this.
+const SKEW_MILLIS_MAX: u64 = 86_400_000;
+
+/// What an operator asks for.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Order {
+    /// Whose backup. It is needed only if the bucket has several.
+    pub cluster: Option<ClusterId>,
+    /// The newest point that is no later than this is taken.
+    pub at: Option<WallTime>,
+    /// Whether the original is to stop for good.
+    pub promotes: bool,
+    /// A cluster that has been promoted before, and is to stop too.
+    pub instead_of: Option<ClusterId>,
+}
+
+/// All that a restore will write.
+pub struct Restore {
+    /// The point that is restored.
+    pub point: Point,
+    /// The new cluster's records.
+    pub image: Image,
+    /// The promotions that have followed the original already.
+    line: Vec<Promotion>,
+    order: Order,
+}
+
+impl Restore {
+    /// Reads a restore point, and checks that each shard's last generation is in the bucket.
+    pub async fn plan(bucket: &impl Bucket, order: Order, now: WallTime) -> Result<Self, Error> {
+        let original = match order.cluster {
+            Some(cluster) => cluster,
+            None => only_cluster(bucket).await?,
+        };
+        let times = backups::published(bucket, original).await?;
+        let &oldest = times.first().ok_or(Error::NoBackupOf(original))?;
+        let time = times.range(..=order.at.unwrap_or(WallTime(u64::MAX))).next_back();
+        let point = Point::read(bucket, original, *time.ok_or(Error::TooEarly(oldest))?).await?;
+
+        let catalogue = read_catalogue(bucket, &point).await?;
+        let shards =
+            stream::iter(&point.cuts).map(|(cut, contents)| read_shard(bucket, &point, cut, contents));
+        let shards = shards.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await?;
+
+        let line = succession::line_of(bucket, original).await?;
+        let mut used = Used { generation: Image::first_free_in(&catalogue)?, transactions_below: 0 };
+        used.add(&point);
+        used.add_newest(bucket, original).await?;
+        for promotion in &line {
+            used.generation = used.generation.max(promotion.first_free);
+            used.add_newest(bucket, promotion.successor).await?;
+        }
+        let is_whole = succession::hand_over(bucket, original).await?.is_some_and(|last| last <= point.time);
+        let by_clock =
+            topics::transactions::first_number_at(WallTime(now.max(point.time).0 + SKEW_MILLIS_MAX));
+        let aborted_below = (!is_whole || order.instead_of.is_some()).then(|| {
+            by_clock.max(
+                used.transactions_below + topics::transactions::first_number_at(WallTime(SKEW_MILLIS_MAX)),
+            )
+        });
+        let image = Image { catalogue, shards, first_free: used.first_free()?, aborted_below };
+        Ok(Self { point, image, line, order })
+    }
+
+    /// Whether the point is that of a hand-over, so that nothing is lost.
+    pub fn is_whole(&self) -> bool {
+        self.image.aborted_below.is_none()
+    }
+
+    /// Fails if this cluster cannot be restored so. It changes nothing.
+    pub fn check(&self, vacancy: Vacancy) -> Result<(), Error> {
+        let (backup, own) = (self.point.settings.shards, vacancy.settings.shards);
+        if backup != own {
+            return Err(Error::OtherShards { backup, own });
+        }
+        let rival = self.line.last().map(|promotion| promotion.successor).filter(|&rival| {
+            self.order.promotes && rival != vacancy.settings.id && Some(rival) != self.order.instead_of
+        });
+        rival.map_or(Ok(()), |rival| Err(Error::PromotedAlready(rival)))
+    }
+
+    /// Fills the store. It can be interrupted, and made again.
+    pub async fn carry_out(&self, bucket: &impl Bucket, store: &impl Store) -> Result<(), Error> {
+        let vacancy = Vacancy::read(store).await?;
+        self.check(vacancy)?;
+        let (own, original) = (vacancy.settings.id, self.point.settings.id);
+        let claim = vacancy.claim(store).await?;
+        let records = self.image.shards.values().flatten();
+        let homes: BTreeSet<_> = records.filter_map(|record| Some(record.archived?.home)).collect();
+        for home in homes {
+            bucket.put(&backups::hold(own, home), Default::default()).await?;
+        }
+        // A sweep looks for points before it looks for holds, so it now finds one or the other.
+        ensure_present(bucket, backups::point(original, self.point.time)).await?;
+        if self.order.promotes {
+            self.promote(bucket, own).await?;
+        }
+        Ok(self.image.write(store, claim).await?)
+    }
+
+    async fn promote(&self, bucket: &impl Bucket, own: ClusterId) -> Result<(), Error> {
+        let original = self.point.settings.id;
+        let last = self.line.last().map_or(original, |promotion| promotion.successor);
+        if last != own {
+            succession::promote(
+                bucket,
+                last,
+                Promotion { successor: own, first_free: self.image.first_free },
+            )
+            .await?;
+        }
+        let later = self.line.iter().map(|promotion| promotion.successor).filter(|&ended| ended != own);
+        for ended in backups::predecessors(bucket, original).await?.into_iter().chain([original]).chain(later)
+        {
+            bucket.put(&backups::inheritance(own, ended), Default::default()).await?;
+        }
+        Ok(())
+    }
+}
+
+/// The highest numbers that the original and its successors are known to have used, after the point too.
+struct Used {
+    generation: GenerationId,
+    transactions_below: u64,
+}
+
+impl Used {
+    fn add(&mut self, point: &Point) {
+        self.generation =
+            point.cuts.iter().map(|(cut, _)| cut.key.generation).fold(self.generation, Ord::max);
+        self.transactions_below = self.transactions_below.max(point.transactions_below);
+    }
+
+    /// A damaged point may be the very reason for restoring an earlier one.
+    async fn add_newest(&mut self, bucket: &impl Bucket, cluster: ClusterId) -> Result<(), Error> {
+        for time in backups::written(bucket, cluster).await?.into_iter().rev() {
+            match Point::read(bucket, cluster, time).await {
+                Ok(point) => self.add(&point),
+                Err(pack::Error::Missing(_) | pack::Error::Damaged(_)) => continue,
+                Err(error) => return Err(error.into()),
+            }
+            break;
+        }
+        Ok(())
+    }
+
+    fn first_free(&self) -> Result<GenerationId, Error> {
+        if probe::planted(Bug::RestoreWithoutSkip) {
+            return Ok(self.generation.next());
+        }
+        self.generation.may_skip().then(|| self.generation.after_restore()).ok_or(Error::NoRoomToSkip)
+    }
+}
+
+/// The one cluster with restore points, not counting those whose successors have some.
+async fn only_cluster(bucket: &impl Bucket) -> Result<ClusterId, Error> {
+    let mut all = Vec::new();
+    for cluster in backups::clusters(bucket).await? {
+        all.extend(backups::published(bucket, cluster).await?.last().map(|&newest| (cluster, newest)));
+    }
+    let mut current = Vec::new();
+    for &(cluster, newest) in &all {
+        let line = succession::line_of(bucket, cluster).await?;
+        if !line.iter().any(|promotion| all.iter().any(|(other, _)| *other == promotion.successor)) {
+            current.push((cluster, newest));
+        }
+    }
+    match current[..] {
+        [] => Err(Error::NoBackup),
+        [(only, _)] => Ok(only),
+        _ => Err(Error::SeveralClusters(current)),
+    }
+}
+
+async fn read_catalogue(bucket: &impl Bucket, point: &Point) -> Result<Catalogue, Error> {
+    let mut pieces =
+        stream::iter(&point.catalogue).map(|piece| piece.read::<Writes>(bucket)).buffered(REQUESTS_AT_ONCE);
+    let mut catalogue = Catalogue::new();
+    while let Some(writes) = pieces.try_next().await? {
+        catalogue.extend(writes);
+    }
+    Ok(catalogue)
+}
+
+async fn read_shard(
+    bucket: &impl Bucket,
+    point: &Point,
+    cut: &Cut,
+    contents: &Piece,
+) -> Result<(ShardId, Vec<ClosedGeneration>), Error> {
+    let whole = Cut { contents: contents.read(bucket).await?, ..cut.clone() };
+    let records = whole.records(point.settings.id, point.time)?;
+    if let Some(name) = records.last().and_then(|last| last.archive_name(cut.key.shard)) {
+        ensure_present(bucket, names::head(name)).await?;
+    }
+    Ok((cut.key.shard, records))
+}
+
+async fn ensure_present(bucket: &impl Bucket, name: String) -> Result<(), pack::Error> {
+    bucket.size(&name).await?.map(drop).ok_or(pack::Error::Missing(name))
+}

@@ -1,0 +1,223 @@
+//! The keeper of the backup, which is the broker with the first name. It leads the beats, and writes their restore points.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use backup::{Beat, Published, Publisher, Series, Spoilt};
+use bucket::Bucket;
+use futures_util::future::join_all;
+use lane::beat::Cuts;
+use ledger::catalogue_copy::Write;
+use ledger::{NodeName, Revision, WallTime};
+use metadata::Client;
+use metadata::backup::Owners;
+use metadata::backup::site::{self, Site};
+use tokio::sync::watch;
+use tokio::time::sleep;
+use transport::Clock;
+
+use super::calls::{Answer, Call, Line};
+use super::station::Station;
+use crate::Config;
+
+/// The loss is a period, an upload and two beats at most. With the defaults that leaves a minute of five for the upload.
+const BEATS_PER_PERIOD: u32 = 6;
+const RETRY: Duration = Duration::from_secs(1);
+/// With more of the catalogue's changes waiting for a point, it is cheaper to begin a new series.
+const CHANGES_MAX: usize = 1 << 20;
+
+struct Keeper {
+    name: NodeName,
+    etcd: Client,
+    bucket: Bucket,
+    station: Arc<Station>,
+    interval: Duration,
+    keep_millis: u64,
+}
+
+/// The catalogue's changes that the series has yet to be given, and the revision up to which there are no others.
+type Followed = (Vec<(String, Write)>, Revision);
+
+/// Why a beat has given no restore point.
+#[derive(Debug, thiserror::Error)]
+enum Miss {
+    #[error(transparent)]
+    Spoilt(#[from] Spoilt),
+    #[error("the broker {0} does not answer on its HTTP port")]
+    Unanswered(NodeName),
+    #[error(transparent)]
+    Failed(#[from] backup::Error),
+    #[error(transparent)]
+    Store(#[from] metadata::Error),
+    #[error(transparent)]
+    Bucket(#[from] pack::Error),
+}
+
+pub async fn keep_for_ever(
+    config: &Config,
+    etcd: Client,
+    bucket: Bucket,
+    station: Arc<Station>,
+) -> Infallible {
+    let interval = Duration::from_secs(config.bucket_seconds.get().into()) / BEATS_PER_PERIOD;
+    let keep_millis = u64::from(config.bucket_keep_seconds) * 1000;
+    station.state().backed_up_at.get_or_insert(now());
+    let keeper = Keeper { name: config.name.clone(), etcd, bucket, station, interval, keep_millis };
+    loop {
+        keeper.until_first_is(true).await;
+        tokio::select! {
+            Err(cause) = keeper.keep() => tracing::warn!(%cause, "no restore point can be made"),
+            () = keeper.until_first_is(false) => {}
+        }
+        sleep(interval).await;
+    }
+}
+
+impl Keeper {
+    async fn until_first_is(&self, wanted: bool) {
+        let is_first = |brokers: BTreeMap<_, _>| brokers.keys().next() == Some(&self.name);
+        while metadata::cluster::brokers(&self.etcd).await.ok().map(is_first) != Some(wanted) {
+            sleep(self.interval.min(5 * RETRY)).await;
+        }
+    }
+
+    async fn keep(&self) -> Result<Infallible, Miss> {
+        loop {
+            let mut publisher = Publisher::resume(&self.bucket, self.etcd.settings().id).await?;
+            let followed = watch::Sender::new(Followed::default());
+            let deliver = |writes, revision| {
+                followed.send_modify(|(waiting, reached)| {
+                    waiting.extend(writes);
+                    *reached = revision;
+                });
+                Ok(())
+            };
+            let following = self.etcd.follow_copied_from_now(deliver).await?;
+            tokio::select! {
+                Err(error) = following => return Err(error.into()),
+                ended = self.keep_series(&mut publisher, &followed) => ended?,
+            }
+        }
+    }
+
+    async fn keep_series(
+        &self,
+        publisher: &mut Publisher,
+        followed: &watch::Sender<Followed>,
+    ) -> Result<(), Miss> {
+        let beginning = (publisher.next_time(now()), rand::random());
+        let mut series = Series::begin(&self.bucket, &self.etcd, self.etcd.settings(), beginning).await?;
+        let mut quiet_until = Instant::now() + 2 * self.interval;
+        while pass_on(followed, &mut series) <= CHANGES_MAX {
+            let next = Instant::now() + self.interval;
+            match self.make_point(&mut series, publisher, followed).await {
+                Ok(()) => {
+                    quiet_until = next + self.interval.max(5 * RETRY);
+                    // Clients wait for a hand-over, so its beats follow each other closely.
+                    while let Some(left) = next.checked_duration_since(Instant::now()) {
+                        sleep(left.min(RETRY)).await;
+                        if self.station.state().seal.is_some() {
+                            break;
+                        }
+                    }
+                }
+                Err(Miss::Spoilt(Spoilt::SeriesOver)) => break,
+                Err(cause) => {
+                    if quiet_until <= Instant::now() {
+                        tracing::warn!(%cause, "no restore point can be made");
+                        quiet_until = next + 5 * RETRY;
+                    }
+                    sleep(self.interval.min(RETRY)).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn make_point(
+        &self,
+        series: &mut Series,
+        publisher: &mut Publisher,
+        followed: &watch::Sender<Followed>,
+    ) -> Result<(), Miss> {
+        series.write_pieces(&self.bucket).await?;
+        let beat = self.lead_beat(series, publisher).await?;
+        let mut progress = followed.subscribe();
+        drop(progress.wait_for(|(_, reached)| *reached >= beat.after.revision).await);
+        pass_on(followed, series);
+        let point = series.point_of(beat)?;
+        if !series.write(&self.bucket, &point).await? {
+            return Ok(());
+        }
+        if let Some(Published { time, sealed_by: Some(revision) }) =
+            publisher.advance(&self.bucket, &point).await?
+        {
+            site::replace(&self.etcd, revision, Some(Site::HandedOver(time))).await?;
+        }
+        self.call_all(&Owners::read(&self.etcd).await?, publisher).await;
+        Ok(publisher.prune(&self.bucket, WallTime(now().0.saturating_sub(self.keep_millis))).await?)
+    }
+
+    /// Tells the brokers of the newest point. Returns a line to each of those whose lanes answer.
+    async fn call_all(&self, owners: &Owners, publisher: &Publisher) -> BTreeMap<NodeName, Line> {
+        let calls = owners.brokers.iter().map(async |(name, record)| {
+            let mut line = Line::open(record).await?;
+            line.ask(&Call::Prepare(publisher.newest())).await.map(|_| (name.clone(), line))
+        });
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    async fn lead_beat(&self, series: &Series, publisher: &Publisher) -> Result<Beat, Miss> {
+        let owners = Owners::read(&self.etcd).await?;
+        let mut lines = self.call_all(&owners, publisher).await;
+        if let Some((&shard, record)) =
+            owners.shards.iter().find(|(_, it)| !lines.contains_key(&it.owner.name))
+        {
+            let owner = owners.brokers.contains_key(&record.owner.name).then(|| record.owner.name.clone());
+            return Err(owner.map_or(Spoilt::Uncut(shard).into(), Miss::Unanswered));
+        }
+        let (beat, time, before) = (rand::random(), publisher.next_time(now()), self.etcd.revision().await?);
+        let held = ask_all(&mut lines, |_| Call::Hold(beat)).await;
+        // Even if some do not hold, this lets the others go on.
+        let cut = ask_all(&mut lines, |_| Call::Cut(beat)).await;
+        let (held, _) = (held?, cut?);
+        let after = Owners::read(&self.etcd).await?;
+
+        let fetch = |name: &NodeName| {
+            let is_its =
+                |key: &ledger::Key| after.shards.get(&key.shard).is_some_and(|it| it.owner.name == *name);
+            Call::Fetch(beat, series.known().filter(is_its).collect())
+        };
+        let mut cuts = Cuts::default();
+        for answer in ask_all(&mut lines, fetch).await?.into_values() {
+            cuts.add(answer.cuts);
+        }
+        let mut seals = after.brokers.keys().chain(held.keys()).map(|name| held.get(name)?.sealed_by);
+        let sealed_by = seals.next().flatten().filter(|&first| seals.all(|seal| seal == Some(first)));
+        Ok(Beat { time, before, cuts, sealed_by, after })
+    }
+}
+
+async fn ask_all(
+    lines: &mut BTreeMap<NodeName, Line>,
+    call_for: impl Fn(&NodeName) -> Call,
+) -> Result<BTreeMap<NodeName, Answer>, Miss> {
+    let calls = lines.iter_mut().map(async |(name, line)| match line.ask(&call_for(name)).await {
+        Some(answer) => Ok((name.clone(), answer)),
+        None => Err(Miss::Unanswered(name.clone())),
+    });
+    join_all(calls).await.into_iter().collect()
+}
+
+/// Returns how many changes wait for a point.
+fn pass_on(followed: &watch::Sender<Followed>, series: &mut Series) -> usize {
+    let mut waiting = 0;
+    followed.send_modify(|(writes, _)| waiting = series.note(std::mem::take(writes)));
+    waiting
+}
+
+fn now() -> WallTime {
+    Clock::start().now().wall
+}

@@ -1,0 +1,140 @@
+//! Looking whether this cluster is still the one that serves.
+//!
+//! A promotion's marker is in the bucket. Whoever sees it notes that in etcd, so the site stays stopped even if the bucket is
+//! later out of reach.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use backup::succession;
+use bucket::Bucket;
+use ledger::{Revision, Versioned};
+use metadata::Client;
+use metadata::backup::site::{self, Site};
+use tokio::time::{sleep, timeout};
+use transport::call::{Method, StatusCode};
+use transport::status::Router;
+use transport::status::axum::Json;
+use transport::status::axum::extract::Request;
+use transport::status::axum::middleware::{self, Next};
+use transport::status::axum::response::IntoResponse;
+
+use super::station::Station;
+use crate::Error;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Each look costs a request.
+const BUCKET_LOOK_EVERY: Duration = Duration::from_secs(2);
+/// A broker starts although its bucket is down.
+const BUCKET_PATIENCE: Duration = Duration::from_secs(3);
+/// Beyond the delay of acks, this is for those that were on their way.
+const SETTLING: Duration = Duration::from_secs(1);
+
+pub struct Lookout {
+    pub etcd: Client,
+    pub bucket: Option<Bucket>,
+    pub station: Arc<Station>,
+    pub ack_delay: Duration,
+}
+
+impl Lookout {
+    /// Fails if the broker must not serve.
+    pub async fn look_first(&self) -> Result<(), Error> {
+        if let Ok(Some(ended)) = timeout(BUCKET_PATIENCE, self.find_any_marker()).await {
+            return Err(self.note(ended).await);
+        }
+        loop {
+            match site::read(&self.etcd).await {
+                Ok(site) => return self.obey(site).await,
+                Err(metadata::Error::Fatal(fatal)) => return Err(fatal.into()),
+                Err(_) => sleep(LOOK_EVERY / 10).await,
+            }
+        }
+    }
+
+    /// Returns why the broker must stop.
+    pub async fn until_ended(&self) -> Error {
+        let in_etcd = async {
+            loop {
+                sleep(LOOK_EVERY).await;
+                if let Ok(site) = site::read(&self.etcd).await
+                    && let Err(ended) = self.obey(site).await
+                {
+                    return ended;
+                }
+            }
+        };
+        let in_bucket = async {
+            loop {
+                sleep(BUCKET_LOOK_EVERY).await;
+                if let Some(ended) = self.find_promotion().await {
+                    return self.note(ended).await;
+                }
+            }
+        };
+        tokio::select! {
+            ended = in_etcd => ended,
+            ended = in_bucket => ended,
+        }
+    }
+
+    /// An etcd that has been rebuilt knows of neither.
+    async fn find_any_marker(&self) -> Option<Site> {
+        let last = succession::hand_over(self.bucket.as_ref()?, self.etcd.settings().id).await;
+        self.find_promotion().await.or(last.ok().flatten().map(Site::HandedOver))
+    }
+
+    async fn find_promotion(&self) -> Option<Site> {
+        let promotion =
+            succession::promotion(self.bucket.as_ref()?, self.etcd.settings().id).await.ok()??;
+        Some(Site::Superseded(promotion.successor))
+    }
+
+    async fn note(&self, ended: Site) -> Error {
+        self.seal(Some(Revision::ABSENT));
+        timeout(LOOK_EVERY, site::end(&self.etcd, ended)).await.ok();
+        ended.into()
+    }
+
+    async fn obey(&self, site: Option<Versioned<Site>>) -> Result<(), Error> {
+        self.seal(site.as_ref().map(|site| site.revision));
+        match (site.map(|site| site.value), &self.bucket) {
+            (None, _) | (Some(Site::HandingOver), Some(_)) => Ok(()),
+            (Some(ended @ Site::HandedOver(last)), Some(bucket)) => {
+                while let Err(cause) = succession::mark_hand_over(bucket, self.etcd.settings().id, last).await
+                {
+                    tracing::warn!(%cause, "cannot mark the hand-over in the bucket");
+                    sleep(BUCKET_LOOK_EVERY).await;
+                }
+                Err(ended.into())
+            }
+            (Some(ended), _) => Err(ended.into()),
+        }
+    }
+
+    fn seal(&self, by: Option<Revision>) {
+        let mut state = self.station.state();
+        if state.seal.map(|(revision, _)| revision) != by {
+            tracing::info!(serves_clients = by.is_none(), "the site's state has changed");
+            for lane in self.station.lanes.get().into_iter().flatten() {
+                lane.send(vec![lane::Input::Seal(by.is_some())]);
+            }
+            state.seal = by.map(|revision| (revision, Instant::now() + self.ack_delay + SETTLING));
+        }
+    }
+}
+
+/// A change that ends after the seal may be missing from the last restore point, so it is not reported as done either.
+pub fn refuse_changes_while_sealed(routes: Router, station: Arc<Station>) -> Router {
+    routes.layer(middleware::from_fn(move |request: Request, next: Next| {
+        let (station, may_change) = (station.clone(), request.method() != Method::GET);
+        async move {
+            let is_refused = || may_change && station.state().seal.is_some();
+            let answer = if is_refused() { None } else { Some(next.run(request).await) };
+            answer.filter(|_| !is_refused()).unwrap_or_else(|| {
+                let reason = serde_json::json!({ "reason": Site::HandingOver.to_string() });
+                (StatusCode::SERVICE_UNAVAILABLE, Json(reason)).into_response()
+            })
+        }
+    }))
+}

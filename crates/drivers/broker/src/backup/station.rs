@@ -1,0 +1,51 @@
+//! What the backup's tasks and routes share within one broker.
+
+use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::time::Instant;
+
+use lane::beat::{Cuts, Step};
+use ledger::{Revision, WallTime};
+use transport::Clock;
+use transport::status::Metrics;
+
+use crate::handle::LaneHandle;
+
+#[derive(Default)]
+pub struct Station {
+    /// Empty until the broker has joined.
+    pub lanes: OnceLock<Vec<LaneHandle>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+pub struct State {
+    /// Those of the last beat, until its keeper fetches them.
+    pub cuts: Option<(u64, Cuts)>,
+    /// The revision at which a hand-over began, and when the last acks from before it will have been written.
+    pub seal: Option<(Revision, Instant)>,
+    /// The time of the newest restore point, as the keeper last told it. Before that, it is when this broker started.
+    pub backed_up_at: Option<WallTime>,
+}
+
+impl Station {
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the process")
+    }
+
+    /// Has every lane take a step. `None` if one has too many unanswered.
+    pub async fn step(&self, step: Step) -> Option<Cuts> {
+        let answers: Vec<_> = self.lanes.get()?.iter().map(|lane| lane.beat(step)).collect();
+        let mut cuts = Cuts::default();
+        for answer in answers {
+            cuts.add(answer.await.ok()?);
+        }
+        Some(cuts)
+    }
+
+    pub fn export(&self, metrics: &mut Metrics) {
+        let age =
+            self.state().backed_up_at.map(|time| Clock::start().now().wall.0.saturating_sub(time.0) / 1000);
+        let help = "How much would be lost with the whole site; 0 without a bucket";
+        metrics.gauge("broker_restore_point_age_seconds", help, age.unwrap_or(0));
+    }
+}

@@ -1,0 +1,157 @@
+//! `ledgerline cluster restore`: fills a new cluster's etcd from a restore point in a bucket. The work is in [`backup`].
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context as _, Result, anyhow, ensure};
+use backup::{Order, Restore};
+use bucket::Bucket;
+use ledger::{ClusterId, WallTime};
+use metadata::backup::Vacancy;
+
+use super::rebuild::{ETCD_PATIENCE, connect};
+use super::up;
+use crate::context::{self, Context};
+use crate::maintenance::{Access, is_standalone};
+use crate::manifest::{Manifest, Role};
+use crate::waiting::Waiting;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The URL of the bucket. The new cluster's brokers must have it as their `bucket`.
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// Take the last restore point before this time, such as 2026-03-01T12:00:00Z, or this long ago, such as 2h [default: the newest]
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    at: Option<WallTime>,
+    /// Whose backup to take, if the bucket has those of several clusters.
+    #[arg(long, value_name = "ID", value_parser = cluster_id)]
+    cluster: Option<ClusterId>,
+    /// Take the original's place: its brokers stop for good. Without this, the original goes on unharmed.
+    #[arg(long)]
+    promote: bool,
+    /// Take the place of this cluster too, which has been promoted before.
+    #[arg(long, value_name = "ID", value_parser = cluster_id, requires = "promote")]
+    instead_of: Option<ClusterId>,
+    /// The directory that `cluster init` wrote for the new cluster. If all its nodes are on this machine, they are started for you.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The client URLs of the new cluster's etcd members. Start its brokers only afterwards.
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', conflicts_with = "dir")]
+    etcd: Vec<String>,
+    /// Do it. Without this, only say what would be restored.
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let bucket = Bucket::open(&args.from.parse()?)?;
+    let order =
+        Order { cluster: args.cluster, at: args.at, promotes: args.promote, instead_of: args.instead_of };
+    let planning = Restore::plan(&bucket, order, wall_time(SystemTime::now()));
+    let restore = runtime.block_on(Waiting::during("the bucket is being read", planning)).map_err(explain)?;
+    summarise(&restore, args);
+    ensure!(args.yes, "nothing was changed; run this again with --yes");
+
+    let flags = Context { dir: args.dir.clone(), etcd: args.etcd.clone(), ..Context::default() };
+    let Context { dir, etcd, .. } = context::reach(flags)?;
+    ensure!(
+        !dir.as_deref().is_some_and(is_standalone),
+        "restore into a cluster that `cluster init` has made"
+    );
+    let urls = match &dir {
+        Some(dir) if etcd.is_empty() => Access::at(dir.clone()).urls()?,
+        _ => etcd,
+    };
+    ensure!(!urls.is_empty(), "name the new cluster with --dir or --etcd");
+    let manifest = dir.as_deref().map(Manifest::read).transpose()?;
+    let local =
+        dir.zip(manifest).filter(|(_, all)| all.nodes.iter().all(|node| node.host == all.nodes[0].host));
+    if let Some((dir, manifest)) = &local {
+        for broker in manifest.nodes.iter().filter(|node| node.role == Role::Broker) {
+            let settings: toml::Table =
+                transport::text::read(&dir.join(&broker.name).join("config.toml"))?.parse()?;
+            ensure!(
+                settings.contains_key("bucket") || std::env::var_os("LEDGERLINE_BUCKET").is_some(),
+                "{} has no `bucket`, so it could read nothing; give `cluster init` --set broker:bucket=URL",
+                broker.name
+            );
+        }
+        up::start(dir, &Vec::from_iter(manifest.nodes.iter().filter(|node| node.role == Role::Meta)))?;
+    }
+    let own = runtime.block_on(async {
+        let (etcd, _) = connect(&urls, ETCD_PATIENCE).await?;
+        let own = Vacancy::read(&etcd).await?.settings.id;
+        Waiting::during("etcd is being filled", restore.carry_out(&bucket, &etcd)).await?;
+        anyhow::Ok(own)
+    })?;
+    println!("The backup is restored, as cluster {own}.");
+    if !args.promote {
+        println!("The original deletes nothing from the bucket until you remove the folder {own} there.");
+    }
+    match local {
+        Some((dir, manifest)) => {
+            up::start(&dir, &Vec::from_iter(&manifest.nodes))
+                .context("start it with `ledgerline cluster up`")?;
+            println!("Service URL: {}", manifest.service_url);
+        }
+        None => println!("Start its storage nodes and its brokers."),
+    }
+    Ok(())
+}
+
+fn summarise(restore: &Restore, args: &Args) {
+    let ([namespaces, topics, schemas], settings) = (restore.image.counts(), restore.point.settings);
+    println!(
+        "Cluster {} has a restore point of {}: {} shards, {namespaces} namespaces, {topics} topics and {schemas} schemas.",
+        settings.id,
+        shown(restore.point.time),
+        settings.shards,
+    );
+    if restore.is_whole() {
+        println!("It was handed over then, so nothing is lost.");
+    } else {
+        println!(
+            "Later messages, acks and changes are left out, and transactions that were open then abort."
+        );
+        println!("Limits will drop nothing until they are confirmed; see `ledgerline retention confirm`.");
+    }
+    if args.promote {
+        println!("The brokers of cluster {} will stop for good.", args.instead_of.unwrap_or(settings.id));
+    }
+}
+
+fn explain(error: backup::Error) -> anyhow::Error {
+    match &error {
+        backup::Error::TooEarly(oldest) => anyhow!("{error}; the oldest is of {}", shown(*oldest)),
+        backup::Error::SeveralClusters(all) => {
+            let lines = all
+                .iter()
+                .map(|(cluster, newest)| format!("\n  {cluster}, last backed up at {}", shown(*newest)));
+            anyhow!("{error}:{}", String::from_iter(lines))
+        }
+        backup::Error::Bucket(pack::Error::Missing(_) | pack::Error::Damaged(_)) => {
+            anyhow!("{error}; bring it back, or choose an earlier restore point with --at")
+        }
+        _ => error.into(),
+    }
+}
+
+pub fn shown(time: WallTime) -> impl std::fmt::Display {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time.0))
+}
+
+fn wall_time(time: SystemTime) -> WallTime {
+    WallTime(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
+}
+
+fn time(text: &str) -> Result<WallTime, &'static str> {
+    let ago = || humantime::parse_duration(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
+    let time = humantime::parse_rfc3339(text).ok().or_else(ago);
+    time.map(wall_time).ok_or("write a time in UTC, such as 2026-03-01T12:00:00Z, or an age, such as 2h")
+}
+
+fn cluster_id(text: &str) -> Result<ClusterId, &'static str> {
+    u64::from_str_radix(text, 16).map(ClusterId).map_err(|_| "a cluster's ID is 16 hexadecimal digits")
+}

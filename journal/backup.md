@@ -1,0 +1,41 @@
+# Backups in the bucket, and a second site
+
+**Verdict: every 30 s all lanes stop opening each other's letters, and then note their shards' confirmed ends. With the catalogue, that is a restore point, and the archive has its entries. A restore writes only etcd. This stands.**
+
+**The problem.** No backup could be taken of a running cluster, and three of four restores from live disk snapshots left topics unreadable. The archive has every closed generation, but shards close theirs at different times, so the newest of each would tear transactions.
+
+**The roofline.** An entry reaches the bucket when its generation does: 180 s, and an upload. A restore must read each shard's records and write them to etcd, and need touch no entry.
+
+## The options
+
+The rejected ones were not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Whole transactions | One rule: a lane opens no letter from its *hold* to its *cut*, and none cuts before all hold. Only transactions wait, for one round trip. | The first design's three rules: coordinators pause, a number rises in etcd, and every letter carries it. That changes the mail's format, and covers only what is taught to carry the number. Pausing confirmations would also cover workers without transactions, but lets one slow broker stall every publish. Cuts by time need true clocks. |
+| A shard that changes hands | The beat is spoilt, and repeated after a second. etcd is read after the cuts, which shows any owner that was deposed. | Letting a successor cut: its predecessor may have opened letters after its own cut. |
+| A shard's records | The owner keeps the bytes of its generation's contents, and the keeper uploads them once. | Reading them from a head: an idle shard's open generation is never uploaded, and its last one may have expired. Listing etcd: 460 MB a beat with 2 million topics. |
+| The catalogue | The keeper follows etcd, as storage nodes do, and cuts at the revision of that read. | A copy in shard 0, which the rebuild had already rejected. |
+| When a point is usable | It is written at its beat, and marked once later cuts show its generations archived. A new keeper takes up the unmarked ones. | Writing it only when usable: a keeper's death would add three minutes to the loss. |
+| Open transactions | A restore aborts them, by number. A hand-over does not. | Leaving them open, as a takeover does. A client that outlived the site could commit the half that was restored. |
+| A rehearsal's hold | It lies in the rehearsal's own folder, and goes with that. | In the original's folder, which a rehearsal would need the right to write. |
+| The new cluster | It keeps its own ID and storage nodes, and a record keeps brokers away until it is filled. | Replacing its record, as a rebuild does, would strand the nodes that had joined it. |
+
+## How we know
+
+A simulator seed with both billing and a bucket has a keeper; `--backups` makes that all of them. Every entry of the oldest and the newest point is read from the bucket. Up to three points are restored and run as clusters of their own, in which billing first tries to commit all that it ever began, and must then bill each scan once.
+The simulated keeper's own requests to the bucket never fail, and its calls are not the broker's. The cases in `tests/cases/backup` cover those.
+
+## What went wrong
+
+- **A restore gave out the original's IDs again.** It skipped generations as an accepted loss does, and so did the original when its etcd was rebuilt after its last point. Three seeds of 600 found it before it landed. A restore now lands a quarter of a skip further.
+- We expected SeaweedFS to start in 3 s. It takes one write then, and no other for 15 s.
+
+## What is left
+
+- One stuck shard holds up every point, and cannot be left out.
+- A deletion, a growth or a feed's creation that takes a step within a beat spoils it. Hundreds a second would starve the backup.
+- A restore checks only that each shard's newest generation is in the bucket. `cluster verify --bucket` reads the rest.
+- Expiry trusts clocks to a twenty-fourth of `bucket_keep_seconds`. Beyond that, the oldest points can lose entries.
+- Entries that an operator gives up after a point are still listed in it, and their readers would wait.
+- Each restore uses one and a quarter of about 240 skips of the generations' numbers.

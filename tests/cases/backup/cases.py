@@ -1,0 +1,249 @@
+"""Cases about backups in a bucket: restores, rehearsals, promotions and hand-overs."""
+
+import contextlib
+import itertools
+import json
+import shutil
+import threading
+from pathlib import Path
+
+import pulsar
+from disaster import JAVA, site_lost_under_load
+from harness import by_name, require, wait_until
+from members import EARLIEST, stock_client
+from pulsar.schema import StringSchema
+from sites import Site, directory_bucket, id_of, send, unacked, verdict
+from subscribers import drive, numbers
+
+SECONDS = 600
+
+
+def ack(site, client, topic, texts):
+    """Has the subscription "billing" ack these, and waits until the broker has seen that."""
+    consumer = client.subscribe(topic, "billing", **EARLIEST)
+    backlog = lambda: site.must("GET", f"persistent/public/default/{topic}/stats")["subscriptions"]["billing"]["msgBacklog"]
+    before = backlog()
+    for _ in range(before):
+        if (message := consumer.receive(120_000)).data().decode() in texts:
+            consumer.acknowledge(message)
+    require(wait_until(lambda: backlog() == before - len(texts), 60), "the acks have not arrived")
+    consumer.close()
+    # This is answered only once the shard's state is saved.
+    site.must("PUT", f"persistent/public/default/{topic}/subscription/saved")
+    site.must("DELETE", f"persistent/public/default/{topic}/subscription/saved")
+
+
+def restore_brings_everything_back(folder):
+    bucket, settings = directory_bucket(folder), ["namespaces/public/default/retention", "schemas/public/default/typed/schema"]
+    with Site(folder, 0, bucket) as old, Site(folder, 1, bucket) as new:
+        old.up()
+        old.must("POST", settings[0], {"retentionTimeInMinutes": 600, "retentionSizeInMB": -1})
+        require(*old.command("feeds", "create", "public/default/van-*"))
+        client = stock_client(old.url)
+        client.create_producer("typed", schema=StringSchema())
+        sent = send(client, "van-1", numbers(20))
+        ack(old, client, "van-1", numbers(20)[::2])
+        fed, before = unacked(client, "van-*", "all", "van-1"), [old.must("GET", path) for path in settings]
+        old.await_backup()
+        client.close()
+        old.destroy()
+        is_done, said = new.command("cluster", "restore", "--from", bucket, "--yes", seconds=200)
+        assert is_done, said
+        client = stock_client(new.url)
+        return verdict(
+            messages=(unacked(client, "van-1", "all"), sent),
+            unacked=(unacked(client, "van-1", "billing"), sent[1::2]),
+            feed=(unacked(client, "van-*", "all", "van-1"), fed),
+            fed=([text for _, text in fed], numbers(20)),
+            settings=([new.must("GET", path) for path in settings], before),
+            second_restore=("has been used" in new.command("cluster", "restore", "--from", bucket, "--yes", "--cluster", said.split()[1])[1], True),
+        )
+
+
+def earlier_point_and_a_second_restore(folder):
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket) as first, Site(folder, 1, bucket) as second, Site(folder, 2, bucket) as third:
+        first.up()
+        client = stock_client(first.url)
+        early = send(client, "van", numbers(5))
+        _, then = first.await_backup()
+        undone = send(client, "van", numbers(5, 5))
+        first.await_backup()
+        client.close()
+        first.destroy()
+        second.restore("--at", then, "--promote")
+        client = stock_client(second.url)
+        later = send(client, "van", numbers(5, 10))
+        second.await_backup()
+        client.close()
+        second.destroy()
+        third.restore("--promote")
+        return verdict(
+            messages=(unacked(stock_client(third.url), "van", "all"), early + later),
+            reused=(dict(undone).keys() & dict(later).keys(), set()),
+            too_early=("no restore point is that old" in third.plan("--at", "1year"), True),
+        )
+
+
+def delete_until_marked(site, topic, packs):
+    """Deletes a topic, and waits until one of these objects is marked as expired."""
+    site.must("DELETE", f"persistent/public/default/{topic}?force=true")
+    client, names = stock_client(site.url), (f"{number}-{'x' * 100}" for number in itertools.count())
+
+    def is_any_marked():
+        # The shard's state leaves old generations only when it is written afresh.
+        client.subscribe("filler", next(names)).unsubscribe()
+        return any(not pack.exists() or any(pack.parent.glob(pack.name.split(".pack-")[0] + ".expired-*")) for pack in packs)
+
+    require(wait_until(is_any_marked, 120, 0.01), "nothing has expired")
+    client.close()
+
+
+def successor_deletes_what_it_has_inherited(folder):
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket, shards=1) as old, Site(folder, 1, bucket, "broker:bucket_keep_seconds=1", shards=1) as new:
+        old.up()
+        old.publish([("van", "0")], 60)
+        objects = Path(folder) / "bucket" / old.await_backup()[0]
+        packs, sent = list(objects.rglob("*.pack-*")), old.publish([("lorry", "0")], 60)
+        old.await_backup()
+        old.destroy()
+        new.restore("--promote")
+        delete_until_marked(new, "van", packs)
+        is_deleted = wait_until(lambda: not all(map(Path.exists, packs)), 120)
+        new.kill("broker")
+        new.up("broker")
+        kept = unacked(stock_client(new.url), "lorry", "all")
+        return verdict(deleted=(is_deleted, True), old_points=(list(objects.glob("points/*")), []), kept=(kept, sent))
+
+
+def rehearsal_outlasts_the_originals_retention(folder):
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket, "broker:bucket_keep_seconds=1", shards=1) as original, Site(folder, 1, bucket, shards=1) as rehearsal:
+        original.up()
+        client = stock_client(original.url)
+        sent = send(client, "van", numbers(5))
+        cluster, _ = original.await_backup()
+        objects = Path(folder) / "bucket" / cluster
+        packs = list(objects.rglob("*.pack-*"))
+        # Its points last only a second, which a restore might not be done in.
+        original.kill("broker")
+        own = rehearsal.restore().split("as cluster ")[1][:16]
+        original.up("broker")
+        client.close()
+        delete_until_marked(original, "van", packs)
+        for _ in range(3):
+            original.await_backup("--cluster", cluster)
+        kept, found = all(map(Path.exists, packs)), unacked(stock_client(rehearsal.url), "van", "all")
+        rehearsal.destroy()
+        shutil.rmtree(objects.with_name(own))
+        return verdict(kept=(kept, True), found=(found, sent), released=(wait_until(lambda: not all(map(Path.exists, packs)), 120), True))
+
+
+def promotion_stops_the_old_site(folder):
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket) as old, Site(folder, 1, bucket) as new, Site(folder, 2, bucket) as rival:
+        old.up()
+        sent = old.publish([("van", "0")], 60)
+        cluster, _ = old.await_backup()
+        new.restore("--promote")
+        has_stopped = wait_until(lambda: old.brokers_say("has been promoted"), 60)
+        is_done, said = rival.try_restore("--promote", "--cluster", cluster)
+        # It must stay stopped even if it cannot see the marker.
+        old.kill("broker")
+        (Path(folder) / "bucket" / cluster / "promoted").unlink()
+        for name in old.names("broker"):
+            (old.folder / f"{name}.log").unlink()
+        old.start("broker")
+        return verdict(
+            stopped=(has_stopped, True),
+            stays_stopped=(wait_until(lambda: old.brokers_say("has been promoted"), 60), True),
+            rival=((is_done, "has been promoted already" in said), (False, True)),
+            messages=(unacked(stock_client(new.url), "van", "all"), sent),
+        )
+
+
+def hand_over_loses_nothing(folder):
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket, "broker:bucket_seconds=180") as old, Site(folder, 1, bucket) as new:
+        old.up()
+        client, receipts, made = stock_client(old.url), {f"van-{number}": [] for number in range(4)}, []
+
+        def publish(topic):
+            producer = client.create_producer(topic)
+            with contextlib.suppress(pulsar.PulsarException):
+                for text in numbers(100_000):
+                    receipts[topic].append((id_of(producer.send(text.encode())), text))
+
+        def make_namespaces():
+            while old.admin("PUT", f"namespaces/public/n{len(made)}")[0] == 204:
+                made.append(f"public/n{len(made)}")
+
+        for topic in receipts:
+            threading.Thread(target=publish, args=(topic,), daemon=True).start()
+        require(wait_until(lambda: all(receipts.values()), 60), "nothing is published")
+        threading.Thread(target=make_namespaces, daemon=True).start()
+        require(wait_until(lambda: made, 60), "no namespace is made")
+        is_done, said = old.command("cluster", "hand-over", "--yes", seconds=150)
+        assert is_done, said
+        said, successor = new.restore("--promote"), stock_client(new.url)
+        return verdict(
+            **{topic: (unacked(successor, topic, "all")[: len(sent)], sent) for topic, sent in receipts.items()},
+            lost_namespaces=(set(made) - set(json.loads(new.admin("GET", "namespaces/public")[1])), set()),
+            said=("nothing is lost" in said, True),
+            cancelled=(old.command("cluster", "hand-over", "--cancel")[0], False),
+        )
+
+
+def stuck_hand_over_is_cancelled(folder):
+    with Site(folder, 0, directory_bucket(folder)) as site:
+        site.up()
+        cluster, _ = site.await_backup()
+        # With a file in the place of their folder, no generation can be uploaded.
+        (Path(folder) / "bucket" / cluster / "shards").touch()
+        sent = site.publish([("van", "0")], 60)
+        threading.Thread(target=site.command, args=("cluster", "hand-over", "--yes"), kwargs={"seconds": 300}, daemon=True).start()
+        is_sealed = wait_until(lambda: site.admin("PUT", "tenants/t", {})[0] == 503, 60)
+        has_aged = wait_until(lambda: (site.metric("broker_restore_point_age_seconds", "broker-1") or 0) >= 4, 60)
+        is_cancelled = site.command("cluster", "hand-over", "--cancel")[0]
+        serves = lambda broker: site.admin("PUT", "tenants/t", {}, broker)[0] != 503
+        require(wait_until(lambda: all(map(serves, site.names("broker"))), 60), "changes are still refused")
+        client = stock_client(site.url)
+        sent += send(client, "van", ["1"])
+        return verdict(steps=([is_sealed, has_aged, is_cancelled], [True] * 3), messages=(unacked(client, "van", "all"), sent))
+
+
+def open_transaction(folder, method, leave):
+    """The new site has the old one's addresses, and a client there commits what it had begun before."""
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket) as old, Site(Path(folder) / "new", 0, bucket) as new:
+        old.up()
+
+        def move():
+            leave(old)
+            old.destroy()
+            new.restore("--promote")
+
+        return drive([*JAVA, "Billing", method, old.url], {"move": move})
+
+
+def open_transaction_aborts_in_a_restore(folder):
+    return open_transaction(folder, "commitAfterRestore", Site.await_backup)
+
+
+def open_transaction_outlives_a_hand_over(folder):
+    return open_transaction(folder, "commitAfterHandOver", lambda old: require(*old.command("cluster", "hand-over", "--yes", seconds=150)))
+
+
+CASES = by_name(
+    restore_brings_everything_back,
+    earlier_point_and_a_second_restore,
+    rehearsal_outlasts_the_originals_retention,
+    successor_deletes_what_it_has_inherited,
+    promotion_stops_the_old_site,
+    hand_over_loses_nothing,
+    stuck_hand_over_is_cancelled,
+    open_transaction_aborts_in_a_restore,
+    open_transaction_outlives_a_hand_over,
+    site_lost_under_load,
+)
