@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import commands
 import credentials
 import logins
+from devices import confined_truck
 from harness import CONTROL, PROGRAMS, by_name
 from secured import *
 from wire import CLOSE_PRODUCER, FLOW, PRODUCER, PRODUCER_SUCCESS, SEND_RECEIPT, SUCCESS, encode, frame, message, subscription
@@ -323,4 +324,5 @@ CASES = by_name(
     empty_blocks,
     swelling_batches,
     relayed_question,
+    confined_truck,
 )

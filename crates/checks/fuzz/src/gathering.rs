@@ -1,7 +1,6 @@
 //! Requests that wait for others of their turn are overtaken by nothing, and get past no limit.
 
-use lane::traffic::{Limits, Pacing, Traffic};
-use lane::turn::{Closing, Driver, Step};
+use lane::turn::{Driver, Step};
 use lane::{ClientId, Tuning};
 use ledger::Time;
 use message::{Body, Metadata};
@@ -9,34 +8,7 @@ use pulsar::Input;
 use pulsar_wire::{Command, Frame, PROTOCOL_VERSION, Producer, SendMessage};
 use records::{Caps, RateCap, Retention};
 
-use crate::rig::{Port, Rig};
-
-impl Driver for Port {
-    fn traffic(&mut self) -> &mut Traffic {
-        self.traffic
-            .get_or_insert_with(|| Traffic::new(&Limits::default(), Pacing::default(), 1 << 12, Time(0)))
-    }
-
-    fn time(&self) -> Time {
-        Time(0)
-    }
-
-    fn hurry(&mut self, _: ClientId) {}
-
-    fn resume(&mut self, _: ClientId) {}
-
-    fn has_unread(&self) -> bool {
-        false
-    }
-
-    fn review_buffers(&mut self) {}
-
-    fn next_closing(&mut self) -> Option<Closing> {
-        None
-    }
-
-    fn write(&mut self) {}
-}
+use crate::rig::Rig;
 
 fn attach(topic: &str) -> Producer {
     let topic = format!("persistent://public/default/{topic}");

@@ -14,6 +14,7 @@ mod crashes;
 #[cfg(test)]
 mod crossings;
 mod decoders;
+mod devices;
 mod disk;
 #[cfg(test)]
 mod gathering;
@@ -51,6 +52,8 @@ pub enum Target {
     ClientCommands,
     /// The same, from a namespace that has nearly used up its budgets.
     ClientLimits,
+    /// Hostile and mangled packets of MQTT, into a broker's lane.
+    DevicePackets,
     /// Mangled frames, into the storage protocol's decoder.
     StorageFrames,
     /// Well-formed requests with hostile values, into a storage node.
@@ -69,6 +72,7 @@ impl Target {
             Self::ClientFrames => (decoders::client_frames, 256 << 10),
             Self::ClientCommands => (lane::client_commands, 2 << 20),
             Self::ClientLimits => (lane::client_commands_at_the_limits, 2 << 20),
+            Self::DevicePackets => (devices::device_packets, 2 << 20),
             Self::StorageFrames => (decoders::storage_frames, 256 << 10),
             Self::StorageRequests => (node::storage_requests, 2 << 20),
             Self::Disk => (disk::replay, 2 << 20),

@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use lane::traffic::{Limits, Pacing, Traffic};
+use lane::turn::{Closing, Driver};
 use lane::{ClientId, LaneConfig, LinkId, Peers, Server, Tuning};
 use ledger::Standing;
+use ledger::Time;
 use ledger::meta::{MetaId, MetaRequest};
 use ledger::protocol::{ReadId, Reply, Request};
 use ledger::roll_call::Roll;
@@ -14,6 +17,7 @@ use ledger::{
 use message::Body;
 use metadata::MemoryStore;
 use metadata::{at_once, roll_call};
+use mqtt::Mqtt;
 use pulsar::{Clients, Input, Pulsar};
 use pulsar_wire::{Command, Connect, Frame};
 use records::catalogue::Question;
@@ -28,7 +32,7 @@ const BROKER: &str = "broker";
 const ROUNDS_MAX: usize = 10_000;
 
 pub struct Rig {
-    pub server: Server<Pulsar>,
+    pub server: Server<Pulsar, Mqtt>,
     pub meta: MemoryStore,
     pub port: Port,
     pub now: Now,
@@ -49,8 +53,9 @@ pub struct Port {
     pub heard: Vec<Command>,
     /// All that was sent to any client, if somebody wants it.
     pub sent: Option<Vec<(ClientId, Command, Option<Body>)>>,
-    /// Only for the tests that read frames as a turn does.
-    #[cfg(test)]
+    /// What devices have been sent.
+    pub packets: Vec<(ClientId, Vec<u8>)>,
+    /// Only for those that read frames as a turn does.
     pub traffic: Option<lane::traffic::Traffic>,
     clients_opened: u64,
     requests: VecDeque<(LinkId, Request)>,
@@ -82,7 +87,8 @@ impl Rig {
             standing: Standing { signed: call.id, is_member: true, ..Standing::default() },
         };
         meta.register_storage(NAME, record);
-        let (server, port) = (Pulsar::alone(config.clone(), None, now), Port::default());
+        let (server, port) =
+            (Pulsar::alone(config.clone(), None, now).and(Mqtt::new(&config, None)), Port::default());
         let (watched, state_reads) = Default::default();
         let mut rig = Self { server, meta, port, now, config, storage, watched, state_reads };
         rig.restart_broker();
@@ -106,7 +112,7 @@ impl Rig {
             rack: None,
         };
         self.meta.put_broker(BROKER, record);
-        self.server = Pulsar::alone(self.config.clone(), None, self.now);
+        self.server = Pulsar::alone(self.config.clone(), None, self.now).and(Mqtt::new(&self.config, None));
         self.port = Port { clients_opened: self.port.clients_opened, ..Port::default() };
         self.watched = self.meta.revision();
         self.meta
@@ -167,6 +173,15 @@ impl Rig {
         self.port.open.insert(client);
         self.input(Input::ClientOpened(client));
         self.send(client, Connect { client_version: version.into(), protocol_version, ..Default::default() });
+        client
+    }
+
+    pub fn open_device(&mut self) -> ClientId {
+        self.port.clients_opened += 1;
+        let client = ClientId(self.port.clients_opened);
+        self.port.open.insert(client);
+        self.input(Input::ClientOpened(client));
+        self.server.pass_to_second(client, self.now);
         client
     }
 
@@ -258,6 +273,47 @@ impl Clients for Port {
     fn close(&mut self, client: ClientId) {
         self.open.remove(&client);
     }
+}
+
+impl mqtt::Devices for Port {
+    fn send_packet(&mut self, client: ClientId, packet: &[u8]) {
+        self.packets.push((client, packet.into()));
+    }
+
+    fn has_room(&mut self, client: ClientId, _: usize) -> bool {
+        !self.is_congested(client)
+    }
+
+    fn hang_up(&mut self, client: ClientId) {
+        self.close(client);
+    }
+}
+
+impl Driver for Port {
+    fn traffic(&mut self) -> &mut Traffic {
+        self.traffic
+            .get_or_insert_with(|| Traffic::new(&Limits::default(), Pacing::default(), 1 << 12, Time(0)))
+    }
+
+    fn time(&self) -> Time {
+        Time(0)
+    }
+
+    fn hurry(&mut self, _: ClientId) {}
+
+    fn resume(&mut self, _: ClientId) {}
+
+    fn has_unread(&self) -> bool {
+        false
+    }
+
+    fn review_buffers(&mut self) {}
+
+    fn next_closing(&mut self) -> Option<Closing> {
+        None
+    }
+
+    fn write(&mut self) {}
 }
 
 impl Peers for Port {

@@ -17,6 +17,7 @@ mod check;
 mod client;
 mod clock;
 mod copies;
+mod devices;
 mod dice;
 mod disk;
 mod drill;

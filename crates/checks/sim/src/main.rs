@@ -50,6 +50,9 @@ struct Args {
     /// Give every seed both, so that it is backed up and restored.
     #[arg(long, conflicts_with_all = ["compare_paths", "billing", "bucket"])]
     backups: bool,
+    /// Give every seed devices that speak MQTT, and not only one in sixteen.
+    #[arg(long, conflicts_with_all = ["compare_paths", "billing"])]
+    devices: bool,
 }
 
 impl Args {
@@ -60,6 +63,8 @@ impl Args {
             |run| Run { has_bucket: true, ..run }.execute()
         } else if self.backups {
             |run| Run { bills: true, has_bucket: true, ..run }.execute()
+        } else if self.devices {
+            |run| Run { has_devices: true, ..run }.execute()
         } else if self.billing {
             |run| Run { bills: true, ..run }.execute()
         } else {

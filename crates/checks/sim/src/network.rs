@@ -31,6 +31,8 @@ pub enum Packet {
     Request(Request),
     Reply(Reply),
     Frame(Frame),
+    /// The bytes of one packet of MQTT 5.
+    Mqtt(bytes::Bytes),
     /// Asks the metadata store for its records, and then for each change.
     Watch,
     Changes(Vec<Change>),
@@ -385,6 +387,7 @@ impl fmt::Display for Packet {
             Self::Request(request) => format!("{request:?}"),
             Self::Reply(reply) => format!("{reply:?}"),
             Self::Frame(frame) => format!("{:?}", frame.command),
+            Self::Mqtt(bytes) => format!("{:?}", mqtt_proto::v5::Packet::decode(bytes).ok().flatten()),
             other => format!("{other:?}"),
         };
         f.write_str(&crate::trace::abridge(&full))

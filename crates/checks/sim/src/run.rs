@@ -13,6 +13,7 @@ use crate::billing::Billing;
 use crate::bucket::FaultyBucket;
 use crate::check::{Promise, Violation};
 use crate::client::Kind;
+use crate::devices::Fleet;
 use crate::dice::Dice;
 use crate::drill::Drill;
 use crate::fault::{Fault, Script};
@@ -29,6 +30,8 @@ const FIXED_SEEDS: u64 = 100_000;
 
 /// One seed in so many has a billing service, if its scenario allows.
 const BILLING_EVERY: u64 = 8;
+/// And another in so many has devices.
+const DEVICES_EVERY: u64 = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Run {
@@ -50,6 +53,8 @@ pub struct Run {
     pub bills: bool,
     /// Whether the brokers have a bucket, unless it is a drill or follows a script. So they have with a bug that needs one.
     pub has_bucket: bool,
+    /// The same for devices that speak MQTT.
+    pub has_devices: bool,
     /// It must make no difference. The seeds take each way in turn.
     pub flat_path: FlatPath,
     /// Whether to keep a trace in words, which is many times slower.
@@ -89,6 +94,7 @@ impl Run {
             seekers: None,
             bills: seed % BILLING_EVERY == 3,
             has_bucket: seed >= FIXED_SEEDS && seed % BUCKET_EVERY == 4,
+            has_devices: seed >= FIXED_SEEDS && seed % DEVICES_EVERY == 13,
             flat_path: flat_paths(seed)[(seed % 3) as usize],
             traced: false,
         }
@@ -150,6 +156,8 @@ impl Run {
             // A restore point is safe only from clocks that are wrong by a small part of this.
             archive.keep = Duration::from_secs(1 << 30);
         }
+        let fleet = (self.has_devices || self.bug.is_some_and(Bug::needs_devices))
+            .then(|| Fleet::draw(&mut scenario, Dice::new(!self.seed.rotate_left(16))));
         let mut world = World::new(scenario, &mut dice, self.traced);
         world.env.checker.bucket = bucket.as_ref().map(|bucket| bucket.objects.clone()).unwrap_or_default();
         world.env.bucket = bucket;
@@ -157,6 +165,8 @@ impl Run {
         if world.billing.is_some() && world.env.bucket.is_some() {
             world.backup = Some(Backup::new(Dice::new(self.seed.rotate_left(24) ^ 0xbac)));
         }
+        // A restore goes back in time, and the devices would not.
+        world.fleet = fleet.flatten().filter(|_| world.backup.is_none());
         if has_feed {
             world.add_feed(&mut feed_dice);
         } else if feed_dice.chance(0.4) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::{ShardId, StorageState};
-use records::Retention;
+use records::{Policies, Retention};
 
 use crate::backup::{self, Backup};
 use crate::billing::{Billing, FIRST_HOST, INVOICES};
@@ -15,6 +15,7 @@ use crate::changes::Changes;
 use crate::check::{Checker, Promise, Violation, ensure};
 use crate::client::Client;
 use crate::clock::START;
+use crate::devices::{FIRST_DEVICE, Fleet};
 use crate::dice::Dice;
 use crate::env::{Env, Event, Moment};
 use crate::fault::{Act, Nemesis};
@@ -51,6 +52,7 @@ pub struct World {
     pub workload: Workload,
     pub billing: Option<Billing>,
     pub backup: Option<Backup>,
+    pub fleet: Option<Fleet>,
     pub leases: Leases,
     pub changes: Changes,
     pub limits_lease: LimitsLease,
@@ -81,6 +83,7 @@ impl World {
             clients: workload.populate(&mut env, &scenario),
             billing: None,
             backup: None,
+            fleet: None,
             paused: BTreeMap::new(),
             events: 0,
             events_max: EVENTS_MAX,
@@ -114,7 +117,14 @@ impl World {
         for topic in INVOICES.iter().filter(|_| self.billing.is_some() && self.scenario.is_by_number) {
             deduplicate_by_number(&self.metadata, topic);
         }
-        for host in self.billing.iter().flat_map(Billing::hosts) {
+        if let Some(Fleet { levels, .. }) = self.fleet {
+            self.metadata
+                .store
+                .set_policies(NAMESPACE, Policies { mqtt_levels: levels, ..Policies::default() });
+        }
+        for host in
+            self.billing.iter().flat_map(Billing::hosts).chain(self.fleet.iter().flat_map(Fleet::hosts))
+        {
             self.env.agenda.after(Duration::ZERO, Event::Wake(Address { host, port: 0 }));
         }
         if self.backup.is_some() {
@@ -176,6 +186,7 @@ impl World {
     pub fn wind_down(&mut self) {
         self.clients.iter_mut().for_each(Client::wind_down);
         self.billing.iter_mut().for_each(Billing::wind_down);
+        self.fleet.iter_mut().for_each(Fleet::wind_down);
     }
 
     pub fn demand(&mut self, when: &str, lack: fn(&mut Self) -> Option<String>) {
@@ -213,6 +224,7 @@ impl World {
             .find_map(|client| client.unfinished(&self.env))
             .or_else(|| self.env.checker.first_owed())
             .or_else(|| self.billing.as_ref()?.unfinished())
+            .or_else(|| self.fleet.as_ref()?.unfinished())
             .or_else(|| self.unfed())
     }
 
@@ -253,6 +265,9 @@ impl World {
             Event::Arrive(socket) => match env.network.address(socket).host {
                 Host::Broker(broker) => self.brokers[broker].on_arrival(env, socket),
                 Host::Storage(node) => self.storage[node].on_arrival(env, socket),
+                host @ Host::Client(FIRST_DEVICE..) => {
+                    self.fleet.as_mut().expect("it has hosts").on_arrival(env, host, socket)
+                }
                 host @ Host::Client(FIRST_HOST..) => {
                     self.billing.as_mut().expect("it has hosts").on_arrival(env, host, socket)
                 }
@@ -263,6 +278,7 @@ impl World {
             Event::Wake(Address { host, port }) => match host {
                 Host::Broker(broker) => self.brokers[broker].on_wake(env, port),
                 Host::Storage(node) => self.storage[node].on_wake(env, port),
+                Host::Client(FIRST_DEVICE..) => self.fleet.as_mut().expect("it has hosts").tick(env, host),
                 Host::Client(FIRST_HOST..) => self.billing.as_mut().expect("it has hosts").tick(env, host),
                 Host::Client(client) => self.clients[client].tick(env),
                 Host::Metadata => self.renew_leases(),
@@ -319,6 +335,7 @@ impl World {
             .into_iter()
             .chain((0..self.clients.len()).map(Host::Client))
             .chain(self.billing.iter().flat_map(Billing::hosts))
+            .chain(self.fleet.iter().flat_map(Fleet::hosts))
             .chain([Host::Metadata])
             .collect()
     }

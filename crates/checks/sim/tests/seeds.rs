@@ -31,6 +31,14 @@ fn the_fixed_seeds_keep_every_promise_with_a_bucket() {
 }
 
 #[test]
+fn the_fixed_seeds_keep_every_promise_to_devices() {
+    let soak = Soak { seeds: 0..60, bug: None, faults: None, threads: threads(), failures_max: 1 };
+    let tally = soak.execute_by(|run| Run { has_devices: true, ..run }.execute());
+    assert_eq!(tally.failures.first_key_value(), None, "`sim --devices --replay SEED` prints its trace");
+    assert!(tally.reached.contains_key("devices: a resend at level 2 is not stored"));
+}
+
+#[test]
 fn restored_clusters_keep_every_promise() {
     let soak = Soak { seeds: 0..60, bug: None, faults: None, threads: threads(), failures_max: 1 };
     let tally = soak.execute_by(|run| Run { bills: true, has_bucket: true, ..run }.execute());
@@ -70,6 +78,7 @@ fn assert_caught(bug: Bug) {
     let mut without = Run { faults: faults_for(bug), ..Run::new(seed) };
     without.bills |= bug.needs_transactions();
     without.has_bucket |= bug.needs_bucket();
+    without.has_devices |= bug.needs_devices();
     assert_eq!(without.execute().violation, None, "seed {seed} fails without {bug} too");
 }
 

@@ -37,6 +37,7 @@ const STRANGERS: &[(&str, &[&str])] = &[
     ("topics", &["pulsar-wire", "pulsar", "lane"]),
     ("lane", &["pulsar-wire", "pulsar"]),
     ("pulsar", &["storage-engine"]),
+    ("mqtt", &["storage-engine", "pulsar-wire", "pulsar"]),
 ];
 
 /// Each crate that only one other may depend on. No server may come to rely on old layouts.

@@ -83,10 +83,17 @@ fn no_hash_table_that_serves_clients_is_keyed_by_what_they_choose() {
     // The broker numbers all of these but the key slots, which are too few to collide much.
     let allowed = ["ClientId", "Handle", "LedgerId", "LinkId", "MetaId", "Offset", "ShardId", "u16"];
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let mut paths =
-        ["core/lane", "core/pulsar", "core/records", "core/topics", "drivers/admin-api", "drivers/broker"]
-            .map(|name| crates.join(name).join("src"))
-            .to_vec();
+    let mut paths = [
+        "core/lane",
+        "core/mqtt",
+        "core/pulsar",
+        "core/records",
+        "core/topics",
+        "drivers/admin-api",
+        "drivers/broker",
+    ]
+    .map(|name| crates.join(name).join("src"))
+    .to_vec();
     while let Some(path) = paths.pop() {
         if path.is_dir() {
             paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));

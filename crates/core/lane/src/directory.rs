@@ -60,6 +60,8 @@ pub struct Directory {
     departed: BTreeMap<NodeName, Time>,
     /// Since when the watch on the metadata store has been unbroken.
     following_since: Option<Time>,
+    /// Whether it has ever been current.
+    pub has_followed: bool,
     /// The moves that the balancer has planned.
     pub moves: Vec<Move>,
     /// When this lane heard of them.
@@ -86,6 +88,7 @@ impl Directory {
             main_rack: None,
             departed: BTreeMap::new(),
             following_since: None,
+            has_followed: false,
             moves: Vec::new(),
             moves_since: Time::default(),
             held_at: BTreeMap::new(),
@@ -106,6 +109,7 @@ impl Directory {
     }
 
     pub fn set_following(&mut self, following: bool, now: Time) {
+        self.has_followed |= following;
         self.following_since = following.then(|| self.following_since.unwrap_or(now));
     }
 
@@ -242,6 +246,11 @@ impl Directory {
     /// The broker of which this is the present run.
     pub fn running_as(&self, run: ledger::Incarnation) -> Option<&Member> {
         self.members.values().find(|member| member.record.incarnation == run)
+    }
+
+    /// The present run of each broker.
+    pub fn incarnations(&self) -> impl Iterator<Item = ledger::Incarnation> {
+        self.members.values().map(|member| member.record.incarnation)
     }
 
     /// The record of this very run of the broker.

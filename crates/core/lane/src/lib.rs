@@ -42,7 +42,7 @@ pub use self::catalogue::WATCHERS_MAX;
 pub use self::client_table::{ClientTable, Sweep};
 pub use self::config::{LaneConfig, Tuning};
 pub use self::failover::Reason;
-pub use self::lane::{Lane, LaneStats};
+pub use self::lane::{Lane, LaneStats, NoStore};
 pub use self::lookups::REFERRAL_LASTS;
 pub use self::mail::Mail;
 pub use self::neighbours::Post;

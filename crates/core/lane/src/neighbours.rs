@@ -15,6 +15,8 @@ use crate::port::LinkId;
 
 /// A link is closed if its neighbour has written nothing for this long. It is then idle, or has died without a word.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// A turn's letters are split into mails of about this size, far below that of the largest frame.
+const MAIL_BYTES: usize = 1 << 20;
 /// Links to storage nodes have the ids below this.
 const FIRST_LINK: u64 = 1 << 63;
 
@@ -36,7 +38,8 @@ pub struct Neighbours {
     pub me: LaneId,
     links: BTreeMap<LaneId, Link>,
     opened: u64,
-    unsent: BTreeMap<LaneId, Vec<Letter>>,
+    /// The letters of each mail, with the size of the messages in them.
+    unsent: BTreeMap<LaneId, Vec<(usize, Vec<Letter>)>>,
     pub posts: Vec<Post>,
 }
 
@@ -51,7 +54,15 @@ impl Neighbours {
     }
 
     pub fn send(&mut self, to: LaneId, letter: Letter) {
-        self.unsent.entry(to).or_default().push(letter);
+        let bytes = if let Letter::Device(_, note) = &letter { note.bytes() } else { 0 };
+        let mails = self.unsent.entry(to).or_default();
+        match mails.last_mut().filter(|(size, _)| size + bytes <= MAIL_BYTES) {
+            Some((size, letters)) => {
+                *size += bytes;
+                letters.push(letter);
+            }
+            None => mails.push((bytes, vec![letter])),
+        }
     }
 
     /// The letters in some mail, unless it is another cluster's.
@@ -78,12 +89,14 @@ impl Neighbours {
 
     /// Turns the turn's letters into posts.
     pub fn flush(&mut self, cluster: &Cluster) {
-        while let Some((to, letters)) = self.unsent.pop_first() {
-            let mail = Mail { cluster: self.cluster, from: self.me, letters };
-            if to.broker == self.me.broker {
-                self.posts.push(Post::Pass(to.lane, mail));
-            } else if let Some(link) = self.link_to(to, cluster) {
-                self.posts.push(Post::Send(link, mail));
+        while let Some((to, mails)) = self.unsent.pop_first() {
+            for (_, letters) in mails {
+                let mail = Mail { cluster: self.cluster, from: self.me, letters };
+                if to.broker == self.me.broker {
+                    self.posts.push(Post::Pass(to.lane, mail));
+                } else if let Some(link) = self.link_to(to, cluster) {
+                    self.posts.push(Post::Send(link, mail));
+                }
             }
         }
     }

@@ -38,6 +38,24 @@ pub trait Sessions {
     /// Whether it has one whose handshake has yet to begin.
     fn is_new(&self, client: ClientId) -> bool;
 
+    /// Whether a connection must be left unread before this work, until [`Self::take_relieved`] names it.
+    #[inline(always)]
+    fn must_wait(&mut self, _: ClientId, _: Work) -> bool {
+        false
+    }
+
+    /// The connections that need wait no longer.
+    #[inline(always)]
+    fn take_relieved(&mut self) -> Vec<ClientId> {
+        Vec::new()
+    }
+
+    /// Whether the lane has told it something on which it can act only in a flush.
+    #[inline(always)]
+    fn has_news(&self, _: &Lane) -> bool {
+        false
+    }
+
     /// See [`ClientTable::predecessor`](crate::ClientTable::predecessor).
     fn predecessor(&self, client: ClientId) -> Option<ClientId>;
 

@@ -133,7 +133,7 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
             self.handle(now, closed, driver);
         }
         driver.write();
-        for client in self.lane.take_rested() {
+        for client in self.lane.take_rested().into_iter().chain(self.second.take_relieved()) {
             if driver.traffic().end_rest(client) {
                 driver.resume(client);
             }
@@ -177,7 +177,8 @@ fn take<S: Speaks<D>, D: Driver>(
     if lent.lane.must_run_gathered(client, work) {
         run_gathered(sessions, lent);
     }
-    if lent.lane.is_resting(client) && matches!(work, Work::Publish | Work::CompressedPublish) {
+    let is_resting = lent.lane.is_resting(client) && matches!(work, Work::Publish | Work::CompressedPublish);
+    if is_resting || sessions.must_wait(client, work) {
         lent.driver.traffic().begin_rest(client);
         return Step::Throttled;
     }

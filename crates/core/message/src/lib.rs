@@ -9,6 +9,7 @@ mod body;
 mod claims;
 mod compression;
 mod content;
+mod device;
 pub mod fields;
 mod key_hash;
 mod metadata;
@@ -18,6 +19,7 @@ mod transaction;
 
 pub use body::{Body, KeyValue};
 pub use claims::FalseClaim;
+pub use device::{DeviceStamp, Unpacked};
 pub use fields::Malformed;
 pub use key_hash::{KEY_SLOTS, key_hash, key_slot};
 pub use metadata::{

@@ -34,6 +34,8 @@ pub(crate) const TOKEN: u64 = 2046;
 pub(crate) const TRANSACTION: u64 = 2045;
 /// Nor this one, which only a feed's deliveries have.
 pub(crate) const SOURCE_SLOT: u64 = 2044;
+/// Nor this one, which only the messages of devices have.
+pub(crate) const DEVICE_STAMP: u64 = 2040;
 
 /// In the header of each message inside a batch.
 pub(crate) const BATCHED_PROPERTIES: u64 = 1;
@@ -90,6 +92,8 @@ pub struct Metadata<'a> {
     pub token: Option<&'a [u8]>,
     /// In a feed, the key slot of the topic that it came from.
     pub source_slot: Option<u16>,
+    /// Whether it has a [stamp](crate::DeviceStamp).
+    pub has_device_stamp: bool,
 }
 
 /// One piece of a message that was too large to send whole.
@@ -136,6 +140,7 @@ impl<'a> Metadata<'a> {
                 (TOKEN, Value::Bytes(token)) => metadata.token = Some(token),
                 (TRANSACTION, Value::Bytes(id)) => metadata.transaction = id.try_into().ok(),
                 (SOURCE_SLOT, Value::Number(slot)) => metadata.source_slot = Some(slot as u16),
+                (DEVICE_STAMP, _) => metadata.has_device_stamp = true,
                 (ORDERING_KEY, Value::Bytes(key)) => metadata.ordering_key = Some(key),
                 (DELIVER_AT, Value::Number(time)) => metadata.deliver_at = Some(time as i64),
                 (COMPRESSION, Value::Number(kind)) => metadata.compression = kind as u32,

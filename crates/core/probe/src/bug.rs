@@ -422,9 +422,35 @@ pub enum Bug {
     /// Pulsar's deduplication goes by the sequence numbers of transactions' sends too.
     #[strum(props(needs = "transactions"))]
     NumberTransactionalSends,
+    /// A device's message is acknowledged when its edge passes it on.
+    #[strum(props(needs = "devices"))]
+    EdgeAnswersAtOnce,
+    /// A takeover does not hold the packet IDs of the entries beyond the checkpoint.
+    #[strum(props(needs = "devices"))]
+    ReplayForgetsHeldIds,
+    /// A device is told that a packet ID is released before that is saved.
+    #[strum(props(needs = "devices"))]
+    CompleteBeforeRelease,
+    /// A topic takes messages from a connection that has been replaced.
+    #[strum(props(needs = "devices"))]
+    TakeOldEpoch,
+    /// A device is told to release a packet ID before its receipt is saved.
+    #[strum(props(needs = "devices"))]
+    ReleaseBeforeSavedReceipt,
+    /// A will is published before the decision to do so is saved.
+    #[strum(props(needs = "devices"))]
+    WillBeforeDecision,
+    /// A device's subscription begins when it first listens, and not where it took the retained messages.
+    #[strum(props(needs = "devices"))]
+    CursorAfterRetained,
 }
 
 impl Bug {
+    /// Whether only devices can meet it.
+    pub fn needs_devices(self) -> bool {
+        self.get_str("needs") == Some("devices")
+    }
+
     /// Whether only clients that use transactions can meet it.
     pub fn needs_transactions(self) -> bool {
         self.get_str("needs") == Some("transactions") || self.needs_backup()

@@ -40,5 +40,6 @@ pub use retention::{BacklogPolicy, LIMITS_LEASE, LIMITS_LEASE_AT_MOST, LimitKind
 pub use schema::{Compatibility, Schema, SchemaVersion};
 pub use sharding::Sharding;
 pub use topic_name::{
-    COORDINATORS, DEFAULT_NAMESPACE, PARTITION_INFIX, TopicName, TopicNameError, TopicPath, namespace_of,
+    COORDINATORS, DEFAULT_NAMESPACE, HOMES, PARTITION_INFIX, TopicName, TopicNameError, TopicPath,
+    namespace_of,
 };

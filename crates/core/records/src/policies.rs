@@ -55,6 +55,8 @@ pub struct Policies {
     // their own. Turn it on where a pipeline uploads schemas. See journal/schema-check.md.
     /// Whether only administrators add versions of a schema, and clients do not.
     pub schemas_are_fixed: bool,
+    /// How many leading levels of an MQTT name choose its topic. With none, all names share the topic `mqtt`.
+    pub mqtt_levels: u8,
 }
 
 impl Policies {

@@ -22,6 +22,10 @@ const MAX_LENGTH: usize = 1024;
 const COORDINATORS_TOPIC: &str = "persistent://pulsar/system/transaction_coordinator_assign";
 /// How many coordinators of transactions a cluster has.
 pub const COORDINATORS: u64 = 16;
+/// Each partition of this topic stands for a home, whose shard keeps some of the devices' sessions.
+const HOMES_TOPIC: &str = "persistent://pulsar/system/mqtt_sessions";
+/// How many such homes a cluster has.
+pub const HOMES: u32 = 64;
 
 /// A topic's name as `tenant/namespace/topic`.
 pub type TopicPath = SmolStr;
@@ -179,6 +183,11 @@ impl TopicName {
     pub fn coordinators(&self) -> Option<u32> {
         self.is_of_coordinators()
             .then(|| if self.partition_index().is_none() { COORDINATORS as u32 } else { 0 })
+    }
+
+    /// The topic that stands for the home of sessions with this index. The catalogue does not list it.
+    pub fn of_home(index: u32) -> Self {
+        Self(format!("{HOMES_TOPIC}{PARTITION_INFIX}{index}").into())
     }
 
     fn split(&self) -> (&str, &str) {

@@ -71,6 +71,18 @@ impl Holding {
         self.allow(&topic.path(), rights)
     }
 
+    /// Whether any of `rights` is held on a namespace, or on some of its topics.
+    pub fn allow_within(&self, namespace: &str, rights: &[Right]) -> bool {
+        let start = format!("{namespace}/");
+        let has_some = |all: &Rights| {
+            let mut within = all.0.range(start.clone()..).take_while(|(scope, _)| scope.starts_with(&start));
+            within.any(|(_, held)| rights.iter().any(|right| held.contains(right)))
+        };
+        self.allow(namespace, rights)
+            || has_some(&self.listed)
+            || self.granted.as_deref().is_some_and(has_some)
+    }
+
     /// Whether this allows all that `other` allows.
     pub fn include(&self, other: &Self) -> bool {
         let granted = other.granted.as_deref().filter(|_| other.granted != self.granted);

@@ -15,6 +15,7 @@
 //! - `state/` writes and loads the state ledger.
 //! - `topic/` is one topic, with its producers, its subscriptions and the rules of its retention.
 //! - `coordinator/` decides transactions, and `withheld.rs` knows which entries they keep from consumers.
+//! - `sessions/` is what a topic keeps for devices.
 //! - `backlog/` weighs what a subscription has not acked.
 //! - `subscription/` is one subscription, with its consumers, its dispatcher and its seek.
 //! - `log/` is what waits for the log.
@@ -47,6 +48,7 @@ mod participant;
 mod places;
 mod prefetch;
 mod quirks;
+mod sessions;
 mod settings;
 mod shard;
 mod shared;
@@ -62,16 +64,18 @@ pub use self::api::{
     Delivery, DropReason, Drops, EntryPart, Event, Events, Habits, Handle, InTransaction, Labels, LastId,
     Mark, MessageId, NAME_BYTES_MAX, ProducerAttached, ProducerOptions, Rate, Redeliver, Refusal,
     RefusalKind, Request, Role, SeekTarget, SendId, StartAt, SubscriptionKind, Weight, admin, census,
-    transactions,
+    devices, transactions,
 };
 pub use self::connections::Connections;
 pub use self::entries::{is_stand_in, position_of};
 pub use self::operations::attach::validate;
+pub use self::operations::devices::DeviceStore;
 pub use self::operations::invariants::Totals;
 pub use self::operations::prefetch::Errand;
 pub use self::operations::requests::Sequel;
 pub use self::prefetch::{Pass, prefetch};
 pub use self::quirks::SORTING_MAX;
+pub use self::sessions::{Guest, Retained, Session};
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{
     BudgetStats, Budgets, BusyTopic, Censuses, Context, DropCounts, HotProducer, Laggard, Latencies,

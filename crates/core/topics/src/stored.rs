@@ -4,6 +4,7 @@
 //! of this crate can be reshaped freely, while any edit here changes stored bytes. See `crates/core/formats/README.md`.
 
 mod backlog;
+mod devices;
 mod entries;
 mod feed;
 mod quirks;
@@ -20,6 +21,7 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
+pub use self::devices::{DeviceRecord, GuestRecord, Handing, Presence, SavedSession};
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
 pub use self::feed::{FeedRecord, Pointer};
 pub use self::quirks::{PossibleZero, QuirkRecord, SkipRisk};
@@ -122,6 +124,8 @@ pub enum Record {
     Transaction(TransactionRecord),
     /// Feeds and their sources.
     Feed(FeedRecord),
+    /// The sessions of devices, and retained messages.
+    Devices(DeviceRecord),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -1,23 +1,24 @@
 //! The one way in: it knows whether the shard is ready, and takes each input to its operation.
 
 use ledger::log::{Log, LogEvent};
-use ledger::{LedgerId, ShardId, Time};
+use ledger::{LedgerId, Now, ShardId, Time};
 use message::Body;
 use records::TopicName;
 
 use crate::api::admin::{self, RequestId, TopicReport};
-use crate::api::transactions::Note;
-use crate::api::{Address, Attach, ClientId, Events, Handle, Request, SendId};
+use crate::api::transactions::{Letter, Note};
+use crate::api::{Address, Attach, ClientId, Events, Handle, Refusal, Request, SendId};
 use crate::log::Action;
+use crate::operations::devices::DeviceStore;
 use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
 use crate::operations::prefetch::{self, Errand};
 use crate::operations::requests::Sequel;
 use crate::operations::takeover::Phase;
 use crate::operations::{
-    attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, handover, invariants, letters,
-    log_events, merges, operator, paged_requests, permits, publish, relayed_requests, report, requests,
-    retention,
+    attach, attach_consumer, attach_producer, bookmarks, create, detach, devices, dispatch, handover,
+    invariants, letters, log_events, merges, operator, paged_requests, permits, publish, relayed_requests,
+    report, requests, retention,
 };
 use crate::prefetch::{Pass, prefetch};
 use crate::quirks::SendDigest;
@@ -266,6 +267,52 @@ impl Topics {
         cx: &mut Context<impl Log, impl Events>,
     ) {
         operator::administer(self.ready(), id, request, cx);
+    }
+}
+
+/// What is asked for devices. The shard must be ready.
+impl Topics {
+    /// What a topic keeps for them, if it exists.
+    pub fn device_store<'a>(
+        &'a mut self,
+        topic: &TopicName,
+        shared: &'a mut Shared,
+        now: Now,
+    ) -> Option<DeviceStore<'a>> {
+        let ledger = self.shard.table.find(topic)?;
+        Some(DeviceStore::new(self.ready(), ledger, shared, now))
+    }
+
+    /// Sends a letter once every change so far is saved, unless too much waits for that.
+    pub fn post_when_durable(&mut self, letter: Letter) {
+        if !self.shard.is_swamped() {
+            self.ready().writer.when_durable(Action::Post(Box::new(letter)));
+        }
+    }
+
+    /// Creates the topic that stands for a home of sessions.
+    pub fn create_home(
+        &mut self,
+        topic: &TopicName,
+        cx: &mut Context<impl Log, impl Events>,
+    ) -> Result<(), Refusal> {
+        create::topic_for(self.ready(), topic, cx).map(drop)
+    }
+
+    /// Makes sure that a topic, if it exists, has a durable subscription of this name, or else that it has none.
+    pub fn keep_subscription(
+        &mut self,
+        topic: &TopicName,
+        name: &str,
+        is_wanted: bool,
+        cx: &mut Context<impl Log, impl Events>,
+    ) -> Result<(), Refusal> {
+        match self.shard.table.find(topic) {
+            Some(ledger) if is_wanted => devices::open_subscription(self.ready(), ledger, name, cx)?,
+            Some(ledger) => devices::close_subscription(self.ready(), ledger, name, cx),
+            None => {}
+        }
+        Ok(())
     }
 }
 

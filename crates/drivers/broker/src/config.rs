@@ -39,6 +39,10 @@ pub struct Config {
     // A door frees default clients from a silent broker in seconds, and not in a minute. There is none by default because
     // no port is known to be free, and on `listen` it would make every client pay for a relay (`journal/door.md`).
     pub door: Option<SocketAddr>,
+    /// The address on which it serves devices that speak MQTT, with TLS if the cluster has that. Any broker serves any device.
+    // It lets devices do without a bridge. There is none by default because it is one more open port. Set it where there
+    // are devices (`journal/mqtt.md`).
+    pub mqtt: Option<SocketAddr>,
     /// The address on which it serves the console, the admin API, `/ready` and `/metrics`.
     pub http: SocketAddr,
     // It lets tools use a name that the node does not know. It is empty by default because a web page can point its

@@ -22,6 +22,7 @@ use web_console::Console;
 
 use crate::archive::BucketThread;
 use crate::event_loop::EventLoop;
+use crate::greeter::Port;
 use crate::handle::{Batch, LaneHandle};
 use crate::operator::Desk;
 use crate::ports::{Connections, Metadata, Peer, Wiring};
@@ -129,6 +130,7 @@ async fn start(
     let lanes = (0..config.threads()).map(|index| IdleLane::open(config, index, &console));
     let mut lanes = lanes.collect::<Result<Vec<_>, _>>()?;
     let listener = config.door.map(|address| bind("door", address)).transpose()?;
+    let devices = config.mqtt.map(|address| bind("mqtt", address)).transpose()?;
     let handles: Vec<_> = lanes.iter().map(|lane| lane.handle.clone()).collect();
 
     let me = Owner { name: config.name.clone(), incarnation: Incarnation(rand::random()) };
@@ -156,10 +158,16 @@ async fn start(
     let polls = Arc::new(SeatPolls::new(Seats::new(me.clone(), client.settings().replication.ack_quorum())));
     let timeouts = config.lane().0.timeouts;
     let mut doors = Vec::new();
-    if let Some(credentials) = transport::credentials::installed() {
-        let greeted = lanes.iter_mut().filter_map(|lane| Some((lane.listener.take()?, lane.handover())));
-        greeter::spawn(&greeted.collect::<Vec<_>>(), credentials, &failures)?;
+    let mut greeted = Vec::new();
+    if transport::credentials::installed().is_some() {
+        greeted.extend(
+            lanes.iter_mut().filter_map(|lane| Some((lane.listener.take()?, Port::Lane(lane.handover())))),
+        );
     }
+    if let Some(listener) = devices {
+        greeted.push((listener, Port::Mqtt(lanes.iter_mut().map(IdleLane::handover).collect())));
+    }
+    greeter::spawn(&greeted, &failures)?;
     if let Some(listener) = listener {
         let handovers: Vec<_> = lanes.iter_mut().map(IdleLane::handover).collect();
         // A relay costs less than a lane spends on the same messages, so as many threads keep up with as many lanes.
@@ -284,10 +292,11 @@ impl IdleLane {
         let clock = Clock::start();
         let traffic = Traffic::new(&limits, config.pacing(), protocols::FRAME_BYTES_MAX, clock.time());
         let wiring = Wiring::new(limits, traffic, metadata, connections, (handle, siblings), clock);
+        let mqtt_port = config.mqtt.map(|address| address.port());
         thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
             let _span = tracing::info_span!("lane", index).entered();
             let server = protocols::server(lane, clock.now());
-            let Err(error) = EventLoop::new(server, wiring).run(&mut network, &inbox);
+            let Err(error) = EventLoop::new(server, wiring, mqtt_port).run(&mut network, &inbox);
             // One reason to stop is enough, and another lane may have given it.
             failures.try_send(error).ok();
         })?;

@@ -1,4 +1,4 @@
-//! The *greeters*: threads that answer the lanes' ports in a cluster with TLS.
+//! The *greeters*: threads that answer the lanes' ports in a cluster with TLS, and the port for MQTT in any.
 //!
 //! A handshake and a token's signature cost twenty times what the rest of an attach does, and when a broker dies,
 //! thousands of clients bring theirs at once. So a greeter does both, and hands the lane a socket whose first command is
@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::net::TcpListener;
 use std::{io, thread};
 
+use lane::Decoded;
 use pulsar::Authorisation;
 use pulsar_wire::DEFAULT_MAX_FRAME;
 use transport::credentials::Credentials;
@@ -21,27 +22,32 @@ const GREETERS_PER_LANE: usize = 2;
 /// After so many, which take a few milliseconds, it accepts the callers that have come meanwhile.
 const READS_PER_TURN: usize = 32;
 
+/// Where the callers of a port go.
+#[derive(Clone)]
+pub enum Port {
+    Lane(Handover),
+    /// Any lane serves any device.
+    Mqtt(Vec<Handover>),
+}
+
 struct Greeter {
     /// Each connection has the port that it has called.
     network: Network<u16>,
-    lanes: BTreeMap<u16, Handover>,
-    credentials: &'static Credentials,
+    ports: BTreeMap<u16, Port>,
+    credentials: Option<&'static Credentials>,
     clock: Clock,
 }
 
 /// Every greeter listens on every lane's port, since all lookups may come to one.
-pub fn spawn(
-    lanes: &[(TcpListener, Handover)],
-    credentials: &'static Credentials,
-    failures: &tokio::sync::mpsc::Sender<Error>,
-) -> io::Result<()> {
-    for _ in 0..thread::available_parallelism()?.get().min(GREETERS_PER_LANE * lanes.len()) {
+pub fn spawn(ports: &[(TcpListener, Port)], failures: &tokio::sync::mpsc::Sender<Error>) -> io::Result<()> {
+    let credentials = transport::credentials::installed();
+    for _ in 0..thread::available_parallelism()?.get().min(GREETERS_PER_LANE * ports.len()) {
         let mut greeter =
-            Greeter { network: Network::new()?, lanes: BTreeMap::new(), credentials, clock: Clock::start() };
+            Greeter { network: Network::new()?, ports: BTreeMap::new(), credentials, clock: Clock::start() };
         greeter.network.distrust_all();
-        for (listener, lane) in lanes {
+        for (listener, port) in ports {
             greeter.network.listen(listener.try_clone()?, Callers::Anyone)?;
-            greeter.lanes.insert(listener.local_addr()?.port(), lane.clone());
+            greeter.ports.insert(listener.local_addr()?.port(), port.clone());
         }
         let failures = failures.clone();
         thread::Builder::new().name("greeter".into()).spawn(move || {
@@ -75,18 +81,35 @@ impl Greeter {
     }
 
     fn greet(&mut self, id: ConnectionId) {
+        let Some(port) = self.network.state(id).map(|called| &self.ports[called]) else { return };
+        let (keys, now) = (self.credentials.map(Credentials::token_keys), self.clock.now().wall);
         let mut greeting = None;
         self.network.read(id, |_, bytes| {
-            // What is no command of Pulsar's is for the lane to make sense of.
-            let Some(first) = pulsar_wire::decode_request(bytes, DEFAULT_MAX_FRAME).transpose() else {
-                return 0;
+            // What is no first packet of the port's protocol is for the lane to make sense of.
+            let token = match port {
+                Port::Lane(_) => match pulsar_wire::decode_request(bytes, DEFAULT_MAX_FRAME) {
+                    Ok(None) => return 0,
+                    Ok(Some((frame, _))) => {
+                        keys.map(|keys| Authorisation::examine(&frame.command, &keys, now))
+                    }
+                    Err(_) => None,
+                },
+                Port::Mqtt(_) => match mqtt::Frame::split(bytes) {
+                    Decoded::Partial(_) => return 0,
+                    Decoded::Frame(frame, _) => {
+                        keys.and_then(|keys| Some(keys.examine(&mqtt::password_of(&frame)?, now)))
+                    }
+                    Decoded::Malformed(_) => None,
+                },
             };
-            greeting = Some((first.ok(), bytes.to_vec()));
+            greeting = Some((token, bytes.to_vec()));
             bytes.len()
         });
-        let Some(((first, bytes), &mut port)) = greeting.zip(self.network.state(id)) else { return };
-        let (keys, now) = (self.credentials.token_keys(), self.clock.now().wall);
-        let token = first.map(|(frame, _)| Authorisation::examine(&frame.command, &keys, now));
-        self.network.hand_over(id, bytes, token, &self.lanes[&port]);
+        let Some((token, bytes)) = greeting else { return };
+        let lane = match port {
+            Port::Lane(lane) => lane,
+            Port::Mqtt(lanes) => &lanes[rand::random_range(0..lanes.len())],
+        };
+        self.network.hand_over(id, bytes, token, lane);
     }
 }

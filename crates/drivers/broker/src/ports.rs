@@ -249,6 +249,36 @@ impl Clients for Ports<'_> {
     }
 }
 
+impl mqtt::Devices for Ports<'_> {
+    fn send_packet(&mut self, client: ClientId, packet: &[u8]) {
+        self.network.write(ConnectionId(client.0), |output| output.extend_from_slice(packet));
+        if self.network.has_output_changes() {
+            self.charge_output();
+        }
+    }
+
+    fn has_room(&mut self, client: ClientId, bytes: usize) -> bool {
+        const SMALL_BYTES: usize = 4 << 10;
+        !self.is_congested(client) && (bytes <= SMALL_BYTES || self.make_room(client, bytes))
+    }
+
+    fn hang_up(&mut self, client: ClientId) {
+        self.close(client);
+    }
+
+    fn admit_subject(&mut self, client: ClientId, subject: &str) -> Result<(), String> {
+        self.count_against(client, subject)
+    }
+
+    fn report_bad_token(&mut self, client: ClientId, subject: Option<&str>, error: security::TokenError) {
+        self.note_bad_token(client, subject, error);
+    }
+
+    fn report_forbidden(&mut self, client: ClientId, subject: &str, reason: &str) {
+        self.note_forbidden(client, Some(subject), reason);
+    }
+}
+
 impl Peers for Ports<'_> {
     fn connect(&mut self, link: LinkId, address: &str) {
         self.wiring.links.insert(link, self.network.connect(address, Peer::Storage(link)));

@@ -1,12 +1,13 @@
-//! The protocols that a broker speaks. A second one is added here, with [`lane::Server::and`].
+//! The protocols that a broker speaks. Every lane has both, since any may own a topic that devices use.
 
 use lane::LaneConfig;
 use ledger::Now;
+use mqtt::Mqtt;
 use pulsar::{KeySource, Pulsar};
 use topics::admin::Outcome;
 
 /// A lane with its protocols.
-pub type Server = lane::Server<Pulsar>;
+pub type Server = lane::Server<Pulsar, Mqtt>;
 
 /// What reaches one.
 pub type Input = pulsar::Input;
@@ -15,9 +16,12 @@ pub type Input = pulsar::Input;
 pub const FRAME_BYTES_MAX: usize = pulsar_wire::DEFAULT_MAX_FRAME;
 
 pub fn server(config: LaneConfig, now: Now) -> Server {
-    let token_keys = transport::credentials::installed()
-        .map(|credentials| Box::new(move || credentials.token_keys()) as KeySource);
-    Pulsar::alone(config, token_keys, now)
+    let token_keys = || {
+        transport::credentials::installed()
+            .map(|credentials| Box::new(move || credentials.token_keys()) as KeySource)
+    };
+    let mqtt = Mqtt::new(&config, token_keys());
+    Pulsar::alone(config, token_keys(), now).and(mqtt)
 }
 
 /// A lane's answer as the admin API gives it, which is with a URL for an address.

@@ -36,6 +36,9 @@ pub struct Args {
     /// Where to serve HTTP.
     #[arg(long, value_name = "PORT", default_value_t = 8080, value_parser = clap::value_parser!(u16).range(1..))]
     http_port: u16,
+    /// Where to serve devices that speak MQTT, such as 1883. Without it they are not served.
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    mqtt_port: Option<u16>,
     // It makes the ports reachable from outside. It is off by default because they then take anyone. Turn it on in a
     // container. See journal/off-by-default.md.
     /// Serve every address of this machine, as a container must, and let anyone in. By default only loopback is served.
@@ -76,7 +79,8 @@ pub fn run(args: &Args) -> Result<()> {
     broker.etcd = metadata.clone();
     storage.etcd = metadata;
     // Tried now, or whoever holds the HTTP port could be taken for us, and called ready.
-    for (flag, address) in [("--port", broker.listen), ("--http-port", broker.http)] {
+    let mqtt = broker.mqtt.map(|address| ("--mqtt-port", address));
+    for (flag, address) in [("--port", broker.listen), ("--http-port", broker.http)].into_iter().chain(mqtt) {
         transport::bind(address).map_err(|error| {
             anyhow!("cannot listen on {address}: {error}; free it, or choose another {flag}")
         })?;
@@ -124,6 +128,7 @@ impl Args {
                 cluster_name = "standalone"
             },
         )?;
+        broker.mqtt = self.mqtt_port.map(|port| (broker.listen.ip(), port).into()).or(broker.mqtt);
         if self.advertise.is_none() {
             broker.door.get_or_insert(broker.listen);
         }

@@ -81,6 +81,10 @@ impl MemoryStore {
         at_once(cluster::set_retention(self, namespace, retention));
     }
 
+    pub fn set_policies(&self, namespace: &str, policies: records::Policies) {
+        at_once(self.transact(Txn::of([Op::put(key::namespace(namespace), &policies)])));
+    }
+
     pub fn put_broker(&self, name: &str, record: BrokerRecord) {
         at_once(self.transact(Txn::of([Op::put(key::broker(name), &record)])));
     }

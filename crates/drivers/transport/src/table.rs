@@ -21,7 +21,8 @@ pub(crate) struct Table<T> {
 
 impl<T> Table<T> {
     pub fn new() -> Self {
-        Self { slots: Vec::new(), vacant: Vec::new() }
+        // A lane keeps the first slot for a client of its own.
+        Self { slots: vec![None], vacant: Vec::new() }
     }
 
     pub fn insert(&mut self, value: T) -> ConnectionId {

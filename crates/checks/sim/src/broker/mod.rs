@@ -82,7 +82,8 @@ impl Broker {
             let address = Address { host: self.host, port };
             let now = self.clock.read(env.now());
             let wiring = Wiring::new(address, process.clone(), scenario, now.time);
-            let mut thread = Thread::new(Pulsar::alone(config, None, now), wiring);
+            let mqtt = mqtt::Mqtt::new(&config, None);
+            let mut thread = Thread::new(Pulsar::alone(config, None, now).and(mqtt), wiring);
             thread.alarm.set(&mut env.agenda, ledger::Time(0), Event::Wake(address));
             self.threads.push(thread);
         }

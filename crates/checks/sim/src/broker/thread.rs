@@ -4,23 +4,26 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use budget::Budget;
-use lane::Server;
 use lane::traffic::Pause;
 use lane::turn::Step;
+use lane::{Decoded, Server};
 use ledger::{NodeName, Now, Time};
+use mqtt::Mqtt;
 use pulsar::{Input, Pulsar};
 use records::Change;
 
 use super::wiring::{Output, Port, Wiring, client_of};
 use crate::agenda::Alarm;
+use crate::devices::FIRST_DEVICE;
 use crate::env::Env;
+use crate::host::Host;
 use crate::metadata;
 use crate::network::{Packet, Socket};
 
 const CONNECTIONS_MAX: usize = 1000;
 
 pub struct Thread {
-    pub server: Server<Pulsar>,
+    pub server: Server<Pulsar, Mqtt>,
     pub wiring: Wiring,
     pub alarm: Alarm,
     pub watch: Option<Socket>,
@@ -32,7 +35,7 @@ pub struct Thread {
 }
 
 impl Thread {
-    pub fn new(server: Server<Pulsar>, wiring: Wiring) -> Self {
+    pub fn new(server: Server<Pulsar, Mqtt>, wiring: Wiring) -> Self {
         Self {
             server,
             wiring,
@@ -91,6 +94,7 @@ impl Thread {
         loop {
             let work = env.network.peek_due(env.now(), socket).and_then(|packet| match packet {
                 Packet::Frame(frame) => Some(pulsar::work_of(frame)),
+                Packet::Mqtt(bytes) => Some(mqtt::Frame::Whole(bytes.clone()).work()),
                 _ => None,
             });
             let Some(work) = work.filter(|_| self.wiring.clients.contains_key(&socket)) else {
@@ -111,7 +115,17 @@ impl Thread {
                 frame
             };
             let port = &mut Port { wiring: &mut self.wiring, env, now: now.time };
-            let step = self.server.take(now, slice, work, receive, port);
+            let step = match port.env.network.peek(socket) {
+                Some(Packet::Mqtt(bytes)) => match self.server.read(now, slice, &bytes.clone(), port) {
+                    Decoded::Frame(Step::Throttled, _) => Step::Throttled,
+                    Decoded::Frame(step, _) => {
+                        port.env.receive(socket);
+                        step
+                    }
+                    other => unreachable!("a device's packet is {other:?}"),
+                },
+                _ => self.server.take(now, slice, work, receive, port),
+            };
             self.server.lane.check_invariants();
             match step {
                 Step::Next => continue,
@@ -166,7 +180,11 @@ impl Thread {
                 let tenant = env.network.address(socket.peer()).host.name();
                 let account = Budget::<String>::new(CONNECTIONS_MAX).account(tenant.as_str());
                 self.wiring.traffic.open(client, &tenant, &account).expect("each has a budget of its own");
-                Input::ClientOpened(client)
+                self.handle(env, now, Input::ClientOpened(client));
+                if let Host::Client(FIRST_DEVICE..) = env.network.address(socket.peer()).host {
+                    self.server.pass_to_second(client, now);
+                }
+                return;
             }
             (Packet::Frame(frame), _) => {
                 env.checker.on_request(socket, &frame);

@@ -242,6 +242,31 @@ impl Clients for Port<'_> {
     }
 }
 
+impl mqtt::Devices for Port<'_> {
+    fn send_packet(&mut self, client: ClientId, packet: &[u8]) {
+        if !self.wiring.clients.contains_key(&socket_of(client)) {
+            return;
+        }
+        self.env.send(socket_of(client), Packet::Mqtt(packet.to_vec().into()));
+        // These are PUBLISH; PUBACK and PUBREC; PUBREL and PUBCOMP.
+        let moment = match packet[0] >> 4 {
+            3 => Moment::Delivered,
+            4 | 5 => Moment::PublishAcknowledged,
+            6 | 7 => Moment::AckAcknowledged,
+            _ => return,
+        };
+        self.env.pass(moment, self.wiring.address.host);
+    }
+
+    fn has_room(&mut self, client: ClientId, _: usize) -> bool {
+        !self.is_congested(client)
+    }
+
+    fn hang_up(&mut self, client: ClientId) {
+        self.close(client);
+    }
+}
+
 impl Peers for Port<'_> {
     fn connect(&mut self, link: LinkId, address: &str) {
         let socket = self.env.connect(self.wiring.address.host, Address::parse(address));

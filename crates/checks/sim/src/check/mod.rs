@@ -245,7 +245,9 @@ impl Checker {
             return;
         }
         for entry in append.entries.iter().filter(|entry| entry.ledger.is_topic()) {
-            if crate::billing::is_billing(&entry.payload.bytes) {
+            if crate::billing::is_billing(&entry.payload.bytes)
+                || crate::devices::is_from_device(&entry.payload.bytes)
+            {
                 continue;
             }
             let chain = (append.shard, entry.ledger);

@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use topics::devices::Addressee;
 use topics::transactions::{Caller, LaneId, Letter};
 
 use super::Lane;
@@ -53,12 +54,14 @@ impl Lane {
 
     fn addressee(&self, letter: &Letter) -> Option<LaneId> {
         let shard = match *letter {
-            Letter::ToCaller(Caller(lane, _), _) => return Some(lane),
-            Letter::ToShard(shard, _) if self.shards.table.is_ready(shard) => {
-                return Some(self.neighbours.me);
+            Letter::ToCaller(Caller(lane, _), _) | Letter::Device(Addressee::Lane(lane), _) => {
+                return Some(lane);
             }
-            Letter::ToShard(shard, _) => shard,
+            Letter::ToShard(shard, _) | Letter::Device(Addressee::Shard(shard), _) => shard,
         };
+        if self.shards.table.is_ready(shard) {
+            return Some(self.neighbours.me);
+        }
         let directory = &self.cluster.directory;
         let owner = match directory.shard(shard) {
             Some(known) => directory.member(&known.record.value.owner),
@@ -79,6 +82,10 @@ impl Lane {
                     .with_topics(shard, self.cluster.env.now, out, |topics, cx| topics.on_note(note, cx))
             }
             Letter::ToShard(shard, _) => self.shards.claim_if_unused(shard, &mut self.cluster),
+            Letter::Device(Addressee::Shard(shard), _) if !self.shards.table.is_ready(shard) => {
+                self.shards.claim_if_unused(shard, &mut self.cluster)
+            }
+            Letter::Device(_, note) => self.device_notes.push(note),
         }
     }
 }

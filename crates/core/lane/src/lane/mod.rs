@@ -7,6 +7,7 @@
 mod admin;
 mod beats;
 mod clients;
+mod devices;
 mod letters;
 mod stats;
 
@@ -20,9 +21,11 @@ use ledger::{NodeName, Now, ShardId, Time};
 use records::Change;
 use rustc_hash::FxHashMap;
 use topics::admin::{Request, RequestId, Verb};
+use topics::devices::DeviceNote;
 use topics::transactions::LaneId;
 use topics::{ClientId, Errand, RelayedRequests};
 
+pub use self::devices::NoStore;
 pub use self::stats::LaneStats;
 use crate::attaching::Attaching;
 use crate::balancer::Balancer;
@@ -77,6 +80,11 @@ pub struct Lane {
     closed: Vec<ClientId>,
     /// The relayed requests that the driver has yet to take to other brokers.
     relays: Vec<(RequestId, Request)>,
+    /// What the protocol for devices has yet to take.
+    #[allow(clippy::vec_box, reason = "they come boxed, and are large")]
+    device_notes: Vec<Box<DeviceNote>>,
+    /// Whether a protocol has left work for the next turn, which is then due at once.
+    pub(crate) is_wanted_again: bool,
 }
 
 impl Lane {
@@ -109,6 +117,8 @@ impl Lane {
             meta_waiters: FxHashMap::default(),
             closed: Vec::new(),
             relays: Vec::new(),
+            device_notes: Vec::new(),
+            is_wanted_again: false,
             tuning: config.tuning,
         }
     }
@@ -280,7 +290,7 @@ impl Lane {
 
     /// When [`Lane::flush`] must next be called even without input, by the driver's clock.
     pub fn deadline(&self) -> Time {
-        if self.shards.has_loads() {
+        if self.shards.has_loads() || self.is_wanted_again {
             return self.clock.to_driver(self.cluster.env.now.time);
         }
         let timers = self.shards.table.deadline().min(self.links.deadline()).min(self.limits.deadline());
@@ -548,6 +558,7 @@ impl Lane {
             Change::LimitsChanged(revision) => self.limits.heard = revision,
             Change::Policies(namespace, policies) => {
                 let policies = policies.unwrap_or_default();
+                shards.shared.policies.set_device_levels(&namespace, policies.mqtt_levels);
                 shards.shared.policies.require_encryption(&namespace, policies.encryption_required);
                 shards
                     .shared

@@ -13,6 +13,9 @@ use crate::lane::Lane;
 use crate::port::{Input, Peers};
 use crate::sessions::{Absent, Dismissal, Lent, Sessions, Speaks, Wires};
 
+/// A flush of the lane may give the second protocol more to do. What is left after so many waits for the next turn.
+const FLUSHES_MAX: usize = 2;
+
 /// What reaches a [`Server`] whose first protocol has the frames `F`.
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "a frame is large too, and the lint cannot see the size of `F`")]
@@ -37,7 +40,8 @@ pub struct Server<A, B = Absent> {
     pub lane: Lane,
     /// The connections of its first protocol.
     pub first: A,
-    pub(crate) second: B,
+    /// Those of its second.
+    pub second: B,
 }
 
 impl<A> Server<A> {
@@ -103,12 +107,24 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
         let lane_time = self.lane.set_time(now);
         let (first, lent) = &mut self.lend_to_first(driver);
         first.flush(now, lane_time, lent);
-        let (second, lent) = &mut self.lend_to_second(driver);
-        second.flush(now, lane_time, lent);
-        let (lane, wires) = &mut self.wired(driver);
-        for closed in lane.flush(wires) {
-            self.remove(closed);
+        for _ in 0..FLUSHES_MAX {
+            let (second, lent) = &mut self.lend_to_second(driver);
+            second.flush(now, lane_time, lent);
+            let (lane, wires) = &mut self.wired(driver);
+            for closed in lane.flush(wires) {
+                self.remove(closed);
+            }
+            self.lane.is_wanted_again = self.second.has_news(&self.lane);
+            if !self.lane.is_wanted_again {
+                break;
+            }
         }
+    }
+
+    /// Gives a connection that has just been opened to the second protocol, whose own port it has called.
+    pub fn pass_to_second(&mut self, client: ClientId, now: Now) {
+        self.first.remove(client);
+        self.second.open(client, self.lane.set_time(now));
     }
 
     /// The part of a flush that delivers what has been confirmed. A flush must still follow.
@@ -142,9 +158,7 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
     #[inline(always)]
     pub(crate) fn chooses_second(&mut self, client: ClientId, bytes: &[u8], now: Now) -> bool {
         if B::recognises(bytes) && self.first.is_new(client) {
-            self.first.remove(client);
-
-            self.second.open(client, self.lane.set_time(now));
+            self.pass_to_second(client, now);
         }
         self.second.has(client)
     }

@@ -6,6 +6,11 @@ use std::hash::Hash;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
+impl ClientId {
+    /// The client that publishes and consumes for devices, inside the lane. No driver uses its slot, which is the first.
+    pub const DEVICES: Self = Self(1 << 63);
+}
+
 /// A producer or a consumer, by the id that its client gave it. A client may use an id again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Attachment {

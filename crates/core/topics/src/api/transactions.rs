@@ -3,11 +3,13 @@
 //! A *coordinator* decides transactions, and a *participant* is a shard with entries or acks of one. They exchange
 //! *letters*, of which any may be lost, repeated or overtaken. Whoever needs an answer asks again.
 
-use ledger::{GenerationId, Incarnation, ShardId, WallTime};
+use ledger::{GenerationId, ShardId, WallTime};
 pub use message::TransactionId;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use super::devices::{Addressee, DeviceNote};
+pub use super::lane_id::LaneId;
 use super::message_id::MessageId;
 
 /// An owner that begins its first transaction at this time gives it no lower number. So none is used again even after the
@@ -76,15 +78,6 @@ pub enum Fault {
 /// The transaction's number, or why the call was refused.
 pub type Answer = Result<u64, Fault>;
 
-/// One lane of one run of a broker.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LaneId {
-    /// The broker's run.
-    pub broker: Incarnation,
-    /// The lane's index there.
-    pub lane: u16,
-}
-
 /// The lane that waits for the answer to a call, and its number for that call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Caller(pub LaneId, pub u64);
@@ -96,6 +89,8 @@ pub enum Letter {
     ToShard(ShardId, Note),
     /// For the lane that has passed on a client's call.
     ToCaller(Caller, Answer),
+    /// About a device, and not a transaction.
+    Device(Addressee, Box<DeviceNote>),
 }
 
 /// What a shard can be told.

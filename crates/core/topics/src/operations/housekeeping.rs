@@ -10,7 +10,7 @@ use ledger::{GenerationId, LedgerId, ShardId, Time};
 use records::{LimitKinds, Retention};
 
 use super::census::Count;
-use super::{create, merges, pages, readers, retention, watches};
+use super::{create, devices, merges, pages, readers, retention, watches};
 use crate::api::Events;
 use crate::deduplication::Elapsed;
 use crate::settings::{TIMER_RESOLUTION, TopicTuning};
@@ -210,6 +210,7 @@ impl Housekeeper {
         drop_lost_readers(shard, ledger, cx);
         readers::review(shard, ledger, look.between.since_start, cx);
         watches::review(shard, ledger, cx);
+        devices::review(shard, ledger, cx);
         save_postponed(shard, ledger, cx);
         let topic = &mut shard.table[ledger];
         topic.producers.names.begin_review(look.between, topic.entries.chain.stored_end(), &cx.shared.tuning);

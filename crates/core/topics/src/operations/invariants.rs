@@ -55,6 +55,9 @@ pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
         if let Some(withheld) = &topic.withheld {
             withheld.check_invariants();
         }
+        if let Some(devices) = &topic.devices {
+            devices.check_invariants();
+        }
         if let Some(coordinator) = &topic.coordinator {
             coordinator.check_invariants();
         }

@@ -10,6 +10,7 @@ mod census;
 pub mod conditions;
 pub mod create;
 pub mod detach;
+pub mod devices;
 pub mod dispatch;
 pub mod feed;
 pub mod feed_life;

@@ -10,8 +10,8 @@ use ledger::meta::Cause;
 use ledger::protocol::Class;
 use ledger::{LedgerId, Time};
 
-use super::feed;
 use super::transactions::{sends, settle};
+use super::{devices, feed};
 use crate::api::Events;
 use crate::backlog::Size;
 use crate::entries::{Fetched, Offset, body_of, is_vacancy, metadata_of};
@@ -85,6 +85,9 @@ impl Tails {
                     .filter(|_| !probe::planted(probe::Bug::ReplayIgnoresTransactions))
                 {
                     sends::withhold(shard, member.id, (*ledger, offset), batch_size_before, cx);
+                }
+                if metadata.has_device_stamp {
+                    devices::note_entry(shard, (*ledger, offset), &body, true, cx);
                 }
                 fetched.next();
             }
@@ -259,6 +262,7 @@ fn open_names(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
         topic.all_expected_clients().for_each(|each| each.await_saved(cx.now.time + RETURN_AFTER_TAKEOVER));
         topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
         topic.settle_uploads(&mut cx.shared.budgets);
+        devices::take_over(topic, &mut cx.shared.budgets);
         if probe::planted(probe::Bug::ForgetDeduplication) {
             topic.producers.names.forget_entries();
         }

@@ -50,7 +50,7 @@ pub struct Budgets {
     pub(crate) fixed: Budget,
     /// Counts again what readers' places take of `fixed`. They outlast their clients by hours, and may have only half.
     places: Budget,
-    /// These six are one budget, the elastic one. A namespace has a share for each, so that its consumers'
+    /// These seven are one budget, the elastic one. A namespace has a share for each, so that its consumers'
     /// prefetch, which takes all that it is given, leaves room for their acks and their attaches.
     pub(crate) loans: Budget,
     pub(crate) gaps: Budget,
@@ -61,6 +61,8 @@ pub struct Budgets {
     pub(crate) transactions: Budget,
     /// Each subject's calls to coordinators that are under way.
     pub calls: Budget,
+    /// The messages that are on their way from a namespace's devices, or to them.
+    devices: Budget,
     pub(crate) effort: Effort,
     pub(crate) limits_hit: LimitCounts,
     /// For every line that a client can cause.
@@ -78,6 +80,7 @@ impl Budgets {
             relayed_requests: elastic.with_new_accounts(),
             transactions: elastic.with_new_accounts(),
             calls: elastic.with_new_accounts(),
+            devices: elastic.with_new_accounts(),
             waiting: elastic,
             effort: Effort::new(tuning.steps_per_turn),
             limits_hit: LimitCounts::default(),
@@ -103,6 +106,11 @@ impl Budgets {
             );
         }
         Ok(account.charge(bytes))
+    }
+
+    /// A namespace's accounts for what its devices keep, and for their messages that are on the way.
+    pub fn device_accounts(&mut self, namespace: &str) -> [Account; 2] {
+        [self.fixed.account(namespace), self.devices.account(namespace)]
     }
 
     /// Whether a namespace may keep `bytes` more.

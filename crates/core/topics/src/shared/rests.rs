@@ -52,8 +52,8 @@ impl Rests {
         self.until.extract_if(.., |_, until| is_changed || *until <= now).map(|(client, _)| client).collect()
     }
 
-    /// Its connection has closed.
-    pub fn forget(&mut self, client: ClientId) {
-        self.until.remove(&client);
+    /// Its connection has closed, or it keeps the time itself. Returns until when it had to wait.
+    pub fn forget(&mut self, client: ClientId) -> Option<Time> {
+        self.until.remove(&client)
     }
 }

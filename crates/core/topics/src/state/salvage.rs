@@ -261,6 +261,7 @@ impl Remains {
             | Record::Stored(_)
             | Record::Quirk(_)
             | Record::Transaction(_)
+            | Record::Devices(_)
             | Record::Entries(_)
             | Record::Feed(_)
             | Record::Postponed(..) => {}

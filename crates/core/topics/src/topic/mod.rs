@@ -45,6 +45,7 @@ use crate::expected_clients::ExpectedClients;
 use crate::feed::{FeedPartition, Source, Translation};
 use crate::places::Places;
 use crate::quirks::Known;
+use crate::sessions::Devices;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
 use crate::subscription::Subscription;
 use crate::withheld::Withheld;
@@ -82,6 +83,8 @@ pub struct Topic {
     pub places: Places,
     /// Only if it stands for a coordinator of transactions.
     pub coordinator: Option<Box<Coordinator>>,
+    /// Only if devices use it, or it stands for a home of their sessions.
+    pub devices: Option<Box<Devices>>,
     pub meter: Meter,
     /// Set if it is a feed's partition.
     pub feed: Option<Box<FeedPartition>>,
@@ -127,6 +130,7 @@ impl Topic {
             entries: Entries::default(),
             withheld: None,
             coordinator: None,
+            devices: None,
             sizes: Sizes::default(),
             producers: Producers::default(),
             subscriptions: Subscriptions::default(),

@@ -214,6 +214,7 @@ impl Table {
         topic.producers.names = names;
         topic.places = Places::default();
         topic.forget_withheld();
+        topic.devices = None;
         topic.subscriptions.own_unacked_max = None;
         past
     }

@@ -38,6 +38,7 @@ const ENFORCED: &[Policy] = &[
     rules::DEDUPLICATION,
     rules::RETENTION,
     rules::SKIP_PROTECTION,
+    rules::MQTT_LEVELS,
     rules::SCHEMA_UPDATES,
     rules::TIME_TO_LIVE,
 ];

@@ -55,6 +55,17 @@ pub const SKIP_PROTECTION: Policy = Policy {
     },
 };
 
+/// Nor has it this one.
+pub const MQTT_LEVELS: Policy = Policy {
+    field: "mqttLevels",
+    path: Some("mqttLevels"),
+    get: |settings| json!(Some(settings.policies.mqtt_levels).filter(|&levels| levels > 0)),
+    set: |value, settings, _| {
+        settings.policies.mqtt_levels = from_json::<Option<u8>>(value)?.unwrap_or(0);
+        Ok(())
+    },
+};
+
 pub const COMPATIBILITY: Policy = Policy {
     field: "schema_compatibility_strategy",
     path: Some("schemaCompatibilityStrategy"),

@@ -48,6 +48,9 @@ pub struct Args {
     /// Has the service URL name the brokers' doors, each of which leads to the whole cluster. With --hosts they are open anyway.
     #[arg(long)]
     doors: bool,
+    /// Has the brokers serve MQTT: the first of each host on this port, and each further one on the next.
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..65_000))]
+    mqtt_port: Option<u16>,
     /// How many shards the topics are hashed into. Fixed for the life of the cluster.
     #[arg(long, value_name = "N", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     shards: u32,
@@ -256,6 +259,10 @@ impl Args {
             Role::Broker => {
                 put("etcd", layout.etcd_endpoints().into());
                 put("threads", u32::from(self.threads).into());
+                if let Some(first) = self.mqtt_port {
+                    let is_before = |other: &&Place| other.host == place.host && other.index < place.index;
+                    put("mqtt", address(first + layout.of(Role::Broker).filter(is_before).count() as u16));
+                }
                 if self.has_doors() {
                     put("door", address(place.door_port()));
                 }

@@ -78,7 +78,7 @@ impl Layout {
         Ok(())
     }
 
-    fn of(&self, role: Role) -> impl Iterator<Item = &Place> {
+    pub fn of(&self, role: Role) -> impl Iterator<Item = &Place> {
         self.places.iter().filter(move |place| place.role == role)
     }
 

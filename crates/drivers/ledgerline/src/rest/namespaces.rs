@@ -50,6 +50,9 @@ pub enum Verb {
         /// Whether a Java consumer that may ack cumulatively fails over only after 4 s, so that it skips no message. On by default.
         #[arg(long, value_name = "BOOL")]
         skip_protection: Option<bool>,
+        /// How many leading levels of an MQTT name choose its topic. With 0, all go to `mqtt`. A change ends the sessions.
+        #[arg(long, value_name = "N")]
+        mqtt_levels: Option<u8>,
     },
     /// Show a namespace's quota and how much of it is used, after changing the limits that are given.
     ///
@@ -129,7 +132,11 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             compatibility,
             encryption_required,
             skip_protection,
+            mqtt_levels,
         } => {
+            if let Some(levels) = mqtt_levels {
+                api.post(&format!("namespaces/{name}/mqttLevels"), levels.into())?;
+            }
             if let Some(enabled) = skip_protection {
                 api.post(&format!("namespaces/{name}/skipProtection"), enabled.into())?;
             }
@@ -191,6 +198,7 @@ fn policies(api: &Client, namespace: &str) -> Result<Shown> {
         ("compatibility", rule.replace("UNDEFINED", "full").to_lowercase().replace('_', "-")),
         ("encryption required", text(&json["encryption_required"])),
         ("skip protection", json["skipProtectionEnabled"].as_bool().unwrap_or(true).to_string()),
+        ("mqtt levels", json["mqttLevels"].as_u64().unwrap_or(0).to_string()),
         ("retention age", limit(&retention["retentionTimeInMinutes"], "min")),
         ("retention size", limit(&retention["retentionSizeInMB"], "MiB")),
         ("backlog", if !backlog.is_u64() { "no limit".into() } else { size(backlog) }),

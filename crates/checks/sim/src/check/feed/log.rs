@@ -110,7 +110,9 @@ impl PartitionLog {
             let is_due = |position| {
                 let written = ledgers.written((self.shard, ledger), position);
                 written.is_some_and(|written| {
-                    written.at > since && !crate::billing::is_billing(&written.payload.bytes)
+                    written.at > since
+                        && !crate::billing::is_billing(&written.payload.bytes)
+                        && !crate::devices::is_from_device(&written.payload.bytes)
                 })
             };
             let is_fed = |offset| {

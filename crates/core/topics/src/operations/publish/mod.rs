@@ -20,8 +20,8 @@ pub use self::incoming::Incoming;
 pub use self::receipts::{answer, answer_new};
 pub use self::refusals::{fail_send, refuse_resumably, refuse_send, resume};
 use super::transactions::sends;
-use super::{blocked_attach, detach, feed, postponed_receipts};
-use crate::api::{Delivery, Event, Events, MessageId, RefusalKind, Request};
+use super::{blocked_attach, detach, devices, feed, postponed_receipts};
+use crate::api::{ClientId, Delivery, Event, Events, MessageId, RefusalKind, Request};
 use crate::backlog::Size;
 use crate::deduplication::Verdict;
 use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
@@ -45,6 +45,10 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     };
     if let Some(body) = body.with_token_moved(&metadata) {
         return publish(shard, incoming, body, cx);
+    }
+    if metadata.has_device_stamp && address.client != ClientId::DEVICES {
+        // A takeover would credit it to a device.
+        return publish(shard, incoming, body.without_device_stamp(), cx);
     }
     let summary = Summary::of(&metadata);
     if summary.has_transaction && !admit_to_transaction(shard, incoming, &metadata, &body, cx) {
@@ -113,7 +117,11 @@ pub fn published(
     let member = publish.summary.has_transaction.then(|| {
         (Membership::of(&metadata_of(&entry.body)), shard.table[publish.ledger].entries.last_batch_size)
     });
+    let from_device = (publish.address.client == ClientId::DEVICES).then(|| entry.body.clone());
     let offset = store(&mut shard.table[publish.ledger], publish, position, entry, cx);
+    if let Some(body) = from_device {
+        devices::note_entry(shard, (publish.ledger, offset), &body, false, cx);
+    }
     if let Some((Some(member), batch_size_before)) = member {
         sends::confirmed(shard, member.id, (publish.ledger, offset), batch_size_before, cx);
     }

@@ -1,0 +1,181 @@
+//! Messages that come from devices or go to them, which know nothing of batches or of this layout.
+
+use bytes::Bytes;
+
+use crate::fields::{Fields, Value, put_bytes, put_number, put_sized, split_sized, without};
+use crate::metadata::{
+    BATCHED_PARTITION_KEY, BATCHED_PROPERTIES, DEVICE_STAMP, PARTITION_KEY, PUBLISH_TIME, payload_size, split,
+};
+use crate::{Body, Metadata};
+
+const PROPERTIES: u64 = 4;
+
+/// What a topic's owner adds to a device's message. A takeover learns from it alone what the device has had stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DeviceStamp {
+    /// The topic's number for the device's session.
+    pub guest: u64,
+    /// Which of the session's connections sent it.
+    pub epoch: u64,
+    /// How many messages that connection had sent to the topic before.
+    pub sequence: u64,
+    /// The level of service: 0, 1 or 2.
+    pub level: u8,
+    /// The ID under which it is held at level 2.
+    pub packet_id: u16,
+    /// Whether later subscribers are to get it too.
+    pub is_retained: bool,
+}
+
+impl Body {
+    /// Lays out a message with properties, as a producer does.
+    pub fn compose_with<'a>(
+        metadata: &Metadata<'_>,
+        properties: impl IntoIterator<Item = (&'a str, &'a str)>,
+        payload: &[u8],
+    ) -> Self {
+        let mut bytes = Vec::with_capacity(4 + metadata.size_hint() + payload.len());
+        put_sized(&mut bytes, |out| {
+            metadata.write(out);
+            let mut pair = Vec::new();
+            for (name, value) in properties {
+                pair.clear();
+                put_bytes(1, name.as_bytes(), &mut pair);
+                put_bytes(2, value.as_bytes(), &mut pair);
+                put_bytes(PROPERTIES, &pair, out);
+            }
+        });
+        bytes.extend_from_slice(payload);
+        Self::new(bytes.into())
+    }
+
+    /// The same message, with a stamp.
+    pub fn with_device_stamp(&self, stamp: DeviceStamp) -> Self {
+        let DeviceStamp { guest, epoch, sequence, level, packet_id, is_retained } = stamp;
+        let numbers = [guest, epoch, sequence, level.into(), packet_id.into(), is_retained.into()];
+        let mut fields = Vec::with_capacity(48);
+        for (tag, number) in (1..).zip(numbers).filter(|&(_, number)| number != 0) {
+            put_number(tag, number, &mut fields);
+        }
+        self.with_field(|out| put_bytes(DEVICE_STAMP, &fields, out))
+    }
+
+    /// The same message, published at another time. Of a field that is given twice, the later one counts.
+    pub fn with_publish_time(&self, time: u64) -> Self {
+        self.with_field(|out| put_number(PUBLISH_TIME, time, out))
+    }
+
+    fn with_field(&self, write: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let (metadata, payload) = split(&self.bytes).unwrap_or_default();
+        let mut field = Vec::with_capacity(56);
+        write(&mut field);
+        Self::join(&[metadata, &field], payload)
+    }
+
+    /// The same message without a stamp. Its metadata must be well formed.
+    pub fn without_device_stamp(&self) -> Self {
+        let (metadata, payload) = split(&self.bytes).unwrap_or_default();
+        Self::join(&[&without(DEVICE_STAMP, metadata)], payload)
+    }
+
+    /// Its stamp, if a device has sent it.
+    pub fn device_stamp(&self) -> Option<DeviceStamp> {
+        let fields = Fields::new(split(&self.bytes).ok()?.0).find_map(|field| match field {
+            Ok((DEVICE_STAMP, Value::Bytes(fields))) => Some(fields),
+            _ => None,
+        })?;
+        let mut numbers = [0; 6];
+        for field in Fields::new(fields) {
+            if let (tag @ 1..=6, Value::Number(number)) = field.ok()? {
+                numbers[tag as usize - 1] = number;
+            }
+        }
+        let [guest, epoch, sequence, level, packet_id, is_retained] = numbers;
+        let (level, packet_id) = (level.try_into().ok()?, packet_id.try_into().ok()?);
+        Some(DeviceStamp { guest, epoch, sequence, level, packet_id, is_retained: is_retained != 0 })
+    }
+
+    /// Its messages, each as an uncompressed entry of its own. There are none if it is a chunk, or
+    /// [cannot be read](Self::uncompressed).
+    pub fn unpacked(&self) -> Unpacked {
+        let Some(metadata) = self.metadata().ok().filter(|metadata| metadata.chunk.is_none()) else {
+            return Unpacked::default();
+        };
+        let Some(payload) = self.uncompressed(&metadata) else { return Unpacked::default() };
+        let single = match metadata {
+            Metadata { batch_size: Some(_), publish_time, .. } => {
+                return Unpacked { single: None, batch: payload.into_owned().into(), publish_time };
+            }
+            Metadata { compression: 0, .. } => self.clone(),
+            _ => Self::join(&[split(&self.bytes).unwrap_or_default().0], &payload),
+        };
+        Unpacked { single: Some(single), ..Unpacked::default() }
+    }
+}
+
+/// What is left of [`Body::unpacked`]. Only the key, the properties, the time and the payload of each can be relied on.
+#[derive(Debug, Default)]
+pub struct Unpacked {
+    single: Option<Body>,
+    batch: Bytes,
+    publish_time: u64,
+}
+
+impl Unpacked {
+    /// The size of what is left of a batch.
+    pub fn bytes(&self) -> usize {
+        self.batch.len()
+    }
+}
+
+impl Iterator for Unpacked {
+    type Item = Body;
+
+    fn next(&mut self) -> Option<Body> {
+        if self.batch.is_empty() {
+            return self.single.take();
+        }
+        let (header, rest) = split_sized(&self.batch)?;
+        let (payload, rest) = rest.split_at_checked(payload_size(header)?)?;
+        let mut metadata = Vec::new();
+        put_number(PUBLISH_TIME, self.publish_time, &mut metadata);
+        for field in Fields::new(header) {
+            match field.ok()? {
+                (BATCHED_PROPERTIES, Value::Bytes(pair)) => put_bytes(PROPERTIES, pair, &mut metadata),
+                (BATCHED_PARTITION_KEY, Value::Bytes(key)) => put_bytes(PARTITION_KEY, key, &mut metadata),
+                _ => {}
+            }
+        }
+        let message = Body::join(&[&metadata], payload);
+        self.batch = self.batch.slice(self.batch.len() - rest.len()..);
+        Some(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::append_to_batch;
+
+    #[test]
+    fn a_stamp_is_read_back_and_can_be_removed() {
+        let plain = Body::compose_with(&Metadata::default(), [("trip", "7")], b"scan");
+        let stamp =
+            DeviceStamp { guest: u64::MAX, epoch: 9, sequence: 0, level: 2, packet_id: 4, is_retained: true };
+        let stamped = plain.with_device_stamp(stamp);
+        assert!(stamped.metadata().unwrap().has_device_stamp);
+        assert_eq!((plain.device_stamp(), stamped.device_stamp()), (None, Some(stamp)));
+        assert_eq!(stamped.without_device_stamp(), plain);
+        assert_eq!(stamped.properties()[0].value, "7");
+    }
+
+    #[test]
+    fn a_batch_is_unpacked_into_its_messages() {
+        let mut batch = Vec::new();
+        append_to_batch(b"one", &mut batch);
+        append_to_batch(b"", &mut batch);
+        let body = Body::compose(&Metadata { batch_size: Some(2), ..Metadata::default() }, &batch);
+        let payloads: Vec<_> = body.unpacked().map(|message| message.payload().unwrap().to_vec()).collect();
+        assert_eq!(payloads, [&b"one"[..], b""]);
+    }
+}

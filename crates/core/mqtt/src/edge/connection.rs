@@ -1,0 +1,394 @@
+//! One connection, from its `CONNECT` until its home has saved its end. That may be after its socket has closed.
+
+use std::time::Duration;
+
+use lane::traffic::Work;
+use ledger::Time;
+use mqtt_proto::v5::{Connack, Disconnect, DisconnectReasonCode as Code, Packet};
+use records::TopicName;
+use security::{Right, TokenKeys};
+use smol_str::SmolStr;
+use topics::devices::{EdgeNews, GuestAsk, HomeAsk, TopicNews};
+
+use super::deliveries::Deliveries;
+use super::handshake::{Applicant, Application};
+use super::link::{Link, Stage};
+use super::links::Links;
+use super::publishing::Publishing;
+use super::socket::{Cx, Refusal};
+use super::subscribing::Pending;
+use crate::letters::to_home;
+use crate::port::Devices;
+use crate::retry::Retry;
+
+/// A connection ends if a shard leaves it without an answer for this long. It may be this broker that is cut off.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Connection {
+    phase: Phase,
+    pub links: Links,
+    publishing: Publishing,
+    deliveries: Deliveries,
+    pending: Option<Box<Pending>>,
+    /// For what it asks of its home.
+    retry: Retry,
+    keep_alive: Duration,
+    /// Whether its session was to outlast it.
+    is_kept: bool,
+    pub heard_at: Time,
+    excused_at: Time,
+}
+
+enum Phase {
+    /// It waits for its session.
+    Applying(Box<Application>),
+    /// It waits to hear what its session has at each of its topics, and is then sent this.
+    Resuming(Box<Connack>),
+    Open,
+    /// Its socket is closed. What it has read is still passed on, since a device may publish and leave at once.
+    Draining(Farewell),
+    /// Its home is being told.
+    Closing(Farewell),
+    Over,
+}
+
+/// How a connection has ended.
+#[derive(Clone, Copy)]
+pub struct Farewell {
+    wants_will: bool,
+    expiry_seconds: Option<u32>,
+}
+
+/// Why a connection's socket is to be closed.
+pub enum End {
+    Goodbye(Farewell),
+    Refused(Refusal),
+    /// The same, and its topics will take nothing more from it.
+    CutShort(Refusal),
+    /// It has closed by itself.
+    Lost,
+}
+
+impl From<Refusal> for End {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl Connection {
+    pub fn new(
+        Applicant { links, publishing, application }: Applicant,
+        deliveries: Deliveries,
+        now: Time,
+    ) -> Self {
+        Self {
+            keep_alive: Duration::from_secs(application.terms.keep_alive_seconds.into()),
+            is_kept: application.terms.expiry_seconds > 0,
+            phase: Phase::Applying(Box::new(application)),
+            links,
+            publishing,
+            deliveries,
+            pending: None,
+            retry: Retry::default(),
+            heard_at: now,
+            excused_at: now,
+        }
+    }
+
+    pub fn has_connack(&self) -> bool {
+        !matches!(self.phase, Phase::Applying(_) | Phase::Resuming(_))
+    }
+
+    pub fn is_over(&self) -> bool {
+        matches!(self.phase, Phase::Over)
+    }
+
+    /// Whether the device must be left unread before this work.
+    pub fn must_wait(&self, work: Work) -> bool {
+        !matches!(self.phase, Phase::Open)
+            || self.pending.is_some()
+            || (work == Work::Publish && self.publishing.is_full())
+    }
+
+    /// The device is being left unread, so its pings may be stuck. Each side is told that the other is alive.
+    pub fn excuse(&mut self, now: Time, driver: &mut dyn Devices) {
+        if self.has_connack() && !self.keep_alive.is_zero() && now - self.excused_at >= self.keep_alive / 2 {
+            self.excused_at = now;
+            self.links.socket.send(Packet::Pingresp, driver);
+        }
+        self.heard_at = now;
+    }
+
+    pub fn on_packet(&mut self, packet: Packet, cx: &mut Cx) -> Result<(), End> {
+        self.heard_at = cx.lane.now().time;
+        if let Packet::Pingreq = packet {
+            self.excused_at = self.heard_at;
+        }
+        let links = &mut self.links;
+        match packet {
+            Packet::Publish(publish) => self.publishing.on_publish(publish, links, cx)?,
+            Packet::Pubrel(pubrel) => self.publishing.on_pubrel(pubrel.pid, links, cx)?,
+            Packet::Puback(puback) => self.deliveries.on_puback(puback.pid, links),
+            Packet::Pubrec(pubrec) => self.deliveries.on_pubrec(pubrec.pid, links),
+            Packet::Pubcomp(pubcomp) => self.deliveries.on_pubcomp(pubcomp.pid, links),
+            Packet::Subscribe(subscribe) => {
+                self.pending = Some(Box::new(Pending::subscribe(subscribe, links, cx)?))
+            }
+            Packet::Unsubscribe(unsubscribe) => {
+                self.pending = Some(Box::new(Pending::unsubscribe(unsubscribe, links)))
+            }
+            Packet::Pingreq => _ = links.socket.send(Packet::Pingresp, cx.driver),
+            Packet::Disconnect(Disconnect { reason_code, properties }) => {
+                let expiry_seconds = properties.session_expiry_interval;
+                if !self.is_kept && expiry_seconds > Some(0) {
+                    return Err(Refusal::breach("a session without an expiry cannot be given one").into());
+                }
+                return Err(End::Goodbye(Farewell {
+                    wants_will: reason_code != Code::NormalDisconnect,
+                    expiry_seconds,
+                }));
+            }
+            _ => return Err(Refusal::breach("a broker takes no such packet after the CONNECT").into()),
+        }
+        Ok(())
+    }
+
+    /// Its socket has closed.
+    pub fn end(&mut self, end: &End) {
+        self.links.socket.mute();
+        let unclean = Farewell { wants_will: self.has_connack(), expiry_seconds: None };
+        self.phase = match (&self.phase, end) {
+            (Phase::Applying(application), _) if application.ticket.is_none() => Phase::Over,
+            (Phase::Closing(_) | Phase::Over, _) => return,
+            (&Phase::Draining(farewell), _) => Phase::Closing(farewell),
+            (_, &End::Goodbye(farewell)) => Phase::Draining(farewell),
+            (_, End::CutShort(_)) => Phase::Closing(unclean),
+            (_, End::Refused(_) | End::Lost) => Phase::Draining(unclean),
+        };
+        self.retry.end();
+    }
+
+    pub fn on_news(&mut self, news: EdgeNews, cx: &mut Cx) -> Result<(), End> {
+        match (news, &mut self.phase) {
+            (EdgeNews::Closed, Phase::Closing(_)) => self.phase = Phase::Over,
+            (_, Phase::Closing(_) | Phase::Over) => {}
+            (EdgeNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
+            (EdgeNews::Invited(ticket), Phase::Applying(application))
+                if application.ticket != Some(ticket) =>
+            {
+                application.ticket = Some(ticket);
+                self.apply(cx);
+            }
+            (EdgeNews::Connected { birth, epoch, topics }, Phase::Applying(application)) => {
+                self.phase = Phase::Resuming(Box::new(application.connack(birth < epoch)));
+                self.resume((birth, epoch), topics, cx);
+            }
+            (EdgeNews::Admitted { guest, slot }, _) => {
+                if let Some(link) =
+                    self.links.all.iter_mut().find(|link| link.stage() == Stage::Joined(guest))
+                {
+                    link.enter(Stage::Admitted(guest, slot));
+                    link.guest = Some(guest);
+                }
+            }
+            (EdgeNews::FromTopic(index, news), _) if usize::from(index) < self.links.all.len() => {
+                self.on_topic_news(index, news, cx)?
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, (birth, epoch): (u64, u64), topics: Vec<TopicName>, cx: &mut Cx) {
+        self.links.me.birth = birth;
+        self.links.me.epoch = epoch;
+        self.retry.end();
+        for topic in topics.into_iter().filter(|_| birth < epoch) {
+            self.links.add(topic, Stage::Resuming, cx);
+        }
+        self.links.join_common_topic(cx);
+    }
+
+    fn on_topic_news(&mut self, number: u8, news: TopicNews, cx: &mut Cx) -> Result<(), End> {
+        let (index, links) = (usize::from(number), &mut self.links);
+        let link = &mut links.all[index];
+        match (news, link.stage()) {
+            (TopicNews::Stored(stored), _) => self.publishing.on_stored(index, stored, links, cx),
+            (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
+            (TopicNews::Released(releases), _) => self.publishing.on_released(number, releases, links, cx),
+            (TopicNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
+            (TopicNews::Absent, Stage::Resuming) => link.enter(Stage::Absent),
+            (TopicNews::Joined { guest, held, filters, must_listen }, Stage::Resuming) => {
+                link.enter(Stage::Joined(guest));
+                self.publishing.inherit(number, held);
+                if must_listen {
+                    self.resume_deliveries(index, filters, cx);
+                }
+            }
+            (TopicNews::Joined { guest, .. }, Stage::Joining) => {
+                let has_filters = link.subscriber.as_ref().is_some_and(|own| !own.filters.is_empty());
+                if has_filters && link.guest != Some(guest) {
+                    let reason = format!("{} has been deleted, with its subscriptions", link.topic);
+                    return Err(End::CutShort(Refusal::new(Code::AdministrativeAction, reason)));
+                }
+                link.enter(Stage::Joined(guest));
+            }
+            (TopicNews::Unknown(unknown), Stage::Admitted(guest, _)) if unknown == guest => {
+                probe::reached("devices: a connection joins a topic again");
+                link.enter(Stage::Joining);
+                if link.run().is_some() {
+                    self.restart_run(index, cx);
+                }
+            }
+            (TopicNews::Changed(serial, refused), _) => {
+                if let Some(pending) = &mut self.pending {
+                    pending.on_changed(index, (serial, refused), links, cx);
+                }
+            }
+            (TopicNews::Parcels { run: number, key, segment }, Stage::Admitted(..)) => {
+                let Some(run) = link.run().filter(|run| run.number == number) else { return Ok(()) };
+                run.starting.end();
+                if *run.key.get_or_insert(key) != key {
+                    self.restart_run(index, cx);
+                    return Ok(());
+                }
+                for parcel in run.stream.take(segment) {
+                    self.deliveries.on_parcel(index, parcel, links, cx);
+                }
+            }
+            (TopicNews::RunEnded(key), _) if link.run().is_some_and(|run| run.key == Some(key)) => {
+                self.restart_run(index, cx)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// A token that has lost the right gets nothing, and its messages wait for one that has it.
+    fn resume_deliveries(&mut self, index: usize, filters: Vec<SmolStr>, cx: &mut Cx) {
+        let is_allowed = self.links.check(&self.links.all[index].topic, Right::Consume, cx).is_ok();
+        let link = &mut self.links.all[index];
+        let subscriber = link.subscriber.get_or_insert_default();
+        subscriber.filters = filters;
+        subscriber.is_resumed = true;
+        self.links.kept.set(self.links.kept.amount() + subscriber.bytes());
+        if is_allowed {
+            link.begin_run(cx.lane);
+        }
+    }
+
+    fn restart_run(&mut self, index: usize, cx: &Cx) {
+        probe::reached("devices: a run of deliveries is begun again");
+        self.deliveries.drop_unsent(index);
+        self.links.all[index].begin_run(cx.lane);
+    }
+
+    /// Call it a few times a second while its socket is open. Returns whether it has something to say.
+    pub fn review(&mut self, keys: Option<&TokenKeys>, cx: &mut Cx) -> Result<bool, End> {
+        let now = cx.lane.now();
+        if self.has_connack()
+            && !self.keep_alive.is_zero()
+            && now.time - self.heard_at > self.keep_alive * 3 / 2
+        {
+            return Err(
+                Refusal::new(Code::KeepAliveTimeout, "the device has been silent for too long").into()
+            );
+        }
+        if let Some((keys, pass)) = keys.zip(self.links.pass.as_mut())
+            && let Err(error) = keys.recheck(pass, now.wall)
+        {
+            cx.driver.report_bad_token(self.links.socket.client, Some(&pass.subject), error);
+            return Err(Refusal::new(Code::NotAuthorized, error.to_string()).into());
+        }
+        if cx.lane.device_levels(&self.links.me.session.namespace) != self.links.me.levels {
+            return Err(
+                Refusal::new(Code::AdministrativeAction, "the namespace's mqtt_levels has changed").into()
+            );
+        }
+        for index in 0..self.links.all.len() {
+            if self.links.all[index].has_lost_run(cx.lane) {
+                self.restart_run(index, cx);
+            }
+        }
+        Ok(!self.is_at_rest(now.time))
+    }
+
+    /// Whether [`Self::speak`] has nothing to do until something happens.
+    pub fn is_at_rest(&self, now: Time) -> bool {
+        matches!(self.phase, Phase::Open)
+            && !self.deliveries.has_unsent()
+            && self.links.all.iter().all(|link| link.is_at_rest(now))
+    }
+
+    /// Gives back the memory of a burst.
+    pub fn shrink(&mut self) {
+        self.publishing.shrink();
+        self.links.all.iter_mut().for_each(Link::shrink);
+    }
+
+    /// Sends all that is new or overdue, to its device, its home and its topics.
+    pub fn speak(&mut self, cx: &mut Cx) -> Result<(), End> {
+        let now = cx.lane.now().time;
+        let mut waited = Duration::ZERO;
+        match self.phase {
+            Phase::Applying(_) => {
+                if self.retry.is_due(now) {
+                    self.apply(cx);
+                }
+                waited = self.retry.waited(now);
+            }
+            Phase::Resuming(ref connack) if self.links.all.iter().all(Link::is_settled) => {
+                self.links.socket.send((**connack).clone(), cx.driver);
+                self.phase = Phase::Open;
+                self.heard_at = now;
+            }
+            Phase::Open => {
+                if let Some(pending) = self.pending.take_if(|_| Pending::is_due(&self.links)) {
+                    self.links.socket.send(pending.into_packet(), cx.driver);
+                }
+                // Some devices take no message of a filter before its SUBACK.
+                if self.pending.is_none() {
+                    self.deliveries.send(&mut self.links, cx);
+                }
+            }
+            Phase::Draining(farewell) if self.links.all.iter().all(Link::is_drained) => {
+                self.phase = Phase::Closing(farewell)
+            }
+            _ => {}
+        }
+        let Links { all, me, .. } = &mut self.links;
+        if let Phase::Closing(Farewell { wants_will, expiry_seconds }) = self.phase {
+            if self.retry.is_due(now) {
+                for (index, link) in (0..).zip(all).filter(|(_, link)| link.subscriber.is_some()) {
+                    link.tell(GuestAsk::Leave, index, me, cx.lane);
+                }
+                let ask = HomeAsk::Close { edge: me.edge, wants_will, expiry_seconds };
+                cx.lane.post(to_home(cx.lane, &me.session, ask));
+            }
+        } else if !matches!(self.phase, Phase::Over) {
+            for (index, link) in (0..).zip(all) {
+                link.speak(index, me, cx.lane);
+                waited = waited.max(link.waited(now));
+            }
+        }
+        if waited > PATIENCE {
+            let reason = "a shard has not answered for 30 s, or a topic's backlog is full; connect again";
+            return Err(End::CutShort(Refusal::new(Code::ServerBusy, reason)));
+        }
+        Ok(())
+    }
+
+    fn apply(&self, cx: &mut Cx) {
+        let (Phase::Applying(application), edge) = (&self.phase, self.links.me.edge) else { return };
+        let ask = match application.ticket {
+            Some(ticket) => HomeAsk::Connect {
+                edge,
+                ticket,
+                is_clean: application.is_clean,
+                terms: application.terms.clone(),
+            },
+            None => HomeAsk::Knock(edge),
+        };
+        cx.lane.post(to_home(cx.lane, &self.links.me.session, ask));
+    }
+}

@@ -1,0 +1,170 @@
+//! Sending a device what its topics offer, and passing its answers back.
+//!
+//! A new run offers again what the last one had. This remembers what the connection has in flight, so that the device
+//! is not sent that twice.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use mqtt_proto::v5::Publish;
+use mqtt_proto::{Pid, QosPid};
+use smol_str::SmolStr;
+use topics::devices::{Answer, Offer, Parcel, Place};
+
+use super::link::Stage;
+use super::links::Links;
+use super::socket::Cx;
+use crate::entries::contents_of;
+use crate::packets::pubrel;
+use crate::stream::NUMBERS;
+
+/// Set in the packet IDs of level 2. Below it come the topic's place in the session, and the topic's own number.
+const LEVEL_2: u16 = 1 << 15;
+/// Only the first so many names get an alias.
+const ALIASES_MAX: usize = 8;
+
+pub struct Deliveries {
+    /// How many messages the device takes at a time, and how many aliases.
+    pub receive_max: usize,
+    pub aliases_max: usize,
+    aliases: Vec<SmolStr>,
+    /// Each with the index of its link. The topics bound them, and pay for them.
+    unsent: VecDeque<(usize, Offer)>,
+    in_flight: BTreeMap<u16, (usize, Step)>,
+}
+
+/// How far a delivery has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Sent(Place),
+    Received(Place),
+    Releasing,
+}
+
+fn packet_id(is_level_2: bool, index: usize, number: u16, links: &Links) -> Option<Pid> {
+    let Stage::Admitted(_, slot) = links.all[index].stage() else { return None };
+    let id = u16::from(slot) * NUMBERS + number % NUMBERS;
+    (if is_level_2 { LEVEL_2 | id } else { id }).try_into().ok()
+}
+
+fn answer(index: usize, answer: Answer, links: &mut Links) {
+    if let Some(run) = links.all[index].run() {
+        run.stream.push(answer);
+    }
+}
+
+impl Deliveries {
+    pub fn new(receive_max: usize, aliases_max: usize) -> Self {
+        Self {
+            receive_max,
+            aliases_max,
+            aliases: Vec::new(),
+            unsent: VecDeque::new(),
+            in_flight: BTreeMap::new(),
+        }
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// The run of the link with this index is over.
+    pub fn drop_unsent(&mut self, index: usize) {
+        self.unsent.retain(|(link, _)| *link != index);
+    }
+
+    pub fn on_parcel(&mut self, index: usize, parcel: Parcel, links: &mut Links, cx: &mut Cx) {
+        match parcel {
+            Parcel::Offer(offer) => {
+                let id = packet_id(offer.level == 2, index, offer.number, links);
+                match id.and_then(|id| self.in_flight.get(&id.value())).map(|&(_, step)| step) {
+                    Some(Step::Sent(place)) if place == offer.place => {}
+                    Some(Step::Received(place)) if place == offer.place => {
+                        answer(index, Answer::Taken(place), links)
+                    }
+                    _ => self.unsent.push_back((index, offer)),
+                }
+            }
+            // It must not wait behind messages, which may be waiting for the room that it makes.
+            Parcel::Release(number) => {
+                if let Some(pid) = packet_id(true, index, number, links)
+                    && self.in_flight.insert(pid.value(), (index, Step::Releasing))
+                        != Some((index, Step::Releasing))
+                {
+                    links.socket.send(pubrel(pid), cx.driver);
+                }
+            }
+        }
+    }
+
+    pub fn on_puback(&mut self, pid: Pid, links: &mut Links) {
+        if pid.value() & LEVEL_2 == 0
+            && let Some((index, Step::Sent(place))) = self.in_flight.remove(&pid.value())
+        {
+            answer(index, Answer::Taken(place), links);
+        }
+    }
+
+    pub fn on_pubrec(&mut self, pid: Pid, links: &mut Links) {
+        if pid.value() & LEVEL_2 != 0
+            && let Some(&(index, Step::Sent(place))) = self.in_flight.get(&pid.value())
+        {
+            self.in_flight.insert(pid.value(), (index, Step::Received(place)));
+            answer(index, Answer::Taken(place), links);
+        }
+    }
+
+    pub fn on_pubcomp(&mut self, pid: Pid, links: &mut Links) {
+        if let Some(&(index, Step::Releasing)) = self.in_flight.get(&pid.value()) {
+            self.in_flight.remove(&pid.value());
+            answer(index, Answer::Released(pid.value() % NUMBERS), links);
+        }
+    }
+
+    /// Sends messages in order, until one has to wait for room or for its packet ID.
+    pub fn send(&mut self, links: &mut Links, cx: &mut Cx) {
+        while let Some(&(index, ref offer)) = self.unsent.front() {
+            let Some(pid) = packet_id(offer.level == 2, index, offer.number, links) else { return };
+            let is_free =
+                self.in_flight.len() < self.receive_max && !self.in_flight.contains_key(&pid.value());
+            if !((offer.level == 0 || is_free) && cx.driver.has_room(links.socket.client, offer.entry.len()))
+            {
+                return;
+            }
+            let (_, offer) = self.unsent.pop_front().expect("it has just been seen");
+            if self.write(index, &offer, pid, links, cx) && offer.level > 0 {
+                self.in_flight.insert(pid.value(), (index, Step::Sent(offer.place)));
+            } else {
+                answer(index, Answer::Taken(offer.place), links);
+            }
+        }
+        self.unsent.shrink_to(4);
+    }
+
+    /// Returns false if the message is not for sending: it has expired, is too large, or may have had its one chance.
+    fn write(&mut self, index: usize, offer: &Offer, pid: Pid, links: &Links, cx: &mut Cx) -> bool {
+        let dup =
+            offer.may_repeat && links.all[index].subscriber.as_ref().is_some_and(|own| own.has_earlier_run());
+        let (payload, mut properties) = contents_of(&offer.entry, cx.lane.now().wall);
+        let qos_pid = match offer.level {
+            _ if properties.message_expiry_interval == Some(0) => return false,
+            0 if dup => return false,
+            0 => QosPid::Level0,
+            1 => QosPid::Level1(pid),
+            _ => QosPid::Level2(pid),
+        };
+        let known = self.aliases.iter().position(|name| *name == offer.name);
+        let alias =
+            known.or(Some(self.aliases.len()).filter(|&next| next < self.aliases_max.min(ALIASES_MAX)));
+        properties.topic_alias = alias.map(|alias| alias as u16 + 1);
+        properties.subscription_id = offer.tag.and_then(|tag| tag.try_into().ok());
+        let Ok(topic_name) = (if known.is_some() { "" } else { offer.name.as_str() }).try_into() else {
+            return false;
+        };
+        let publish = Publish { dup, retain: offer.is_retained, qos_pid, topic_name, payload, properties };
+        let is_sent = links.socket.send(publish, cx.driver);
+        if is_sent && alias != known {
+            self.aliases.push(offer.name.clone());
+        }
+        is_sent
+    }
+}

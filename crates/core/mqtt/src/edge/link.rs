@@ -1,0 +1,317 @@
+//! A connection's *link* to one topic: all that it has asked there, until that is answered.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lane::Lane;
+use ledger::{Epoch, ShardId, Time};
+use records::TopicName;
+use smol_str::SmolStr;
+use topics::devices::{Answer, Change, Edge, GuestAsk, HomeAsk, Publication, Sender, SessionName, TopicAsk};
+
+use crate::letters::{to_home, to_topic};
+use crate::names::Namer;
+use crate::retry::Retry;
+use crate::stream::{SIGN_OF_LIFE, Stream};
+
+/// Who a connection is, to its home and its topics.
+pub struct Identity {
+    pub edge: Edge,
+    pub session: SessionName,
+    pub birth: u64,
+    pub epoch: u64,
+    pub levels: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// It is finding out what an earlier connection has left here, and shutting that one out.
+    Resuming,
+    /// The session is no guest, and need not be one yet.
+    Absent,
+    Joining,
+    /// It is this guest, but may have been replaced before that. Its home is being asked.
+    Joined(u64),
+    /// It may speak as this guest, and the topic has that place in its session's list.
+    Admitted(u64, u8),
+}
+
+pub struct Link {
+    pub topic: TopicName,
+    shard: ShardId,
+    pub namer: Namer,
+    stage: Stage,
+    /// The guest that it has last been admitted as.
+    pub guest: Option<u64>,
+    joining: Retry,
+    /// Whether the token has been found to allow publishing here.
+    pub may_publish: bool,
+    /// The messages that are not known to be stored, from the one numbered `settled`. Those before `sent` are on their way.
+    queue: VecDeque<Publication>,
+    pub settled: u64,
+    sent: u64,
+    publishing: Retry,
+    /// The releases that are not known to be saved, and how many of them are on their way.
+    releases: Vec<(u16, u64)>,
+    releases_sent: usize,
+    releasing: Retry,
+    pub subscriber: Option<Box<Subscriber>>,
+}
+
+/// What a link needs once its guest has had a filter.
+#[derive(Default)]
+pub struct Subscriber {
+    pub filters: Vec<SmolStr>,
+    /// How many changes to them have been asked for, and the last if it is unanswered.
+    pub changes: u64,
+    pub change: Option<Change>,
+    pub changing: Retry,
+    /// Whether an earlier connection may have been sent some of what this one is.
+    pub is_resumed: bool,
+    pub run: Option<Run>,
+}
+
+impl Subscriber {
+    /// What its filters take.
+    pub fn bytes(&self) -> usize {
+        self.filters.iter().map(|text| size_of_val(text) + text.len()).sum()
+    }
+
+    /// Whether its session has had another run than the present one.
+    pub fn has_earlier_run(&self) -> bool {
+        self.is_resumed || self.run.as_ref().is_some_and(|run| run.number > 1)
+    }
+}
+
+/// The edge's side of a run of deliveries.
+pub struct Run {
+    pub number: u64,
+    /// The topic's name for it, once that has answered.
+    pub key: Option<u64>,
+    /// That of the topic's shard, when the run began.
+    epoch: Option<Epoch>,
+    /// When it is to ask for the run, or else to show that it is alive.
+    speaks_at: Time,
+    pub starting: Retry,
+    pub stream: Stream<Answer>,
+}
+
+/// A run that has failed is begun again after this long, since the next may fail at once too.
+const RESTART_AFTER: Duration = Duration::from_millis(50);
+
+impl Link {
+    pub fn new(topic: TopicName, levels: u8, stage: Stage, lane: &Lane) -> Self {
+        Self {
+            shard: lane.shard_of(&topic),
+            namer: Namer::new(&topic, levels),
+            topic,
+            stage,
+            guest: None,
+            joining: Retry::default(),
+            may_publish: false,
+            queue: VecDeque::new(),
+            settled: 0,
+            sent: 0,
+            publishing: Retry::default(),
+            releases: Vec::new(),
+            releases_sent: 0,
+            releasing: Retry::default(),
+            subscriber: None,
+        }
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub fn enter(&mut self, stage: Stage) {
+        self.stage = stage;
+        self.joining.end();
+        self.sent = self.settled;
+    }
+
+    /// Queues a message, and returns how many must be stored for it to be.
+    pub fn push(&mut self, publication: Publication) -> u64 {
+        self.queue.push_back(publication);
+        self.settled + self.queue.len() as u64
+    }
+
+    /// The messages that this news shows to be stored.
+    pub fn on_stored(&mut self, stored: u64) -> impl Iterator<Item = Publication> {
+        let count = stored.saturating_sub(self.settled).min(self.queue.len() as u64);
+        if count > 0 {
+            self.settled += count;
+            self.sent = self.sent.max(self.settled);
+            self.publishing.end();
+        }
+        self.queue.drain(..count as usize)
+    }
+
+    pub fn on_missing(&mut self, arrived: u64) {
+        probe::reached("devices: an edge resends");
+        self.sent = self.sent.min(arrived).max(self.settled);
+    }
+
+    pub fn release(&mut self, id: u16, stored: u64) {
+        self.releases.push((id, stored));
+    }
+
+    /// Keeps the releases for which `is_unsaved` holds.
+    pub fn keep_releases(&mut self, is_unsaved: impl Fn(u16) -> bool) {
+        let before = self.releases.len();
+        self.releases.retain(|&(id, _)| is_unsaved(id));
+        if self.releases.len() < before {
+            self.releases_sent = self.releases_sent.saturating_sub(before - self.releases.len());
+            self.releasing.end();
+        }
+    }
+
+    pub fn run(&mut self) -> Option<&mut Run> {
+        self.subscriber.as_mut()?.run.as_mut()
+    }
+
+    /// Begins a run of deliveries, in place of any earlier one.
+    pub fn begin_run(&mut self, lane: &Lane) {
+        let run = &mut self.subscriber.get_or_insert_default().run;
+        *run = Some(Run {
+            number: run.as_ref().map_or(1, |earlier| earlier.number + 1),
+            key: None,
+            epoch: lane.epoch_of(self.shard),
+            speaks_at: lane.now().time + if run.is_some() { RESTART_AFTER } else { Duration::ZERO },
+            starting: Retry::default(),
+            stream: Stream::default(),
+        });
+    }
+
+    /// Whether its run was with an owner that has since been replaced.
+    pub fn has_lost_run(&self, lane: &Lane) -> bool {
+        self.current_run().is_some_and(|run| run.key.is_some() && run.epoch != lane.epoch_of(self.shard))
+    }
+
+    fn current_run(&self) -> Option<&Run> {
+        self.subscriber.as_ref()?.run.as_ref()
+    }
+
+    /// Whether the topic has all that the device has sent for it.
+    pub fn is_drained(&self) -> bool {
+        self.queue.is_empty()
+            && self.current_run().is_none_or(|run| run.key.is_none() || run.stream.is_confirmed())
+    }
+
+    /// Whether it is not in the middle of joining.
+    pub fn is_settled(&self) -> bool {
+        matches!(self.stage, Stage::Absent | Stage::Admitted(..))
+    }
+
+    /// Whether it waits for nothing, and has nothing to say.
+    pub fn is_at_rest(&self, now: Time) -> bool {
+        self.is_settled()
+            && self.is_drained()
+            && self.releases.is_empty()
+            && !self.is_changing()
+            && self.current_run().is_none_or(|run| run.key.is_some() && now < run.speaks_at)
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.subscriber.as_ref().is_some_and(|subscriber| subscriber.change.is_some())
+    }
+
+    /// For how long its oldest question has been unanswered.
+    pub fn waited(&self, now: Time) -> Duration {
+        let changing = self.subscriber.as_ref().map(|subscriber| subscriber.changing);
+        let running = self.current_run().into_iter().flat_map(|run| [run.starting, run.stream.retry]);
+        let retries =
+            [self.joining, self.publishing, self.releasing].into_iter().chain(changing).chain(running);
+        retries.map(|retry| retry.waited(now)).max().unwrap_or_default()
+    }
+
+    /// Gives back the memory of a burst.
+    pub fn shrink(&mut self) {
+        self.queue.shrink_to(4);
+    }
+
+    /// Sends what is new, and repeats what is overdue. `index` is the connection's for this link.
+    pub fn speak(&mut self, index: u8, me: &Identity, lane: &mut Lane) {
+        let now = lane.now().time;
+        if self.stage == Stage::Absent && (!self.queue.is_empty() || self.is_changing()) {
+            self.stage = Stage::Joining;
+        }
+        match self.stage {
+            Stage::Admitted(..) => {
+                let asks = [
+                    self.next_publish(now),
+                    self.next_release(now),
+                    self.next_word(me, now),
+                    self.next_change(now),
+                ];
+                for ask in asks.into_iter().flatten() {
+                    self.tell(ask, index, me, lane);
+                }
+            }
+            Stage::Absent => {}
+            _ if !self.joining.is_due(now) => {}
+            Stage::Joined(guest) => {
+                let ask = HomeAsk::Use { edge: me.edge, topic: self.topic.clone(), guest };
+                lane.post(to_home(lane, &me.session, ask));
+            }
+            Stage::Resuming | Stage::Joining => {
+                let Identity { birth, epoch, .. } = *me;
+                let may_create = self.stage == Stage::Joining;
+                let ask = TopicAsk::Join { name: me.session.name.clone(), birth, epoch, may_create };
+                lane.post(to_topic(self.shard, &self.topic, Sender::Edge(me.edge, index), ask));
+            }
+        }
+    }
+
+    /// Asks something as the guest, if it is admitted.
+    pub fn tell(&self, ask: GuestAsk, index: u8, me: &Identity, lane: &mut Lane) {
+        if let Stage::Admitted(guest, _) = self.stage {
+            let ask = TopicAsk::As { guest, epoch: me.epoch, ask };
+            lane.post(to_topic(self.shard, &self.topic, Sender::Edge(me.edge, index), ask));
+        }
+    }
+
+    /// An owner that is only slow is not sent its messages again. It is asked whether it has them.
+    fn next_publish(&mut self, now: Time) -> Option<GuestAsk> {
+        if self.queue.is_empty() {
+            return None;
+        }
+        self.publishing.begin(now);
+        let (settled, first) = (self.settled, self.sent);
+        if first > settled && self.publishing.is_due(now) {
+            return Some(GuestAsk::Publish { settled, first, publications: Vec::new() });
+        }
+        let publications: Vec<_> = self.queue.range((first - settled) as usize..).cloned().collect();
+        self.sent += publications.len() as u64;
+        (!publications.is_empty()).then_some(GuestAsk::Publish { settled, first, publications })
+    }
+
+    fn next_release(&mut self, now: Time) -> Option<GuestAsk> {
+        if self.releases.is_empty() {
+            return None;
+        }
+        self.releasing.begin(now);
+        let from = if self.releasing.is_due(now) { 0 } else { self.releases_sent };
+        self.releases_sent = self.releases.len();
+        (from < self.releases.len()).then(|| GuestAsk::Release(self.releases[from..].into()))
+    }
+
+    fn next_change(&mut self, now: Time) -> Option<GuestAsk> {
+        let Subscriber { change, changing, .. } = self.subscriber.as_deref_mut()?;
+        change.as_ref().filter(|_| changing.is_due(now)).cloned().map(GuestAsk::Change)
+    }
+
+    fn next_word(&mut self, me: &Identity, now: Time) -> Option<GuestAsk> {
+        let run = self.run()?;
+        let Some(key) = run.key else {
+            let is_due = run.speaks_at <= now && run.starting.is_due(now);
+            return is_due.then_some(GuestAsk::Listen { run: run.number, levels: me.levels });
+        };
+        if run.speaks_at <= now {
+            run.stream.show_life();
+        }
+        let segment = run.stream.next_segment(now)?;
+        run.speaks_at = now + SIGN_OF_LIFE;
+        Some(GuestAsk::Answers(key, segment))
+    }
+}

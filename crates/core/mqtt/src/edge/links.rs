@@ -1,0 +1,102 @@
+//! The topics that one connection uses, and what its token allows there.
+
+use budget::Charge;
+use mqtt_proto::v5::DisconnectReasonCode as Code;
+use records::TopicName;
+use security::{Pass, Right};
+
+use super::link::{Identity, Link, Stage};
+use super::socket::{Cx, Refusal, Socket};
+use crate::home::{TOPICS_MAX, too_many_topics};
+use crate::names::topic_of;
+
+/// A connection's ways to its device and to its topics.
+pub struct Links {
+    pub socket: Socket,
+    pub me: Identity,
+    /// Present if clients must show tokens.
+    pub pass: Option<Box<Pass>>,
+    pub all: Vec<Link>,
+    /// What the connection keeps, beside its messages.
+    pub kept: Charge,
+}
+
+impl Links {
+    /// The topic that has a name or a filter, if the token has this right on it.
+    pub fn allowed_topic(&self, name: &str, right: Right, cx: &mut Cx) -> Result<TopicName, Refusal> {
+        let topic = topic_of(&self.me.session.namespace, name, self.me.levels);
+        let topic = topic.map_err(|reason| Refusal::new(Code::TopicNameInvalid, reason))?;
+        self.check(&topic, right, cx).map(|()| topic)
+    }
+
+    pub fn check(&self, topic: &TopicName, right: Right, cx: &mut Cx) -> Result<(), Refusal> {
+        let Some(pass) = self.pass.as_ref().filter(|pass| !pass.rights.allow_on(topic, &[right])) else {
+            return Ok(());
+        };
+        Err(self.forbid(pass, &format!("the right {right:?} on {topic}"), cx))
+    }
+
+    /// A session is charged to its namespace, so a token must have some business there.
+    pub fn check_namespace(&self, cx: &mut Cx) -> Result<(), Refusal> {
+        let namespace = &self.me.session.namespace;
+        match self
+            .pass
+            .as_ref()
+            .filter(|pass| !pass.rights.allow_within(namespace, &[Right::Produce, Right::Consume]))
+        {
+            Some(pass) => Err(self.forbid(
+                pass,
+                &format!("rights in {namespace}; give its namespace as the user name"),
+                cx,
+            )),
+            None => Ok(()),
+        }
+    }
+
+    fn forbid(&self, pass: &Pass, lack: &str, cx: &mut Cx) -> Refusal {
+        let reason = format!("the token of {} lacks {lack}", pass.subject);
+        cx.driver.report_forbidden(self.socket.client, &pass.subject, &reason);
+        Refusal::new(Code::NotAuthorized, reason)
+    }
+
+    /// The index of the link to the topic that has a name or a filter, if there is one.
+    pub fn find(&self, name: &str) -> Option<usize> {
+        self.all.iter().position(|link| link.namer.covers(name))
+    }
+
+    /// The same for a use that needs this right. The link is added if it is new.
+    pub fn open(&mut self, name: &str, right: Right, cx: &mut Cx) -> Result<usize, Refusal> {
+        let known = self.find(name);
+        if let Some(index) = known.filter(|&index| right == Right::Produce && self.all[index].may_publish) {
+            return Ok(index);
+        }
+        let topic = self.allowed_topic(name, right, cx)?;
+        let index = known.unwrap_or(self.all.len());
+        if index == TOPICS_MAX {
+            return Err(Refusal::new(Code::QuotaExceeded, too_many_topics()));
+        }
+        if known.is_none() {
+            self.add(topic, Stage::Absent, cx);
+        }
+        self.all[index].may_publish |= right == Right::Produce;
+        Ok(index)
+    }
+
+    /// Where all names share a topic, that is joined at once. The device's first packet then takes effect as quickly as
+    /// any other, and in the order in which several devices have sent theirs.
+    pub fn join_common_topic(&mut self, cx: &Cx) {
+        let rights = [Right::Produce, Right::Consume];
+        if (self.me.levels, self.all.len()) == (0, 0)
+            && let Ok(topic) = topic_of(&self.me.session.namespace, "", 0)
+            && self.pass.as_ref().is_none_or(|pass| pass.rights.allow_on(&topic, &rights))
+        {
+            self.add(topic, Stage::Joining, cx);
+        }
+    }
+
+    pub fn add(&mut self, topic: TopicName, stage: Stage, cx: &Cx) {
+        self.kept.set(self.kept.amount() + size_of::<Link>() + 2 * topic.as_str().len());
+        self.all.reserve_exact(1);
+        self.all.push(Link::new(topic, self.me.levels, stage, cx.lane));
+    }
+}

@@ -1,0 +1,323 @@
+//! A lane's connections: which of them have something to say, and how each ends.
+
+mod connection;
+mod deliveries;
+mod handshake;
+mod link;
+mod links;
+mod publishing;
+mod socket;
+mod subscribing;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use budget::LogRate;
+use lane::traffic::Work;
+use lane::{ClientId, ClientTable, Sweep};
+use ledger::Time;
+use security::{Examined, TokenKeys};
+use topics::devices::EdgeNews;
+
+use self::connection::{Connection, End};
+use self::deliveries::Deliveries;
+use self::handshake::Applicant;
+use self::socket::Socket;
+pub use self::socket::{Cx, Refusal};
+use crate::packets::{Fault, Frame, Version, decode_connect};
+use crate::port::{Devices, KeySource};
+
+/// Every connection is looked at this often, and its token at every fourth look.
+const SWEEP: Duration = Duration::from_millis(250);
+/// A caller has this long to send its `CONNECT`.
+const GREETING_MAX: Duration = Duration::from_secs(10);
+/// A device that was told why it is refused has this long to hang up. A close that finds unread bytes resets the
+/// connection, and the device might then never read the reason.
+const LINGER: Duration = Duration::from_millis(500);
+
+pub struct Edges {
+    open: ClientTable<Seat>,
+    /// Those whose sockets have closed.
+    closing: BTreeMap<ClientId, Seat>,
+    /// Those that have something to say in this turn, and those that may have to repeat something.
+    stirred: Vec<ClientId>,
+    restless: Vec<ClientId>,
+    /// Those that were left unread, and need be no longer.
+    pub relieved: Vec<ClientId>,
+    /// Those that were closed here, of which the lane has yet to hear.
+    pub hung_up: Vec<ClientId>,
+    sweep: Sweep,
+    sweeps: u64,
+    swept_at: Time,
+    /// Present if clients must show tokens, and then also the keys by which the present sweep checks those.
+    key_source: Option<KeySource>,
+    keys: Option<Arc<TokenKeys>>,
+    message_bytes_max: usize,
+    log_rate: LogRate,
+}
+
+#[derive(Default)]
+struct Seat {
+    /// Present from its `CONNECT` on.
+    connection: Option<Box<Connection>>,
+    /// What its driver has found out about its token before that.
+    examined: Option<Box<Examined>>,
+    /// Without a connection, when its socket is closed, and whether all that it sends until then is ignored.
+    closes_at: Time,
+    is_lingering: bool,
+    is_stirred: bool,
+    is_restless: bool,
+    /// The work before which it has been left unread.
+    waits_for: Option<Work>,
+}
+
+impl Edges {
+    pub fn new(message_bytes_max: usize, key_source: Option<KeySource>) -> Self {
+        Self {
+            open: ClientTable::default(),
+            closing: BTreeMap::new(),
+            stirred: Vec::new(),
+            restless: Vec::new(),
+            relieved: Vec::new(),
+            hung_up: Vec::new(),
+            sweep: Sweep::default(),
+            sweeps: 0,
+            swept_at: Time::default(),
+            key_source,
+            keys: None,
+            message_bytes_max,
+            log_rate: LogRate::default(),
+        }
+    }
+
+    pub fn open(&mut self, client: ClientId, now: Time) {
+        self.open.insert(client, Seat { closes_at: now + GREETING_MAX, ..Seat::default() });
+    }
+
+    #[inline(always)]
+    pub fn has(&self, client: ClientId) -> bool {
+        self.open.get(client).is_some()
+    }
+
+    pub fn predecessor(&self, client: ClientId) -> Option<ClientId> {
+        self.open.predecessor(client)
+    }
+
+    pub fn is_stirred(&self) -> bool {
+        !self.stirred.is_empty()
+    }
+
+    pub fn note_examined(&mut self, client: ClientId, examined: Option<Box<Examined>>) {
+        if let Some(seat) = self.open.get_mut(client) {
+            seat.examined = examined;
+        }
+    }
+
+    pub fn must_wait(&mut self, client: ClientId, work: Work) -> bool {
+        let Some(seat) = self.open.get_mut(client) else { return false };
+        seat.waits_for =
+            Some(work).filter(|_| seat.connection.as_ref().is_some_and(|own| own.must_wait(work)));
+        let must_wait = seat.waits_for.is_some();
+        if must_wait {
+            self.stir(client);
+        }
+        must_wait
+    }
+
+    pub fn excuse(&mut self, client: ClientId, now: Time, driver: &mut dyn Devices) -> bool {
+        let Some(seat) = self.open.get_mut(client) else { return false };
+        if let Some(connection) = &mut seat.connection {
+            connection.excuse(now, driver);
+        }
+        true
+    }
+
+    /// A connection, which is then given the chance to speak at the end of the turn.
+    fn stir(&mut self, client: ClientId) -> Option<&mut Connection> {
+        let seat = self.closing.get_mut(&client).or_else(|| self.open.get_mut(client))?;
+        let connection = seat.connection.as_deref_mut()?;
+        if !mem::replace(&mut seat.is_stirred, true) {
+            self.stirred.push(client);
+        }
+        Some(connection)
+    }
+
+    pub fn on_frame(&mut self, client: ClientId, frame: &Frame, cx: &mut Cx) {
+        if self.open.get(client).is_none_or(|seat| seat.is_lingering) {
+            return;
+        }
+        let outcome = match self.stir(client) {
+            None => self.greet(client, frame, cx),
+            Some(connection) => match connection.links.socket.version.decode(frame) {
+                Ok(packet) => connection.on_packet(packet, cx),
+                Err(fault) => Err(End::Refused(fault.into())),
+            },
+        };
+        if let Err(end) = outcome {
+            self.hang_up(client, end, cx);
+        }
+    }
+
+    fn greet(&mut self, client: ClientId, frame: &Frame, cx: &mut Cx) -> Result<(), End> {
+        let (version, connect) = decode_connect(frame).map_err(|fault| {
+            let is_mqtt = matches!(fault, Fault::Version);
+            let refusal = Refusal::from(fault);
+            if is_mqtt {
+                let socket = Socket {
+                    client,
+                    version: Version::V3,
+                    packet_bytes_max: usize::MAX,
+                    wants_reasons: false,
+                };
+                socket.refuse(&refusal, false, cx.driver);
+            }
+            refusal
+        })?;
+        let seat = self.open.get_mut(client).expect("it has just sent a packet");
+        let socket = handshake::socket_for(client, version, &connect);
+        let deliveries = Deliveries::new(
+            connect.properties.receive_max.unwrap_or(u16::MAX).into(),
+            connect.properties.topic_alias_max.unwrap_or(0).into(),
+        );
+        let examined = seat.examined.take().map(|examined| *examined);
+        let pass = self
+            .key_source
+            .as_ref()
+            .map(|keys| handshake::authenticate(client, &connect, (&keys(), examined), cx));
+        let applicant = pass
+            .transpose()
+            .and_then(|pass| Applicant::new(socket, connect, pass, self.message_bytes_max, cx))
+            .inspect_err(|refusal| socket.refuse(refusal, false, cx.driver))?;
+        seat.connection = Some(Box::new(Connection::new(applicant, deliveries, cx.lane.now().time)));
+        self.stir(client);
+        Ok(())
+    }
+
+    pub fn on_news(&mut self, client: ClientId, news: EdgeNews, cx: &mut Cx) {
+        if let Some(Err(end)) = self.stir(client).map(|connection| connection.on_news(news, cx)) {
+            self.hang_up(client, end, cx);
+        }
+    }
+
+    pub fn dismiss(&mut self, client: ClientId, refusal: Refusal, cx: &mut Cx) {
+        self.hang_up(client, End::Refused(refusal), cx);
+    }
+
+    /// The driver has closed it. Returns whether it was open.
+    pub fn on_lost(&mut self, client: ClientId) -> bool {
+        self.has(client) && self.end(client, &End::Lost)
+    }
+
+    fn hang_up(&mut self, client: ClientId, end: End, cx: &mut Cx) {
+        let mut is_told = false;
+        if let (Some(seat), End::Refused(refusal) | End::CutShort(refusal)) = (self.open.get(client), &end) {
+            if let Some(connection) = &seat.connection {
+                connection.links.socket.refuse(refusal, connection.has_connack(), cx.driver);
+                is_told = connection.has_connack() && connection.links.socket.version == Version::V5;
+            }
+            // A device of version 3.1.1 cannot be told.
+            if self.log_rate.allows(cx.lane.now().time) {
+                let session =
+                    seat.connection.as_ref().map(|connection| connection.links.me.session.name.as_str());
+                tracing::info!(session, "closing a device's connection: {}", refusal.reason);
+            }
+        }
+        let was_open = self.end(client, &end);
+        if is_told {
+            let closes_at = cx.lane.now().time + LINGER;
+            self.open.insert(client, Seat { closes_at, is_lingering: true, ..Seat::default() });
+        } else if was_open {
+            cx.driver.hang_up(client);
+            self.hung_up.push(client);
+        }
+    }
+
+    fn end(&mut self, client: ClientId, end: &End) -> bool {
+        let has_ended = self.open.get(client).is_some_and(|seat| seat.is_lingering);
+        if (!has_ended || matches!(end, End::CutShort(_)))
+            && let Some(connection) = self.stir(client)
+        {
+            connection.end(end);
+        }
+        let Some(seat) = self.open.remove(client) else { return false };
+        if seat.connection.is_some() {
+            self.closing.insert(client, Seat { waits_for: None, ..seat });
+        }
+        true
+    }
+
+    /// Has those speak that may have to repeat something.
+    pub fn stir_restless(&mut self, now: Time) {
+        for client in mem::take(&mut self.restless) {
+            let Some(seat) = self.closing.get_mut(&client).or_else(|| self.open.get_mut(client)) else {
+                continue;
+            };
+            seat.is_restless = false;
+            match &mut seat.connection {
+                Some(connection) if connection.is_at_rest(now) && seat.waits_for.is_none() => {
+                    connection.shrink()
+                }
+                _ => _ = self.stir(client),
+            }
+        }
+    }
+
+    /// Ends a turn.
+    pub fn speak(&mut self, cx: &mut Cx) {
+        self.review(cx);
+        let mut next = 0;
+        while let Some(&client) = self.stirred.get(next) {
+            next += 1;
+            let Some(seat) = self.closing.get_mut(&client).or_else(|| self.open.get_mut(client)) else {
+                continue;
+            };
+            let connection = seat.connection.as_mut().expect("only a connection is stirred");
+            seat.is_stirred = false;
+            if let Err(end) = connection.speak(cx) {
+                self.hang_up(client, end, cx);
+            } else if connection.is_over() {
+                self.closing.remove(&client);
+            } else {
+                if seat.waits_for.take_if(|work| !connection.must_wait(*work)).is_some() {
+                    self.relieved.push(client);
+                }
+                if !mem::replace(&mut seat.is_restless, true) {
+                    self.restless.push(client);
+                }
+            }
+        }
+        self.stirred.clear();
+    }
+
+    fn review(&mut self, cx: &mut Cx) {
+        let now = cx.lane.now().time;
+        if self.sweep.is_over() {
+            if now - self.swept_at < SWEEP {
+                return;
+            }
+            self.swept_at = now;
+            self.sweep = Sweep::begin(now, SWEEP);
+            self.sweeps += 1;
+            self.keys = self.key_source.as_ref().filter(|_| self.sweeps.is_multiple_of(4)).map(|keys| keys());
+        }
+        let mut outcomes = Vec::new();
+        for (client, seat) in self.sweep.next_slice(&mut self.open, now) {
+            let outcome = match &mut seat.connection {
+                Some(connection) => connection.review(self.keys.as_deref(), cx),
+                None if seat.closes_at <= now => Err(End::Lost),
+                None => Ok(false),
+            };
+            if !matches!(outcome, Ok(false)) {
+                outcomes.push((client, outcome));
+            }
+        }
+        for (client, outcome) in outcomes {
+            match outcome {
+                Ok(_) => _ = self.stir(client),
+                Err(end) => self.hang_up(client, end, cx),
+            }
+        }
+    }
+}

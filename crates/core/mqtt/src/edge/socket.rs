@@ -1,0 +1,119 @@
+//! Writing to one device, and telling it why it is refused.
+
+use lane::{ClientId, Lane};
+use mqtt_proto::v5::{self, ConnectReasonCode, DisconnectReasonCode, Packet};
+use topics::devices::Objection;
+
+use crate::packets::{Fault, Version};
+use crate::port::Devices;
+
+/// A reason is cut to this length, since it may quote a name.
+const REASON_CHARS_MAX: usize = 300;
+
+/// What a connection has for the length of one call.
+pub struct Cx<'a> {
+    pub lane: &'a mut Lane,
+    pub driver: &'a mut dyn Devices,
+}
+
+/// Why a connection or one of its packets is refused. Version 5's packets agree on their codes.
+#[derive(Debug)]
+pub struct Refusal {
+    pub code: u8,
+    pub reason: String,
+}
+
+impl Refusal {
+    pub fn new(code: DisconnectReasonCode, reason: impl AsRef<str>) -> Self {
+        Self {
+            code: code as u8,
+            reason: reason
+                .as_ref()
+                .chars()
+                .filter(|char| !char.is_control())
+                .take(REASON_CHARS_MAX)
+                .collect(),
+        }
+    }
+
+    /// With a code that only a `CONNACK` has.
+    pub fn at_connect(code: ConnectReasonCode, reason: impl AsRef<str>) -> Self {
+        Self { code: code as u8, ..Self::new(DisconnectReasonCode::UnspecifiedError, reason) }
+    }
+
+    pub fn breach(reason: &str) -> Self {
+        Self::new(DisconnectReasonCode::ProtocolError, reason)
+    }
+}
+
+impl From<Objection> for Refusal {
+    fn from(objection: Objection) -> Self {
+        match objection {
+            Objection::Superseded => {
+                Self::new(DisconnectReasonCode::SessionTakenOver, "another connection has this client ID")
+            }
+            Objection::OverLimit(reason) => Self::new(DisconnectReasonCode::QuotaExceeded, reason),
+            Objection::Unfit(reason) => Self::new(DisconnectReasonCode::TopicNameInvalid, reason),
+        }
+    }
+}
+
+impl From<Fault> for Refusal {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::TooLarge => Self::new(DisconnectReasonCode::PacketTooLarge, "the packet is too large"),
+            Fault::Version => {
+                Self::at_connect(ConnectReasonCode::UnsupportedProtocolVersion, "use MQTT 3.1.1 or 5")
+            }
+            Fault::Malformed(reason) => Self::new(DisconnectReasonCode::MalformedPacket, reason),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Socket {
+    pub client: ClientId,
+    pub version: Version,
+    /// The size of the largest packet that the device takes.
+    pub packet_bytes_max: usize,
+    /// Whether it takes reasons in words in its acknowledgements.
+    pub wants_reasons: bool,
+}
+
+impl Socket {
+    /// Returns false if the packet is too large for the device, and has not been sent.
+    pub fn send(&self, packet: impl Into<Packet>, driver: &mut dyn Devices) -> bool {
+        let bytes = self.version.encode(packet.into());
+        let bytes =
+            bytes.as_ref().map(AsRef::as_ref).filter(|bytes: &&[u8]| bytes.len() <= self.packet_bytes_max);
+        bytes.inspect(|bytes| driver.send_packet(self.client, bytes)).is_some()
+    }
+
+    /// Lets no further packet leave.
+    pub fn mute(&mut self) {
+        self.packet_bytes_max = 0;
+    }
+
+    /// The words for a packet that has `other_bytes`, if they fit.
+    pub fn words(&self, refusal: &Refusal, other_bytes: usize) -> Option<std::sync::Arc<str>> {
+        const HEAD_BYTES: usize = 16;
+        let fits = HEAD_BYTES + other_bytes + refusal.reason.len() <= self.packet_bytes_max;
+        fits.then(|| refusal.reason.as_str().into())
+    }
+
+    /// Sends the last packet of a connection, which is a `CONNACK` unless it has had one.
+    pub fn refuse(&self, refusal: &Refusal, is_connected: bool, driver: &mut dyn Devices) {
+        let reason_string = self.words(refusal, 0);
+        if is_connected {
+            let code =
+                DisconnectReasonCode::from_u8(refusal.code).unwrap_or(DisconnectReasonCode::UnspecifiedError);
+            let properties = v5::DisconnectProperties { reason_string, ..Default::default() };
+            self.send(v5::Disconnect { reason_code: code, properties }, driver);
+        } else {
+            let code =
+                ConnectReasonCode::from_u8(refusal.code).unwrap_or(ConnectReasonCode::ServerUnavailable);
+            let properties = v5::ConnackProperties { reason_string, ..Default::default() };
+            self.send(v5::Connack { session_present: false, reason_code: code, properties }, driver);
+        }
+    }
+}

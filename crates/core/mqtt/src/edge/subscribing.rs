@@ -1,0 +1,177 @@
+//! `SUBSCRIBE` and `UNSUBSCRIBE`. Each is answered once all its topics have saved their part, and the device is not read
+//! meanwhile. So what it publishes next meets the new filters.
+
+use mqtt_proto::v5::{
+    DisconnectReasonCode as Code, Packet, RetainHandling, Suback, Subscribe, SubscribeReasonCode,
+    SubscriptionOptions, Unsuback, Unsubscribe, UnsubscribeReasonCode,
+};
+use security::Right;
+use topics::devices::{Change, Filter};
+
+use super::link::{Link, Subscriber};
+use super::links::Links;
+use super::socket::{Cx, Refusal};
+use crate::names::{NAME_BYTES_MAX, has_wildcard, is_filter, is_shared, pattern_of, root_of};
+
+/// How many filters a session may have in one topic. Each message there is tried against them all.
+const FILTERS_MAX: usize = 256;
+
+/// The answer that waits for the topics.
+pub enum Pending {
+    /// With the index of each granted filter's link.
+    Suback(Suback, Vec<Option<usize>>),
+    Unsuback(Unsuback),
+}
+
+fn change_of(subscriber: &mut Subscriber) -> &mut Change {
+    subscriber.change.get_or_insert_with(|| {
+        subscriber.changes += 1;
+        Change { serial: subscriber.changes, ..Change::default() }
+    })
+}
+
+impl Pending {
+    pub fn subscribe(subscribe: Subscribe, links: &mut Links, cx: &mut Cx) -> Result<Self, Refusal> {
+        let tag = subscribe.properties.subscription_id.map(|tag| tag.value());
+        if tag == Some(0)
+            || subscribe.topics.iter().any(|(text, options)| is_shared(text) && options.no_local)
+        {
+            return Err(Refusal::breach(
+                "no subscription identifier is zero, and no shared filter has No Local",
+            ));
+        }
+        let (mut suback, mut indexes) = (Suback::new(subscribe.pid, Vec::new()), Vec::new());
+        for (text, options) in &subscribe.topics {
+            let added = add(text, options, tag, links, cx);
+            indexes.push(added.as_ref().ok().map(|&(index, _)| index));
+            let code = added.map_or_else(
+                |refusal| note_refusal(&mut suback, &refusal, subscribe.topics.len(), links),
+                |(_, level)| level,
+            );
+            suback
+                .topics
+                .push(SubscribeReasonCode::from_u8(code).unwrap_or(SubscribeReasonCode::TopicFilterInvalid));
+        }
+        Ok(Self::Suback(suback, indexes))
+    }
+
+    pub fn unsubscribe(unsubscribe: Unsubscribe, links: &mut Links) -> Self {
+        let mut codes = Vec::new();
+        for text in &unsubscribe.topics {
+            let subscriber =
+                links.find(pattern_of(text)).and_then(|index| links.all[index].subscriber.as_mut());
+            codes.push(
+                match subscriber.filter(|subscriber| subscriber.filters.iter().any(|known| **known == **text))
+                {
+                    Some(subscriber) => {
+                        let removed = &mut change_of(subscriber).removed;
+                        removed.retain(|earlier| **earlier != **text);
+                        removed.push((**text).into());
+                        UnsubscribeReasonCode::Success
+                    }
+                    None => UnsubscribeReasonCode::NoSubscriptionExisted,
+                },
+            );
+        }
+        Self::Unsuback(Unsuback::new(unsubscribe.pid, codes))
+    }
+
+    /// Takes the answer of the link with this index.
+    pub fn on_changed(
+        &mut self,
+        index: usize,
+        (serial, refused): (u64, Option<String>),
+        links: &mut Links,
+        cx: &Cx,
+    ) {
+        let link = &mut links.all[index];
+        let Some(subscriber) = &mut link.subscriber else { return };
+        let Some(change) = subscriber.change.take_if(|change| change.serial == serial) else { return };
+        subscriber.changing.end();
+        if let (Some(reason), Self::Suback(suback, indexes)) = (refused, self) {
+            note_refusal(suback, &Refusal::new(Code::QuotaExceeded, reason), indexes.len(), links);
+            for (code, _) in suback.topics.iter_mut().zip(indexes).filter(|(_, link)| **link == Some(index)) {
+                *code = SubscribeReasonCode::QuotaExceeded;
+            }
+            return;
+        }
+        let before = subscriber.bytes();
+        subscriber.filters.retain(|text| !change.removed.contains(text));
+        subscriber.filters.extend(change.added.into_iter().map(|(filter, _)| filter.text));
+        subscriber.filters.sort_unstable();
+        subscriber.filters.dedup();
+        links.kept.set(links.kept.amount() + subscriber.bytes() - before);
+        if link.run().is_none() {
+            link.begin_run(cx.lane);
+        }
+    }
+
+    pub fn is_due(links: &Links) -> bool {
+        !links.all.iter().any(Link::is_changing)
+    }
+
+    pub fn into_packet(self) -> Packet {
+        match self {
+            Self::Suback(suback, _) => suback.into(),
+            Self::Unsuback(unsuback) => unsuback.into(),
+        }
+    }
+}
+
+/// Gives a `SUBACK` of so many filters its reason in words, and returns the code.
+fn note_refusal(suback: &mut Suback, refusal: &Refusal, filters: usize, links: &Links) -> u8 {
+    suback.properties.reason_string =
+        links.socket.words(refusal, filters).filter(|_| links.socket.wants_reasons);
+    refusal.code
+}
+
+/// Adds a filter to its link's change. Returns that link's index, and the level that is granted.
+fn add(
+    text: &str,
+    options: &SubscriptionOptions,
+    tag: Option<u32>,
+    links: &mut Links,
+    cx: &mut Cx,
+) -> Result<(usize, u8), Refusal> {
+    let (pattern, levels) = (pattern_of(text), links.me.levels);
+    if !is_filter(text) {
+        let reason =
+            format!("a wildcard must be a whole level, and a filter may have {NAME_BYTES_MAX} bytes at most");
+        return Err(Refusal::new(Code::TopicFilterInvalid, reason));
+    }
+    if root_of(pattern, 1) == "$SYS" {
+        return Err(Refusal::new(Code::UnspecifiedError, "there is no $SYS; read the broker's /metrics"));
+    }
+    if has_wildcard(root_of(pattern, levels)) {
+        let reason =
+            format!("the first {levels} levels choose the topic in this namespace, and take no wildcard");
+        return Err(Refusal::new(Code::WildcardSubscriptionsNotSupported, reason));
+    }
+    let index = links.open(pattern, Right::Consume, cx)?;
+    let subscriber = links.all[index].subscriber.get_or_insert_default();
+    let is_new = subscriber.filters.iter().all(|known| known != text);
+    let asked = subscriber.change.as_ref().map_or(0, |change| change.added.len());
+    if asked + if is_new { subscriber.filters.len() } else { 0 } >= FILTERS_MAX {
+        return Err(Refusal::new(
+            Code::QuotaExceeded,
+            format!("a session may have {FILTERS_MAX} filters in a topic"),
+        ));
+    }
+    let wants_retained = match options.retain_handling {
+        _ if is_shared(text) => false,
+        RetainHandling::SendAtSubscribe => true,
+        RetainHandling::SendAtSubscribeIfNotExist => is_new,
+        RetainHandling::DoNotSend => false,
+    };
+    // A share's message goes to another member if this one is lost, and so may be delivered twice.
+    let level = (options.max_qos as u8).min(if is_shared(text) { 1 } else { 2 });
+    let filter = Filter {
+        text: text.into(),
+        level,
+        skips_own: options.no_local,
+        shows_retained: options.retain_as_published,
+        tag,
+    };
+    change_of(subscriber).added.push((filter, wants_retained));
+    Ok((index, level))
+}

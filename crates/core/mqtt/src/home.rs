@@ -1,0 +1,397 @@
+//! A session's home: it decides which connection has the session, when its will is due, and when it ends.
+//!
+//! Every answer that promises something waits until the state ledger has all changes so far, so a deposed home gives
+//! none. A will is published under an epoch of its own, as the session's only message of that epoch, so that its topic
+//! knows a repeat. The session takes no connection until that is stored, and the device's next messages follow it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lane::{Lane, NoStore, Protocol};
+use ledger::{Epoch, Incarnation, ShardId, Time};
+use probe::Bug;
+use records::{HOMES, Sharding, TopicName};
+use topics::devices::{
+    Edge, EdgeNews, GuestAsk, HomeAsk, Objection, Sender, SessionName, Terms, TopicAsk, TopicNews,
+};
+use topics::stored::{DeviceRecord, Presence, SavedSession};
+use topics::{DeviceStore, Session};
+
+use crate::entries::body_of;
+use crate::letters::{home_of, to_edge, to_topic};
+
+/// How many topics a session may use. Its packet IDs have six bits for them.
+pub const TOPICS_MAX: usize = 64;
+/// Each home's sessions are looked over this often.
+const ROUND: Duration = Duration::from_millis(500);
+const INVITATION_LASTS: Duration = Duration::from_secs(10);
+/// Stands for the keep-alive of a device that has none, once its edge has died.
+const ASSUMED_KEEP_ALIVE: Duration = Duration::from_secs(60);
+/// The time for which a device has been away is saved when it has grown by an eighth of its limit, and at least by this.
+const AWAY_STEP_MIN: Duration = Duration::from_secs(10);
+
+/// What a lane keeps for the homes in its shards, beside their sessions.
+pub struct Homes {
+    /// No topic of a device's is named like a feed, so this needs no news.
+    sharding: Sharding,
+    topics: Vec<(ShardId, TopicName)>,
+    invitations: BTreeMap<Edge, Invitation>,
+    /// The next home to look over, and when.
+    next: (usize, Time),
+}
+
+struct Invitation {
+    ticket: u64,
+    /// That of the home's shard. Under another, the same connection may have come and gone.
+    epoch: Option<Epoch>,
+    since: Time,
+}
+
+/// One session, while it is being decided about.
+struct Visit<'a, 'b> {
+    store: &'a mut DeviceStore<'b>,
+    sharding: &'a Sharding,
+    name: &'a SessionName,
+}
+
+impl Homes {
+    pub fn new(shards: u32) -> Self {
+        let sharding = Sharding::new(shards);
+        let topics =
+            (0..HOMES).map(TopicName::of_home).map(|topic| (sharding.shard_of(&topic), topic)).collect();
+        Self { sharding, topics, invitations: BTreeMap::new(), next: Default::default() }
+    }
+
+    pub fn on_note(&mut self, name: &SessionName, ask: HomeAsk, lane: &mut Lane, out: &mut impl Protocol) {
+        let topic = home_of(name);
+        let shard = lane.shard_of(&topic);
+        if let (HomeAsk::Knock(edge), Err(NoStore::NoTopic)) = (&ask, lane.device_store(shard, &topic))
+            && let Err(refusal) = lane.create_home(&topic, out)
+        {
+            return lane.post(to_edge(*edge, EdgeNews::Refused(Objection::OverLimit(refusal.to_string()))));
+        }
+        if let Err(NoStore::NoTopic) = lane.device_store(shard, &topic) {
+            // Its creation was lost with an earlier owner. If there is no room for it now, the sender asks again.
+            _ = lane.create_home(&topic, out);
+        }
+        let epoch = lane.epoch_of(shard);
+        let Some(store) = &mut lane.device_store(shard, &topic).ok().filter(|store| !store.is_swamped())
+        else {
+            return;
+        };
+        let mut visit = Visit { store, sharding: &self.sharding, name };
+        let invited =
+            |edge| self.invitations.get(edge).filter(|known| known.epoch == epoch).map(|known| known.ticket);
+        match ask {
+            HomeAsk::Connect { edge, .. } if visit.of_connection(edge).is_some() => visit.welcome(edge),
+            HomeAsk::Connect { edge, ticket, is_clean, terms } if invited(&edge) == Some(ticket) => {
+                if visit.connect(edge, is_clean, terms) {
+                    self.invitations.remove(&edge);
+                }
+            }
+            HomeAsk::Knock(edge) | HomeAsk::Connect { edge, .. } => {
+                let ticket = invited(&edge).unwrap_or_else(|| store.random());
+                self.invitations.insert(edge, Invitation { ticket, epoch, since: store.now().time });
+                store.post(to_edge(edge, EdgeNews::Invited(ticket)));
+            }
+            HomeAsk::Use { edge, topic, guest } => {
+                let news = visit
+                    .admit(edge, topic)
+                    .map_or_else(EdgeNews::Refused, |slot| EdgeNews::Admitted { guest, slot });
+                store.post_when_durable(to_edge(edge, news));
+            }
+            HomeAsk::Close { edge, wants_will, expiry_seconds } => {
+                self.invitations.remove(&edge);
+                visit.close(edge, wants_will, expiry_seconds);
+                store.post_when_durable(to_edge(edge, EdgeNews::Closed));
+            }
+            HomeAsk::FromTopic(topic, birth, TopicNews::Absent) => visit.note_forgotten(&topic, birth),
+            HomeAsk::FromTopic(_, epoch, news) => visit.carry_out_will(epoch, news),
+        }
+    }
+
+    /// Looks over the homes whose turn has come.
+    pub fn tick(&mut self, lane: &mut Lane) {
+        let now = lane.now().time;
+        if now - self.next.1 > ROUND {
+            self.next.1 = now;
+        }
+        while self.next.1 <= now {
+            let (shard, topic) = &self.topics[self.next.0];
+            self.next = ((self.next.0 + 1) % self.topics.len(), self.next.1 + ROUND / HOMES);
+            if self.next.0 == 0 {
+                self.invitations.retain(|_, invitation| now - invitation.since < INVITATION_LASTS);
+            }
+            if lane.device_store(*shard, topic).is_ok_and(|store| !store.is_swamped()) {
+                let running = lane.running_brokers();
+                let store = &mut lane.device_store(*shard, topic).expect("it has just been found");
+                look_over(store, &self.sharding, running.as_deref());
+            }
+        }
+    }
+}
+
+fn look_over(store: &mut DeviceStore, sharding: &Sharding, running: Option<&[Incarnation]>) {
+    let now = store.now().time;
+    let mut due = Vec::new();
+    for (name, session) in store.sessions() {
+        match patience_of(session.saved(), running) {
+            Some(patience) if now - *session.missed_since.get_or_insert(now) >= patience => {
+                due.push(name.clone())
+            }
+            Some(_) => {}
+            None => session.missed_since = None,
+        }
+        if !session.saved().leaving.is_empty() && due.last() != Some(name) {
+            due.push(name.clone());
+        }
+    }
+    for name in &due {
+        Visit { store, sharding, name }.on_timer(running);
+    }
+}
+
+/// For how long a session stays as it is, counted from when this owner missed its device. `None` is for ever.
+fn patience_of(saved: &SavedSession, running: Option<&[Incarnation]>) -> Option<Duration> {
+    match saved.presence {
+        Presence::Connected(Edge(lane, _)) if running?.contains(&lane.broker) => None,
+        Presence::Connected(_) => match saved.terms.keep_alive_seconds {
+            0 => Some(ASSUMED_KEEP_ALIVE * 3 / 2),
+            keep_alive => Some(seconds(keep_alive.into()) * 3 / 2),
+        },
+        Presence::Away(away) => {
+            let limit = Some(limit_of(&saved.terms)).filter(|&limit| limit < u32::MAX)?;
+            Some(seconds(limit.saturating_sub(away)).min((seconds(limit) / 8).max(AWAY_STEP_MIN)))
+        }
+        Presence::Mourned(_) | Presence::Ended => Some(Duration::ZERO),
+    }
+}
+
+/// After how many seconds without its device a session's will is due, or else its end.
+fn limit_of(terms: &Terms) -> u32 {
+    terms.will.as_ref().map_or(u32::MAX, |will| will.delay_seconds).min(terms.expiry_seconds)
+}
+
+fn seconds(count: u32) -> Duration {
+    Duration::from_secs(count.into())
+}
+
+/// Makes all of a session's guests belong to the past.
+fn begin_anew(saved: &mut SavedSession, birth: u64) {
+    saved.birth = birth;
+    saved.epoch = birth;
+    saved.leaving.append(&mut saved.topics);
+    saved.leaving.sort_unstable();
+    saved.leaving.dedup();
+}
+
+/// A topic's place in the session's list, to which it is added if it is new.
+fn slot_of(saved: &mut SavedSession, topic: TopicName) -> Result<u8, Objection> {
+    let slot = saved.topics.iter().position(|listed| *listed == topic).unwrap_or(saved.topics.len());
+    if slot == TOPICS_MAX {
+        return Err(Objection::OverLimit(too_many_topics()));
+    }
+    if slot == saved.topics.len() {
+        saved.topics.push(topic);
+    }
+    Ok(slot as u8)
+}
+
+pub fn too_many_topics() -> String {
+    format!(
+        "a session may use {TOPICS_MAX} topics at most; start it clean, or lower its namespace's mqtt_levels"
+    )
+}
+
+impl Visit<'_, '_> {
+    fn load(&mut self) -> Option<SavedSession> {
+        Some(self.store.session(self.name)?.saved().clone())
+    }
+
+    fn of_connection(&mut self, edge: Edge) -> Option<SavedSession> {
+        self.load().filter(|saved| saved.presence == Presence::Connected(edge))
+    }
+
+    fn save(&mut self, saved: SavedSession) {
+        let is_gone = saved.presence == Presence::Ended && saved.leaving.is_empty();
+        self.store.change(DeviceRecord::Session(self.name.clone(), (!is_gone).then(|| Box::new(saved))));
+    }
+
+    /// Saves it unless it has grown, and its namespace has no room for that.
+    fn save_if_room(&mut self, saved: SavedSession) -> Result<(), Objection> {
+        let before =
+            self.store.session(self.name).map_or(0, |known| Session::cost_of(self.name, known.saved()));
+        if let growth @ 1.. = Session::cost_of(self.name, &saved).saturating_sub(before) {
+            let admitted = self.store.admit(&self.name.namespace, growth);
+            admitted.map_err(|refusal| Objection::OverLimit(refusal.to_string()))?;
+        }
+        self.save(saved);
+        Ok(())
+    }
+
+    /// Returns false if the connection must ask again.
+    fn connect(&mut self, edge: Edge, is_clean: bool, terms: Terms) -> bool {
+        self.count_absence(is_clean);
+        let earlier = self.load();
+        let epoch = self.store.next_epoch();
+        let mut saved = SavedSession {
+            birth: epoch,
+            epoch,
+            presence: Presence::Connected(edge),
+            terms,
+            topics: Vec::new(),
+            leaving: Vec::new(),
+        };
+        let presence = earlier.as_ref().map(|earlier| earlier.presence);
+        if let Some(SavedSession { birth, presence, terms, topics, leaving, .. }) = earlier {
+            saved = SavedSession { birth, topics, leaving, ..saved };
+            match presence {
+                Presence::Mourned(_) => return false,
+                Presence::Connected(_) | Presence::Away(_)
+                    if !is_clean && terms.expiry_seconds > 0 && terms.levels == saved.terms.levels => {}
+                _ => begin_anew(&mut saved, epoch),
+            }
+        }
+        let will_topic = saved.terms.will.as_ref().map(|will| will.topic.clone());
+        let listed = will_topic.map(|topic| slot_of(&mut saved, topic)).transpose();
+        if let Err(objection) = listed.and_then(|_| self.save_if_room(saved)) {
+            self.store.post(to_edge(edge, EdgeNews::Refused(objection)));
+            return true;
+        }
+        if let Some(Presence::Connected(replaced)) = presence {
+            probe::reached("devices: a connection replaces another");
+            self.store.post_when_durable(to_edge(replaced, EdgeNews::Refused(Objection::Superseded)));
+        }
+        self.welcome(edge);
+        self.ask_to_forget();
+        true
+    }
+
+    fn welcome(&mut self, edge: Edge) {
+        if let Some(SavedSession { birth, epoch, topics, .. }) = self.load() {
+            self.store.post_when_durable(to_edge(edge, EdgeNews::Connected { birth, epoch, topics }));
+        }
+    }
+
+    /// Whoever replaces the connection after this finds the topic in the list, and the guest at the topic.
+    fn admit(&mut self, edge: Edge, topic: TopicName) -> Result<u8, Objection> {
+        let mut saved = self.of_connection(edge).ok_or(Objection::Superseded)?;
+        let listed = saved.topics.len();
+        let slot = slot_of(&mut saved, topic)?;
+        if saved.topics.len() > listed {
+            self.save_if_room(saved)?;
+        }
+        Ok(slot)
+    }
+
+    fn close(&mut self, edge: Edge, wants_will: bool, expiry_seconds: Option<u32>) {
+        let Some(mut saved) = self.of_connection(edge) else { return };
+        saved.presence = Presence::Away(0);
+        saved.terms.will.take_if(|_| !wants_will);
+        saved.terms.expiry_seconds = expiry_seconds.unwrap_or(saved.terms.expiry_seconds);
+        self.save(saved);
+        self.count_absence(false);
+    }
+
+    fn on_timer(&mut self, running: Option<&[Incarnation]>) {
+        let now = self.store.now().time;
+        self.ask_to_forget();
+        let Some(session) = self.store.session(self.name) else { return };
+        let missed_for = session.missed_since.map(|since| now - since);
+        if patience_of(session.saved(), running).is_none_or(|patience| missed_for < Some(patience)) {
+            return;
+        }
+        match session.saved().presence {
+            Presence::Connected(edge) => {
+                probe::reached("devices: a device has not returned from an edge that died");
+                self.close(edge, true, None);
+                self.store.post_when_durable(to_edge(edge, EdgeNews::Refused(Objection::Superseded)));
+            }
+            Presence::Away(_) => self.count_absence(false),
+            Presence::Mourned(_) => self.begin_will(),
+            Presence::Ended => {}
+        }
+    }
+
+    /// Does what the time without its device calls for. No clock but each owner's own counts that time.
+    fn count_absence(&mut self, is_ending: bool) {
+        let now = self.store.now().time;
+        let Some(session) = self.store.session(self.name) else { return };
+        let Presence::Away(before) = session.saved().presence else { return };
+        let away = before.saturating_add((now - *session.missed_since.get_or_insert(now)).as_secs() as u32);
+        let mut saved = session.saved().clone();
+        if away < limit_of(&saved.terms) && !(is_ending && saved.terms.will.is_some()) {
+            if away > before {
+                self.save(SavedSession { presence: Presence::Away(away), ..saved });
+            }
+        } else if saved.terms.will.is_some() {
+            self.save(SavedSession {
+                presence: Presence::Mourned(away),
+                epoch: self.store.next_epoch(),
+                ..saved
+            });
+            self.begin_will();
+        } else {
+            begin_anew(&mut saved, self.store.next_epoch());
+            self.save(SavedSession { presence: Presence::Ended, ..saved });
+            self.ask_to_forget();
+        }
+    }
+
+    fn begin_will(&mut self) {
+        let Some(saved @ SavedSession { birth, epoch, .. }) = &self.load() else { return };
+        let name = self.name.name.clone();
+        self.ask_for_will(saved, TopicAsk::Join { name, birth: *birth, epoch: *epoch, may_create: true });
+    }
+
+    fn ask_for_will(&mut self, saved: &SavedSession, ask: TopicAsk) {
+        let Some(will) = &saved.terms.will else { return };
+        let sender = Sender::Home(self.name.clone(), saved.epoch);
+        let letter = to_topic(self.sharding.shard_of(&will.topic), &will.topic, sender, ask);
+        if probe::planted(Bug::WillBeforeDecision) {
+            self.store.post(letter);
+        } else {
+            self.store.post_when_durable(letter);
+        }
+    }
+
+    fn carry_out_will(&mut self, epoch: u64, news: TopicNews) {
+        let Some(mut saved) = self.load().filter(|saved| saved.epoch == epoch) else { return };
+        let (Presence::Mourned(away), Some(will)) = (saved.presence, &saved.terms.will) else { return };
+        match news {
+            TopicNews::Joined { guest, .. } => {
+                let mut publication = will.publication.clone();
+                publication.entry =
+                    body_of(publication.entry).with_publish_time(self.store.now().wall.0).bytes;
+                let ask = GuestAsk::Publish { settled: 0, first: 0, publications: vec![publication] };
+                return self.ask_for_will(&saved, TopicAsk::As { guest, epoch, ask });
+            }
+            TopicNews::Stored(1..) => probe::reached("devices: a will is published"),
+            TopicNews::Refused(objection) => {
+                tracing::warn!(session = %self.name.name, topic = %will.topic, ?objection, "a will was refused");
+            }
+            _ => return,
+        }
+        saved.terms.will = None;
+        self.save(SavedSession { presence: Presence::Away(away), ..saved });
+        self.count_absence(false);
+    }
+
+    fn ask_to_forget(&mut self) {
+        let Some(SavedSession { birth, leaving, .. }) = self.load() else { return };
+        for topic in &leaving {
+            let ask = TopicAsk::Forget { name: self.name.name.clone(), birth };
+            let sender = Sender::Home(self.name.clone(), birth);
+            self.store.post_when_durable(to_topic(self.sharding.shard_of(topic), topic, sender, ask));
+        }
+    }
+
+    fn note_forgotten(&mut self, topic: &TopicName, birth: u64) {
+        if let Some(mut saved) =
+            self.load().filter(|saved| saved.birth == birth && saved.leaving.contains(topic))
+        {
+            saved.leaving.retain(|left| left != topic);
+            self.save(saved);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! A guest's life at a topic: it joins, changes its filters, and is forgotten.
+//!
+//! A guest with filters has one subscription, which acks whatever they do not match. So its offline queue is only a
+//! cursor. Each shared filter is a subscription too, which lasts while any guest has that filter.
+
+use lane::{Lane, Protocol};
+use ledger::ShardId;
+use probe::Bug;
+use records::TopicName;
+use smol_str::SmolStr;
+use topics::devices::{Change, Filter, Objection, TopicNews};
+use topics::stored::{DeviceRecord, GuestRecord};
+use topics::{DeviceStore, Guest};
+
+use crate::names::{is_shared, matches, stem_of};
+
+/// About what a new guest takes, or a new filter, beside its name.
+const NEW_BYTES: usize = 320;
+
+/// A topic that exists, in a shard that is ready.
+#[derive(Clone, Copy)]
+pub struct Host<'a>(pub ShardId, pub &'a TopicName);
+
+/// The names of the subscriptions that a guest with these filters needs.
+pub fn subscriptions_of<'a>(guest: &'a SmolStr, filters: &'a [(Filter, u64)]) -> Vec<SmolStr> {
+    let name_for =
+        |(filter, _): &'a (Filter, u64)| if is_shared(&filter.text) { &filter.text } else { guest };
+    let mut names: Vec<_> = filters.iter().map(name_for).cloned().collect();
+    names.sort_unstable();
+    names.dedup();
+    names
+}
+
+impl Host<'_> {
+    pub fn store(self, lane: &mut Lane) -> DeviceStore<'_> {
+        lane.device_store(self.0, self.1).expect("a host stays while a note is carried out")
+    }
+
+    /// Gives the guest of this name to the connection with this epoch, and returns its number.
+    pub fn join(
+        self,
+        name: SmolStr,
+        (birth, epoch): (u64, u64),
+        (may_create, is_for_will): (bool, bool),
+        lane: &mut Lane,
+    ) -> Result<u64, TopicNews> {
+        let store = &mut self.store(lane);
+        let known = store.number_of(&name);
+        let guest = match known.and_then(|number| Some((number, store.hear(number)?.epoch))) {
+            Some((_, known)) if known > epoch => return Err(TopicNews::Refused(Objection::Superseded)),
+            Some((number, known)) if known == epoch => return Ok(number),
+            Some((number, _)) => number,
+            None if !may_create => return Err(TopicNews::Absent),
+            // Its session was admitted with the will, and nobody could be told of a refusal now.
+            None if is_for_will => store.random(),
+            None => match store.admit(self.1.namespace(), NEW_BYTES + name.len()) {
+                Ok(()) => store.random(),
+                Err(refusal) => return Err(TopicNews::Refused(Objection::OverLimit(refusal.to_string()))),
+            },
+        };
+        store.change(DeviceRecord::Joined { guest, name, birth, epoch });
+        Ok(guest)
+    }
+
+    /// The guest of this name, if it is from before that birth.
+    pub fn find_past(self, name: &str, birth: u64, lane: &mut Lane) -> Option<u64> {
+        let store = self.store(lane);
+        store.number_of(name).filter(|&number| store.guest(number).is_some_and(|guest| guest.birth < birth))
+    }
+
+    pub fn forget(self, number: u64, lane: &mut Lane, out: &mut impl Protocol) {
+        let store = &mut self.store(lane);
+        let had = store.guest(number).map(|guest| subscriptions_of(&guest.name, &guest.filters));
+        store.change(DeviceRecord::Left(number));
+        self.close_unused(had.unwrap_or_default(), lane, out);
+    }
+
+    fn close_unused(self, subscriptions: Vec<SmolStr>, lane: &mut Lane, out: &mut impl Protocol) {
+        for name in subscriptions {
+            if !(is_shared(&name) && self.store(lane).has_filter(&name)) {
+                lane.keep_subscription(self.1, &name, false, out).expect("only a new one can be refused");
+            }
+        }
+    }
+
+    /// Makes all of a change or none. A new filter takes the retained messages, and its start, at one offset.
+    pub fn change(
+        self,
+        number: u64,
+        change: Change,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) -> Result<(), String> {
+        let store = &mut self.store(lane);
+        let Some(Guest { name, filters, .. }) =
+            store.guest(number).filter(|guest| guest.changes < change.serial)
+        else {
+            return Ok(());
+        };
+        let (had, mut filters, mut owed) = (subscriptions_of(name, filters), filters.clone(), Vec::new());
+        let mut growth = 0;
+        filters.retain(|(filter, _)| !change.removed.contains(&filter.text));
+        for (filter, wants_retained) in change.added {
+            if wants_retained {
+                let retained = store.retained().beginning_with(stem_of(&filter.text));
+                owed.extend(
+                    retained.filter(|(name, _)| matches(&filter.text, name)).map(|(_, offset)| offset),
+                );
+            }
+            match filters.iter_mut().find(|(earlier, _)| earlier.text == filter.text) {
+                Some((earlier, _)) => *earlier = filter,
+                None => {
+                    growth += NEW_BYTES + filter.text.len();
+                    filters.push((filter, store.end()));
+                }
+            }
+        }
+        let needed = subscriptions_of(name, &filters);
+        let mut admitted = if growth > 0 { store.admit(self.1.namespace(), growth) } else { Ok(()) };
+        for name in needed.iter().filter(|_| !probe::planted(Bug::CursorAfterRetained)) {
+            admitted = admitted.and_then(|()| lane.keep_subscription(self.1, name, true, out));
+        }
+        if let Err(refusal) = admitted {
+            self.close_unused(needed.into_iter().filter(|name| !had.contains(name)).collect(), lane, out);
+            return Err(refusal.to_string());
+        }
+        let store = &mut self.store(lane);
+        store.change_guest(number, GuestRecord::Filters(change.serial, filters));
+        if !owed.is_empty() {
+            owed.sort_unstable();
+            owed.dedup();
+            store.change_guest(number, GuestRecord::Owed(owed));
+        }
+        self.close_unused(had.into_iter().filter(|name| !needed.contains(name)).collect(), lane, out);
+        Ok(())
+    }
+}

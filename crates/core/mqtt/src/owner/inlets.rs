@@ -1,0 +1,259 @@
+//! Storing what devices publish. A topic's *inlet* is the one producer that all its guests share.
+//!
+//! A connection numbers its messages to each topic, and only the next in that order is taken. A producer's attach is
+//! answered once all earlier entries are confirmed, so a new inlet finds in each guest exactly how many are stored.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use budget::Charge;
+use lane::{Lane, Protocol};
+use ledger::{ShardId, Time};
+use message::{Body, DeviceStamp};
+use records::TopicName;
+use topics::devices::{GuestAsk, Objection, Publication, TopicAsk, TopicNews};
+use topics::{Access, Attachment, ProducerOptions, Request, Retained, Role, SendId};
+
+use super::client::{self, Client, Heard};
+use crate::entries::body_of;
+use crate::letters::Asker;
+
+/// What a topic's retained messages may take. Every snapshot of its shard copies them.
+const RETAINED_BYTES_MAX: usize = 1 << 20;
+/// An inlet that has not been used for this long is closed, so that its topic can be deleted.
+const IDLE_MAX: Duration = Duration::from_secs(90);
+/// What a note costs while it waits, beside its messages.
+const WAITING_BYTES: usize = 256;
+
+/// A lane's inlets.
+#[derive(Default)]
+pub struct Inlets {
+    by_topic: BTreeMap<TopicName, Attachment>,
+    by_producer: BTreeMap<Attachment, Inlet>,
+    /// Those at which notes wait.
+    pub crowded: BTreeSet<Attachment>,
+}
+
+struct Inlet {
+    topic: TopicName,
+    is_attached: bool,
+    /// The notes that wait for the attach, for room in the lane, or until the topic's rate allows more.
+    waiting: VecDeque<(Asker, TopicAsk, Charge)>,
+    rests_until: Time,
+    unconfirmed: VecDeque<Send>,
+    /// For each guest and epoch with unconfirmed sends, how many of its messages have been taken.
+    taken: BTreeMap<(u64, u64), u64>,
+    /// The most by which those sends will make the retained messages grow.
+    growth: usize,
+    used_at: Time,
+}
+
+struct Send {
+    asker: Asker,
+    stamp: DeviceStamp,
+    growth: usize,
+}
+
+/// A [`GuestAsk::Publish`] of a guest's present connection.
+pub struct Batch {
+    pub guest: u64,
+    pub epoch: u64,
+    /// How many of its messages are stored, by the topic's count and by its edge's.
+    pub stored: u64,
+    pub settled: u64,
+    pub first: u64,
+    pub publications: Vec<Publication>,
+}
+
+impl Inlet {
+    fn is_open(&self, lane: &Lane) -> bool {
+        self.is_attached && lane.accepts_publishes() && self.rests_until <= lane.now().time
+    }
+}
+
+impl Inlets {
+    /// Whether a note that needs this topic's inlet may be carried out at once.
+    pub fn is_free(&self, topic: &TopicName, lane: &Lane) -> bool {
+        let inlet = self.by_topic.get(topic).map(|producer| &self.by_producer[producer]);
+        inlet.is_some_and(|inlet| inlet.waiting.is_empty() && inlet.is_open(lane))
+    }
+
+    /// Keeps a note until the topic's inlet can take it. If there is no room it is dropped, and will come again.
+    pub fn hold(
+        &mut self,
+        (topic, asker, ask): (TopicName, Asker, TopicAsk),
+        client: &mut Client,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
+        let producer = match self.by_topic.get(&topic) {
+            Some(&producer) => producer,
+            None => self.open(&topic, client, lane, out),
+        };
+        let bytes = match &ask {
+            TopicAsk::As { ask: GuestAsk::Publish { publications, .. }, .. } => {
+                publications.iter().map(|publication| publication.entry.len()).sum()
+            }
+            _ => 0,
+        };
+        let [_, account] = lane.device_accounts(topic.namespace());
+        let inlet = self.by_producer.get_mut(&producer).expect("both maps have the same inlets");
+        // The account may be full of the very messages that wait for this note.
+        if inlet.waiting.is_empty() || !account.is_overdrawn() {
+            inlet.waiting.push_back((asker, ask, account.charge(WAITING_BYTES + bytes)));
+            self.crowded.insert(producer);
+        }
+    }
+
+    fn open(
+        &mut self,
+        topic: &TopicName,
+        client: &mut Client,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) -> Attachment {
+        let options = ProducerOptions {
+            name: None,
+            encrypts: false,
+            reconnections: 0,
+            may_hide_reconnection: false,
+            access: Access::Shared,
+            exclusive_epoch: None,
+            initial_subscription: None,
+        };
+        let producer = client.attach(topic, Role::Producer(options), lane, out);
+        let inlet = Inlet {
+            topic: topic.clone(),
+            is_attached: false,
+            waiting: VecDeque::new(),
+            rests_until: Time::default(),
+            unconfirmed: VecDeque::new(),
+            taken: BTreeMap::new(),
+            growth: 0,
+            used_at: lane.now().time,
+        };
+        self.by_topic.insert(topic.clone(), producer);
+        self.by_producer.insert(producer, inlet);
+        producer
+    }
+
+    /// The oldest note that waits at an inlet, if it may be carried out now.
+    pub fn release(&mut self, producer: Attachment, lane: &Lane) -> Option<(TopicName, Asker, TopicAsk)> {
+        let inlet = self.by_producer.get_mut(&producer).filter(|inlet| inlet.is_open(lane))?;
+        let (asker, ask, _) = inlet.waiting.pop_front()?;
+        if inlet.waiting.is_empty() {
+            inlet.waiting = VecDeque::new();
+            self.crowded.remove(&producer);
+        }
+        Some((inlet.topic.clone(), asker, ask))
+    }
+
+    /// Appends those of a guest's messages that are next in its order. The inlet must be free, or have released them.
+    pub fn publish(
+        &mut self,
+        (shard, topic): (ShardId, &TopicName),
+        asker: &Asker,
+        Batch { guest, epoch, stored, settled, first, publications }: Batch,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
+        let producer = self.by_topic[topic];
+        let inlet = self.by_producer.get_mut(&producer).expect("both maps have the same inlets");
+        inlet.used_at = lane.now().time;
+        let next = inlet.taken.get(&(guest, epoch)).copied().unwrap_or(0).max(stored).max(settled);
+        if stored > settled && (first < stored || publications.is_empty()) {
+            lane.post(asker.answer(topic, TopicNews::Stored(stored)));
+        }
+        let Some(known) = next.checked_sub(first) else {
+            // Many notes may follow one that was lost, and one resend is enough for them all.
+            if publications.is_empty() {
+                lane.post(asker.answer(topic, TopicNews::Missing(next)));
+            }
+            return;
+        };
+        for (sequence, publication) in (next..).zip(publications.into_iter().skip(known as usize)) {
+            let Publication { entry, level, packet_id, is_retained } = publication;
+            let stamp = DeviceStamp { guest, epoch, sequence, level, packet_id, is_retained };
+            let body = body_of(entry).with_device_stamp(stamp);
+            let mut growth = 0;
+            if is_retained && let Ok(store) = lane.device_store(shard, topic) {
+                growth = growth_by(&body, store.retained());
+                if growth > 0 && store.retained().bytes() + inlet.growth + growth > RETAINED_BYTES_MAX {
+                    // Unconfirmed sends may replace each other. If so, this one will fit when it comes again.
+                    if inlet.growth == 0 {
+                        let reason = format!("the retained messages of {topic} may take 1 MiB; clear some");
+                        lane.post(asker.answer(topic, TopicNews::Refused(Objection::OverLimit(reason))));
+                    }
+                    return;
+                }
+            }
+            inlet.growth += growth;
+            inlet.taken.insert((guest, epoch), sequence + 1);
+            inlet.unconfirmed.push_back(Send { asker: asker.clone(), stamp, growth });
+            let request = Request::Send(SendId { first: sequence, last: 0 }, Ok(body));
+            inlet.rests_until = lane.request_for_devices(producer, request, out).unwrap_or(inlet.rests_until);
+        }
+    }
+
+    /// `is_last` says whether no further receipt of this producer follows at once.
+    pub fn on_heard(&mut self, producer: Attachment, heard: Heard, is_last: bool, lane: &mut Lane) {
+        let Some(inlet) = self.by_producer.get_mut(&producer) else { return };
+        match heard {
+            Heard::Attached => inlet.is_attached = true,
+            Heard::Stored => {
+                let Send { asker, stamp, growth } =
+                    inlet.unconfirmed.pop_front().expect("a receipt answers a send");
+                let (connection, stored) = ((stamp.guest, stamp.epoch), stamp.sequence + 1);
+                inlet.growth -= growth;
+                if inlet.taken.get(&connection) == Some(&stored) {
+                    inlet.taken.remove(&connection);
+                }
+                let next = inlet.unconfirmed.front().map(|next| (next.stamp.guest, next.stamp.epoch));
+                if is_last || next != Some(connection) {
+                    lane.post(asker.answer(&inlet.topic, TopicNews::Stored(stored)));
+                }
+            }
+            Heard::Detached(objection) => {
+                let Inlet { topic, is_attached, waiting, unconfirmed, .. } = self.remove(producer);
+                let Some(objection) = objection else { return };
+                let refused: Vec<_> = match is_attached {
+                    true => unconfirmed.into_iter().take(1).map(|send| send.asker).collect(),
+                    false => waiting.into_iter().map(|(asker, ..)| asker).collect(),
+                };
+                for asker in refused {
+                    lane.post(asker.answer(&topic, TopicNews::Refused(objection.clone())));
+                }
+            }
+            Heard::Delivery(..) => unreachable!("a producer gets no deliveries"),
+        }
+    }
+
+    fn remove(&mut self, producer: Attachment) -> Inlet {
+        let inlet = self.by_producer.remove(&producer).expect("it has just been found");
+        self.by_topic.remove(&inlet.topic);
+        self.crowded.remove(&producer);
+        inlet
+    }
+
+    pub fn close_idle(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
+        let mut idle = Vec::new();
+        for (&producer, inlet) in &mut self.by_producer {
+            inlet.unconfirmed.shrink_to(2 * inlet.unconfirmed.len());
+            if lane.now().time - inlet.used_at > IDLE_MAX && inlet.unconfirmed.is_empty() {
+                idle.push(producer);
+            }
+        }
+        for producer in idle {
+            self.remove(producer);
+            client::close(producer, lane, out);
+        }
+    }
+}
+
+/// By how much the retained messages grow if this is retained.
+fn growth_by(body: &Body, retained: &Retained) -> usize {
+    let name = body.metadata().ok().and_then(|metadata| str::from_utf8(metadata.partition_key?).ok());
+    let replaced = name.and_then(|name| retained.named(name)).map_or(0, |entry| Retained::cost_of(entry));
+    let has_payload = body.payload().is_ok_and(|payload| !payload.is_empty());
+    if has_payload { Retained::cost_of(&body.bytes).saturating_sub(replaced) } else { 0 }
+}

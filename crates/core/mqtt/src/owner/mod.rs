@@ -1,0 +1,208 @@
+//! What a topic's owner does for devices. This file takes each note to the part that it concerns.
+
+mod client;
+mod guests;
+mod inlets;
+mod outlet;
+mod outlets;
+mod tap;
+
+use lane::{ClientId, Lane, NoStore, Protocol};
+use probe::Bug;
+use records::TopicName;
+use topics::Attachment;
+use topics::devices::{Addressee, DeviceNote, GuestAsk, Objection, TopicAsk, TopicNews};
+use topics::stored::GuestRecord;
+use topics::transactions::Letter;
+
+pub use self::client::Inbox;
+use self::client::{Client, Heard};
+use self::guests::Host;
+use self::inlets::{Batch, Inlets};
+use self::outlets::Outlets;
+use crate::letters::Asker;
+
+/// What a lane keeps for the guests of its topics, beside what those save.
+#[derive(Default)]
+pub struct Owner {
+    client: Client,
+    inlets: Inlets,
+    pub outlets: Outlets,
+}
+
+impl Owner {
+    pub fn take_inbox(&mut self, inbox: Inbox, lane: &mut Lane, out: &mut impl Protocol) {
+        if inbox.is_closed {
+            self.outlets.end_silent(true, lane, out);
+            self.inlets = Inlets::default();
+            self.client.is_open = false;
+            return;
+        }
+        let mut all = inbox.heard.into_iter().peekable();
+        while let Some((attachment, heard)) = all.next() {
+            let is_last = !matches!(all.peek(), Some((next, Heard::Stored)) if *next == attachment);
+            match attachment {
+                Attachment::Producer(_) => self.inlets.on_heard(attachment, heard, is_last, lane),
+                Attachment::Consumer(_) => self.outlets.on_heard(attachment, heard, lane, out),
+            }
+        }
+        for _ in 0..inbox.pings {
+            lane.client_ponged(ClientId::DEVICES, 0, out);
+        }
+    }
+
+    /// Whether any note waits for an inlet.
+    pub fn is_crowded(&self) -> bool {
+        !self.inlets.crowded.is_empty()
+    }
+
+    /// Carries out the notes that need wait no longer.
+    pub fn release_notes(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
+        for producer in self.inlets.crowded.clone() {
+            while let Some((topic, asker, ask)) = self.inlets.release(producer, lane) {
+                let shard = lane.shard_of(&topic);
+                if lane.device_store(shard, &topic).is_ok() {
+                    self.carry_out(Host(shard, &topic), asker, ask, lane, out);
+                }
+            }
+        }
+    }
+
+    pub fn tidy(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
+        self.inlets.close_idle(lane, out);
+        self.outlets.end_silent(false, lane, out);
+    }
+
+    pub fn on_note(
+        &mut self,
+        topic: TopicName,
+        asker: Asker,
+        ask: TopicAsk,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
+        let shard = lane.shard_of(&topic);
+        let must_wait = match (lane.device_store(shard, &topic).map(|store| store.is_swamped()), &ask) {
+            (Ok(_), TopicAsk::As { ask: GuestAsk::Saved(..) | GuestAsk::Greet, .. }) => false,
+            (Err(NoStore::Elsewhere) | Ok(true), _) => return,
+            (Ok(false), TopicAsk::As { ask: GuestAsk::Publish { .. }, .. }) => {
+                !self.inlets.is_free(&topic, lane)
+            }
+            (Ok(false), _) => false,
+            // Only an attach makes the catalogue list a topic.
+            (Err(NoStore::NoTopic), TopicAsk::Join { may_create: true, .. }) => true,
+            (Err(NoStore::NoTopic), &TopicAsk::As { guest, .. }) => {
+                return lane.post(asker.answer(&topic, TopicNews::Unknown(guest)));
+            }
+            (Err(NoStore::NoTopic), _) => {
+                return lane.post_when_durable(shard, asker.answer(&topic, TopicNews::Absent), out);
+            }
+        };
+        if must_wait {
+            self.inlets.hold((topic, asker, ask), &mut self.client, lane, out);
+        } else {
+            self.carry_out(Host(shard, &topic), asker, ask, lane, out);
+        }
+    }
+
+    fn carry_out(
+        &mut self,
+        host: Host,
+        asker: Asker,
+        ask: TopicAsk,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
+        let Host(_, topic) = host;
+        if let TopicAsk::Join { name, birth, .. } | TopicAsk::Forget { name, birth } = &ask
+            && let Some(past) = host.find_past(name, *birth, lane)
+        {
+            self.outlets.end(past, lane, out);
+            host.forget(past, lane, out);
+        }
+        let letter = match ask {
+            TopicAsk::As { guest, epoch, ask } => {
+                return self.serve_guest(host, asker, (guest, epoch), ask, lane, out);
+            }
+            TopicAsk::Forget { .. } => asker.answer(topic, TopicNews::Absent),
+            TopicAsk::Join { name, birth, epoch, may_create } => {
+                match host.join(name, (birth, epoch), (may_create, asker.is_home()), lane) {
+                    // The guest holds all its IDs only once the entries of its earlier connections are confirmed.
+                    Ok(guest) => {
+                        let ask = TopicAsk::As { guest, epoch, ask: GuestAsk::Greet };
+                        let note = DeviceNote::ToTopic(topic.clone(), asker.sender(), ask);
+                        Letter::Device(Addressee::Lane(lane.id()), Box::new(note))
+                    }
+                    Err(news) => asker.answer(topic, news),
+                }
+            }
+        };
+        host.store(lane).post_when_durable(letter);
+    }
+
+    fn serve_guest(
+        &mut self,
+        host: Host,
+        asker: Asker,
+        (number, epoch): (u64, u64),
+        ask: GuestAsk,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
+        let Host(shard, topic) = host;
+        let store = &mut host.store(lane);
+        let Some(guest) = store.hear(number).filter(|guest| guest.epoch >= epoch) else {
+            return lane.post(asker.answer(topic, TopicNews::Unknown(number)));
+        };
+        let is_publish = matches!(ask, GuestAsk::Publish { .. });
+        if guest.epoch > epoch && !(is_publish && probe::planted(Bug::TakeOldEpoch)) {
+            probe::reached("devices: a topic shuts out a connection that was replaced");
+            return lane.post(asker.answer(topic, TopicNews::Refused(Objection::Superseded)));
+        }
+        match ask {
+            GuestAsk::Greet => {
+                let news = TopicNews::Joined {
+                    guest: number,
+                    held: guest.held.keys().copied().collect(),
+                    filters: guest.filters.iter().map(|(filter, _)| filter.text.clone()).collect(),
+                    must_listen: guest.must_listen(),
+                };
+                lane.post(asker.answer(topic, news));
+            }
+            GuestAsk::Publish { settled, first, publications } => {
+                let stored = if guest.epoch == epoch { guest.stored } else { 0 };
+                let batch = Batch { guest: number, epoch, stored, settled, first, publications };
+                self.inlets.publish((shard, topic), &asker, batch, lane, out);
+            }
+            GuestAsk::Release(releases) => {
+                let is_held =
+                    |(id, stored): &&(u16, u64)| guest.held.get(id).is_some_and(|since| since <= stored);
+                for id in releases.iter().filter(is_held).map(|&(id, _)| id).collect::<Vec<_>>() {
+                    store.change_guest(number, GuestRecord::Released(id));
+                }
+                let letter = asker.answer(topic, TopicNews::Released(releases));
+                if probe::planted(Bug::CompleteBeforeRelease) {
+                    store.post(letter);
+                } else {
+                    store.post_when_durable(letter);
+                }
+            }
+            GuestAsk::Change(change) => {
+                let news = TopicNews::Changed(change.serial, host.change(number, change, lane, out).err());
+                self.outlets.fit_taps(number, &mut self.client, lane, out);
+                host.store(lane).post_when_durable(asker.answer(topic, news));
+            }
+            GuestAsk::Listen { run, levels } => {
+                self.outlets.listen((topic.clone(), asker), (number, epoch), (run, levels), lane, out);
+                self.outlets.fit_taps(number, &mut self.client, lane, out);
+            }
+            GuestAsk::Answers(key, segment) => {
+                if !self.outlets.on_answers((number, key), segment, lane, out) {
+                    lane.post(asker.answer(topic, TopicNews::RunEnded(key)));
+                }
+            }
+            GuestAsk::Saved(key, save) => self.outlets.on_saved((number, key), save, lane, out),
+            GuestAsk::Leave => self.outlets.end(number, lane, out),
+        }
+    }
+}

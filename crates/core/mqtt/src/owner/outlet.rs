@@ -1,0 +1,315 @@
+//! An *outlet* is the topic's side of one run of deliveries to a guest. It ends with any fault, and the edge then begins
+//! another, which starts from what is saved.
+//!
+//! A message at level 2 is delivered once because its number is saved before it is offered, and because its ack is saved,
+//! in one commit with the receipt, before the device is told to release that number.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+
+use budget::Charge;
+use lane::{Lane, Protocol};
+use ledger::{ShardId, Time};
+use message::Body;
+use probe::Bug;
+use records::TopicName;
+use topics::devices::{
+    Addressee, Answer, DeviceNote, GuestAsk, Offer, Parcel, Place, Segment, Source, TopicAsk, TopicNews,
+};
+use topics::stored::{GuestRecord, Handing};
+use topics::transactions::Letter;
+use topics::{DeviceStore, Guest};
+
+use super::client::address_of;
+use super::tap::{Drawn, Tap};
+use crate::entries::body_of;
+use crate::letters::Asker;
+use crate::names::{Namer, is_shared, matches, pattern_of};
+use crate::stream::{NUMBERS, Stream};
+
+/// No more is offered while so many messages, or so many bytes, have not been taken.
+const OFFERED_MAX: (usize, usize) = (128, 1 << 20);
+/// After looking at so many messages, it lets the lane's other work go first.
+const DRAWS_PER_TURN: usize = 512;
+
+/// Its guest, its topic or one of its taps has gone.
+pub struct Broken;
+
+pub struct Outlet {
+    pub topic: TopicName,
+    pub shard: ShardId,
+    namer: Namer,
+    pub asker: Asker,
+    guest: u64,
+    pub epoch: u64,
+    pub run: u64,
+    pub key: u64,
+    pub heard_at: Time,
+    pub stream: Stream<Parcel>,
+    pub taps: Vec<Tap>,
+    /// The messages that the device has yet to take, each with its size, and at level 2 its number.
+    offered: BTreeMap<Place, (usize, Option<u16>)>,
+    offered_bytes: usize,
+    /// Those that an earlier run has offered at level 2, and that this one has yet to meet.
+    inherited: BTreeMap<Place, u16>,
+    /// An earlier run may have offered the entries before this offset, and so many of the retained messages.
+    began_at: (u64, usize),
+    next_number: u16,
+    saves: Saves,
+    charge: Charge,
+}
+
+/// Keeps parcels in order while some of them wait for the state ledger.
+#[derive(Default)]
+struct Saves {
+    /// Each with the number of the save that it waits for.
+    waiting: VecDeque<(u64, Parcel)>,
+    asked: u64,
+    done: u64,
+    /// Whether the next parcel must wait for one that has not been asked for yet.
+    is_needed: bool,
+}
+
+impl Saves {
+    fn push(&mut self, parcel: Parcel) {
+        self.waiting.push_back((self.asked + u64::from(self.is_needed), parcel));
+    }
+}
+
+impl Outlet {
+    /// The topic must exist, and have the guest.
+    pub fn new(
+        topic: TopicName,
+        asker: Asker,
+        number: u64,
+        (run, levels): (u64, u8),
+        lane: &mut Lane,
+    ) -> Self {
+        let (shard, [_, account]) = (lane.shard_of(&topic), lane.device_accounts(topic.namespace()));
+        let mut store = lane.device_store(shard, &topic).expect("it has just been found");
+        let key = store.random();
+        let guest = store.guest(number).expect("it has just been found");
+        // A deposed owner must say nothing from its memory.
+        let mut saves = Saves { is_needed: true, ..Saves::default() };
+        let mut inherited = BTreeMap::new();
+        for (&number, &handing) in &guest.handing {
+            match handing {
+                Handing::Offered(place) => _ = inherited.insert(place, number),
+                Handing::Received => saves.push(Parcel::Release(number)),
+            }
+        }
+        Self {
+            namer: Namer::new(&topic, levels),
+            epoch: guest.epoch,
+            heard_at: store.now().time,
+            began_at: (store.end(), guest.owed.len()),
+            topic,
+            shard,
+            asker,
+            guest: number,
+            run,
+            key,
+            stream: Stream::default(),
+            taps: Vec::new(),
+            offered: BTreeMap::new(),
+            offered_bytes: 0,
+            inherited,
+            next_number: 0,
+            saves,
+            charge: account.charge(0),
+        }
+    }
+
+    pub fn store<'a>(&self, lane: &'a mut Lane) -> Result<DeviceStore<'a>, Broken> {
+        let is_own =
+            |store: &DeviceStore| store.guest(self.guest).is_some_and(|guest| guest.epoch == self.epoch);
+        lane.device_store(self.shard, &self.topic).ok().filter(is_own).ok_or(Broken)
+    }
+
+    pub fn on_saved(&mut self, save: u64) {
+        self.saves.done = self.saves.done.max(save);
+    }
+
+    pub fn on_answers(
+        &mut self,
+        segment: Segment<Answer>,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) -> Result<(), Broken> {
+        self.heard_at = lane.now().time;
+        for answer in self.stream.take(segment) {
+            match answer {
+                // If it is not on offer, it was in an earlier run, and the edge will answer its next offer too.
+                Answer::Taken(place) => {
+                    if let Some((bytes, number)) = self.offered.remove(&place) {
+                        self.offered_bytes -= bytes;
+                        self.finish(place, number, lane, out)?;
+                    }
+                }
+                Answer::Released(number) => {
+                    let store = &mut self.store(lane)?;
+                    if store.guest(self.guest).ok_or(Broken)?.handing.get(&number) == Some(&Handing::Received)
+                    {
+                        store.change_guest(self.guest, GuestRecord::Handing(number, None));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes sure that a message does not come again, and then has its number released.
+    fn finish(
+        &mut self,
+        place: Place,
+        number: Option<u16>,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) -> Result<(), Broken> {
+        if place.source == Source::Retained {
+            self.store(lane)?.change_guest(self.guest, GuestRecord::Paid(place.offset));
+        } else if let Some(tap) = self.taps.iter_mut().find(|tap| tap.source == place.source) {
+            tap.finish(place.offset, lane, out);
+            // The ack has not counted if the consumer had gone, or has been sent away for it.
+            if !lane.has_route(address_of(tap.consumer)) {
+                return Err(Broken);
+            }
+        }
+        number.map_or(Ok(()), |number| self.release(number, lane))
+    }
+
+    fn release(&mut self, number: u16, lane: &mut Lane) -> Result<(), Broken> {
+        self.store(lane)?.change_guest(self.guest, GuestRecord::Handing(number, Some(Handing::Received)));
+        self.saves.is_needed |= !probe::planted(Bug::ReleaseBeforeSavedReceipt);
+        self.saves.push(Parcel::Release(number));
+        Ok(())
+    }
+
+    /// Offers what it can, and sends what is due. Returns whether it has more to do at once.
+    pub fn serve(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Result<bool, Broken> {
+        let mut draws = 0;
+        while draws < DRAWS_PER_TURN && self.offer_next(lane, out)? {
+            draws += 1;
+        }
+        if self.taps.iter().all(|tap| tap.source != Source::Own) {
+            self.give_up_before(Place { source: Source::Own, offset: u64::MAX, index: 0 }, lane)?;
+        }
+        self.charge.set(self.offered_bytes + self.taps.iter().map(|tap| tap.bytes).sum::<usize>());
+        for tap in &mut self.taps {
+            tap.grant(self.charge.account().room() > 0, lane, out);
+        }
+        if mem::take(&mut self.saves.is_needed) {
+            self.saves.asked += 1;
+            let ask = GuestAsk::Saved(self.key, self.saves.asked);
+            let ask = TopicAsk::As { guest: self.guest, epoch: self.epoch, ask };
+            let note = DeviceNote::ToTopic(self.topic.clone(), self.asker.sender(), ask);
+            let letter = Letter::Device(Addressee::Lane(lane.id()), Box::new(note));
+            self.store(lane)?.post_when_durable(letter);
+        }
+        while let Some((_, parcel)) = self.saves.waiting.pop_front_if(|(save, _)| *save <= self.saves.done) {
+            self.stream.push(parcel);
+        }
+        if let Some(segment) = self.stream.next_segment(lane.now().time) {
+            lane.post(
+                self.asker.answer(&self.topic, TopicNews::Parcels { run: self.run, key: self.key, segment }),
+            );
+        }
+        Ok(draws == DRAWS_PER_TURN)
+    }
+
+    /// Offers the next message, or passes over it. Returns false if there is none, or no room for it.
+    fn offer_next(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Result<bool, Broken> {
+        let store = self.store(lane)?;
+        let guest = store.guest(self.guest).ok_or(Broken)?;
+        let is_full = self.offered.len() >= OFFERED_MAX.0 || self.offered_bytes >= OFFERED_MAX.1;
+        if is_full || guest.handing.len() >= NUMBERS.into() {
+            return Ok(false);
+        }
+        let mut owed = guest.owed.iter().map(|&offset| Place { source: Source::Retained, offset, index: 0 });
+        let (place, offer) = if let Some(place) = owed.find(|place| !self.offered.contains_key(place)) {
+            // If it has been replaced, the subscription brings what has replaced it.
+            let body = store.retained().at(place.offset).cloned().map(body_of);
+            let offer = body.and_then(|body| self.offer_of(place, &body, guest));
+            self.began_at.1 = self.began_at.1.saturating_sub(1);
+            (place, offer)
+        } else {
+            if self.taps.len() > 1 {
+                self.taps.rotate_left(1);
+            }
+            let Some(Drawn { place, body, is_alone }) =
+                self.taps.iter_mut().find_map(|tap| tap.draw(lane, out))
+            else {
+                return Ok(false);
+            };
+            self.give_up_before(place, lane)?;
+            let offer = self.offer_of(place, &body, self.store(lane)?.guest(self.guest).ok_or(Broken)?);
+            // A batch is acked as a whole, so a part of it may come again.
+            (
+                place,
+                offer.map(|offer| Offer { level: offer.level.min(if is_alone { 2 } else { 1 }), ..offer }),
+            )
+        };
+        let inherited = self.inherited.remove(&place);
+        let Some(mut offer) = offer else { return self.finish(place, inherited, lane, out).map(|()| true) };
+        let number = match inherited {
+            None if offer.level == 2 => Some(self.assign_number(place, lane)?),
+            inherited => inherited,
+        };
+        if let Some(number) = number {
+            offer = Offer { level: 2, number, may_repeat: inherited.is_some(), ..offer };
+        }
+        self.offered_bytes += offer.entry.len();
+        self.offered.insert(place, (offer.entry.len(), number));
+        self.saves.push(Parcel::Offer(offer));
+        Ok(true)
+    }
+
+    /// Releases the numbers of messages that will never come again, such as those that an operator has dropped.
+    fn give_up_before(&mut self, next: Place, lane: &mut Lane) -> Result<(), Broken> {
+        let passed = Place { offset: 0, index: 0, ..next }..next;
+        let numbers: Vec<_> =
+            self.inherited.extract_if(passed, |_, _| true).map(|(_, number)| number).collect();
+        numbers.into_iter().try_for_each(|number| self.release(number, lane))
+    }
+
+    fn assign_number(&mut self, place: Place, lane: &mut Lane) -> Result<u16, Broken> {
+        let store = &mut self.store(lane)?;
+        let handing = &store.guest(self.guest).ok_or(Broken)?.handing;
+        let mut numbers = (self.next_number..NUMBERS).chain(0..NUMBERS);
+        let number = numbers.find(|number| !handing.contains_key(number)).expect("not all are in use");
+        self.next_number = number + 1;
+        store.change_guest(self.guest, GuestRecord::Handing(number, Some(Handing::Offered(place))));
+        self.saves.is_needed = true;
+        Ok(number)
+    }
+
+    /// A message as the guest's filters want it, if any does.
+    fn offer_of(&self, place: Place, body: &Body, guest: &Guest) -> Option<Offer> {
+        let metadata = body.metadata().ok()?;
+        let name = self.namer.name_of(metadata.partition_key);
+        let share = self.taps.iter().find(|tap| tap.source == place.source && tap.source != Source::Own);
+        let is_live = place.source != Source::Retained;
+        let wanting = guest.filters.iter().filter_map(|(filter, from)| {
+            let applies = match share {
+                Some(tap) => filter.text == tap.subscription,
+                None => !is_shared(&filter.text) && (!is_live || *from <= place.offset),
+            };
+            let is_skipped = filter.skips_own && is_live && metadata.producer_name == guest.name;
+            (applies && !is_skipped && matches(pattern_of(&filter.text), name)).then_some(filter)
+        });
+        let level = wanting.clone().map(|filter| filter.level).max()?;
+        let stamp = body.device_stamp();
+        let was_retained = stamp.is_some_and(|stamp| stamp.is_retained);
+        Some(Offer {
+            place,
+            name: name.into(),
+            entry: body.bytes.clone(),
+            level: stamp.map_or(level, |stamp| stamp.level.min(level)),
+            // It is the same whenever the message comes again, and is never zero.
+            number: ((place.offset + u64::from(place.index)) % u64::from(NUMBERS - 1)) as u16 + 1,
+            is_retained: !is_live || (was_retained && wanting.clone().any(|filter| filter.shows_retained)),
+            may_repeat: if is_live { place.offset < self.began_at.0 } else { self.began_at.1 > 0 },
+            tag: wanting.clone().find_map(|filter| filter.tag),
+        })
+    }
+}

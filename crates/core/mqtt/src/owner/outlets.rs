@@ -1,0 +1,186 @@
+//! A lane's outlets: when each begins and ends, and which of them have work.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use lane::{Lane, Protocol};
+use ledger::Epoch;
+use records::TopicName;
+use topics::Attachment;
+use topics::devices::{Answer, Segment, TopicNews};
+
+use super::client::{self, Client, Heard};
+use super::guests::subscriptions_of;
+use super::outlet::{Broken, Outlet};
+use super::tap::Tap;
+use crate::letters::Asker;
+use crate::stream::SIGN_OF_LIFE;
+
+/// A run ends if its edge confirms nothing for this long, so that a share's other members get its messages.
+const UNCONFIRMED_MAX: Duration = Duration::from_secs(5);
+
+/// Each is known by its guest's number.
+#[derive(Default)]
+pub struct Outlets {
+    /// With the epoch of its shard. It must not go on if the shard has been elsewhere meanwhile.
+    by_guest: BTreeMap<u64, (Option<Epoch>, Box<Outlet>)>,
+    by_consumer: BTreeMap<Attachment, u64>,
+    /// Those that have work now, and those that may have to repeat a segment.
+    awake: BTreeSet<u64>,
+    unconfirmed: BTreeSet<u64>,
+}
+
+impl Outlets {
+    pub fn has_work(&self) -> bool {
+        !self.awake.is_empty()
+    }
+
+    /// A guest's outlet, which is about to have work.
+    fn wake(&mut self, guest: u64, lane: &mut Lane, out: &mut impl Protocol) -> Option<&mut Outlet> {
+        let (epoch, outlet) = self.by_guest.get(&guest)?;
+        if *epoch != lane.epoch_of(outlet.shard) {
+            self.end(guest, lane, out);
+            return None;
+        }
+        self.awake.insert(guest);
+        self.by_guest.get_mut(&guest).map(|(_, outlet)| &mut **outlet)
+    }
+
+    /// Begins a run, unless that or a later one of the same connection has begun.
+    pub fn listen(
+        &mut self,
+        (topic, asker): (TopicName, Asker),
+        (guest, epoch): (u64, u64),
+        (run, levels): (u64, u8),
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
+        if self.wake(guest, lane, out).is_none_or(|outlet| (outlet.epoch, outlet.run) < (epoch, run)) {
+            self.end(guest, lane, out);
+            let outlet = Outlet::new(topic, asker, guest, (run, levels), lane);
+            self.by_guest.insert(guest, (lane.epoch_of(outlet.shard), Box::new(outlet)));
+        }
+        if let Some(outlet) = self.wake(guest, lane, out) {
+            outlet.stream.show_life();
+        }
+    }
+
+    /// Gives a guest's outlet a tap on each subscription that its filters need, and on no other.
+    pub fn fit_taps(&mut self, number: u64, client: &mut Client, lane: &mut Lane, out: &mut impl Protocol) {
+        self.wake(number, lane, out);
+        let Some((_, outlet)) = self.by_guest.get_mut(&number) else { return };
+        let Ok(store) = outlet.store(lane) else { return };
+        let Some(guest) = store.guest(number) else { return };
+        let (name, needed) = (guest.name.clone(), subscriptions_of(&guest.name, &guest.filters));
+        for tap in outlet.taps.extract_if(.., |tap| !needed.contains(&tap.subscription)) {
+            self.by_consumer.remove(&tap.consumer);
+            client::close(tap.consumer, lane, out);
+        }
+        for subscription in needed {
+            if outlet.taps.iter().all(|tap| tap.subscription != subscription) {
+                let consumer = client.attach(&outlet.topic, Tap::role(&subscription, &name), lane, out);
+                self.by_consumer.insert(consumer, number);
+                outlet.taps.push(Tap::new(consumer, subscription));
+            }
+        }
+    }
+
+    /// Returns whether the guest has the run with this key.
+    pub fn on_answers(
+        &mut self,
+        (guest, key): (u64, u64),
+        segment: Segment<Answer>,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) -> bool {
+        let Some(outlet) = self.wake(guest, lane, out).filter(|outlet| outlet.key == key) else {
+            return false;
+        };
+        if let Err(Broken) = outlet.on_answers(segment, lane, out) {
+            self.end(guest, lane, out);
+        }
+        true
+    }
+
+    pub fn on_saved(
+        &mut self,
+        (guest, key): (u64, u64),
+        save: u64,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
+        if let Some(outlet) = self.wake(guest, lane, out).filter(|outlet| outlet.key == key) {
+            outlet.on_saved(save);
+        }
+    }
+
+    pub fn on_heard(&mut self, consumer: Attachment, heard: Heard, lane: &mut Lane, out: &mut impl Protocol) {
+        let Some(&guest) = self.by_consumer.get(&consumer) else { return };
+        let Some(outlet) = self.wake(guest, lane, out) else { return };
+        let index = outlet
+            .taps
+            .iter()
+            .position(|tap| tap.consumer == consumer)
+            .expect("it is listed for this outlet");
+        match heard {
+            Heard::Attached => outlet.taps[index].is_attached = true,
+            Heard::Delivery(id, body) => {
+                match outlet.store(lane).ok().and_then(|store| store.offset_of(id)) {
+                    Some(offset) => outlet.taps[index].arrive(id, offset, body),
+                    None => self.end(guest, lane, out),
+                }
+            }
+            Heard::Detached(objection) => {
+                if let Some(objection) = objection {
+                    lane.post(outlet.asker.answer(&outlet.topic, TopicNews::Refused(objection)));
+                }
+                self.end(guest, lane, out);
+            }
+            Heard::Stored => unreachable!("a consumer sends nothing"),
+        }
+    }
+
+    /// Ends a guest's run, if it has one.
+    pub fn end(&mut self, guest: u64, lane: &mut Lane, out: &mut impl Protocol) {
+        let Some((_, outlet)) = self.by_guest.remove(&guest) else { return };
+        lane.post(outlet.asker.answer(&outlet.topic, TopicNews::RunEnded(outlet.key)));
+        for tap in outlet.taps {
+            self.by_consumer.remove(&tap.consumer);
+            client::close(tap.consumer, lane, out);
+        }
+    }
+
+    /// Ends the runs whose edges have not been heard for long, or all of them.
+    pub fn end_silent(&mut self, is_all: bool, lane: &mut Lane, out: &mut impl Protocol) {
+        let now = lane.now().time;
+        let silent = self
+            .by_guest
+            .iter()
+            .filter(|(_, (_, outlet))| is_all || now - outlet.heard_at > 3 * SIGN_OF_LIFE);
+        for guest in silent.map(|(&guest, _)| guest).collect::<Vec<_>>() {
+            self.end(guest, lane, out);
+        }
+    }
+
+    pub fn wake_unconfirmed(&mut self) {
+        self.awake.append(&mut self.unconfirmed);
+    }
+
+    pub fn serve(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
+        for guest in mem::take(&mut self.awake) {
+            let Some(outlet) = self.wake(guest, lane, out) else { continue };
+            let served = outlet.serve(lane, out);
+            let (is_confirmed, waited) =
+                (outlet.stream.is_confirmed(), outlet.stream.retry.waited(lane.now().time));
+            if !matches!(served, Ok(true)) {
+                self.awake.remove(&guest);
+            }
+            if served.is_err() || waited > UNCONFIRMED_MAX {
+                self.end(guest, lane, out);
+            } else if !is_confirmed {
+                self.unconfirmed.insert(guest);
+            }
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! The way from a lane to the sockets of devices.
+
+use std::sync::Arc;
+
+use lane::ClientId;
+use security::{TokenError, TokenKeys};
+
+/// Gives the keys that sign valid tokens. An operator may change them while the broker runs.
+pub type KeySource = Box<dyn Fn() -> Arc<TokenKeys> + Send>;
+
+/// What a driver does for MQTT. Anything that is sent to a closed connection is dropped.
+pub trait Devices {
+    /// Queues a packet.
+    fn send_packet(&mut self, client: ClientId, packet: &[u8]);
+
+    /// Whether a message of this size may be queued now.
+    fn has_room(&mut self, client: ClientId, bytes: usize) -> bool;
+
+    /// Closes the connection, after trying to send what is queued.
+    fn hang_up(&mut self, client: ClientId);
+
+    /// Counts a connection as one of its token's subject. The error says why that may have no more.
+    fn admit_subject(&mut self, _client: ClientId, _subject: &str) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Lets the operator know of a token that was not taken, and of whose it says that it is.
+    fn report_bad_token(&mut self, _client: ClientId, _subject: Option<&str>, _error: TokenError) {}
+
+    /// Lets the operator know of a packet that its token does not allow.
+    fn report_forbidden(&mut self, _client: ClientId, _subject: &str, _reason: &str) {}
+}

@@ -1,0 +1,42 @@
+//! When to ask again, since any note may be lost.
+
+use std::time::Duration;
+
+use ledger::Time;
+
+/// A question is repeated after a third of the time that it has waited, within these bounds.
+const REPEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+
+/// Since when a question has been unanswered, and when it was last asked.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Retry(Option<(Time, Time)>);
+
+impl Retry {
+    /// Whether to ask now, for the first time or again. If so, that is noted.
+    pub fn is_due(&mut self, now: Time) -> bool {
+        let Some((since, asked)) = &mut self.0 else {
+            self.begin(now);
+            return true;
+        };
+        let is_due = now - *asked >= ((now - *since) / 3).clamp(REPEAT.0, REPEAT.1);
+        if is_due {
+            probe::reached("devices: a note is repeated");
+            *asked = now;
+        }
+        is_due
+    }
+
+    /// Notes that something has been asked, unless an earlier question is still unanswered.
+    pub fn begin(&mut self, now: Time) {
+        self.0.get_or_insert((now, now));
+    }
+
+    /// An answer has come.
+    pub fn end(&mut self) {
+        self.0 = None;
+    }
+
+    pub fn waited(&self, now: Time) -> Duration {
+        self.0.map_or(Duration::ZERO, |(since, _)| now - since)
+    }
+}

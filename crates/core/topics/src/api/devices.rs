@@ -1,0 +1,331 @@
+//! What lanes write to each other about devices.
+//!
+//! A device's *edge* is the lane with its socket, and stores nothing. Its *home* is the shard that keeps its session.
+//! Each topic that it uses keeps it as a *guest*. Any note may be lost, repeated or overtaken, so whoever needs an
+//! answer asks again, and no note does harm by coming late.
+
+use bytes::Bytes;
+use ledger::ShardId;
+use records::TopicName;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+pub use super::lane_id::LaneId;
+
+/// Where a [`DeviceNote`] goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Addressee {
+    /// To whichever lane owns the shard.
+    Shard(ShardId),
+    /// To this lane.
+    Lane(LaneId),
+}
+
+/// One message about a device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeviceNote {
+    /// For a session's home.
+    ToHome(SessionName, HomeAsk),
+    /// For a topic's owner.
+    ToTopic(TopicName, Sender, TopicAsk),
+    /// For a connection.
+    ToEdge(Edge, EdgeNews),
+}
+
+impl DeviceNote {
+    /// About its size, if it is large.
+    pub fn bytes(&self) -> usize {
+        /// No name or filter is longer.
+        const NAME: usize = 1024;
+        let lists = match self {
+            Self::ToHome(_, HomeAsk::Connect { terms: Terms { will: Some(will), .. }, .. }) => {
+                will.publication.entry.len()
+            }
+            Self::ToTopic(_, _, TopicAsk::As { ask: GuestAsk::Publish { publications, .. }, .. }) => {
+                publications.iter().map(|publication| publication.entry.len()).sum()
+            }
+            Self::ToTopic(_, _, TopicAsk::As { ask: GuestAsk::Change(change), .. }) => {
+                NAME * (change.added.len() + change.removed.len())
+            }
+            Self::ToEdge(_, EdgeNews::Connected { topics, .. }) => NAME * topics.len(),
+            Self::ToEdge(_, EdgeNews::FromTopic(_, TopicNews::Joined { held, filters, .. })) => {
+                size_of_val(&held[..]) + NAME * filters.len()
+            }
+            Self::ToEdge(_, EdgeNews::FromTopic(_, TopicNews::Parcels { segment, .. })) => {
+                segment.items.iter().map(Parcel::bytes).sum()
+            }
+            _ => 0,
+        };
+        size_of::<Self>() + lists
+    }
+}
+
+/// Names a session.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionName {
+    /// That of all its topics.
+    pub namespace: SmolStr,
+    /// It is made of the subject of the device's token, and its client ID.
+    pub name: SmolStr,
+}
+
+/// One connection: its lane, and that lane's number for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edge(pub LaneId, pub u64);
+
+/// Who waits for a topic's answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sender {
+    /// A connection, which has this index for the topic.
+    Edge(Edge, u8),
+    /// A session's home. The number is the epoch of a will, or the birth before which guests are to be forgotten.
+    Home(SessionName, u64),
+}
+
+/// A message on its way to a topic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publication {
+    /// The bytes of its entry, which lack only the stamp.
+    pub entry: Bytes,
+    /// The level of service: 0, 1 or 2.
+    pub level: u8,
+    /// The ID under which it is to be held, or zero.
+    pub packet_id: u16,
+    /// Whether later subscribers are to get it too.
+    pub is_retained: bool,
+}
+
+/// What a connection asks of its session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// How often the device promises to be heard. Zero promises nothing.
+    pub keep_alive_seconds: u16,
+    /// For how long the session outlasts the connection. The highest number means for ever.
+    pub expiry_seconds: u32,
+    /// How many levels of its names choose their topic.
+    pub levels: u8,
+    /// What to publish if the connection ends without a goodbye.
+    pub will: Option<Box<Will>>,
+}
+
+/// See [`Terms::will`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Will {
+    /// Where it goes.
+    pub topic: TopicName,
+    /// The message.
+    pub publication: Publication,
+    /// The device has this long to come back.
+    pub delay_seconds: u32,
+}
+
+/// What a home can be asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum HomeAsk {
+    /// Asks for a ticket. Each is good once, so that a late copy of a `Connect` takes no session over.
+    Knock(Edge),
+    /// Makes this the session's connection, and begins the session anew if it `is_clean`.
+    Connect { edge: Edge, ticket: u64, is_clean: bool, terms: Terms },
+    /// Adds a topic at which the connection has become a guest. The answer shows that it was not replaced before that.
+    Use { edge: Edge, topic: TopicName, guest: u64 },
+    /// The connection has ended, and may have changed its session's expiry.
+    Close { edge: Edge, wants_will: bool, expiry_seconds: Option<u32> },
+    /// A topic's answer to [`Sender::Home`].
+    FromTopic(TopicName, u64, TopicNews),
+}
+
+/// What a connection can be told.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum EdgeNews {
+    /// The ticket that it has asked for.
+    Invited(u64),
+    /// It has the session, which is new if the two epochs are the same.
+    Connected { birth: u64, epoch: u64, topics: Vec<TopicName> },
+    /// It may speak as this guest, whose topic has that place in the session's list.
+    Admitted { guest: u64, slot: u8 },
+    /// Its end is saved.
+    Closed,
+    /// It cannot go on.
+    Refused(Objection),
+    /// The answer of the topic for which it has this index.
+    FromTopic(u8, TopicNews),
+}
+
+/// Why a connection cannot go on. A text is for a person.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Objection {
+    /// Its session has another connection, or has ended.
+    Superseded,
+    /// It has reached a limit.
+    OverLimit(String),
+    /// Its topic does not take what it has sent.
+    Unfit(String),
+}
+
+/// What a topic can be asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum TopicAsk {
+    /// Shuts out the session's earlier connections. It becomes a guest if it is none yet and `may_create` that.
+    Join { name: SmolStr, birth: u64, epoch: u64, may_create: bool },
+    /// Removes the guest of this name, if it is from before that birth.
+    Forget { name: SmolStr, birth: u64 },
+    /// What a guest's connection with this epoch asks.
+    As { guest: u64, epoch: u64, ask: GuestAsk },
+}
+
+/// What a guest can ask.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum GuestAsk {
+    /// Stores messages, which are numbered from `first`. All before `settled` are known to be stored. Without any, it
+    /// asks whether those before `first` have arrived.
+    Publish { settled: u64, first: u64, publications: Vec<Publication> },
+    /// Releases packet IDs, each unless it has been held anew since so many messages were stored.
+    Release(Vec<(u16, u64)>),
+    /// Changes its filters.
+    Change(Change),
+    /// Begins the run of deliveries with this number, in place of any with a lower one. So many `levels` choose its topic.
+    Listen { run: u64, levels: u8 },
+    /// Its part in the run to which the topic has given this key.
+    Answers(u64, Segment<Answer>),
+    /// Ends its run.
+    Leave,
+    /// From the owner to itself: the guest's join is saved, and can be answered.
+    Greet,
+    /// From the owner to itself: so many of the saves that the run with this key has asked for are done.
+    Saved(u64, u64),
+}
+
+/// A change to a guest's filters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// It counts the connection's changes, from 1.
+    pub serial: u64,
+    /// Each says whether it wants the retained messages.
+    pub added: Vec<(Filter, bool)>,
+    /// The texts of those that go.
+    pub removed: Vec<SmolStr>,
+}
+
+/// Which messages a guest wants, and how.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filter {
+    /// As the device has written it.
+    pub text: SmolStr,
+    /// The highest level of service at which it wants them.
+    pub level: u8,
+    /// Whether it does not want its own.
+    pub skips_own: bool,
+    /// Whether it wants to know which were published to be retained.
+    pub shows_retained: bool,
+    /// A number of the device's that goes with each.
+    pub tag: Option<u32>,
+}
+
+/// What a topic can answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum TopicNews {
+    /// The session is this guest. It holds those packet IDs, has those filters, and may be due deliveries.
+    Joined { guest: u64, held: Vec<u16>, filters: Vec<SmolStr>, must_listen: bool },
+    /// The session is no guest.
+    Absent,
+    /// There is no such guest any more.
+    Unknown(u64),
+    /// The sender cannot go on.
+    Refused(Objection),
+    /// So many of its messages are stored.
+    Stored(u64),
+    /// Only so many have arrived.
+    Missing(u64),
+    /// These releases are saved.
+    Released(Vec<(u16, u64)>),
+    /// The change with this serial number is saved, or was refused for that reason.
+    Changed(u64, Option<String>),
+    /// The topic's part in a run, which it knows by `key`.
+    Parcels { run: u64, key: u64, segment: Segment<Parcel> },
+    /// The run with this key is over.
+    RunEnded(u64),
+}
+
+/// A stretch of what one side of a run has to say, and how much it has heard from the other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment<T> {
+    /// The number of the first item.
+    pub first: u64,
+    /// There may be none.
+    pub items: Vec<T>,
+    /// How many of the other side's items have arrived.
+    pub heard: u64,
+}
+
+/// Tells the messages of a guest's deliveries apart, the same way under any owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// How it has come to the guest.
+    pub source: Source,
+    /// Its entry's.
+    pub offset: u64,
+    /// Its index in that entry's batch.
+    pub index: u32,
+}
+
+/// See [`Place::source`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Source {
+    /// It was retained.
+    Retained,
+    /// Through its own subscription.
+    Own,
+    /// Through the shared subscription whose name has this hash.
+    Shared(u32),
+}
+
+/// What is to be sent to a device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Parcel {
+    /// A message.
+    Offer(Offer),
+    /// The message that had this number at level 2 will not come again.
+    Release(u16),
+}
+
+impl Parcel {
+    /// The size of its message.
+    pub fn bytes(&self) -> usize {
+        if let Self::Offer(offer) = self { offer.name.len() + offer.entry.len() } else { 0 }
+    }
+}
+
+/// A message on its way to a device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// Which it is.
+    pub place: Place,
+    /// The name under which it is delivered.
+    pub name: SmolStr,
+    /// The bytes of an entry that holds only this message.
+    pub entry: Bytes,
+    /// The level of service.
+    pub level: u8,
+    /// The topic's part of its packet ID.
+    pub number: u16,
+    /// Whether it is to be shown as retained.
+    pub is_retained: bool,
+    /// Whether an earlier run may have sent it.
+    pub may_repeat: bool,
+    /// That of a filter which it matches.
+    pub tag: Option<u32>,
+}
+
+/// What a device has said to a [`Parcel`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// It needs this message no more.
+    Taken(Place),
+    /// It has released this number.
+    Released(u16),
+}

@@ -1,0 +1,250 @@
+//! Changing what a topic keeps for devices. Every change is a record, which is written and applied in one step.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledger::log::Log;
+use ledger::{LedgerId, Now};
+use message::Body;
+use probe::Bug;
+use rand::RngExt;
+use records::TopicName;
+
+use super::{create, detach};
+use crate::api::devices::SessionName;
+use crate::api::transactions::Letter;
+use crate::api::{Events, MessageId, Refusal};
+use crate::entries::{Offset, metadata_of};
+use crate::log::Action;
+use crate::sessions::{Devices, Guest, Retained, Session};
+use crate::shard::Shard;
+use crate::shared::{Budgets, Context, Demand, Shared, SubscriptionKey};
+use crate::stored::{DeviceRecord, GuestRecord, Record};
+use crate::topic::Topic;
+
+/// A guest that has nothing is removed after it has been quiet for so many of housekeeping's looks, or up to twice as many.
+/// Its home may never have heard of it.
+const IDLE_LOOKS: u64 = 12;
+
+/// One topic's state for devices, lent to the protocol that decides about it.
+pub struct DeviceStore<'a> {
+    shard: &'a mut Shard,
+    ledger: LedgerId,
+    shared: &'a mut Shared,
+    now: Now,
+}
+
+impl<'a> DeviceStore<'a> {
+    pub(crate) fn new(shard: &'a mut Shard, ledger: LedgerId, shared: &'a mut Shared, now: Now) -> Self {
+        shard.table[ledger].devices.get_or_insert_default();
+        Self { shard, ledger, shared, now }
+    }
+
+    fn devices(&self) -> &Devices {
+        self.shard.table[self.ledger].devices.as_ref().expect("a store begins with it")
+    }
+
+    fn devices_mut(&mut self) -> &mut Devices {
+        self.shard.table[self.ledger].devices.as_mut().expect("a store begins with it")
+    }
+
+    /// The lane's time.
+    pub fn now(&self) -> Now {
+        self.now
+    }
+
+    /// A session of which this is the home.
+    pub fn session(&mut self, name: &SessionName) -> Option<&mut Session> {
+        self.devices_mut().sessions.get_mut(name)
+    }
+
+    /// All of those.
+    pub fn sessions(&mut self) -> impl Iterator<Item = (&SessionName, &mut Session)> {
+        self.devices_mut().sessions.iter_mut()
+    }
+
+    /// An epoch above all that this home has given out. It follows the clock, so that it is also above those which a
+    /// restore or an accepted loss has made the home forget.
+    pub fn next_epoch(&self) -> u64 {
+        (self.devices().last_epoch + 1).max(self.now.wall.0)
+    }
+
+    /// The guest with this number.
+    pub fn guest(&self, number: u64) -> Option<&Guest> {
+        self.devices().guest(number)
+    }
+
+    /// The same, for one that has just spoken.
+    pub fn hear(&mut self, number: u64) -> Option<&Guest> {
+        self.devices_mut().hear(number)
+    }
+
+    /// The number of the guest with this name.
+    pub fn number_of(&self, name: &str) -> Option<u64> {
+        self.devices().number_of(name)
+    }
+
+    /// Whether any guest has a filter with this text.
+    pub fn has_filter(&self, text: &str) -> bool {
+        self.devices().has_filter(text)
+    }
+
+    /// The retained messages among the entries before [`Self::end`].
+    pub fn retained(&self) -> &Retained {
+        &self.devices().retained
+    }
+
+    /// The offset of the next entry to be confirmed.
+    pub fn end(&self) -> u64 {
+        self.shard.table[self.ledger].entries.chain.stored_end()
+    }
+
+    /// The offset of an entry that has just been delivered.
+    pub fn offset_of(&self, id: MessageId) -> Option<u64> {
+        self.shard.table[self.ledger].entries.chain.find(id).ok()
+    }
+
+    /// A number that nobody can guess.
+    pub fn random(&mut self) -> u64 {
+        self.shared.secrets.random()
+    }
+
+    /// Whether so much waits for the log that notes are better dropped.
+    pub fn is_swamped(&self) -> bool {
+        self.shard.is_swamped()
+    }
+
+    /// Whether a namespace may keep `bytes` more.
+    pub fn admit(&mut self, namespace: &str, bytes: usize) -> Result<(), Refusal> {
+        self.shared.budgets.admit(namespace, bytes, Demand::New)
+    }
+
+    /// Makes a change, which the next commit saves.
+    pub fn change(&mut self, record: DeviceRecord) {
+        let session = if let DeviceRecord::Session(name, _) = &record { Some(name.clone()) } else { None };
+        let record = Record::Devices(record);
+        self.shard.writer.record(self.ledger, &record, self.now);
+        let Record::Devices(record) = record else { unreachable!("it has just been wrapped") };
+        self.devices_mut().apply(record).expect("a change is about something that exists");
+
+        let (topic, budgets) = (&mut self.shard.table[self.ledger], &mut self.shared.budgets);
+        let devices = topic.devices.as_mut().expect("a store begins with it");
+        match session {
+            Some(name) => {
+                devices.sessions.get_mut(&name).into_iter().for_each(|own| charge(&name, own, budgets))
+            }
+            None => charge_guests(devices, &topic.name, budgets),
+        }
+    }
+
+    /// The same, to one guest.
+    pub fn change_guest(&mut self, number: u64, record: GuestRecord) {
+        self.change(DeviceRecord::Guest(number, record));
+    }
+
+    /// Sends a letter now. It must promise nothing that a deposed owner could get wrong.
+    pub fn post(&mut self, letter: Letter) {
+        self.shared.letters.push(letter);
+    }
+
+    /// Sends a letter once every change so far is saved, and every entry so far is confirmed.
+    pub fn post_when_durable(&mut self, letter: Letter) {
+        self.shard.writer.when_durable_soon(Action::Post(Box::new(letter)));
+    }
+}
+
+fn charge(name: &SessionName, session: &mut Session, budgets: &mut Budgets) {
+    let bytes = Session::cost_of(name, session.saved());
+    session.charge = Some(budgets.fixed.account(name.namespace.as_str()).charge(bytes));
+}
+
+fn charge_guests(devices: &mut Devices, topic: &TopicName, budgets: &mut Budgets) {
+    let bytes = devices.bytes();
+    devices.charge.get_or_insert_with(|| budgets.fixed.account(topic.namespace()).charge(0)).set(bytes);
+}
+
+/// After a takeover, charges what was loaded to its namespaces.
+pub fn take_over(topic: &mut Topic, budgets: &mut Budgets) {
+    let Some(devices) = &mut topic.devices else { return };
+    charge_guests(devices, &topic.name, budgets);
+    for (name, session) in &mut devices.sessions {
+        charge(name, session, budgets);
+    }
+}
+
+/// Accounts for a device's entry that has been confirmed, or that a takeover has found beyond the checkpoint. The
+/// records go into the same commit as the checkpoint that passes it.
+#[inline(never)]
+pub fn note_entry(
+    shard: &mut Shard,
+    (ledger, offset): (LedgerId, Offset),
+    body: &Body,
+    is_replayed: bool,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Some(stamp) = body.device_stamp().filter(|_| shard.table[ledger].devices.is_some()) else { return };
+    let mut store = DeviceStore::new(shard, ledger, cx.shared, cx.now);
+    if let Some(guest) = store.guest(stamp.guest) {
+        // A connection may have been replaced while its last entries were on their way.
+        let stored = (guest.epoch == stamp.epoch).then_some(stamp.sequence + 1);
+        if let Some(stored) = stored {
+            store.change_guest(stamp.guest, GuestRecord::Stored(stored));
+        }
+        if stamp.packet_id != 0 && !(is_replayed && probe::planted(Bug::ReplayForgetsHeldIds)) {
+            store.change_guest(stamp.guest, GuestRecord::Held(stamp.packet_id, stored.unwrap_or(0)));
+        }
+    }
+    if stamp.is_retained {
+        let name = String::from_utf8_lossy(metadata_of(body).partition_key.unwrap_or_default());
+        let has_payload = body.payload().is_ok_and(|payload| !payload.is_empty());
+        // The entry may share its memory with many others.
+        let message = has_payload.then(|| (offset, Bytes::copy_from_slice(&body.bytes)));
+        store.change(DeviceRecord::Retained(name.into(), message));
+    }
+}
+
+/// Removes a topic's idle guests, if it is time to look for them.
+pub fn review(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+    let Some(devices) = &mut shard.table[ledger].devices else { return };
+    // A guest whose first entry is unconfirmed only seems to have nothing.
+    let is_due = |(time, confirmation)| {
+        cx.now.time - time >= Duration::from_millis(IDLE_LOOKS * cx.shared.tuning.retention_interval_millis)
+            && (shard.pending.is_empty() || shard.pending.has_arrived(confirmation))
+    };
+    if devices.reviewed.is_none_or(is_due) {
+        devices.reviewed = Some((cx.now.time, shard.pending.next()));
+        for guest in devices.take_idle() {
+            probe::reached("devices: an idle guest is removed");
+            DeviceStore::new(shard, ledger, cx.shared, cx.now).change(DeviceRecord::Left(guest));
+        }
+    }
+}
+
+/// Makes sure that a topic has a durable subscription of this name. A new one begins at the topic's end.
+pub fn open_subscription(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    name: &str,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(), Refusal> {
+    let topic = &shard.table[ledger];
+    if topic.subscriptions.named(name).is_none() {
+        topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
+        create::create_subscription(shard, ledger, name, true, topic.entries.chain.stored_end(), cx);
+    }
+    Ok(())
+}
+
+/// Makes sure that it has none.
+pub fn close_subscription(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    name: &str,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if let Some(subscription) = shard.table[ledger].subscriptions.named(name) {
+        let key = SubscriptionKey { ledger, id: subscription.id };
+        detach::evict_consumers(shard, key, cx);
+        create::remove_subscription(shard, key, cx);
+    }
+}

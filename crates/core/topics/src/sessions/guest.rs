@@ -1,0 +1,95 @@
+//! A device's session, as one topic knows it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use smol_str::SmolStr;
+
+use crate::api::devices::Filter;
+use crate::stored::{GuestRecord, Handing};
+
+const GUEST_BYTES: usize = 320;
+/// What one item of a guest's maps takes, at worst.
+const ITEM_BYTES: usize = 64;
+
+/// A session that uses a topic.
+#[derive(Debug, Default)]
+pub struct Guest {
+    /// The session's.
+    pub name: SmolStr,
+    /// The epoch at which the session began.
+    pub birth: u64,
+    /// That of the only connection which may speak for it.
+    pub epoch: u64,
+    /// How many of that connection's messages are stored.
+    pub stored: u64,
+    /// The IDs of its messages at level 2 that it has not released, each with what `stored` became by that message.
+    pub held: BTreeMap<u16, u64>,
+    /// How often that connection has changed the filters.
+    pub changes: u64,
+    /// Each with the offset from which it applies.
+    pub filters: Vec<(Filter, u64)>,
+    /// The offsets of the retained messages that it has yet to get.
+    pub owed: BTreeSet<u64>,
+    /// Its deliveries at level 2, by their numbers.
+    pub handing: BTreeMap<u16, Handing>,
+    /// Whether it has not been heard since the last review.
+    pub(super) is_quiet: bool,
+}
+
+impl Guest {
+    /// Whether it may be due deliveries.
+    pub fn must_listen(&self) -> bool {
+        !(self.filters.is_empty() && self.handing.is_empty())
+    }
+
+    /// Whether nothing would be lost with it.
+    pub(super) fn is_blank(&self) -> bool {
+        self.stored == 0 && self.held.is_empty() && !self.must_listen()
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        let filters: usize = self.filters.iter().map(|(filter, _)| ITEM_BYTES + filter.text.len()).sum();
+        let items = self.held.len() + self.owed.len() + self.handing.len();
+        GUEST_BYTES + self.name.len() + filters + items * ITEM_BYTES
+    }
+
+    /// Gives it to a connection, which counts from zero.
+    pub(super) fn begin_epoch(&mut self, epoch: u64) {
+        self.epoch = epoch;
+        self.stored = 0;
+        self.changes = 0;
+        self.is_quiet = false;
+        for since in self.held.values_mut() {
+            *since = 0;
+        }
+    }
+
+    pub(super) fn apply(&mut self, record: GuestRecord) {
+        match record {
+            GuestRecord::Stored(count) => self.stored = count,
+            GuestRecord::Held(id, since) => _ = self.held.insert(id, since),
+            GuestRecord::Released(id) => _ = self.held.remove(&id),
+            GuestRecord::Filters(changes, filters) => {
+                self.changes = changes;
+                self.filters = filters;
+            }
+            GuestRecord::Owed(offsets) => self.owed.extend(offsets),
+            GuestRecord::Paid(offset) => _ = self.owed.remove(&offset),
+            GuestRecord::Handing(number, Some(handing)) => _ = self.handing.insert(number, handing),
+            GuestRecord::Handing(number, None) => _ = self.handing.remove(&number),
+        }
+    }
+
+    /// What follows its `Joined` in a snapshot.
+    pub(super) fn save(&self) -> impl Iterator<Item = GuestRecord> {
+        let has_filters = self.changes > 0 || !self.filters.is_empty();
+        let whole = [
+            (self.stored > 0).then_some(GuestRecord::Stored(self.stored)),
+            has_filters.then(|| GuestRecord::Filters(self.changes, self.filters.clone())),
+            (!self.owed.is_empty()).then(|| GuestRecord::Owed(self.owed.iter().copied().collect())),
+        ];
+        let held = self.held.iter().map(|(&id, &since)| GuestRecord::Held(id, since));
+        let handing = self.handing.iter().map(|(&number, &step)| GuestRecord::Handing(number, Some(step)));
+        whole.into_iter().flatten().chain(held).chain(handing)
+    }
+}

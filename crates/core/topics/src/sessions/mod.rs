@@ -1,0 +1,180 @@
+//! What a topic keeps for devices: sessions if it stands for a home, and otherwise guests and retained messages.
+//!
+//! It changes only by records, so its owner and a successor that loads those come to the same state. What the records
+//! should be is decided by the protocol, through a [`DeviceStore`](crate::DeviceStore).
+
+mod guest;
+mod retained;
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use budget::Charge;
+use ledger::Time;
+use smol_str::SmolStr;
+
+pub use self::guest::Guest;
+pub use self::retained::Retained;
+use crate::api::devices::{Filter, SessionName};
+use crate::log::Confirmation;
+use crate::stored::{DeviceRecord, GuestRecord, SavedSession};
+
+const SESSION_BYTES: usize = 384;
+const LISTED_TOPIC_BYTES: usize = 48;
+
+/// See the module.
+#[derive(Debug, Default)]
+pub struct Devices {
+    pub sessions: BTreeMap<SessionName, Session>,
+    pub last_epoch: u64,
+    guests: BTreeMap<u64, Box<Guest>>,
+    numbers: BTreeMap<SmolStr, u64>,
+    pub retained: Retained,
+    /// How many guests have each filter.
+    filters: BTreeMap<SmolStr, usize>,
+    /// What the guests take.
+    bytes: usize,
+    pub charge: Option<Charge>,
+    /// When the guests were last reviewed, and a confirmation that follows all that they had sent by then.
+    pub reviewed: Option<(Time, Confirmation)>,
+}
+
+/// A session at its home.
+#[derive(Debug)]
+pub struct Session {
+    saved: Box<SavedSession>,
+    /// Since when this owner has been counting the time for which its device is missing.
+    pub missed_since: Option<Time>,
+    pub(crate) charge: Option<Charge>,
+}
+
+impl Session {
+    /// What is durable of it, or is about to be.
+    pub fn saved(&self) -> &SavedSession {
+        &self.saved
+    }
+
+    /// What its namespace pays for one.
+    pub fn cost_of(name: &SessionName, saved: &SavedSession) -> usize {
+        let topics = saved.topics.iter().chain(&saved.leaving);
+        let will = saved.terms.will.as_ref().map_or(0, |will| will.publication.entry.len());
+        let lists: usize = topics.map(|topic| LISTED_TOPIC_BYTES + topic.as_str().len()).sum();
+        SESSION_BYTES + name.name.len() + will + lists
+    }
+}
+
+impl Devices {
+    pub fn guest(&self, number: u64) -> Option<&Guest> {
+        self.guests.get(&number).map(|guest| &**guest)
+    }
+
+    /// The same, for one that has just spoken.
+    pub fn hear(&mut self, number: u64) -> Option<&Guest> {
+        let guest = self.guests.get_mut(&number)?;
+        guest.is_quiet = false;
+        Some(guest)
+    }
+
+    pub fn number_of(&self, name: &str) -> Option<u64> {
+        self.numbers.get(name).copied()
+    }
+
+    /// Whether any guest has a filter with this text.
+    pub fn has_filter(&self, text: &str) -> bool {
+        self.filters.contains_key(text)
+    }
+
+    /// What its guests and its retained messages take.
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.retained.bytes()
+    }
+
+    /// The guests that have nothing, and have not been heard since the last call.
+    pub fn take_idle(&mut self) -> Vec<u64> {
+        let mut idle = Vec::new();
+        for (&number, guest) in &mut self.guests {
+            if mem::replace(&mut guest.is_quiet, true) && guest.is_blank() {
+                idle.push(number);
+            }
+        }
+        idle
+    }
+
+    /// `None` if the record contradicts those before it.
+    pub fn apply(&mut self, record: DeviceRecord) -> Option<()> {
+        match record {
+            DeviceRecord::Session(name, Some(saved)) => {
+                self.last_epoch = self.last_epoch.max(saved.epoch);
+                self.sessions.insert(name, Session { saved, missed_since: None, charge: None });
+            }
+            DeviceRecord::Session(name, None) => _ = self.sessions.remove(&name)?,
+            DeviceRecord::LastEpoch(epoch) => self.last_epoch = epoch,
+            DeviceRecord::Joined { guest: number, name, birth, epoch } => {
+                let guest = self.guests.entry(number).or_insert_with(|| {
+                    let guest = Guest { name: name.clone(), birth, ..Guest::default() };
+                    self.bytes += guest.bytes();
+                    self.numbers.insert(name, number);
+                    Box::new(guest)
+                });
+                guest.begin_epoch(epoch);
+            }
+            DeviceRecord::Left(number) => {
+                self.apply(DeviceRecord::Guest(number, GuestRecord::Filters(0, Vec::new())))?;
+                let guest = self.guests.remove(&number)?;
+                self.numbers.remove(&guest.name);
+                self.bytes -= guest.bytes();
+            }
+            DeviceRecord::Guest(number, record) => {
+                let guest = self.guests.get_mut(&number)?;
+                if let GuestRecord::Filters(_, filters) = &record {
+                    recount(&mut self.filters, &guest.filters, filters);
+                }
+                self.bytes -= guest.bytes();
+                guest.apply(record);
+                self.bytes += guest.bytes();
+            }
+            DeviceRecord::Retained(name, message) => self.retained.set(name, message),
+        }
+        Some(())
+    }
+
+    /// All of it, for a snapshot.
+    pub fn save(&self) -> impl Iterator<Item = DeviceRecord> {
+        let sessions = self
+            .sessions
+            .iter()
+            .map(|(name, session)| DeviceRecord::Session(name.clone(), Some(session.saved.clone())));
+        let guests = self.guests.iter().flat_map(|(&number, guest)| {
+            let Guest { birth, epoch, .. } = **guest;
+            let joined = DeviceRecord::Joined { guest: number, name: guest.name.clone(), birth, epoch };
+            [joined].into_iter().chain(guest.save().map(move |record| DeviceRecord::Guest(number, record)))
+        });
+        let retained = self.retained.beginning_with("").map(|(name, offset)| {
+            DeviceRecord::Retained(
+                name.clone(),
+                self.retained.at(offset).map(|entry| (offset, entry.clone())),
+            )
+        });
+        [DeviceRecord::LastEpoch(self.last_epoch)].into_iter().chain(sessions).chain(guests).chain(retained)
+    }
+
+    /// Panics if its indexes or its total have drifted.
+    pub fn check_invariants(&self) {
+        assert_eq!(self.bytes, self.guests.values().map(|guest| guest.bytes()).sum::<usize>());
+        assert_eq!(self.numbers.len(), self.guests.len(), "a session is one guest at most");
+        let filters: usize = self.guests.values().map(|guest| guest.filters.len()).sum();
+        assert_eq!(self.filters.values().sum::<usize>(), filters);
+    }
+}
+
+/// Counts a guest's filters `after` a change, in place of those `before` it.
+fn recount(counts: &mut BTreeMap<SmolStr, usize>, before: &[(Filter, u64)], after: &[(Filter, u64)]) {
+    for (filter, _) in after {
+        *counts.entry(filter.text.clone()).or_default() += 1;
+    }
+    for (filter, _) in before {
+        if let Some(count @ 2..) = counts.remove(&filter.text) {
+            counts.insert(filter.text.clone(), count - 1);
+        }
+    }
+}

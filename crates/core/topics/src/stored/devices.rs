@@ -1,0 +1,92 @@
+//! The state ledger's records about devices. A variant's place in its list is its number.
+
+use bytes::Bytes;
+use records::TopicName;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::api::devices::{Edge, Filter, Place, SessionName, Terms};
+
+/// What a home knows of its sessions, or a topic of its guests. A bare `u64` is a guest's number.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum DeviceRecord {
+    /// All of a session, or that it is gone.
+    Session(SessionName, Option<Box<SavedSession>>),
+    /// In a snapshot, the highest epoch that the home has given out.
+    LastEpoch(u64),
+    /// A session is a guest, and only its connection with this epoch may speak for it.
+    Joined {
+        /// It is drawn at random, and stays while the guest does.
+        guest: u64,
+        /// The session's, within the topic's namespace.
+        name: SmolStr,
+        /// The epoch at which the session began.
+        birth: u64,
+        /// The connection's.
+        epoch: u64,
+    },
+    /// A guest is gone.
+    Left(u64),
+    /// A guest has changed.
+    Guest(u64, GuestRecord),
+    /// The retained message of this name, with its offset; or that there is none any more.
+    Retained(SmolStr, Option<(u64, Bytes)>),
+}
+
+/// A change to one guest. A bare `u16` is a packet ID.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum GuestRecord {
+    /// So many of its connection's messages are stored.
+    Stored(u64),
+    /// A message is held under this ID, since so many of its connection's messages were stored.
+    Held(u16, u64),
+    /// It is held no longer.
+    Released(u16),
+    /// All its filters, after so many changes by its connection. Each applies from an offset on.
+    Filters(u64, Vec<(Filter, u64)>),
+    /// It has yet to get the retained messages at these offsets.
+    Owed(Vec<u64>),
+    /// It has got that one.
+    Paid(u64),
+    /// How far a delivery at level 2 has come, or that it is complete.
+    Handing(u16, Option<Handing>),
+}
+
+/// A delivery at level 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Handing {
+    /// This message may have been sent under the ID, and is sent under no other.
+    Offered(Place),
+    /// The device has the message, and may have been told to release the ID.
+    Received,
+}
+
+/// A session, as its home has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedSession {
+    /// The epoch at which it began, or ended.
+    pub birth: u64,
+    /// It rises with each connection, and with the decision to publish a will.
+    pub epoch: u64,
+    /// Where its device is.
+    pub presence: Presence,
+    /// What its last connection has asked for.
+    pub terms: Terms,
+    /// The topics that it uses. Their places in this list are part of its packet IDs.
+    pub topics: Vec<TopicName>,
+    /// The topics that may still have a guest from before its birth.
+    pub leaving: Vec<TopicName>,
+}
+
+/// Where a session's device is. A bare `u32` is for how many seconds it has been away, at least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    /// It has this connection.
+    Connected(Edge),
+    /// It has none.
+    Away(u32),
+    /// It has none, and its will is to be published before it gets another.
+    Mourned(u32),
+    /// The session is over, and goes once its topics have forgotten it.
+    Ended,
+}

@@ -1,0 +1,230 @@
+"""Cases about devices that speak MQTT. What they publish is verified by a Pulsar consumer."""
+
+import contextlib
+import itertools
+import json
+import subprocess
+import threading
+from collections import defaultdict
+
+import pulsar
+from harness import CONTROL, by_name, http, require, wait_until
+from members import Cluster, stock_client
+from trucks import MQTT_PORT, PATIENCE, Truck, properties
+
+SECONDS = 240
+SESSIONS = "pulsar/system/mqtt_sessions-partition-"
+# The home that the name "truck" hashes to.
+HOME_OF_TRUCK = 15
+
+
+@contextlib.contextmanager
+def fleet(folder, brokers, levels=0):
+    shape = {"meta": 1, "storage": 3, "brokers": brokers, "shards": 16, "mqtt-port": MQTT_PORT}
+    with Cluster(folder, "broker:threads=2", "broker:balance=false", **shape) as cluster:
+        cluster.up()
+        if levels:
+            cluster.must("POST", "namespaces/public/default/mqttLevels", levels)
+            restart(cluster, "broker")
+        yield cluster, stock_client(cluster.url)
+
+
+def restart(cluster, *which):
+    if not CONTROL:
+        cluster.kill(*which)
+        cluster.up()
+
+
+def port_of(broker):
+    return MQTT_PORT + int(broker.removeprefix("broker-"))
+
+
+def owner_of(cluster, topic):
+    status, text = http(cluster.nodes["broker-0"]["ready_url"].replace("/ready", f"/lookup/v2/topic/persistent/{topic}"), timeout=PATIENCE)
+    require(status == 200, f"the lookup of {topic} answers {status} {text}")
+    port = int(json.loads(text)["brokerUrl"].rpartition(":")[2])
+    return next(name for name in cluster.names("broker") if port in cluster.nodes[name]["ports"])
+
+
+class Service:
+    """Reads a topic, and keeps each key's payloads. A message that is delivered again counts once, by its ID."""
+
+    def __init__(self, client, topic="mqtt"):
+        self.client, self.topic, self.by_key, self.seen = client, topic, defaultdict(list), set()
+        self.consumer = client.subscribe(topic, "service", initial_position=pulsar.InitialPosition.Earliest)
+
+    def read_until(self, condition):
+        while not condition():
+            message = self.consumer.receive(PATIENCE * 1000)
+            if (place := (message.message_id().ledger_id(), message.message_id().entry_id())) not in self.seen:
+                self.seen.add(place)
+                self.by_key[message.partition_key()].append(message.data().decode())
+                self.last = message
+
+    def read_all(self):
+        self.client.create_producer(self.topic).send(b"", partition_key="end")
+        self.read_until(lambda: "end" in self.by_key)
+        del self.by_key["end"]
+        return self.by_key
+
+
+@contextlib.contextmanager
+def steadily(send):
+    """Calls `send` with rising numbers until the block ends. The list then holds those numbers."""
+    stop, sent = threading.Event(), []
+
+    def run():
+        while not stop.wait(0.005):
+            sent.append(str(len(sent)))
+            send(sent[-1])
+
+    thread = threading.Thread(target=run, daemon=True)
+    thread.start()
+    yield sent
+    stop.set()
+    thread.join()
+
+
+def stored_once_through_kills(folder):
+    """Each stock client publishes at QoS 2 through every broker. All are killed in turn, so each truck loses its edge, its home and its owner."""
+    with fleet(folder, brokers=3) as (cluster, client):
+        service, trucks, programs = Service(client), {}, {}
+        dispatcher = Truck("dispatcher")
+        dispatcher.subscribe("trucks/#")
+        for port in map(port_of, cluster.names("broker")):
+            for version in (3, 5):
+                trucks[f"python{version}-{port}"] = Truck(f"python{version}-{port}", port, version)
+            name = f"mosquitto-{port}"
+            commands = {
+                name: ["mosquitto_pub", "-h", "127.0.0.1", "-p", port, "-i", name, "-c", "-q", 2, "-l", "-t", f"trucks/{name}"],
+                f"java-{port}": ["java", "-Xmx64m", "JavaTruck", port, f"java-{port}"],
+            }
+            for name, command in commands.items():
+                programs[name] = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, text=True)
+
+        def send(number):
+            for name, truck in trucks.items():
+                truck.publish(f"trucks/{name}", number, 2)
+            for program in programs.values():
+                print(number, file=program.stdin, flush=True)
+
+        keys = [f"trucks/{name}" for name in [*trucks, *programs]]
+        with steadily(send) as sent:
+            for broker in [*cluster.names("broker"), None]:
+                goal = len(sent) + 20
+                service.read_until(lambda goal=goal: all(len(service.by_key[key]) >= goal for key in keys))
+                if broker:
+                    restart(cluster, broker)
+        for truck in trucks.values():
+            truck.settle()
+        service.read_until(lambda: all(sent[-1] in service.by_key[key][-1:] for key in keys))
+        dispatcher.publish("trucks/end", b"end", 2)
+        dispatched = defaultdict(list)
+        for message in dispatcher.until(b"end"):
+            dispatched[message.topic].append(message.payload.decode())
+        stored = service.read_all()
+        wrong = {key: (len(stored[key]), len(dispatched[key])) for key in keys if not stored[key] == dispatched[key] == sent}
+        return not wrong, f"{len(keys)} trucks sent {len(sent)} each; stored or dispatched otherwise: {wrong}"
+
+
+def stays_connected(folder, topic):
+    with fleet(folder, brokers=3) as (cluster, client):
+        service, victim = Service(client), owner_of(cluster, topic)
+        truck = Truck("truck", port_of(next(name for name in cluster.names("broker") if name != victim)), will=("wills", "lost"))
+        with steadily(lambda number: truck.publish("scans", number, 1)) as sent:
+            service.read_until(lambda: len(service.by_key["scans"]) >= 50)
+            if not CONTROL:
+                cluster.kill(victim)
+            goal = len(sent) + 50
+            service.read_until(lambda: len(service.by_key["scans"]) >= goal)
+        truck.settle()
+        stall = max(later - earlier for (earlier, _), (later, _) in itertools.pairwise(truck.acks))
+        has_stayed = truck.ends.empty()
+        truck.leave()
+        returned = Truck("truck", truck.client.port)
+        stored = service.read_all()
+        seen = f"{len(stored['scans'])} of {len(sent)} are stored, after a stall of {stall:.2f} s; it stayed: {has_stayed}; its session did: {returned.had_session}"
+        return has_stayed and returned.had_session and stored == {"scans": sent}, seen
+
+
+def owner_dies(folder):
+    """Even at QoS 1 nothing is stored twice, since the truck never has to resend."""
+    return stays_connected(folder, "public/default/mqtt")
+
+
+def home_dies(folder):
+    return stays_connected(folder, f"{SESSIONS}{HOME_OF_TRUCK}")
+
+
+def will_after_the_edge_dies(folder):
+    """The truck that does not come back leaves its will, once. The one that has said goodbye leaves none."""
+    with fleet(folder, brokers=2) as (cluster, client):
+        service = Service(client)
+        lost, polite = (Truck(name, port_of("broker-1"), will=("wills", name), keep_alive=4) for name in ("lost", "polite"))
+        polite.leave()
+        Truck("polite").leave()
+        cluster.kill("broker-1")
+        lost.leave()
+        cluster.up("broker-1")
+        service.read_until(lambda: "lost" in service.by_key["wills"])
+        restart(cluster, "broker")
+        Truck("lost")
+        wills = service.read_all()["wills"]
+        return wills == ["lost"], f"the wills are {wills}"
+
+
+def reaches_an_absent_truck(folder, fault):
+    with fleet(folder, brokers=1, levels=2) as (cluster, client):
+        truck = Truck("truck")
+        refusal = truck.subscribe("trucks/+/orders")
+        truck.publish("trucks/9/state", "parked", 1, retain=True, properties=properties("PUBLISH", UserProperty=("trip", "7"), ContentType="text/plain"))
+        truck.settle()
+        truck.subscribe("trucks/9/orders")
+        truck.subscribe("trucks/9")
+        truck.leave()
+        service = Service(client, "trucks.9")
+        service.read_until(lambda: service.by_key)
+        batcher = client.create_producer("trucks.9", batching_enabled=True, compression_type=pulsar.CompressionType.LZ4)
+        for number in range(300):
+            batcher.send_async(b"%d" % number, lambda *_: None, partition_key=("trucks/9/orders", "trucks/9/other")[number % 2], properties={"n": str(number)})
+        batcher.flush()
+        batcher.send(b"end")
+        batcher.close()
+        fault(cluster)
+        truck = Truck("truck")
+        orders = [(message.topic, message.payload, message.properties.UserProperty) for message in truck.until(b"end")]
+        visitor = Truck("visitor", version=3)
+        old_refusal = visitor.subscribe("#")
+        visitor.subscribe("trucks/9/+")
+        state = visitor.messages.get(timeout=PATIENCE)
+        checks = {
+            "the session is kept": truck.had_session,
+            "the orders come": orders == [("trucks/9/orders", b"%d" % number, [("n", str(number))]) for number in range(0, 300, 2)],
+            "the state is retained": (state.topic, state.payload, state.retain) == ("trucks/9/state", b"parked", True),
+            "the service sees properties": service.last.properties() == {"trip": "7", "mqtt-content-type": "text/plain"},
+            "wildcards across topics are refused": (refusal, old_refusal) == (0xA2, 0x80),
+        }
+        return all(checks.values()), f"{checks}"
+
+
+def offline_queue(folder):
+    """A service's compressed batches wait for a truck through a crash of every node, and so does a retained message."""
+    return reaches_an_absent_truck(folder, restart)
+
+
+def publish_and_leave(folder):
+    """A bare mosquitto_pub waits for nothing at QoS 0. All its lines are stored, and its session leaves nothing behind."""
+    with fleet(folder, brokers=1) as (cluster, client):
+        service, lines = Service(client), [f"{number} {'x' * 200}" for number in range(20_000)]
+        listener = subprocess.Popen(["mosquitto_sub", "-h", "127.0.0.1", "-t", "quiet"])
+        subscriptions = lambda: cluster.must("GET", "persistent/public/default/mqtt/subscriptions")
+        require(wait_until(lambda: len(subscriptions()) == 2, PATIENCE), "mosquitto_sub has not subscribed")
+        subprocess.run(["mosquitto_pub", "-h", "127.0.0.1", "-t", "scans", "-l"], input="\n".join(lines) + "\n", text=True, check=True)
+        subprocess.run(["mosquitto_pub", "-h", "127.0.0.1", "-t", "one", "-m", "only"], check=True)
+        service.read_until(lambda: service.by_key["scans"][-1:] == lines[-1:] and "one" in service.by_key)
+        listener.kill()
+        is_tidy = wait_until(lambda: subscriptions() == ["service"], PATIENCE)
+        return is_tidy and service.by_key["scans"] == lines, f"{len(service.by_key['scans'])} lines are stored; the subscriptions are {subscriptions()}"
+
+
+CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, publish_and_leave)

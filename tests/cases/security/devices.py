@@ -1,0 +1,42 @@
+"""Cases about what a device's token allows."""
+
+from secured import Cluster, wait_until
+from trucks import MQTT_PORT, PATIENCE, Truck
+
+FORBIDDEN, BAD_TOKEN = 0x87, 0x86
+
+
+def confined_truck(_folder):
+    """Over TLS, a token for one topic reaches no other truck's names or session, and its connection ends with it."""
+    with Cluster(f"broker:mqtt=127.0.0.1:{MQTT_PORT}") as cluster:
+        cluster.http("POST", "/admin/v2/namespaces/public/default/mqttLevels", cluster.operator, 2)
+        cluster.kill("broker-0")
+        cluster.start("broker-0")
+        wait_until(lambda: cluster.is_ready("broker-0"), 90, "the broker to be ready")
+
+        def truck(number, valid_for="1h", **options):
+            token = cluster.token(f"truck-{number}", f"public/default/trucks.{number}=produce,consume", valid_for=valid_for)
+            return Truck("truck", **{"user": "any", "token": token, "authority": cluster.authority, **options})
+
+        def code_of(device, name):
+            device.publish(name, name, 1)
+            return device.settle()
+
+        nine, ninety = truck(9), truck(90)
+        codes = {
+            "its own filter": (nine.subscribe("trucks/9/#"), 2),
+            "another's filter": (ninety.subscribe("trucks/9/#"), FORBIDDEN),
+            "another's name": (code_of(ninety, "trucks/9/gps"), FORBIDDEN),
+            "a name with a dot": (code_of(nine, "trucks.9"), FORBIDDEN),
+            "its own name": (code_of(nine, "trucks/9/end"), 0),
+            "what came before that": (nine.until(b"trucks/9/end"), []),
+            "another's session under the same client ID": (ninety.had_session or not nine.ends.empty(), False),
+            "a will under another's name": (truck(7, will=("trucks/9/state", "lost")).code, FORBIDDEN),
+            "another namespace": (truck(7, user="acme/fleet").code, FORBIDDEN),
+            "a forged token": (truck(7, token="forged").code, BAD_TOKEN),
+            "no token, in 3.1.1": (truck(7, user=None, version=3).code, BAD_TOKEN),
+        }
+        brief = truck(8, valid_for="3s")
+        brief.ends.get(timeout=PATIENCE)
+        wrong = {what: found for what, (found, expected) in codes.items() if found != expected}
+        return not wrong, f"wrong answers: {wrong}"
