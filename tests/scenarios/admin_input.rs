@@ -297,7 +297,7 @@ fn there_is_one_cluster_and_a_read_may_ask_for_more_detail() {
 fn values_that_would_not_be_acted_on_are_refused_by_name() {
     let cluster = Cluster::up(SHAPE);
     for (body, name) in [
-        (r#"{"compaction_threshold":9}"#, "compaction_threshold"),
+        (r#"{"subscription_expiration_time_minutes":9}"#, "subscription_expiration_time_minutes"),
         (r#"{"max_topics_per_namespace":5}"#, "max_topics_per_namespace"),
         (r#"{"entryFilters":{"entryFilterNames":"jms"}}"#, "entryFilters"),
         (

@@ -13,8 +13,8 @@ BOOKS = (f"{NAMESPACE}/invoices", f"{NAMESPACE}/copies")
 
 
 def without_billing(wire: list[Event]) -> list[Event]:
-    """The commands on the other clients' connections. The other checks know nothing of transactions."""
-    own = {command["c"] for command in wire if any(name in command.get("topic", "") for name in (NAMESPACE, "pulsar/system"))}
+    """The commands on the other clients' connections. The other checks know nothing of transactions or compaction."""
+    own = {command["c"] for command in wire if any(name in command.get("topic", "") for name in (NAMESPACE, "check/routing", "pulsar/system"))}
     return [command for command in wire if command.get("c") not in own]
 
 

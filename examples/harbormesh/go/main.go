@@ -1,4 +1,4 @@
-// harbormesh trucks|billing SERVICE_URL
+// harbormesh trucks|billing|routing SERVICE_URL
 package main
 
 import (
@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"reflect"
 	"time"
 
 	"github.com/apache/pulsar-client-go/pulsar"
@@ -23,7 +24,7 @@ func main() {
 		URL: os.Args[2], ConnectionTimeout: time.Second, Logger: pulsarlog.DefaultNopLogger(),
 	}))
 	defer client.Close()
-	map[string]func(pulsar.Client){"trucks": trucks, "billing": billing}[os.Args[1]](client)
+	map[string]func(pulsar.Client){"trucks": trucks, "billing": billing, "routing": routing}[os.Args[1]](client)
 }
 
 // Without a send timeout, the client resends through any outage until the message is stored.
@@ -36,12 +37,25 @@ func trucks(client pulsar.Client) {
 	for truck := range truckCount {
 		scans = append(scans, producer(client, fmt.Sprint("truck-", truck), ""))
 	}
+	positions := producer(client, "positions", "")
 	for number := 1; number <= scansEach; number++ {
 		for truck := range truckCount {
 			scan := fmt.Appendf(nil, "truck-%d %d", truck, number)
 			must(scans[truck].Send(context.Background(), &pulsar.ProducerMessage{Payload: scan}))
+			position := pulsar.ProducerMessage{Key: fmt.Sprint("truck-", truck), Payload: fmt.Append(nil, "stop-", number)}
+			must(positions.Send(context.Background(), &position))
 		}
 		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func routing(client pulsar.Client) {
+	positions := must(client.CreateTableView(pulsar.TableViewOptions{
+		Topic: namespace + "positions", Schema: pulsar.NewBytesSchema(nil), SchemaValueType: reflect.TypeOf([]byte{}),
+	}))
+	defer positions.Close()
+	for truck, position := range positions.Entries() {
+		fmt.Printf("%s %s\n", truck, position)
 	}
 }
 

@@ -15,9 +15,10 @@ import org.apache.pulsar.client.api.PulsarClientException;
 import org.apache.pulsar.client.api.Schema;
 import org.apache.pulsar.client.api.SubscriptionInitialPosition;
 import org.apache.pulsar.client.api.SubscriptionType;
+import org.apache.pulsar.client.api.TableView;
 import org.apache.pulsar.client.api.transaction.Transaction;
 
-/** Harbormesh trucks|billing SERVICE_URL */
+/** Harbormesh trucks|billing|routing SERVICE_URL */
 public class Harbormesh {
     static final String NAMESPACE = "persistent://harbormesh/eu/";
     static final List<String> TRUCKS = IntStream.range(0, 8).mapToObj(number -> "truck-" + number).toList();
@@ -29,7 +30,8 @@ public class Harbormesh {
             switch (args[0]) {
                 case "trucks" -> trucks(client);
                 case "billing" -> billing(client);
-                default -> throw new IllegalArgumentException("the role is trucks or billing");
+                case "routing" -> routing(client);
+                default -> throw new IllegalArgumentException("the role is trucks, billing or routing");
             }
         }
     }
@@ -44,11 +46,19 @@ public class Harbormesh {
         for (String truck : TRUCKS) {
             scans.put(truck, producer(client, truck).create());
         }
+        Producer<String> positions = producer(client, "positions").create();
         for (int number = 1; number <= SCANS_EACH; number++) {
             for (String truck : TRUCKS) {
                 scans.get(truck).send(truck + " " + number);
+                positions.newMessage().key(truck).value("stop-" + number).send();
             }
             Thread.sleep(20);
+        }
+    }
+
+    static void routing(PulsarClient client) throws PulsarClientException {
+        try (TableView<String> positions = client.newTableView(Schema.STRING).topic(NAMESPACE + "positions").create()) {
+            positions.forEach((truck, position) -> System.out.println(truck + " " + position));
         }
     }
 

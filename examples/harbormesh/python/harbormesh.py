@@ -1,4 +1,4 @@
-"""harbormesh.py trucks|billing SERVICE_URL"""
+"""harbormesh.py trucks|billing|routing SERVICE_URL"""
 
 import os
 import sys
@@ -18,9 +18,11 @@ def producer(client: pulsar.Client, topic: str, name: str | None = None) -> puls
 
 def trucks(client: pulsar.Client) -> None:
     producers = {truck: producer(client, truck) for truck in TRUCKS}
+    positions = producer(client, "positions")
     for number in range(1, SCANS_EACH + 1):
         for truck, scans in producers.items():
             scans.send(f"{truck} {number}".encode())
+            positions.send(f"stop-{number}".encode(), partition_key=truck)
         time.sleep(0.02)
 
 
@@ -40,9 +42,14 @@ def billing(client: pulsar.Client) -> None:
         scans.acknowledge(scan)
 
 
+def routing(client: pulsar.Client) -> None:
+    positions = client.create_table_view(f"{NAMESPACE}/positions")
+    positions.for_each(lambda truck, position: print(truck, position.decode()))
+
+
 if __name__ == "__main__":
     role, url = sys.argv[1:]
     quiet = pulsar.FileLogger(pulsar.LoggerLevel.Error, os.devnull)  # It would log each try at the dead broker.
     client = pulsar.Client(url, connection_timeout_ms=1000, logger=quiet)
-    {"trucks": trucks, "billing": billing}[role](client)
+    {"trucks": trucks, "billing": billing, "routing": routing}[role](client)
     client.close()

@@ -55,7 +55,7 @@ final class Admin extends Administered {
         Check.equal(1L << 30, namespaces.getBacklogQuotaMap(namespace).values().iterator().next().getLimitSize());
 
         Check.refused(PreconditionFailedException.class, () -> namespaces.setPersistence(namespace, new PersistencePolicies(5, 5, 3, 0)));
-        Check.refused(ServerSideErrorException.class, () -> namespaces.setCompactionThreshold(namespace, 1));
+        Check.refused(ServerSideErrorException.class, () -> namespaces.setSubscriptionExpirationTime(namespace, 1));
     }
 
     void aRetentionOfSizeZeroIsNotTakenForNoLimit() throws Exception {

@@ -127,7 +127,7 @@ final class AdminOptions extends Administered {
         refusedByName("max_topics_per_namespace", () -> admin.namespaces().createNamespace(unborn, limited));
         refusedByName("replication_clusters", () -> admin.namespaces().createNamespace(unborn, Set.of("east", "west")));
         Check.that(!admin.namespaces().getNamespaces("public").contains(unborn), "it was created all the same");
-        refusedByName("compaction_threshold", () -> admin.namespaces().setCompactionThreshold(namespace, 9));
+        refusedByName("subscription_expiration_time_minutes", () -> admin.namespaces().setSubscriptionExpirationTime(namespace, 9));
         refusedByName("properties", () -> admin.topics().createSubscription(topic, "billing", MessageId.latest, false, Map.of("owner", "x".repeat(2000))));
         Check.equal(List.of(), admin.topics().getList(namespace));
     }

@@ -32,6 +32,7 @@ mod metadata;
 mod network;
 mod operator;
 mod overload;
+mod routing;
 mod run;
 mod scenario;
 mod sickness;

@@ -44,6 +44,9 @@ struct Args {
     /// Give every seed a billing service that uses transactions, and not only one in eight.
     #[arg(long, conflicts_with = "compare_paths")]
     billing: bool,
+    /// Give every seed a routing service that uses compaction, and not only one in eight.
+    #[arg(long, conflicts_with_all = ["compare_paths", "billing", "bucket"])]
+    routing: bool,
     /// Give every seed a bucket, and not only one in seven.
     #[arg(long, conflicts_with_all = ["compare_paths", "billing"])]
     bucket: bool,
@@ -59,6 +62,8 @@ impl Args {
     fn way_to_run(&self) -> fn(Run) -> Report {
         if self.compare_paths {
             Run::compare_paths
+        } else if self.routing {
+            |run| Run { routes: true, bills: false, ..run }.execute()
         } else if self.bucket {
             |run| Run { has_bucket: true, ..run }.execute()
         } else if self.backups {

@@ -17,6 +17,7 @@ use crate::devices::Fleet;
 use crate::dice::Dice;
 use crate::drill::Drill;
 use crate::fault::{Fault, Script};
+use crate::routing::Routing;
 use crate::scenario::Scenario;
 use crate::world::World;
 
@@ -32,6 +33,8 @@ const FIXED_SEEDS: u64 = 100_000;
 const BILLING_EVERY: u64 = 8;
 /// And another in so many has devices.
 const DEVICES_EVERY: u64 = 16;
+/// The same for a routing service.
+const ROUTING_EVERY: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Run {
@@ -51,6 +54,8 @@ pub struct Run {
     pub seekers: Option<Kind>,
     /// Whether a billing service uses transactions, if the scenario allows. A bug that needs them has that effect too.
     pub bills: bool,
+    /// The same for a routing service, which uses compaction. There is none beside billing.
+    pub routes: bool,
     /// Whether the brokers have a bucket, unless it is a drill or follows a script. So they have with a bug that needs one.
     pub has_bucket: bool,
     /// The same for devices that speak MQTT.
@@ -93,6 +98,7 @@ impl Run {
             drill: None,
             seekers: None,
             bills: seed % BILLING_EVERY == 3,
+            routes: seed >= FIXED_SEEDS && seed % ROUTING_EVERY == 6,
             has_bucket: seed >= FIXED_SEEDS && seed % BUCKET_EVERY == 4,
             has_devices: seed >= FIXED_SEEDS && seed % DEVICES_EVERY == 13,
             flat_path: flat_paths(seed)[(seed % 3) as usize],
@@ -148,6 +154,8 @@ impl Run {
         // With dice of its own, so that the other seeds stay as they are.
         let billing = (self.bills || self.bug.is_some_and(Bug::needs_transactions))
             .then(|| Billing::draw(&mut scenario, Dice::new(!self.seed)));
+        let routes = billing.is_none() && (self.routes || self.bug.is_some_and(Bug::needs_compaction));
+        let routing = routes.then(|| Routing::draw(&mut scenario, Dice::new(!self.seed)));
         let has_bucket = self.has_bucket || self.bug.is_some_and(Bug::needs_bucket);
         let bucket = (has_bucket && scenario.drill.is_none() && scenario.script.is_none())
             .then(|| FaultyBucket::draw(&mut scenario, Dice::new(self.seed.rotate_left(16))));
@@ -162,6 +170,7 @@ impl Run {
         world.env.checker.bucket = bucket.as_ref().map(|bucket| bucket.objects.clone()).unwrap_or_default();
         world.env.bucket = bucket;
         world.billing = billing.flatten();
+        world.routing = routing.flatten();
         if world.billing.is_some() && world.env.bucket.is_some() {
             world.backup = Some(Backup::new(Dice::new(self.seed.rotate_left(24) ^ 0xbac)));
         }

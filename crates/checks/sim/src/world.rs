@@ -25,6 +25,7 @@ use crate::limits_lease::LimitsLease;
 use crate::metadata::{Answer, Finding, Metadata, Rewritten, is_in_touch};
 use crate::network::Network;
 use crate::operator::Scrutiny;
+use crate::routing::{DEPOT, POSITIONS, Routing};
 use crate::scenario::{NAMESPACE, Scenario};
 use crate::storage::{DiskFailed, Storage};
 use crate::trace::note;
@@ -51,6 +52,7 @@ pub struct World {
     pub clients: Vec<Client>,
     pub workload: Workload,
     pub billing: Option<Billing>,
+    pub routing: Option<Routing>,
     pub backup: Option<Backup>,
     pub fleet: Option<Fleet>,
     pub leases: Leases,
@@ -82,6 +84,7 @@ impl World {
             nemesis: Nemesis::new(dice.fork()),
             clients: workload.populate(&mut env, &scenario),
             billing: None,
+            routing: None,
             backup: None,
             fleet: None,
             paused: BTreeMap::new(),
@@ -102,6 +105,11 @@ impl World {
     /// Faults; then healing, after which everyone must be served; then a power cut, after which
     /// everything must still be there.
     pub fn live(&mut self) {
+        if let Some(routing) = &self.routing {
+            self.metadata
+                .store
+                .set_retention(POSITIONS.trim_start_matches("persistent://"), Some(routing.retention));
+        }
         if self.scenario.restores_metadata() {
             self.prepare_restore();
         }
@@ -122,8 +130,12 @@ impl World {
                 .store
                 .set_policies(NAMESPACE, Policies { mqtt_levels: levels, ..Policies::default() });
         }
-        for host in
-            self.billing.iter().flat_map(Billing::hosts).chain(self.fleet.iter().flat_map(Fleet::hosts))
+        for host in self
+            .billing
+            .iter()
+            .flat_map(Billing::hosts)
+            .chain(self.fleet.iter().flat_map(Fleet::hosts))
+            .chain(self.routing.iter().flat_map(Routing::hosts))
         {
             self.env.agenda.after(Duration::ZERO, Event::Wake(Address { host, port: 0 }));
         }
@@ -170,6 +182,9 @@ impl World {
         if let Some(billing) = &mut self.billing {
             billing.read_back(&mut self.env);
         }
+        if let Some(routing) = &mut self.routing {
+            routing.read_back(&mut self.env);
+        }
         self.demand("after the last power cut", Self::unserved);
         self.demand_as(Promise::NeverLost, "at the end", |world| world.env.checker.first_unfed());
         self.demand_within(PATIENCE_FOR_RETENTION, Promise::Progress, "with all acked", Self::untrimmed);
@@ -187,6 +202,7 @@ impl World {
         self.clients.iter_mut().for_each(Client::wind_down);
         self.billing.iter_mut().for_each(Billing::wind_down);
         self.fleet.iter_mut().for_each(Fleet::wind_down);
+        self.routing.iter_mut().for_each(Routing::wind_down);
     }
 
     pub fn demand(&mut self, when: &str, lack: fn(&mut Self) -> Option<String>) {
@@ -225,6 +241,7 @@ impl World {
             .or_else(|| self.env.checker.first_owed())
             .or_else(|| self.billing.as_ref()?.unfinished())
             .or_else(|| self.fleet.as_ref()?.unfinished())
+            .or_else(|| self.routing.as_ref()?.unfinished())
             .or_else(|| self.unfed())
     }
 
@@ -271,6 +288,9 @@ impl World {
                 host @ Host::Client(FIRST_HOST..) => {
                     self.billing.as_mut().expect("it has hosts").on_arrival(env, host, socket)
                 }
+                host @ Host::Client(DEPOT..) => {
+                    self.routing.as_mut().expect("it has hosts").on_arrival(env, host, socket)
+                }
                 Host::Client(client) => self.clients[client].on_arrival(env, socket),
                 Host::Metadata => self.metadata.on_arrival(env, socket),
             },
@@ -280,6 +300,7 @@ impl World {
                 Host::Storage(node) => self.storage[node].on_wake(env, port),
                 Host::Client(FIRST_DEVICE..) => self.fleet.as_mut().expect("it has hosts").tick(env, host),
                 Host::Client(FIRST_HOST..) => self.billing.as_mut().expect("it has hosts").tick(env, host),
+                Host::Client(DEPOT..) => self.routing.as_mut().expect("it has hosts").tick(env, host),
                 Host::Client(client) => self.clients[client].tick(env),
                 Host::Metadata => self.renew_leases(),
             },
@@ -336,6 +357,7 @@ impl World {
             .chain((0..self.clients.len()).map(Host::Client))
             .chain(self.billing.iter().flat_map(Billing::hosts))
             .chain(self.fleet.iter().flat_map(Fleet::hosts))
+            .chain(self.routing.iter().flat_map(Routing::hosts))
             .chain([Host::Metadata])
             .collect()
     }

@@ -39,6 +39,17 @@ fn the_fixed_seeds_keep_every_promise_to_devices() {
 }
 
 #[test]
+fn fixed_seeds_keep_every_promise_with_a_compacted_topic() {
+    let soak = Soak { seeds: 0..100, bug: None, faults: None, threads: threads(), failures_max: 1 };
+    let tally = soak.execute_by(|run| Run { routes: true, bills: false, ..run }.execute());
+    assert_eq!(tally.failures.first_key_value(), None, "`sim --routing --replay SEED` prints its trace");
+    assert!(
+        tally.reached["routing: a view is ready"].0 > 50
+            && tally.reached["compaction: a table is made"].0 > 50
+    );
+}
+
+#[test]
 fn restored_clusters_keep_every_promise() {
     let soak = Soak { seeds: 0..60, bug: None, faults: None, threads: threads(), failures_max: 1 };
     let tally = soak.execute_by(|run| Run { bills: true, has_bucket: true, ..run }.execute());
@@ -77,6 +88,7 @@ fn assert_caught(bug: Bug) {
     println!("{bug} is caught by seed {seed}: {violation}");
     let mut without = Run { faults: faults_for(bug), ..Run::new(seed) };
     without.bills |= bug.needs_transactions();
+    without.routes |= bug.needs_compaction();
     without.has_bucket |= bug.needs_bucket();
     without.has_devices |= bug.needs_devices();
     assert_eq!(without.execute().violation, None, "seed {seed} fails without {bug} too");

@@ -14,6 +14,7 @@ pub mod fields;
 mod key_hash;
 mod metadata;
 mod source;
+mod thinning;
 mod token;
 mod transaction;
 
@@ -25,5 +26,6 @@ pub use key_hash::{KEY_SLOTS, key_hash, key_slot};
 pub use metadata::{
     BATCH_MESSAGES_MAX, BatchEntries, Chunk, Metadata, append_numbered_to_batch, append_to_batch,
 };
+pub use thinning::{Batched, append_keyed_to_batch};
 pub use token::with_token;
 pub use transaction::TransactionId;

@@ -13,8 +13,8 @@ pub(crate) const PUBLISH_TIME: u64 = 3;
 const REPLICATED_FROM: u64 = 5;
 pub(crate) const PARTITION_KEY: u64 = 6;
 pub(crate) const COMPRESSION: u64 = 8;
-const UNCOMPRESSED_SIZE: u64 = 9;
-const BATCH_SIZE: u64 = 11;
+pub(crate) const UNCOMPRESSED_SIZE: u64 = 9;
+pub(crate) const BATCH_SIZE: u64 = 11;
 const ENCRYPTION_KEYS: u64 = 13;
 pub(crate) const SCHEMA_VERSION: u64 = 16;
 const PARTITION_KEY_IS_BASE64: u64 = 17;
@@ -40,7 +40,7 @@ pub(crate) const DEVICE_STAMP: u64 = 2040;
 /// In the header of each message inside a batch.
 pub(crate) const BATCHED_PROPERTIES: u64 = 1;
 pub(crate) const BATCHED_PARTITION_KEY: u64 = 2;
-const BATCHED_PAYLOAD_SIZE: u64 = 3;
+pub(crate) const BATCHED_PAYLOAD_SIZE: u64 = 3;
 pub(crate) const BATCHED_SEQUENCE_ID: u64 = 8;
 /// Protobuf allows no higher tag. Some clients would read the low bits of one as another field.
 const TAG_MAX: u64 = (1 << 29) - 1;

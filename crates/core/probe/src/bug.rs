@@ -443,6 +443,33 @@ pub enum Bug {
     /// A device's subscription begins when it first listens, and not where it took the retained messages.
     #[strum(props(needs = "devices"))]
     CursorAfterRetained,
+    /// A pass takes the key of a batch's first message for that of all.
+    #[strum(props(needs = "compaction"))]
+    BatchHasOneKey,
+    /// A table is recorded before its blocks are confirmed.
+    #[strum(props(needs = "compaction", caught_by = "an_owner_may_die_at_any_step_of_a_pass"))]
+    TableBeforeBlocks,
+    /// Retention deletes entries of a compacted topic that are in no table yet.
+    #[strum(props(needs = "compaction"))]
+    RetentionPassesHorizon,
+    /// The old table's blocks are deleted before the new table's record is confirmed.
+    #[strum(props(needs = "compaction", caught_by = "an_owner_may_die_at_any_step_of_a_pass"))]
+    EarlyTableTrim,
+    /// A reader that attaches again is given the newest table.
+    #[strum(props(needs = "compaction"))]
+    ReaderChangesTable,
+    /// A pass drops a tombstone that follows a batch which it cannot open.
+    #[strum(props(needs = "compaction"))]
+    DropEveryTombstone,
+    /// The last message ID names an entry that compaction has removed.
+    #[strum(props(needs = "compaction"))]
+    LastIdIgnoresTable,
+    /// A pass reads beyond the first entry whose transaction is undecided.
+    #[strum(props(needs = "compaction"))]
+    CompactUndecided,
+    /// A pass takes aborted entries for messages.
+    #[strum(props(needs = "compaction"))]
+    CompactAborted,
 }
 
 impl Bug {
@@ -459,6 +486,11 @@ impl Bug {
     /// Whether only a restore from a bucket can show it.
     pub fn needs_backup(self) -> bool {
         self.get_str("needs") == Some("backup")
+    }
+
+    /// Whether only a compacted topic can meet it.
+    pub fn needs_compaction(self) -> bool {
+        self.get_str("needs") == Some("compaction")
     }
 
     /// Whether only a cluster with a bucket can meet it.

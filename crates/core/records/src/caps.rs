@@ -24,6 +24,10 @@ pub struct Caps {
     pub subscription_dispatch_rate: Option<RateCap>,
     /// Whether a producer must name a schema once the topic has one.
     pub requires_schema: Option<bool>,
+    // It lets a new table view read one message for each key: 120,000 in place of millions. It is off by default because
+    // the latest message of every key is then kept for good. Set it where readers want only that. See journal/compaction.md.
+    /// The topic is compacted when it has this many new bytes. Zero turns that off.
+    pub compaction_threshold: Option<u64>,
 }
 
 impl Caps {
@@ -37,6 +41,7 @@ impl Caps {
         dispatch_rate: None,
         subscription_dispatch_rate: None,
         requires_schema: None,
+        compaction_threshold: None,
     };
 
     /// What is in force for a topic that has these.
@@ -54,6 +59,7 @@ impl Caps {
                 .subscription_dispatch_rate
                 .or(namespace.subscription_dispatch_rate),
             requires_schema: self.requires_schema.or(namespace.requires_schema),
+            compaction_threshold: self.compaction_threshold.or(namespace.compaction_threshold),
         }
     }
 

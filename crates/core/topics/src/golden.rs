@@ -28,6 +28,11 @@ fn state_ledger() {
         |pointer: &crate::stored::Pointer| pointer.wrap_in(&mut Default::default()).bytes.to_vec(),
         |bytes| crate::stored::Pointer::of(&ledger::Payload::new(bytes.to_vec())).unwrap(),
     );
+    golden.heading("The head of a row in a table's block");
+    golden.binary(
+        |head: &crate::stored::RowHead| postcard::to_stdvec(head).unwrap(),
+        |bytes| postcard::from_bytes(bytes).unwrap(),
+    );
     golden.heading("The fingerprint of an entry, under the key 0, 1, 2 and so on");
     let key = HashKey(std::array::from_fn(|index| index as u8));
     golden.value("metadata, then payload", key.fingerprint(&[b"metadata", b"payload"]));

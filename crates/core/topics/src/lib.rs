@@ -16,6 +16,7 @@
 //! - `topic/` is one topic, with its producers, its subscriptions and the rules of its retention.
 //! - `coordinator/` decides transactions, and `withheld.rs` knows which entries they keep from consumers.
 //! - `sessions/` is what a topic keeps for devices.
+//! - `compaction/` makes a topic's tables.
 //! - `backlog/` weighs what a subscription has not acked.
 //! - `subscription/` is one subscription, with its consumers, its dispatcher and its seek.
 //! - `log/` is what waits for the log.
@@ -24,6 +25,7 @@
 //! - `quirks/` has the workarounds for stock clients, one in each file.
 //! - `cursor/` is what a subscription has acked, and `places.rs` where each reader is.
 //! - `feed/` is what a feed's partition and its sources know of each other.
+//! - `shelf/` is how a compacted topic's tables are stored.
 //! - `entries/` knows where a topic's entries are and when they were stored.
 //! - `api/`, `settings.rs` and `stored.rs` are plain values, and `prefetch.rs` asks for memory early.
 
@@ -32,6 +34,7 @@
 mod agenda;
 mod api;
 mod backlog;
+mod compaction;
 mod connections;
 mod coordinator;
 mod cursor;
@@ -52,6 +55,7 @@ mod sessions;
 mod settings;
 mod shard;
 mod shared;
+mod shelf;
 mod state;
 pub mod stored;
 mod subscription;

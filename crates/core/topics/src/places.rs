@@ -16,11 +16,12 @@ use ledger::Time;
 use crate::api::{ClientId, MessageId, StartAt};
 use crate::entries::Offset;
 use crate::settings::{RECONNECTION, STORED_BYTE};
+use crate::stored::{CompactionRecord, View};
 use crate::stored::{QuirkRecord, ReaderKey, Record, SavedAsk, SavedPlace, StartReason, SubscriptionId};
 
 /// A place in memory, and in a snapshot.
 pub const PLACE_BYTES: usize = 2 * PLACE_SIZE_MAX + 48 * STORED_BYTE;
-const PLACE_SIZE_MAX: usize = 240;
+const PLACE_SIZE_MAX: usize = 248;
 const _: () = assert!(size_of::<Place>() <= PLACE_SIZE_MAX, "a place is charged what it takes");
 /// By default a client tries a question for 30 s, and the seek that follows it as long.
 const OWN_SEEKS_APART_MAX: Duration = Duration::from_secs(60);
@@ -67,6 +68,8 @@ pub struct Place {
     pub discards_since: Option<Time>,
     /// What only this owner knows of it, if it is a consumer and may nack.
     pub nacks: Nacks,
+    /// Set if it reads compacted.
+    pub view: Option<Box<View>>,
     /// What its namespace pays. It has none while the state ledger is being loaded.
     pub charge: Option<[Charge; 2]>,
 }
@@ -165,6 +168,11 @@ impl Places {
         self.by_key.values().filter_map(|place| place.asked?.id())
     }
 
+    /// The view and the floor of each that reads compacted.
+    pub fn views(&self) -> impl Iterator<Item = (View, Offset)> {
+        self.by_key.values().filter_map(|place| Some((*place.view.as_deref()?, place.floor)))
+    }
+
     pub fn floors(&self) -> impl Iterator<Item = Offset> {
         self.by_key.values().map(|place| place.floor)
     }
@@ -181,6 +189,7 @@ impl Places {
     pub fn rewind(&mut self, start: Offset) {
         for place in self.by_key.values_mut() {
             place.start_at(start);
+            place.view = None;
             (place.is_drained, place.was_refused) = (false, false);
         }
     }
@@ -221,7 +230,11 @@ impl Places {
 fn records(key: ReaderKey, place: Option<&Place>) -> impl Iterator<Item = Record> + use<> {
     let own_seek = place.and_then(|place| place.own_seek.as_deref());
     let own_seek = own_seek.map(|(id, _)| Record::Quirk(QuirkRecord::OwnSeek(key.0, id.ledger, id.entry)));
-    std::iter::once(Record::Place(key, place.map(Place::save))).chain(own_seek)
+    let view =
+        place.and_then(|place| place.view.as_deref()).map(|&view| CompactionRecord::ReaderView(key.0, view));
+    std::iter::once(Record::Place(key, place.map(Place::save)))
+        .chain(own_seek)
+        .chain(view.map(Record::Compaction))
 }
 
 /// An absence is saved whenever this changes, or moves of the topic could make it last for ever.
@@ -252,6 +265,7 @@ impl Place {
             drained_at: None,
             discards_since: None,
             nacks: Nacks::default(),
+            view: None,
             charge,
         }
     }

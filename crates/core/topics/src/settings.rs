@@ -81,6 +81,8 @@ pub struct TopicTuning {
     pub transaction_block: u64,
     /// For how long it remembers how a transaction has ended.
     pub transaction_memory_seconds: u64,
+    /// How many keys one pass of compaction takes in, at about 26 bytes each. More take several passes.
+    pub compaction_keys_max: usize,
     /// The limits on what clients can make the lane keep.
     pub budgets: BudgetTuning,
 }
@@ -95,6 +97,7 @@ impl Default for TopicTuning {
             ack_delay_millis: 80,
             transaction_block: 1 << 16,
             transaction_memory_seconds: 6 * 3600,
+            compaction_keys_max: 1_700_000,
             unacked_entries_max: 50_000,
             parked_entries_max: 10_000,
             delayed_entries_max: 1_000_000,

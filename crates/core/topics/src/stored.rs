@@ -4,6 +4,7 @@
 //! of this crate can be reshaped freely, while any edit here changes stored bytes. See `crates/core/formats/README.md`.
 
 mod backlog;
+mod compaction;
 mod devices;
 mod entries;
 mod feed;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
+pub use self::compaction::{CompactionRecord, RowForm, RowHead, SavedBlock, SavedTable, View};
 pub use self::devices::{DeviceRecord, GuestRecord, Handing, Presence, SavedSession};
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
 pub use self::feed::{FeedRecord, Pointer};
@@ -126,6 +128,8 @@ pub enum Record {
     Feed(FeedRecord),
     /// The sessions of devices, and retained messages.
     Devices(DeviceRecord),
+    /// Tables, and who reads them.
+    Compaction(CompactionRecord),
 }
 
 /// A chunked message that lacks its last chunk.

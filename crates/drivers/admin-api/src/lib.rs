@@ -8,6 +8,7 @@ mod api;
 mod caller;
 mod change;
 mod cluster;
+mod compaction;
 mod decoded;
 mod deduplication;
 mod failure;

@@ -175,7 +175,8 @@ async fn relay_one(broker: &dyn Broker, sockets: &Semaphore, Request { topic, ve
 pub fn is_harmless_twice(verb: &Verb) -> bool {
     matches!(
         verb,
-        Verb::Inspect { .. }
+        Verb::Compact
+            | Verb::Inspect { .. }
             | Verb::Mark
             | Verb::HoldsLookup(_)
             | Verb::CheckUnused(_)

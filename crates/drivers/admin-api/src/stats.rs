@@ -74,6 +74,10 @@ fn describe_ledgers(report: &TopicReport) -> Value {
         "currentLedgerSize": report.ledgers.last().map_or(0, |ledger| ledger.bytes),
         "lastConfirmedEntry": report.last.map_or(MessageId::EARLIEST, |(id, _)| id).to_string(),
         "ledgers": ledgers.collect::<Value>(),
+        "compactedLedger": report.compaction.map_or(
+            json!({ "ledgerId": -1, "entries": -1, "size": -1 }),
+            |table| json!({ "ledgerId": 0, "entries": table.messages, "size": table.bytes }),
+        ),
         "cursors": report.subscriptions.iter().map(cursor).collect::<Map<_, _>>(),
     })
 }

@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 use transport::credentials;
 
 use crate::api::{Answer, Api, DONE, Done, Reading, if_set};
+use crate::compaction;
 use crate::failure::Failure;
 use crate::input::{self, Body, Lenient, Query};
 use crate::listing::{self, Listed};
@@ -40,6 +41,7 @@ pub fn routes() -> Routes {
         .route(&at("properties"), get(properties).put(add_properties).delete(remove_property))
         .route(&at("unload"), put(unload))
         .route(&at("terminate"), post(terminate))
+        .route(&at("compaction"), get(compaction::status).put(compaction::begin))
         .route(&at("maxUnackedMessagesOnConsumer"), get(unacked_max).post(limit_unacked).delete(lift_unacked))
         .route(&at("stats"), get(stats::stats))
         .route(&at("partitioned-stats"), get(stats::partitioned))

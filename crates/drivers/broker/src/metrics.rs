@@ -37,6 +37,8 @@ const COUNTERS: &[Row<u64>] = &[
     ("shards_lost",           "Shards that another broker claimed",        |r| r.lane.counters.shards_lost),
     ("rolls",                 "Generations rolled",                        |r| r.lane.counters.rolls),
     ("merges",                "Merges of old generations",                 |r| r.lane.topics.merges),
+    ("compactions",           "Tables that compaction has made",           |r| r.lane.topics.compactions),
+    ("compaction_bytes",      "The size of those tables",                  |r| r.lane.topics.compaction_bytes),
     ("cross_rack_written_bytes", "Payload sent to storage nodes in other racks", |r| r.lane.crossings.written_bytes),
     ("cross_rack_read_bytes", "Payload read from them",                    |r| r.lane.crossings.read_bytes),
     ("malformed_frames",      "Frames that closed their connection",       |r| r.sockets.malformed_frames),

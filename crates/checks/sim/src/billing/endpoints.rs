@@ -1,4 +1,4 @@
-//! The producers and consumers of one of billing's hosts. They attach again, and resend, until they succeed.
+//! The producers and consumers of one host of billing or routing. They attach again, and resend, until they succeed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,25 +23,29 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const ATTACH_PATIENCE: Duration = Duration::from_secs(15);
 const PERMITS: u32 = 8;
 
-pub struct Endpoints {
+/// The answer to a send names it by a `T`.
+pub struct Endpoints<T = Paper> {
     links: Links,
     pub name: String,
     brokers: usize,
     pub dice: Dice,
     /// How many partitions a feed has, if consumers are to read those topics through feeds that have one.
     pub feed_partitions: Option<u32>,
-    all: Vec<Endpoint>,
+    /// What else its consumers ask for when they attach, and how their subscriptions' names end. Those that
+    /// read compacted grant their own permits.
+    pub options: Subscribe,
+    all: Vec<Endpoint<T>>,
 }
 
 /// Its index is its id.
-struct Endpoint {
+struct Endpoint<T> {
     topic: &'static str,
     /// A consumer's subscription. Without one it is a producer.
     subscription: Option<(&'static str, SubType)>,
     phase: Phase,
     attaches: u64,
     has_attached: bool,
-    pending: VecDeque<(u64, Paper, Frame)>,
+    pending: VecDeque<(u64, T, Frame)>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,9 +57,9 @@ enum Phase {
 }
 
 /// What the application hears.
-pub enum News {
+pub enum News<T = Paper> {
     /// With its place, unless it was refused.
-    Sent(usize, Paper, Option<Place>),
+    Sent(usize, T, Option<Place>),
     Delivered(usize, Message, Body),
     Answer(Command),
 }
@@ -68,6 +72,26 @@ pub struct Form {
 }
 
 impl Endpoints {
+    pub fn publish(&mut self, env: &mut Env, index: usize, sequence_id: u64, papers: &[Paper], form: Form) {
+        let mut payload = Vec::new();
+        for paper in papers {
+            if form.is_batch {
+                append_to_batch(&paper.to_bytes(), &mut payload)
+            } else {
+                payload = paper.to_bytes()
+            }
+        }
+        let metadata = Metadata {
+            sequence_id,
+            batch_size: form.is_batch.then_some(papers.len() as u32),
+            partition_key: Some(&[b'a' + sequence_id as u8 % 5]),
+            ..Metadata::default()
+        };
+        self.send(env, index, papers[0], metadata, &payload, form.transaction);
+    }
+}
+
+impl<T> Endpoints<T> {
     pub fn new(host: Host, kind: Kind, brokers: usize, dice: Dice) -> Self {
         let name = format!("{PRODUCER_PREFIX}{host}");
         Self {
@@ -76,6 +100,7 @@ impl Endpoints {
             brokers,
             dice,
             feed_partitions: None,
+            options: Subscribe::default(),
             all: Vec::new(),
         }
     }
@@ -117,25 +142,24 @@ impl Endpoints {
         }
     }
 
-    pub fn publish(&mut self, env: &mut Env, index: usize, sequence_id: u64, papers: &[Paper], form: Form) {
-        let mut payload = Vec::new();
-        for paper in papers {
-            if form.is_batch {
-                append_to_batch(&paper.to_bytes(), &mut payload)
-            } else {
-                payload = paper.to_bytes()
-            }
-        }
+    /// Sends an entry, with this producer's name and the time added to its metadata.
+    pub fn send(
+        &mut self,
+        env: &mut Env,
+        index: usize,
+        label: T,
+        metadata: Metadata,
+        payload: &[u8],
+        transaction: Option<TransactionId>,
+    ) {
         let metadata = Metadata {
             producer_name: &self.name,
-            sequence_id,
             publish_time: crate::clock::START.0 + env.now().0 / 1000,
-            batch_size: form.is_batch.then_some(papers.len() as u32),
-            partition_key: Some(&[b'a' + sequence_id as u8 % 5]),
-            in_transaction: form.transaction.is_some() && self.links.kind == Kind::Java,
-            ..Metadata::default()
+            in_transaction: transaction.is_some() && self.links.kind == Kind::Java,
+            ..metadata
         };
-        let (txn_id_high, txn_id_low) = form.transaction.map(|id| (id.coordinator, id.number)).unzip();
+        let sequence_id = metadata.sequence_id;
+        let (txn_id_high, txn_id_low) = transaction.map(|id| (id.coordinator, id.number)).unzip();
         let send = SendMessage {
             producer_id: index as u64,
             sequence_id,
@@ -143,8 +167,8 @@ impl Endpoints {
             txn_id_low,
             ..Default::default()
         };
-        let frame = Frame { command: send.into(), body: Some(Body::compose(&metadata, &payload)) };
-        self.all[index].pending.push_back((sequence_id, papers[0], frame.clone()));
+        let frame = Frame { command: send.into(), body: Some(Body::compose(&metadata, payload)) };
+        self.all[index].pending.push_back((sequence_id, label, frame.clone()));
         self.tell(env, index, frame);
     }
 
@@ -166,6 +190,17 @@ impl Endpoints {
         if let Phase::Attached(socket) = self.all[index].phase {
             self.hang_up(env, socket);
         }
+    }
+
+    /// The same, also if it has yet to be answered.
+    pub fn reconnect_even_if_attaching(&mut self, env: &mut Env, index: usize) {
+        if let Phase::Attached(socket) | Phase::Asking(socket, ..) = self.all[index].phase {
+            self.hang_up(env, socket);
+        }
+    }
+
+    pub fn is_attached(&self, index: usize) -> bool {
+        matches!(self.all[index].phase, Phase::Attached(_))
     }
 
     fn hang_up(&mut self, env: &mut Env, socket: Socket) {
@@ -215,13 +250,13 @@ impl Endpoints {
             }
             Some((subscription, kind)) => Subscribe {
                 topic,
-                subscription: subscription.into(),
+                subscription: format!("{subscription}{}", self.options.subscription),
                 sub_type: kind.into(),
                 consumer_id: id,
                 request_id,
                 consumer_name: self.name.clone(),
                 initial_position: InitialPosition::Earliest.into(),
-                ..Default::default()
+                ..self.options.clone()
             }
             .into(),
         };
@@ -231,7 +266,7 @@ impl Endpoints {
     }
 
     /// Reads a socket, and returns what the application is to hear.
-    pub fn on_arrival(&mut self, env: &mut Env, socket: Socket) -> Vec<News> {
+    pub fn on_arrival(&mut self, env: &mut Env, socket: Socket) -> Vec<News<T>> {
         let mut news = Vec::new();
         while let Some(packet) = env.receive(socket) {
             match packet {
@@ -242,7 +277,7 @@ impl Endpoints {
         news
     }
 
-    fn on_frame(&mut self, env: &mut Env, socket: Socket, Frame { command, body }: Frame) -> Option<News> {
+    fn on_frame(&mut self, env: &mut Env, socket: Socket, Frame { command, body }: Frame) -> Option<News<T>> {
         let Some(index) = self.links.on_command(env, socket, &command).map(|id| id as usize) else {
             return Some(News::Answer(command));
         };
@@ -270,7 +305,9 @@ impl Endpoints {
                 Command::Message(message) => {
                     let body = body.expect("a delivery has a body");
                     let permits = body.metadata().map_or(1, |metadata| metadata.message_count());
-                    self.tell(env, index, Flow { consumer_id: index as u64, permits });
+                    if !self.options.read_compacted {
+                        self.tell(env, index, Flow { consumer_id: index as u64, permits });
+                    }
                     return (message.message_id != MessageId::NONE)
                         .then_some(News::Delivered(index, message, body));
                 }
@@ -299,6 +336,7 @@ impl Endpoints {
                 endpoint.has_attached = true;
                 let flow = endpoint
                     .subscription
+                    .filter(|_| !self.options.read_compacted)
                     .map(|_| Flow { consumer_id: index as u64, permits: PERMITS }.into());
                 for frame in endpoint.pending.iter().map(|(.., frame)| frame.clone()).chain(flow) {
                     self.links.send(env, socket, frame);

@@ -17,7 +17,8 @@ use ledger::ClusterSettings;
 use pulsar_wire::{SubType, TransactionAction};
 use topics::TopicTuning;
 
-pub use self::audit::Audit;
+pub use self::audit::{Audit, Place};
+pub use self::endpoints::{Endpoints, News};
 use self::office::Office;
 pub use self::paper::{FIRST_HOST, INVOICES, is_billing};
 pub use self::refused_acks::RefusedAcks;

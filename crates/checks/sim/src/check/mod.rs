@@ -8,6 +8,7 @@ mod answers;
 mod archives;
 mod attachment;
 mod chunks;
+mod compacted;
 mod duplicates;
 mod feed;
 mod histories;
@@ -143,6 +144,8 @@ pub struct Checker {
     /// The connections of the billing service, which has an audit of its own.
     ignored: BTreeSet<Socket>,
     pub refused_acks: crate::billing::RefusedAcks,
+    /// The ledgers of routing's topic and of its shelf.
+    compacted: BTreeSet<(ShardId, ledger::LedgerId)>,
     /// Whether the feeds are that service's too.
     pub ignores_pointers: bool,
 }
@@ -188,6 +191,7 @@ impl Checker {
             rehearsers: Vec::new(),
             ignored: BTreeSet::new(),
             refused_acks: Default::default(),
+            compacted: BTreeSet::new(),
             ignores_pointers: false,
             retention: scenario.retention.filter(|retention| retention.backlog_policy == BacklogPolicy::Skip),
         }
@@ -247,7 +251,11 @@ impl Checker {
         for entry in append.entries.iter().filter(|entry| entry.ledger.is_topic()) {
             if crate::billing::is_billing(&entry.payload.bytes)
                 || crate::devices::is_from_device(&entry.payload.bytes)
+                || compacted::is_block(&entry.payload.bytes)
             {
+                if compacted::is_compacted(&entry.payload.bytes) {
+                    self.compacted.insert((append.shard, entry.ledger));
+                }
                 continue;
             }
             let chain = (append.shard, entry.ledger);

@@ -187,8 +187,12 @@ impl Checker {
                 .last()
                 .is_some_and(|last| last.position.generation == self.ledgers.open_generation(topic.shard))
         };
-        let has_messages =
-            |(_, closed): &(_, &ClosedGeneration)| closed.ledgers.keys().any(|ledger| ledger.is_topic());
+        let has_messages = |(key, closed): &(&Key, &ClosedGeneration)| {
+            closed
+                .ledgers
+                .keys()
+                .any(|&ledger| ledger.is_topic() && !self.compacted.contains(&(key.shard, ledger)))
+        };
         let closed = self.closed.iter().find(has_messages).map(|(key, _)| key.to_string());
         let keeper = closed.or_else(|| Some(self.topics.iter().find(is_open)?.name.clone()))?;
         Some(format!("{keeper} keeps messages that retention should have deleted"))

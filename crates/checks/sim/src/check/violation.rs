@@ -25,6 +25,8 @@ pub enum Promise {
     Racks,
     #[strum(to_string = "promise 9, a transaction takes effect whole or not at all")]
     Transactions,
+    #[strum(to_string = "promise 10, a view of a compacted topic is exact")]
+    Compaction,
     #[strum(to_string = "progress after healing")]
     Progress,
     #[strum(to_string = "no node panics or stops unasked")]

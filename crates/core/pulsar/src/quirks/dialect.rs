@@ -72,6 +72,7 @@ impl Dialect {
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
                 asks_before_attaching: true,
+                counts_acked_messages: true,
                 shares_size_max: true,
                 keeps_permit_of_start: true,
                 starts_afresh_when_attached: true,
@@ -140,6 +141,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
         numbers_before_attaching: is_old_cpp
             || (dialect == Dialect::Cpp && cpp_release(connect).lt(FIRST_CPP_THAT_AWAITS_ITS_COUNT)),
         hides_reconnections,
+        shows_acked_messages: is_old_cpp || dialect.habits().acks_by_index,
         drops_chunks_below_its_ack: may_be_java,
         drops_during_its_seek: may_be_java,
         grants_after_its_seek: java_release().ge([3, 3])

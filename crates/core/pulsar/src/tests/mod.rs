@@ -8,6 +8,7 @@ mod budgets;
 mod chunks;
 mod claims;
 mod clocks;
+mod compaction;
 mod consuming;
 mod costs;
 mod counting;

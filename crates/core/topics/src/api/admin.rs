@@ -166,6 +166,8 @@ pub enum Verb {
     BeginFeed,
     /// Tells a topic the numbers that feeds have for the versions of its own schema.
     TranslateSchemas(Vec<u32>),
+    /// Has all that can be read now compacted. It is answered once that has begun.
+    Compact,
 }
 
 /// A request for bookmarks.
@@ -216,6 +218,7 @@ impl Verb {
                 | Self::LimitUnacked(_)
                 | Self::NoteGrowth(_)
                 | Self::BeginFeed
+                | Self::Compact
                 | Self::TranslateSchemas(_)
         )
     }
@@ -314,6 +317,22 @@ pub struct TopicReport {
     pub omits_producers: bool,
     /// Likewise the consumers. No subscription lists more than one, and that one without its properties.
     pub omits_consumers: bool,
+    /// `None` if it has never been compacted.
+    #[serde(default)]
+    pub compaction: Option<CompactionReport>,
+}
+
+/// How far a topic is compacted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompactionReport {
+    /// Whether a pass is under way, or is to come.
+    pub is_running: bool,
+    /// How many messages the newest table has.
+    pub messages: u64,
+    /// Its size.
+    pub bytes: u64,
+    /// The size of the entries that it does not account for.
+    pub uncompacted_bytes: u64,
 }
 
 /// A topic's messages and bytes, as totals or as rates.

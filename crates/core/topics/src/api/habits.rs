@@ -38,6 +38,8 @@ pub struct Habits {
     pub strands_transactions: bool,
     /// A consumer grants a permit for each message of a batch, even one that its delivery marks as acked.
     pub counts_acked_messages: bool,
+    /// It hands such a message to its application all the same.
+    pub shows_acked_messages: bool,
     /// A producer whose send is refused for good never attaches again, and does not fail that send either.
     pub dies_of_a_refused_send: bool,
     /// A reader that reconnects repeats its first subscribe, whatever it has read, and its request ids begin anew.

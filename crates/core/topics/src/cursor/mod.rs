@@ -103,7 +103,8 @@ impl Cursor {
         self.holes.as_ref()?.partial.get(offset)
     }
 
-    fn take_ack_set(&mut self, offset: Offset) -> Option<AckSet> {
+    /// Forgets which messages of a batch are acked.
+    pub fn take_ack_set(&mut self, offset: Offset) -> Option<AckSet> {
         self.holes.as_mut()?.partial.remove(offset)
     }
 

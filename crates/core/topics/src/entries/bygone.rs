@@ -34,10 +34,7 @@ impl Bygone {
 
     pub fn id_of(&self, offset: Offset) -> Option<MessageId> {
         let ledger = self.0.iter().find(|ledger| ledger.offsets.contains(&offset))?;
-        Some(MessageId {
-            ledger: ledger.number,
-            entry: ledger.spacing.number_of(offset - ledger.offsets.start),
-        })
+        Some(ledger.id_of(offset))
     }
 
     /// The record of them, unless there are none.

@@ -70,6 +70,8 @@ pub struct Chain {
     stable_end: Option<Offset>,
     pub(super) links: Vec<Link>,
     pub(super) pages: Vec<Page>,
+    /// The ledgers that its topic's tables have rows from, in order.
+    pub(super) tabled: Box<[crate::stored::SavedLedger]>,
 }
 
 impl Chain {

@@ -124,7 +124,7 @@ impl Chain {
             || self.find_in_ledgers(id).is_ok_and(|offset| offset < self.start())
     }
 
-    fn find_in_ledgers(&self, id: MessageId) -> Result<Offset, Offset> {
+    pub(super) fn find_in_ledgers(&self, id: MessageId) -> Result<Offset, Offset> {
         let Some(generation) = self.generation_of(id) else { return Err(self.base().offset) };
         let std::ops::Range { start: first, end } = self.offsets_in(generation);
         match self.numbering.spacing(generation).entry_of(id.entry) {
@@ -181,7 +181,7 @@ impl Chain {
     }
 
     #[inline]
-    fn generation_of(&self, id: MessageId) -> Option<GenerationId> {
+    pub(super) fn generation_of(&self, id: MessageId) -> Option<GenerationId> {
         self.numbering.generation_of(id.ledger, self.generations_for(id))
     }
 }

@@ -11,6 +11,7 @@ mod offset;
 mod page;
 mod recovered;
 mod spacing;
+mod tabled;
 mod timeline;
 mod volumes;
 mod window;

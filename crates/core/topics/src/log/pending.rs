@@ -35,6 +35,13 @@ pub enum Action {
     Index(Indexing),
     /// The creation of a feed's partition is confirmed. An operator may wait for it to have its sources.
     BeginFeed(LedgerId, Option<RequestId>),
+    /// The state ledger has confirmed this topic's shelf.
+    ShelfAdded(LedgerId),
+    /// Adds a block of this topic's next table to its shelf.
+    Shelved {
+        shelf: LedgerId,
+        topic: LedgerId,
+    },
     /// Answers a send whose bytes are stored already.
     Resent(Resend),
     /// Answers a send whose entry is at this offset, and may be a chunk that others follow.
@@ -139,6 +146,8 @@ impl Action {
             Self::Publish(_)
             | Self::Index(_)
             | Self::BeginFeed(..)
+            | Self::Shelved { .. }
+            | Self::ShelfAdded(_)
             | Self::AwaitCommit(_)
             | Self::DropHeldReceipts(_)
             | Self::State

@@ -101,6 +101,7 @@ fn follow_up(
 ) -> Result<(), Refusal> {
     let verdict = outcome.bad_id.map_or(Ok(()), |reason| Err(RefusalKind::NotAllowed.because(reason)));
     if !shard.table.subscription(key).0.durable {
+        super::views::on_readers_ack(shard, key, ack);
         readers::note_ack(shard, key, handle, ack, cx);
         let subscription = shard.table.subscription(key).0;
         if subscription.consumers.with_handle(handle).quirks.is_overfilled(&subscription.cursor) {

@@ -4,6 +4,7 @@ use budget::Limit;
 use ledger::log::Log;
 use ledger::{LedgerId, WallTime};
 
+use super::views;
 use super::{bookmarks, create, detach, kept_start, quiet_eviction, readers};
 use crate::api::{
     Address, Attach, ClientId, ConsumerOptions, Event, Events, Handle, MessageId, NAME_BYTES_MAX, Refusal,
@@ -11,11 +12,13 @@ use crate::api::{
 };
 use crate::entries::Offset;
 use crate::places::PLACE_BYTES;
+use crate::quirks::ConsumerQuirks;
 use crate::quirks::{ArrivingReader, EarlierAnswers, GATHERED_ACKS, Joining};
 use crate::settings::{RECONNECTION, STORED_BYTE};
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::ReaderKey;
+use crate::stored::View;
 use crate::subscription::{Consumer, KeyRanges, Properties, Search, Subscription};
 use crate::topic::{Obstacle, Topic};
 
@@ -102,11 +105,16 @@ pub fn admit_consumer(
     // A durable consumer's place is kept from its seek until it has heard the answer to an attach.
     let has_place_of_seek = seeker.is_some_and(|seeker| topic.places.get(seeker).is_some());
     let unacked_max = topic.subscriptions.unacked_max(&cx.shared.tuning);
-    let (key, is_at_readers_seek) = match existing.map(|existing| SubscriptionKey { ledger, id: existing.id })
-    {
-        Some(key) => (key, join(shard, key, request, &ranges, reader.as_ref(), cx)?),
-        None => create_for(shard, ledger, request, reader.as_ref(), demand, cx)?,
-    };
+    let joined_view = existing.map(|existing| views::of_joiner(topic, request, &quirks, existing));
+    let (key, is_at_readers_seek, view) =
+        match existing.map(|existing| SubscriptionKey { ledger, id: existing.id }) {
+            Some(key) => (
+                key,
+                join(shard, key, request, &ranges, reader.as_ref(), cx)?,
+                joined_view.transpose()?.flatten(),
+            ),
+            None => create_for(shard, ledger, request, reader.as_ref(), &quirks, demand, cx)?,
+        };
     if has_place_of_seek || is_at_readers_seek {
         shard.table.subscription(key).0.quirks.keep_quiet(GATHERED_ACKS, cx.now.time);
     }
@@ -119,6 +127,7 @@ pub fn admit_consumer(
     if let Some(reader) = &reader {
         readers::settle(shard, key, reader, attach.address.client, &mut quirks, cx);
     }
+    views::adopt(shard, key, view, &mut quirks, cx);
     if let Some(start) = sought {
         quirks.keep_start(start, request);
     }
@@ -195,15 +204,17 @@ fn join(
     Ok(has_just_sought)
 }
 
-/// Creates a consumer's subscription. Also returns whether it is a reader that has just sought to where that begins.
+/// Creates a consumer's subscription. Also returns whether it is a reader that has just sought to where that begins, and
+/// its view.
 fn create_for(
     shard: &mut Shard,
     ledger: LedgerId,
     request: &ConsumerOptions,
     reader: Option<&ArrivingReader>,
+    quirks: &ConsumerQuirks,
     demand: Demand,
     cx: &mut Context<impl Log, impl Events>,
-) -> Result<(SubscriptionKey, bool), Refusal> {
+) -> Result<(SubscriptionKey, bool, Option<View>), Refusal> {
     let topic = &shard.table[ledger];
     topic.check_room_for_subscription(&request.subscription, demand, cx.shared)?;
     let search = (request.rollback_seconds > 0 && !request.durable).then(|| {
@@ -214,6 +225,8 @@ fn create_for(
         search.as_ref().map_or(start_of(request, topic), |search| search.earliest(&topic.entries.chain));
     let resumed = reader.and_then(|reader| reader.resumption(topic.known(), asked));
     let start = resumed.unwrap_or(asked);
+    let start = reader.map_or(start, |reader| reader.past_deleted(topic.known(), start));
+    let view = views::of_founder(topic, request, quirks, start)?;
     let may_have_sought = reader.is_some_and(|reader| reader.may_have_just_sought(topic.known()));
     let doubted = reader.and_then(|reader| reader.doubts_acks_from(topic.known(), start));
     let key = create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
@@ -223,7 +236,7 @@ fn create_for(
     }
     subscription.dispatcher.set_began_at(start);
     subscription.quirks.on_reader_s_return(may_have_sought, doubted);
-    Ok((key, doubted == Some(start)))
+    Ok((key, doubted == Some(start), view))
 }
 
 /// Takes a shared subscription back to what a returning consumer had not finished. It ended while all its consumers were
@@ -357,8 +370,8 @@ fn admit(
 fn start_of(request: &ConsumerOptions, topic: &Topic) -> Offset {
     let chain = &topic.entries.chain;
     match request.start {
-        StartAt::Id(id) => chain.offset_from(id),
-        StartAt::Earliest => chain.start(),
+        StartAt::Id(id) => chain.offset_for(request.reads_compacted, id),
+        StartAt::Earliest => chain.start_for(request.reads_compacted),
         StartAt::Latest if request.durable => bookmarks::latest(topic, &request.subscription),
         StartAt::Latest => chain.stored_end(),
     }

@@ -262,6 +262,8 @@ fn remove_consumers(
         shard.writer.touch(key.ledger, cx.now);
         if !subscription.durable && subscription.kept_until <= cx.now.time {
             create::remove_subscription(shard, key, cx);
+        } else {
+            super::views::on_deserted(shard, key, cx.now);
         }
     }
     shard.agenda.wake(key.ledger);

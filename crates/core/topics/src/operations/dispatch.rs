@@ -7,6 +7,7 @@ use ledger::{LedgerId, Time};
 
 use super::{quiet_eviction, retention, seek};
 use crate::api::Events;
+use crate::cursor::Cursor;
 use crate::settings::SWEEP_INTERVAL;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -30,8 +31,10 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     if may_expire {
         retention::apply_ttl(shard, ledger, cx);
     }
-    let topic = &mut shard.table[ledger];
+    let (topic, shelf_chain) = shard.table.with_shelf(ledger);
     let expiry = topic.expiry(cx.now.wall);
+    let (shelf, work) =
+        topic.compaction.as_deref_mut().zip(shelf_chain).map(|(own, chain)| own.split(chain)).unzip();
     let steps_min = STEPS_MIN.min(cx.shared.tuning.budgets.steps_per_turn).max(1);
     let messages_before = cx.shared.stats.delivered_messages;
     let bytes_before = cx.shared.stats.delivered_bytes;
@@ -44,6 +47,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         void: topic.withheld.as_ref().map(|withheld| withheld.void()),
         timeline: &topic.entries.timeline,
         feed: topic.feed.as_deref(),
+        shelf,
         ttl: topic.ttl_seconds.map(Duration::from_secs),
         expired_end: expiry.outlived_end,
         may_expire: may_expire && expiry.expired_end == expiry.outlived_end,
@@ -71,6 +75,12 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     };
     let mut found = Vec::new();
     let oldest_wanted = topic.subscriptions.dispatch(&mut round, &mut found);
+    let plan = |start| {
+        let first_upload = topic.producers.uploads.as_ref().and_then(|uploads| uploads.first_unfinished());
+        let messages = topic.sizes.unacked_in(&Cursor::default(), &(start..topic.sizes.end())).messages;
+        (messages, first_upload.unwrap_or(u64::MAX))
+    };
+    let new_table = work.and_then(|work| work.advance(plan, &mut round));
     let Round { alarm, deliveries, has_expired_any, passed_chunk, steps, .. } = round;
     if let Some(offset) = passed_chunk {
         topic.producers.uploads.get_or_insert_default().note_passed(offset, &topic.entries.chain);
@@ -92,6 +102,9 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     if topic.has_cached_entries() {
         shard.agenda.sweep_by(ledger, cx.now.time + SWEEP_INTERVAL);
     }
+    if let Some(table) = new_table {
+        super::compaction::put_in_force(shard, ledger, table, cx);
+    }
     for (id, offset) in found {
         seek::finish_search(shard, SubscriptionKey { ledger, id }, offset, cx);
     }
@@ -104,7 +117,7 @@ pub fn sweep(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     for ledger in shard.agenda.take_sweep() {
         let topic = &mut shard.table[ledger];
         topic.entries.tail.sweep(true, &mut stats.tail_cache_bytes);
-        for fetcher in topic.subscriptions.iter_mut().flat_map(|each| each.dispatcher.fetchers_mut()) {
+        for fetcher in topic.fetchers_mut() {
             fetcher.window.sweep(budget_is_tight, &mut stats.read_bytes);
         }
         if topic.has_cached_entries() {

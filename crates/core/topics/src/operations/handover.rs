@@ -70,6 +70,9 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
     }
     for topic in shard.table.iter_mut() {
         topic.entries.tail.clear(&mut shared.stats.tail_cache_bytes);
+        if let Some(compaction) = &mut topic.compaction {
+            compaction.work.abandon(shared);
+        }
         for subscription in topic.subscriptions.iter_mut() {
             for fetcher in subscription.dispatcher.fetchers_mut() {
                 fetcher.release(shared);
@@ -155,6 +158,8 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         | Action::Post(_)
         | Action::Reserved(..)
         | Action::BeginFeed(_, None)
+        | Action::ShelfAdded(_)
+        | Action::Shelved { .. }
         | Action::Deleted(_)
         | Action::Terminated(_) => {}
     }

@@ -198,7 +198,9 @@ impl Housekeeper {
             });
             look.emptied.extend(topic.entries.chain.links().is_empty().then_some((ledger, named_until)));
         }
-        if topic.life != Life::Live {
+        if topic.life == Life::Shelf {
+            return;
+        } else if topic.life != Life::Live {
             look.expired_bytes += clear_away(shard, ledger, cx);
             return;
         }
@@ -212,6 +214,7 @@ impl Housekeeper {
         watches::review(shard, ledger, cx);
         devices::review(shard, ledger, cx);
         save_postponed(shard, ledger, cx);
+        look.expired_bytes += super::compaction::review(shard, ledger, policy, cx);
         let topic = &mut shard.table[ledger];
         topic.producers.names.begin_review(look.between, topic.entries.chain.stored_end(), &cx.shared.tuning);
         if !review_names(shard, ledger, quota, cx) {

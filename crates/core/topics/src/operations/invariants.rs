@@ -16,6 +16,7 @@ pub struct Totals {
     consumers: usize,
     tail_cache_bytes: usize,
     read_bytes: usize,
+    reserved_keys: usize,
     delayed_entries: usize,
     delaying_subscriptions: usize,
     /// What producers' names take. The lane keeps it only as a part of each namespace's memory.
@@ -31,6 +32,7 @@ impl Totals {
             consumers: shared.stats.consumers,
             tail_cache_bytes: shared.stats.tail_cache_bytes,
             read_bytes: shared.stats.read_bytes,
+            reserved_keys: shared.passes.reserved_keys(),
             delayed_entries: shared.stats.delayed_entries,
             delaying_subscriptions: shared.stats.delaying_subscriptions,
             name_bytes: self.name_bytes,
@@ -63,11 +65,13 @@ pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
         }
         totals.name_bytes += topic.producers.names.recount_bytes();
         totals.tail_cache_bytes += topic.entries.tail.recount_bytes();
+        totals.read_bytes += topic.fetchers().map(|fetcher| fetcher.recount_bytes()).sum::<usize>();
+        totals.reserved_keys +=
+            topic.compaction.as_ref().map_or(0, |compaction| compaction.work.reserved_keys());
         for subscription in topic.subscriptions.iter() {
             subscription.check_invariants();
             present = present.and(subscription.expected_clients.present());
-            totals.read_bytes +=
-                subscription.dispatcher.fetchers().map(|fetcher| fetcher.recount_bytes()).sum::<usize>();
+
             if let Some(charge) = subscription.dispatcher.delay_charge() {
                 totals.delayed_entries += charge;
                 totals.delaying_subscriptions += 1;

@@ -6,8 +6,8 @@ use ledger::{Entry, Payload, Position};
 
 use super::takeover::Phase;
 use super::{
-    acknowledge, attach_consumer, attach_producer, feed, feed_life, operator, pages, postponed_receipts,
-    publish, questions, read_entries, seek,
+    acknowledge, attach_consumer, attach_producer, compaction, feed, feed_life, operator, pages,
+    postponed_receipts, publish, questions, read_entries, seek,
 };
 use crate::api::{Event, Events};
 use crate::entries::Fetched;
@@ -35,6 +35,10 @@ pub fn on_confirmed(
             Action::Resent(resend) => {
                 shard.table[resend.ledger].producers.names.release_receipt(resend.name);
                 publish::answer(shard, &resend, cx)
+            }
+            Action::ShelfAdded(ledger) => compaction::on_shelf_added(shard, ledger),
+            Action::Shelved { shelf, topic } => {
+                compaction::on_shelved(shard, shelf, topic, own_entry(), cx.now)
             }
             Action::AwaitCommit(_) => {}
             Action::DropHeldReceipts(address) => drop(shard.held_receipts.remove(&address)),

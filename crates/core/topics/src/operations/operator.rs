@@ -31,7 +31,7 @@ pub fn administer(
 ) {
     let asks_for_end = matches!(
         request.verb,
-        Verb::Inspect { barrier: true } | Verb::Relay { request: admin::Relayed::LastId, .. }
+        Verb::Inspect { barrier: true } | Verb::Compact | Verb::Relay { request: admin::Relayed::LastId, .. }
     );
     match shard.table.find(&request.topic).filter(|_| asks_for_end) {
         Some(ledger) if queries::is_end_in_doubt(&shard.table[ledger]) => {
@@ -134,6 +134,10 @@ fn apply_verb(
             let ledger = create::topic_for(shard, topic, cx)?;
             feed_life::translate(shard, ledger, versions, cx.now);
         }
+        Verb::Compact => {
+            let ledger = create::topic_for(shard, topic, cx)?;
+            super::compaction::request(shard, ledger, cx)?;
+        }
         Verb::Bookmark(bookmark) => bookmarks::set(shard, ledger?, &bookmark, cx)?,
         Verb::Subscribe { name, start, properties } => {
             subscribe(shard, topic, &name, start, &properties, cx)?
@@ -174,9 +178,11 @@ fn apply_verb(
         }
         Verb::SeekId { name, id: to, unacked } => {
             let key = idle_key_of(shard, ledger?, &name)?;
-            let chain = &shard.table[key.ledger].entries.chain;
-            let offset = place_of(to, chain)?.min(asked_end.max(chain.start()));
-            let is_there = chain.find(to) == Ok(offset);
+            let (subscription, chain) = shard.table.subscription(key);
+            let sees_tables = subscription.view().is_some();
+            let offset =
+                place_of(to, chain)?.min(chain.offset_for(sees_tables, to)).min(asked_end.max(chain.start()));
+            let is_there = chain.find_for(sees_tables, to) == Ok(offset);
             seek::move_cursor(
                 shard,
                 key,
@@ -337,6 +343,7 @@ fn delete(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl E
         create::remove_subscription(shard, key, cx);
     }
     feed_life::on_deleted(shard, ledger, cx.now);
+    super::compaction::on_deleted(shard, ledger, cx);
     cx.shared.leftovers.take(&mut shard.table.delete(ledger).names);
     shard.changes.absent_at = shard.changes.note();
     shard.writer.record(ledger, &Record::Deleted, cx.now);

@@ -100,8 +100,8 @@ pub fn to_keep(topic: &Topic) -> (Spots, Vec<Range<Offset>>) {
     spots.extend(topic.producers.names.resendable(topic.entries.chain.merged_end()).map(Spot::Offset));
     spots.extend(topic.places.awaited_floors().map(Spot::Offset));
     let mut offsets = vec![topic.entries.tail.offsets()];
+    offsets.extend(topic.fetchers().map(|fetcher| fetcher.offsets()));
     for subscription in topic.subscriptions.iter() {
-        offsets.extend(subscription.dispatcher.fetchers().map(|fetcher| fetcher.offsets()));
         if !subscription.consumers.is_empty() {
             let parcels = subscription.consumers.iter().filter_map(|it| it.message_under_way());
             let places = parcels.chain([subscription.cursor.floor(), subscription.dispatcher.next()]);

@@ -1,5 +1,6 @@
 //! A consumer's questions: where its topic ends, and how the broker sees it.
 
+use ledger::LedgerId;
 use ledger::log::Log;
 
 use crate::api::{Address, ConsumerStats, Event, Events, Handle, LastId, MessageId, Request, StartAt};
@@ -7,7 +8,9 @@ use crate::entries::Offset;
 use crate::places::Place;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
+use crate::stored::View;
 use crate::stored::{ReaderKey, StartReason};
+use crate::topic::Table;
 use crate::topic::Topic;
 
 /// Tells a consumer where its topic ends, now that a barrier has passed since it asked.
@@ -32,29 +35,44 @@ pub fn last_message_id(
     let subscription = shard.table.subscription(key).0;
     let floor = subscription.cursor.floor();
     let reader = subscription.consumers.at(address).and_then(|it| it.quirks.place());
-    let mut last = last_id_of(&shard.table[key.ledger], floor, reader, cx.log);
+    let view = subscription.view();
+    let mut last = last_id_of(&shard.table, key.ledger, floor, view, reader, cx.log);
     let (subscription, chain) = shard.table.subscription(key);
     if !subscription.durable {
         last.id = subscription.quirks.packed_start.id_of_last(last.id, last.batch_size.is_some(), chain);
     }
+    if let Some(reading) = subscription.dispatcher.reading.as_mut().filter(|_| last.id.entry >= 0) {
+        reading.promised = Some(last.id);
+        reading.is_untouched = false;
+    }
     cx.events.emit(address, Event::LastId(request_id, last));
 }
 
-/// Where a topic ends, for a subscription with this floor.
-pub fn last_id_of(topic: &Topic, floor: Offset, reader: Option<ReaderKey>, log: &impl Log) -> LastId {
+/// Where a topic ends, for a subscription with this floor and view.
+pub fn last_id_of(
+    topics: &Table,
+    ledger: LedgerId,
+    floor: Offset,
+    view: Option<View>,
+    reader: Option<ReaderKey>,
+    log: &impl Log,
+) -> LastId {
+    let topic = &topics[ledger];
     let chain = &topic.entries.chain;
     // A reader would wait for ever for entries that an operator has given up.
     let end = chain.end_before_lost(topic.whole_end(), topic.ledger, log);
-    let id = chain.id_before(end);
-    let batch_size = topic.last_shown().1.filter(|_| id != MessageId::EARLIEST && end == topic.whole_end());
+    let in_table = view.and_then(|view| last_row(topics, topic, view, end, log));
+    // The size of a batch before lost entries is not known.
+    let is_size_known = in_table.is_some() || end == topic.whole_end();
+    let (end, id, batch_size) = in_table.unwrap_or_else(|| (end, chain.id_before(end), topic.last_shown().1));
+    let batch_size = batch_size.filter(|_| id != MessageId::EARLIEST && is_size_known);
     let partition = topic.name.partition_index();
     let place = reader.and_then(|reader| topic.places.get(reader));
     // Go's reader that has once sought to a time takes the cursor for its start, although it has sought to an id since.
     // Unless it is inclusive, it then sees no message if the cursor is in the last entry, so there none may follow.
     if let Some(&Place { asked: Some(StartAt::Id(sought)), sought_index: Some(index), .. }) = place
-        && let Ok(offset) = chain.find(sought)
-        && (offset + 1 < end
-            || (sought == id && end == topic.whole_end() && index + 1 == batch_size.unwrap_or(1)))
+        && let Ok(offset) = chain.find_for(view.is_some(), sought)
+        && (offset + 1 < end || (sought == id && is_size_known && index + 1 == batch_size.unwrap_or(1)))
     {
         return LastId { id, batch_size, partition, acked_through: sought, sought_index: Some(index) };
     }
@@ -62,11 +80,34 @@ pub fn last_id_of(topic: &Topic, floor: Offset, reader: Option<ReaderKey>, log: 
     let has_taken_all = place.is_some_and(|place| {
         (place.reason, place.asked) == (StartReason::Taken, Some(StartAt::Id(id)))
             && place.index.map(|index| index + 1) == batch_size
-            // The size of a batch before lost entries is not known.
-            && end == topic.whole_end()
+            && is_size_known
     });
-    let acked_through = if has_taken_all { id } else { chain.id_before(floor.min(end)) };
+    let acked_through = if has_taken_all || id == MessageId::EARLIEST {
+        id
+    } else {
+        chain.id_before_for(view.is_some(), floor.min(end))
+    };
     LastId { id, batch_size, partition, acked_through, sought_index: None }
+}
+
+/// The end, the id and the batch size of the last row of a view's table, if the log has no message after it.
+fn last_row(
+    topics: &Table,
+    topic: &Topic,
+    view: View,
+    log_end: Offset,
+    log: &impl Log,
+) -> Option<(Offset, MessageId, Option<u32>)> {
+    let (compaction, horizon) = (topic.compaction.as_ref()?, topic.decide(view).horizon());
+    let is_last = horizon > 0 && log_end <= horizon && !probe::planted(probe::Bug::LastIdIgnoresTable);
+    // If that table has been retired, the next has the same rows.
+    let table = compaction.tables.iter().find(|table| table.horizon >= horizon).filter(|_| is_last)?;
+    let blocks_end =
+        topics[compaction.shelf].entries.chain.end_before_lost(table.stretch().end, compaction.shelf, log);
+    Some(match table.blocks[..blocks_end.saturating_sub(table.first_block) as usize].last() {
+        Some(block) => (block.last + 1, topic.entries.chain.tabled_id(block.last)?, block.last_batch_size),
+        None => (0, MessageId::EARLIEST, None),
+    })
 }
 
 /// Tells a consumer how the broker sees it.

@@ -9,6 +9,7 @@ use crate::entries::Fetched;
 use crate::log::{Read, Reader};
 use crate::shard::Shard;
 use crate::shared::Context;
+use crate::stored::SubscriptionId;
 
 pub fn hand_over(
     shard: &mut Shard,
@@ -23,10 +24,16 @@ pub fn hand_over(
         }
         Reader::FeedEdge(end) => super::feed::end::on_last_read(shard, read.span.ledger, fetched, end, cx),
         Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, read.span.ledger, fetched))),
+        Reader::Subscription(key) if key.id == SubscriptionId::PASS => {
+            let fetcher = shard.table[key.ledger].fetchers_mut().find(|fetcher| fetcher.awaits(id));
+            fetcher.expect("a pass that ends cancels its reads").on_read(fetched, cx.shared);
+            shard.agenda.wake(key.ledger);
+        }
         Reader::Subscription(key) => {
             let topic = &mut shard.table[key.ledger];
             let subscription = topic.subscriptions.with_id(key.id).expect("a removal cancels the reads");
-            let will_ack = subscription.durable && !subscription.seek.is_under_way();
+            let will_ack =
+                subscription.durable && !subscription.seek.is_under_way() && read.span.ledger == key.ledger;
             let offsets = fetched.offsets();
             let fetcher = subscription.dispatcher.fetchers_mut().find(|fetcher| fetcher.awaits(id));
             let fetcher = fetcher.expect("a read that is given up is cancelled");

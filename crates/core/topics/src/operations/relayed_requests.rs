@@ -27,13 +27,24 @@ pub fn carry_out(
         reader.into_iter().for_each(|reader| readers::note_queued(shard, ledger, reader, last, cx));
         return Ok(Some(Outcome::Done));
     }
+    if request == Relayed::LastId {
+        super::views::on_absent_question(shard, ledger, name, reader, cx.now);
+    }
     let topic = &shard.table[ledger];
     let subscription = topic.subscriptions.named(name);
     let place = reader.and_then(|reader| topic.places.get(reader));
     let floor = subscription.map(|it| it.cursor.floor()).or(place.map(|it| it.floor));
+    let view = subscription.map_or(place.and_then(|it| it.view.as_deref().copied()), |it| it.view());
     if request == Relayed::LastId {
         let floor = floor.unwrap_or(topic.entries.chain.stored_end());
-        return Ok(Some(Outcome::LastId(questions::last_id_of(topic, floor, reader, cx.log))));
+        return Ok(Some(Outcome::LastId(questions::last_id_of(
+            &shard.table,
+            ledger,
+            floor,
+            view,
+            reader,
+            cx.log,
+        ))));
     }
     kept_start::check_room(topic, reader, cx.shared)?;
     let key = match (subscription, floor) {
@@ -52,7 +63,7 @@ pub fn carry_out(
                 ledger,
                 name,
                 false,
-                floor.clamp(chain.start(), chain.stored_end()),
+                floor.clamp(chain.start_for(view.is_some()), chain.stored_end()),
                 cx,
             )
         }
@@ -60,6 +71,9 @@ pub fn carry_out(
     };
     let subscription = shard.table.subscription(key).0;
     subscription.kept_until = cx.now.time + RECONNECTION;
+    if let Some(view) = view.filter(|_| subscription.view().is_none()) {
+        subscription.set_view(view);
+    }
     match request {
         Relayed::SeekTime(time) => {
             subscription

@@ -2,7 +2,9 @@
 
 use ledger::LedgerId;
 
-use crate::api::admin::{ClientReport, ConsumerReport, ProducerReport, SubscriptionReport, TopicReport};
+use crate::api::admin::{
+    ClientReport, CompactionReport, ConsumerReport, ProducerReport, SubscriptionReport, TopicReport,
+};
 use crate::api::{Handle, MessageId};
 use crate::shard::Shard;
 use crate::shared::Shared;
@@ -58,6 +60,12 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
             .collect(),
         omits_producers,
         omits_consumers,
+        compaction: topic.compaction.as_ref().map(|compaction| CompactionReport {
+            is_running: topic.is_compacting(),
+            messages: compaction.tables.last().map_or(0, |table| table.messages),
+            bytes: compaction.tables.last().map_or(0, |table| table.bytes),
+            uncompacted_bytes: topic.uncompacted().bytes,
+        }),
     }
 }
 

@@ -57,8 +57,11 @@ pub fn drop_unacked(
     for index in 0..shard.table[ledger].subscriptions.len() {
         let topic = &mut shard.table[ledger];
         let end = end_of(topic, &topic.subscriptions[index]).min(topic.entries.chain.readable_end());
+        // No limit touches a table.
+        let is_spared = reason != DropReason::Skipped
+            && topic.log_floor_of(&topic.subscriptions[index]) > topic.subscriptions[index].cursor.floor();
         let subscription = &mut topic.subscriptions[index];
-        if subscription.cursor.floor() < end {
+        if subscription.cursor.floor() < end && !is_spared {
             if reason == DropReason::BacklogLimit {
                 probe::reached("retention: the backlog limit drops unacked entries");
             }
@@ -133,6 +136,22 @@ pub fn apply_retention(
     expired_bytes
 }
 
+/// Trims a shelf's closed ledgers before `start`. Returns about how many bytes of its open one lie before that.
+pub fn trim_before(
+    shard: &mut Shard,
+    shelf: LedgerId,
+    start: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) -> u64 {
+    let chain = &shard.table[shelf].entries.chain;
+    let open_bytes = chain.bytes_from(chain.closed_end(cx.log)).saturating_sub(chain.bytes_from(start));
+    let unwanted = chain.links().partition_point(|link| link.end <= start && !link.is_open(cx.log));
+    if let Some(base) = chain.base_without(unwanted, cx.log) {
+        trim(shard, shelf, base, cx);
+    }
+    open_bytes
+}
+
 /// A chunked message whose last chunk never comes must not hold up the retention for good.
 fn tidy_uploads(
     shard: &mut Shard,
@@ -178,12 +197,11 @@ fn let_go_before(
     start: Offset,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    super::views::on_log_trimmed(shard, ledger, start, cx.now);
     // A reader may be behind, if it is beyond the time to live or the backlog limit.
     drop_unacked(shard, ledger, DropReason::Retention, |_, _| start, cx);
-    for subscription in shard.table[ledger].subscriptions.iter_mut() {
-        for fetcher in subscription.dispatcher.fetchers_mut() {
-            fetcher.cancel_before(start, &mut shard.reads, cx);
-        }
+    for fetcher in shard.table[ledger].fetchers_mut() {
+        fetcher.cancel_before(ledger, start, &mut shard.reads, cx);
     }
     shard.agenda.wake(ledger);
     shard.writer.touch(ledger, cx.now);

@@ -21,6 +21,7 @@ use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, RelayedRequests, SubscriptionKey};
 use crate::stored::Record;
+
 use crate::subscription::{Asker, Search, Subscription};
 use crate::topic::Topic;
 
@@ -107,8 +108,9 @@ pub fn seek_entry(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let (subscription, chain) = shard.table.subscription(key);
-    let offset = chain.offset_from(part.id);
-    let is_there = chain.find(part.id) == Ok(offset);
+    let sees_tables = subscription.view().is_some();
+    let offset = chain.offset_for(sees_tables, part.id);
+    let is_there = chain.find_for(sees_tables, part.id) == Ok(offset);
     let unacked = if is_there { part.unacked.as_slice() } else { &[] };
     subscription.seek.end();
     move_knowingly(shard, key, offset, unacked, asker, Some((part.id, index)), cx);
@@ -224,6 +226,13 @@ fn move_knowingly(
         Asker::Operator(_) => subscription.seek.absent_seeker().map(|seeker| seeker.place),
     };
     let places = readers::places_of(shard, key);
+    super::views::on_seek(
+        shard,
+        key,
+        known.map(|(id, _)| id),
+        places.iter().map(|&(reader, _)| reader),
+        cx.now,
+    );
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
     if let (Asker::Client(address, _), 1) = (&asker, subscription.consumers.len()) {

@@ -182,13 +182,17 @@ impl Phase {
         shard.writer = writer;
         shard.page_waiters.has_volumes = cx.log.closed().iter().any(|it| it.volume.is_some());
         *self = Phase::Replaying(Tails::default());
+        super::compaction::take_over(shard, cx.now);
         for ledger in shard.table.ledgers() {
             let topic = &mut shard.table[ledger];
             topic.entries.chain.set_tag(topic.ordinal, shard.id, cx.shared.shards);
-            topic.sizes.fit_to(&topic.entries.chain, topic.entries.checkpoint);
-            if topic.life == Life::Live {
+            if matches!(topic.life, Life::Live | Life::Shelf) {
                 topic.charge = Some(shard.topic_budget.take(&topic.name, &mut cx.shared.budgets));
             }
+            if topic.life == Life::Shelf {
+                continue;
+            }
+            topic.sizes.fit_to(&topic.entries.chain, topic.entries.checkpoint);
             for subscription in topic.subscriptions.iter_mut() {
                 subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
             }
@@ -212,7 +216,8 @@ impl Phase {
             StateError::Lost | StateError::NoSnapshot | StateError::Mismatch(_) => {
                 log.report_impasse(Cause::Loss(format!(
                     "part of the state ledger ({error}). Subscriptions whose acks are in doubt go back to the oldest \
-                     message, a resent message may be stored twice, subscriptions whose names are lost vanish, and \
+                     message, a resent message may be stored twice, compacted topics in doubt lose their tables, \
+                     subscriptions whose names are lost vanish, and \
                      topics whose names are lost reappear as public/default/lost-{}-*",
                     shard.id
                 )));

@@ -1,6 +1,6 @@
 //! Clients disagree on how the messages of a batch are acked, and paid for with permits.
 //!
-//! - Client: pulsar-rs acks by index, and Go counts acked messages, in every release.
+//! - Client: pulsar-rs acks by index, and Go and C++ count acked messages, in every release that hides those.
 //! - Timers: none.
 //! - Bug: `journal/bugs/pulsar-rs-acked-a-whole-batch.md`, `journal/bugs/go-granted-permits-for-acked-messages.md`.
 

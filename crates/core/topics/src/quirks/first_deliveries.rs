@@ -6,7 +6,8 @@
 //!
 //! Go's client holds one entry apart from its queue. When it reconnects it drops both, and asks to go on at the queue's
 //! first entry. Asked again, it names the last message that its application took, which is right if there is one. So
-//! until an ack shows that there is, the reader gets one entry at a time, and its queue stays empty.
+//! until an ack shows that there is, the reader gets one entry at a time, and its queue stays empty. It never acks a batch
+//! of which a part is hidden, as most of a table's are. There its permits must show it, which takes [padding](super::empty_queue).
 //!
 //! The Java and C++ clients discard the entry at which a reader starts, unless it is inclusive, and keep its permit. If
 //! that was the only one, they wait for ever. A permit that is given back at once could overfill a reader that has no
@@ -32,6 +33,8 @@ pub enum FirstDeliveries {
     AskAgain,
     /// Each entry from `wanted` on must be acked before the next is sent. The ack of one from `proof` on ends that.
     OneAtATime { wanted: Offset, proof: Offset, sent: Option<Offset> },
+    /// Its queue is kept empty until it has handed over an entry from `proof` on.
+    Padded { proof: Offset, is_sent: bool },
     /// The client may discard the entry at `start`, and is taken to have done so if nothing has come of it `until` then.
     MayDiscard { start: Offset, until: Option<Time> },
     /// It has been given the permit of `start` back, and may drop the entry that this has `sent` it.
@@ -103,6 +106,7 @@ impl FirstDeliveries {
                 *until = Some(now + ACK_PATIENCE)
             }
             Self::Refunded { start, sent } if offset > *start && is_whole => *sent = Some(offset),
+            Self::Padded { proof, is_sent } => *is_sent |= offset >= *proof && !entry.is_early_chunk(),
             Self::AskAgain | Self::OneAtATime { .. } | Self::MayDiscard { .. } | Self::Refunded { .. } => {}
         }
         false

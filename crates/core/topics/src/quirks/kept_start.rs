@@ -51,7 +51,7 @@ impl AbsentStart {
 
 /// Whether the entry at `offset` is one that a client with this start discards.
 pub fn is_before_start(offset: Offset, start: MessageId, chain: &Chain) -> bool {
-    chain.find(start).is_ok_and(|start| offset < start)
+    chain.find_for(true, start).is_ok_and(|start| offset < start)
 }
 
 /// For a seek to an id, if the consumer's queue could not be kept empty afterwards.

@@ -135,11 +135,13 @@ impl<'a> ArrivingReader<'a> {
         let chain = topic.chain;
         // If it is inclusive, it keeps the entry that it names and need never ask. If not, it has had that entry.
         let doubts_named = place.discards_since.is_none_or(|since| now < since + INCLUSIVE_PATIENCE);
-        let kept_from = chain.find(id).map_or_else(|next| next, |named| named + u64::from(doubts_named));
+        let kept_from = chain
+            .find_for(self.request.reads_compacted, id)
+            .map_or_else(|next| next, |named| named + u64::from(doubts_named));
         self.habits.keeps_start_after_seek
             && place.asked.is_none()
             && id != MessageId::LATEST
-            && place.origin.max(chain.start()) < kept_from
+            && place.origin.max(chain.start_for(self.request.reads_compacted)) < kept_from
     }
 
     /// Ends a reader that keeps naming such a start. An error is all that can tell its application.
@@ -212,7 +214,9 @@ impl<'a> ArrivingReader<'a> {
     /// Whether it is Java's, and cannot give back what it names. Releases before 3.0 are known only by their request ids,
     /// or by the name that they have drawn for a reader.
     fn is_done_with_start(&self, place: &Place, topic: Known) -> bool {
-        let is_acked = |id: MessageId| topic.chain.find(id).is_ok_and(|it| it < place.floor);
+        let is_acked = |id: MessageId| {
+            topic.chain.find_for(self.request.reads_compacted, id).is_ok_and(|it| it < place.floor)
+        };
         let has_random_ids = place.request_id > REQUESTS_BETWEEN_MAX;
         self.habits.hides_its_epoch
             && match place.began_at_id {
@@ -224,7 +228,7 @@ impl<'a> ArrivingReader<'a> {
     /// Whether it names the same start again, and has taken or discarded that entry since.
     fn has_acked_start(&self, place: &Place, topic: Known) -> bool {
         let StartAt::Id(id) = self.request.start else { return false };
-        let named = topic.chain.find(id);
+        let named = topic.chain.find_for(self.request.reads_compacted, id);
         place.asked == Some(self.request.start)
             && named.is_ok_and(|it| (place.origin..place.floor).contains(&it))
     }
@@ -239,17 +243,20 @@ impl<'a> ArrivingReader<'a> {
         let place = self.place_of_consumer(topic).filter(|_| !self.is_forgetful)?;
         // Its client never acks the entry that it discards at its start, so a floor that is still there says nothing.
         let chain = topic.chain;
-        let is_at = |id: MessageId| [place.origin, chain.offset_from(id)].contains(&place.floor);
+        let is_at = |id: MessageId| {
+            [place.origin, chain.offset_for(self.request.reads_compacted, id)].contains(&place.floor)
+        };
         let is_stuck =
             place.reason != StartReason::Taken && matches!(place.asked, Some(StartAt::Id(id)) if is_at(id));
-        (!is_stuck).then(|| place.floor.max(chain.start()))
+        (!is_stuck).then(|| place.floor.max(chain.start_for(self.request.reads_compacted)))
     }
 
     /// Whether it names the entry before the one that a seek to a time has led it to. Its client takes that for its start
     /// when it asks for the last id, but would not discard all of it.
     fn names_what_precedes(&self, place: &Place, topic: Known, asked: Offset) -> bool {
         let Some(StartAt::Id(earlier)) = place.asked else { return false };
-        let was_put_there = earlier == MessageId::LATEST || topic.chain.offset_from(earlier) != place.origin;
+        let was_put_there = earlier == MessageId::LATEST
+            || topic.chain.offset_for(self.request.reads_compacted, earlier) != place.origin;
         self.opens_slowly(topic) && self.request.mark.is_some() && was_put_there && asked + 1 == place.origin
     }
 
@@ -277,7 +284,20 @@ impl<'a> ArrivingReader<'a> {
             false => place.origin,
         };
         let chain = topic.chain;
-        Some(offset.clamp(chain.start(), chain.stored_end()))
+        Some(offset.clamp(chain.start_for(self.request.reads_compacted), chain.stored_end()))
+    }
+
+    /// `start`, unless that lies among entries which it has acked and retention has taken. A table may still have the one that
+    /// it names, but it has no need of that table.
+    pub fn past_deleted(&self, topic: Known, start: Offset) -> Offset {
+        let names_last_acked =
+            |place: &Place| self.named().is_some_and(|id| id.entry >= 0) && start + 1 == place.floor;
+        let is_own = |place: &&Place| {
+            self.surely_owns(place) || place.request_id > REQUESTS_BETWEEN_MAX || names_last_acked(place)
+        };
+        self.place(topic)
+            .filter(is_own)
+            .map_or(start, |place| start.max(place.floor.min(topic.chain.start())))
     }
 
     /// Whether it is returning, and has taken no message since its start or its last seek.
@@ -360,6 +380,11 @@ impl<'a> ArrivingReader<'a> {
             drained_at: old.and_then(|old| old.drained_at.and(self.named())).filter(|_| is_sent_back),
             discards_since,
             nacks: Nacks { awaited, epoch: self.request.epoch },
+            view: topic
+                .places
+                .get(self.key)
+                .filter(|_| self.request.reads_compacted)
+                .and_then(|old| old.view.clone()),
             ..Place::at(at.floor, self.reason(topic), None)
         }
     }
@@ -374,7 +399,7 @@ impl<'a> ArrivingReader<'a> {
         watches.empty_queue = self.has_sought(topic).then(Box::default);
         watches.new_mark = self.needs_mark().then_some(Mark::Reader(serial));
         let Some(id) = self.named() else { return };
-        let named = topic.chain.find(id);
+        let named = topic.chain.find_for(self.request.reads_compacted, id);
         let taken = named.ok().filter(|_| place.reason == StartReason::Taken);
         watches.taken_start = taken.map(|offset| TakenStart { offset, index: self.request.start_index });
         // A permit that is given back can lead to an eviction, so an old release gets one only if it will be known again.

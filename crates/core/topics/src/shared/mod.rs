@@ -11,6 +11,7 @@ mod dropped;
 mod effort;
 mod latencies;
 mod limits_lease;
+mod passes;
 mod policies;
 mod relayed_requests;
 mod rests;
@@ -98,6 +99,7 @@ pub struct Shared {
     pub(crate) commit_buffers: CommitBuffers,
     /// The steps that shards have taken to load their state, or to review their names.
     upkeep: Effort,
+    pub(crate) passes: passes::Passes,
     pub(crate) leftovers: Leftovers,
     pub(crate) unheeded: UnheededAnswers,
     outgrown: Outgrown,
@@ -134,6 +136,7 @@ impl Shared {
             state_window: Budget::new(tuning.state_window_bytes),
             commit_buffers: CommitBuffers::default(),
             upkeep: Effort::new(tuning.load_steps_per_turn),
+            passes: passes::Passes::new(&tuning),
             leftovers: Leftovers::default(),
             unheeded: UnheededAnswers::default(),
             longest_read_wait: None,

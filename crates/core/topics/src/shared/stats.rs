@@ -45,6 +45,10 @@ pub struct TopicStats {
     pub transaction_conflicts: u64,
     /// Volumes that have replaced old generations.
     pub merges: u64,
+    /// Tables that compaction has made.
+    pub compactions: u64,
+    /// Their size.
+    pub compaction_bytes: u64,
 
     /// Topics that exist.
     pub topics: usize,

@@ -264,6 +264,7 @@ impl Remains {
             | Record::Devices(_)
             | Record::Entries(_)
             | Record::Feed(_)
+            | Record::Compaction(_)
             | Record::Postponed(..) => {}
         }
     }
@@ -290,7 +291,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
     }
     separate_ordinals(table);
     let doubtful: BTreeSet<_> =
-        table.ledgers().filter(|&ledger| !(is_whole && fits(&table[ledger]))).collect();
+        table.ledgers().filter(|&ledger| !(is_whole && fits_with_tables(table, ledger))).collect();
     for &ledger in &doubtful {
         rewind(&mut table[ledger], 0);
     }
@@ -314,6 +315,7 @@ fn rewind(topic: &mut Topic, start: Offset) {
     topic.entries.checkpoint = topic.entries.chain.stored_end();
     topic.entries.anchor = None;
     topic.forget_withheld();
+    topic.forget_tables();
     topic.sizes = Default::default();
     topic.entries.timeline = Timeline::default();
     topic.entries.recovered = Recovered::default();
@@ -340,6 +342,13 @@ fn separate_ordinals(table: &mut Table) {
     }
 }
 
+/// Whether a topic [fits], and so do its shelf and its tables.
+pub fn fits_with_tables(table: &Table, ledger: LedgerId) -> bool {
+    fits(&table[ledger])
+        && table.has_tables_of(ledger)
+        && table[ledger].compaction.as_ref().is_none_or(|compaction| fits(&table[compaction.shelf]))
+}
+
 /// Whether the topic's cursors and checkpoint speak only of what its chain holds.
 pub fn fits(topic: &Topic) -> bool {
     let held = topic.entries.chain.start()..=topic.entries.chain.stored_end();
@@ -347,7 +356,8 @@ pub fn fits(topic: &Topic) -> bool {
         && topic.entries.anchor.is_none_or(|anchor| topic.entries.chain.agrees_with(anchor))
         && topic.entries.timeline.end() <= topic.entries.checkpoint
         && topic.subscriptions.iter().all(|each| {
-            each.cursor.lies_in(&held)
+            let start = if each.view().is_some() && !topic.tables().is_empty() { 0 } else { *held.start() };
+            each.cursor.lies_in(&(start..=*held.end()))
                 && each
                     .dispatcher
                     .postponed()

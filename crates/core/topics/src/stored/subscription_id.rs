@@ -9,6 +9,8 @@ pub struct SubscriptionId(u64);
 impl SubscriptionId {
     /// Ids count up from zero and never get this far, so they never run out.
     pub const LIMIT: Self = Self(1 << 63);
+    /// A pass of compaction reads as a subscription does, under this id.
+    pub(crate) const PASS: Self = Self(u64::MAX);
 
     /// How many subscriptions its topic had made before it.
     #[inline]

@@ -70,7 +70,7 @@ impl Subscription {
             }
             let EntryPart { id, unacked } = part;
             let Some(id) = chain.meant_by_ack(*id, ack.is_cumulative) else { continue };
-            match chain.find(id) {
+            match chain.find_for(self.view().is_some(), id) {
                 _ if chain.is_foreign(id) => outcome.bad_id = Some("that id is another topic's"),
                 Ok(offset) | Err(offset) if offset >= meaning.stale_from && ack.request_id.is_none() => {}
                 Ok(offset)

@@ -7,9 +7,9 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::Time;
 use ledger::log::Log;
-use ledger::protocol::{Class, ReadId};
+use ledger::protocol::{Class, ReadId, Span};
+use ledger::{LedgerId, Time};
 
 use super::round::Round;
 use crate::api::Events;
@@ -73,10 +73,49 @@ impl Fetcher {
         }
         let cached = round.tail.first().filter(|&first| first > offsets.start).unwrap_or(chain.stored_end());
         offsets.end = offsets.end.min(cached).min(chain.known_end(offsets.start));
-        let mut span = round.span(offsets.clone(), round.cx.shared.tuning.read_bytes);
+
         let mean_bytes = round.mean_bytes(offsets.start);
         let behind_bytes = (round.chain.stored_end() - offsets.start - 1).saturating_mul(mean_bytes);
-        let (class, budget) = if behind_bytes > TAIL_BYTES || round.lag() > TAIL_LAG {
+        let is_backlog = behind_bytes > TAIL_BYTES || round.lag() > TAIL_LAG;
+        self.start(id, offsets, mean_bytes, is_backlog, Round::span, round);
+    }
+
+    /// The same for blocks of the topic's shelf.
+    pub fn request_blocks(
+        &mut self,
+        id: SubscriptionId,
+        blocks: Range<Offset>,
+        round: &mut Round<impl Log, impl Events>,
+    ) {
+        if self.waits_in_background(round) || self.read.is_some() {
+            return;
+        }
+        self.window.clear(&mut round.cx.shared.stats.read_bytes);
+        let shelf = round.shelf.expect("a topic with a table has a shelf");
+        let mean_bytes = shelf.chain.mean_bytes(blocks.start);
+        let is_backlog = (blocks.end - blocks.start) * mean_bytes > TAIL_BYTES;
+        self.start(
+            id,
+            blocks,
+            mean_bytes,
+            is_backlog,
+            |_, blocks, bytes| shelf.chain.span(shelf.ledger, blocks, bytes),
+            round,
+        );
+    }
+
+    /// Starts a read, if the budget and the background window allow.
+    fn start<'a, 'b, L: Log, E: Events>(
+        &mut self,
+        id: SubscriptionId,
+        offsets: Range<Offset>,
+        mean_bytes: u64,
+        is_backlog: bool,
+        span_of: impl Fn(&Round<'a, 'b, L, E>, Range<Offset>, u32) -> Span,
+        round: &mut Round<'a, 'b, L, E>,
+    ) {
+        let mut span = span_of(round, offsets.clone(), round.cx.shared.tuning.read_bytes);
+        let (class, budget) = if is_backlog {
             (Class::Backlog, round.cx.shared.tuning.read_budget_bytes / 2)
         } else {
             (Class::Tail, round.cx.shared.tuning.read_budget_bytes)
@@ -96,7 +135,7 @@ impl Fetcher {
                 return;
             }
             if entries < wanted {
-                span = round.span(offsets.start..offsets.start + entries, span.bytes_max);
+                span = span_of(round, offsets.start..offsets.start + entries, span.bytes_max);
             }
         }
         let cx = &mut *round.cx;
@@ -207,11 +246,16 @@ impl Fetcher {
     /// Gives up a read that may never be answered, because its entries are being deleted.
     pub fn cancel_before(
         &mut self,
+        ledger: LedgerId,
         start: Offset,
         reads: &mut Reads,
         cx: &mut Context<impl Log, impl Events>,
     ) {
-        if self.read.and_then(|(id, _)| reads.get_mut(id)).is_some_and(|read| read.offset < start) {
+        if self
+            .read
+            .and_then(|(id, _)| reads.get_mut(id))
+            .is_some_and(|read| read.span.ledger == ledger && read.offset < start)
+        {
             self.cancel(reads, cx);
         }
     }

@@ -82,6 +82,11 @@ impl Search {
         Some((self.asker?, self.entry.map_or(SeekTarget::Time(self.time), |it| SeekTarget::Entry(it, None))))
     }
 
+    /// The publish time to which somebody has sought.
+    pub fn time_sought(&self) -> Option<WallTime> {
+        (self.asker.is_some() && self.entry.is_none()).then_some(self.time)
+    }
+
     /// It will end no earlier than this.
     pub fn earliest(&self, chain: &Chain) -> Offset {
         self.candidates.start.clamp(chain.start(), chain.readable_end())

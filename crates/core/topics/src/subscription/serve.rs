@@ -16,7 +16,14 @@ impl Subscription {
     pub fn serve(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<Offset> {
         round.backlog = self.cursor.backlog(round.chain.stored_end());
         if let Some(search) = self.seek.search() {
-            return search.advance(self.id, self.dispatcher.fetcher(), round);
+            let in_log = search.advance(self.id, self.dispatcher.fetcher(), round)?;
+            let table = round.shelf.and_then(|shelf| shelf.tables.last());
+            return match (search.time_sought(), table, &mut self.dispatcher.reading) {
+                (Some(time), Some(table), Some(reading)) if in_log == round.chain.start() => {
+                    Some(reading.walk.find_published(table, time, self.id, round)?.min(in_log))
+                }
+                _ => Some(in_log),
+            };
         }
         if round.void.is_some() {
             let (dispatcher, mut parts) = self.split();

@@ -1,6 +1,7 @@
 //! One topic. Each of its parts owns its state, and this holds them together.
 
 mod caps;
+mod compaction;
 mod expiry;
 mod meter;
 mod obstacle;
@@ -38,6 +39,7 @@ use self::subscriptions::Subscriptions;
 pub use self::table::Table;
 use crate::api::{Refusal, RefusalKind};
 use crate::backlog::Sizes;
+use crate::compaction::Compaction;
 use crate::coordinator::Coordinator;
 use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
@@ -47,6 +49,7 @@ use crate::places::Places;
 use crate::quirks::Known;
 use crate::sessions::Devices;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
+use crate::subscription::Fetcher;
 use crate::subscription::Subscription;
 use crate::withheld::Withheld;
 
@@ -57,6 +60,8 @@ static NO_NAME: LazyLock<TopicName> =
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Life {
     Live,
+    /// It is no topic, but the [shelf](crate::shelf) of the one whose name it has.
+    Shelf,
     /// Deleted, but some of its entries may not be confirmed yet.
     Dying,
     /// All that is left is a chain to trim, and its name in the state ledger.
@@ -91,6 +96,8 @@ pub struct Topic {
     /// Set if it is a feed's source. That lasts beyond its deletion.
     pub source: Option<Box<Source>>,
     pub translation: Translation,
+    /// Set once it has been compacted, or is to be.
+    pub compaction: Option<Box<Compaction>>,
     /// Of its producers and readers.
     pub expected_clients: ExpectedClients,
     /// The deletion for which its attaches go to the catalogue.
@@ -139,6 +146,7 @@ impl Topic {
             feed: None,
             source: None,
             translation: Translation::default(),
+            compaction: None,
             expected_clients: ExpectedClients::default(),
             held_for: None,
             grown: 0..0,
@@ -174,8 +182,19 @@ impl Topic {
 
     /// Whether its tail cache, or any subscription's own window, holds an entry.
     pub fn has_cached_entries(&self) -> bool {
-        let mut fetchers = self.subscriptions.iter().flat_map(|each| each.dispatcher.fetchers());
-        !self.entries.tail.is_empty() || fetchers.any(|fetcher| !fetcher.window.is_empty())
+        !self.entries.tail.is_empty() || self.fetchers().any(|fetcher| !fetcher.window.is_empty())
+    }
+
+    /// Those of its subscriptions, and of a pass of compaction.
+    pub fn fetchers(&self) -> impl Iterator<Item = &Fetcher> {
+        let of_pass = self.compaction.iter().flat_map(|compaction| compaction.work.fetchers());
+        self.subscriptions.iter().flat_map(|each| each.dispatcher.fetchers()).chain(of_pass)
+    }
+
+    /// The same, to be changed.
+    pub fn fetchers_mut(&mut self) -> impl Iterator<Item = &mut Fetcher> {
+        let of_pass = self.compaction.iter_mut().flat_map(|compaction| compaction.work.fetchers_mut());
+        self.subscriptions.iter_mut().flat_map(|each| each.dispatcher.fetchers_mut()).chain(of_pass)
     }
 
     /// Sums the sizes that no longer matter one by one. Returns whether it must be saved.

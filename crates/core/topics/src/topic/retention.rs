@@ -193,9 +193,14 @@ pub fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
     let floors = topic
         .subscriptions
         .iter()
-        .map(|each| each.cursor.floor().max(if each.durable { 0 } else { beyond_limits }));
+        .map(|each| topic.log_floor_of(each).max(if each.durable { 0 } else { beyond_limits }));
     let awaited = topic.places.awaited_floors().map(|floor| floor.max(beyond_limits));
-    floors.chain(awaited).chain(released_by_feed(topic)).fold(topic.entries.chain.readable_end(), Offset::min)
+    let keeps_keys = topic.keeps_keys(retention) && !probe::planted(probe::Bug::RetentionPassesHorizon);
+    floors
+        .chain(awaited)
+        .chain(keeps_keys.then(|| topic.uncompacted_from()))
+        .chain(released_by_feed(topic))
+        .fold(topic.entries.chain.readable_end(), Offset::min)
 }
 
 /// A deleted topic no longer knows which of its chunks belong together, so it keeps all its entries or none.

@@ -140,6 +140,7 @@ impl Table {
             live += usize::from(topic.life == Life::Live);
             assert_eq!(topic.life == Life::Free, self.free.contains(&topic.ledger));
             assert!(topic.source.as_ref().is_none_or(|source| self.feeds.contains(&source.feed)));
+            assert!(self.has_tables_of(topic.ledger), "a table is whole before anybody uses it");
             assert_eq!(topic.producers.count, topic.producers.names.attached().count());
             assert!(topic.subscriptions.is_sorted_by(|first, second| first.id < second.id));
         }
@@ -162,6 +163,39 @@ impl Table {
         self[ledger].ordinal = ordinal;
         self.last_ordinal = Some(ordinal);
         ledger
+    }
+
+    /// Adds a shelf for the topic with this ledger.
+    pub fn create_shelf(&mut self, owner: LedgerId) -> LedgerId {
+        let ledger = self.free.pop_last().unwrap_or_else(|| self.add_vacant());
+        self.last_ordinal = self.last_ordinal.map(|last| last.max(self[ledger].ordinal));
+        self[ledger].become_shelf();
+        self[ledger].name = self[owner].name.clone();
+        ledger
+    }
+
+    /// A topic, with the chain of its shelf if it has one.
+    #[inline]
+    pub fn with_shelf(&mut self, ledger: LedgerId) -> (&mut Topic, Option<&Chain>) {
+        let Some(shelf) = self[ledger].compaction.as_ref().map(|compaction| compaction.shelf) else {
+            return (&mut self[ledger], None);
+        };
+        let both = self.topics.get_disjoint_mut([ledger, shelf].map(|ledger| ledger.0 as usize - 1));
+        let [topic, shelf] = both.expect("a shelf has a place of its own");
+        (topic, Some(&shelf.entries.chain))
+    }
+
+    /// Whether a topic's tables, if it has any, lie within its chain and its shelf.
+    pub fn has_tables_of(&self, ledger: LedgerId) -> bool {
+        let Some(compaction) = &self[ledger].compaction else { return true };
+        let Some(shelf) = self.get(compaction.shelf).filter(|shelf| shelf.life == Life::Shelf) else {
+            return false;
+        };
+        compaction.tables.iter().all(|table| {
+            table.horizon <= self[ledger].entries.chain.stored_end()
+                && shelf.entries.chain.start() <= table.first_block
+                && table.stretch().end <= shelf.entries.chain.stored_end()
+        })
     }
 
     /// The ordinal that a new topic gets, unless message ids could not tell it from those that exist.
@@ -215,6 +249,8 @@ impl Table {
         topic.places = Places::default();
         topic.forget_withheld();
         topic.devices = None;
+        topic.forget_tables();
+        topic.compaction = None;
         topic.subscriptions.own_unacked_max = None;
         past
     }

@@ -248,7 +248,8 @@ impl Uploads {
         }
     }
 
-    fn first_unfinished(&self) -> Option<Offset> {
+    /// The first chunk of any message that may yet be finished.
+    pub fn first_unfinished(&self) -> Option<Offset> {
         self.confirmed.0.iter().map(|upload| upload.first).min()
     }
 

@@ -53,6 +53,7 @@ caps! {
     dispatch_rate: DispatchRate, "topicDispatchRate", "dispatchRate", "dispatchRate";
     subscription_dispatch_rate: DispatchRate, "subscriptionDispatchRate", "subscriptionDispatchRate", "subscriptionDispatchRate";
     requires_schema: Switch, "schema_validation_enforced", "schemaValidationEnforced", "schemaValidationEnforced";
+    compaction_threshold: Threshold, "compaction_threshold", "compactionThreshold", "compactionThreshold";
 }
 
 pub fn routes() -> Routes {
@@ -132,6 +133,28 @@ impl Form for Count {
     fn read(value: &Value) -> Result<Option<u32>, Failure> {
         let check = |Lenient(count): Lenient<i32>| {
             u32::try_from(count).map_err(|_| Failure::refused("a limit cannot be negative; 0 is no limit"))
+        };
+        from_json::<Option<_>>(value)?.map(check).transpose()
+    }
+}
+
+struct Threshold;
+
+impl Form for Threshold {
+    type Kept = u64;
+
+    fn unset() -> Value {
+        json!(0)
+    }
+
+    fn show(bytes: u64) -> Value {
+        json!(bytes)
+    }
+
+    fn read(value: &Value) -> Result<Option<u64>, Failure> {
+        let check = |Lenient(bytes): Lenient<i64>| {
+            u64::try_from(bytes)
+                .map_err(|_| Failure::refused("compactionThreshold cannot be negative; 0 turns it off"))
         };
         from_json::<Option<_>>(value)?.map(check).transpose()
     }

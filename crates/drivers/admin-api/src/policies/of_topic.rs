@@ -22,7 +22,6 @@ struct Absent(&'static str, fn(&Settings) -> Value, fn(&Value) -> bool);
 #[rustfmt::skip]
 const ABSENT: &[Absent] = &[
     Absent("autoSubscriptionCreation", |_| json!({ "allowAutoSubscriptionCreation": true }), |it| it["allowAutoSubscriptionCreation"] == true),
-    Absent("compactionThreshold", |_| json!(0), |it| it == 0),
     Absent("deduplicationSnapshotInterval", |_| Value::Null, Value::is_number),
     Absent("delayedDelivery", |_| json!({ "active": true, "tickTime": 1000 }), has_no_delay_limit),
     Absent("dispatcherPauseOnAckStatePersistent", |_| json!(false), |_| false),

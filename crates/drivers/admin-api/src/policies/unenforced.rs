@@ -46,7 +46,6 @@ const UNENFORCED: &[Unenforced] = &[
     Unenforced("autoSubscriptionCreationOverride", Some("autoSubscriptionCreation"), "null", If(|it| it["allowAutoSubscriptionCreation"] == true)),
     Unenforced("inactive_topic_policies", Some("inactiveTopicPolicies"), "null", If(|it| it["deleteWhileInactive"] == false)),
     Unenforced("delayed_delivery_policies", Some("delayedDelivery"), "null", If(has_no_delay_limit)),
-    Unenforced("compaction_threshold", Some("compactionThreshold"), "null", Zero),
     Unenforced("offload_policies", None, "null", Nothing),
     Unenforced("offload_threshold", Some("offloadThreshold"), "-1", Nothing),
     Unenforced("offload_threshold_in_seconds", Some("offloadThresholdInSeconds"), "-1", Nothing),

@@ -53,6 +53,9 @@ pub enum Verb {
         /// How many leading levels of an MQTT name choose its topic. With 0, all go to `mqtt`. A change ends the sessions.
         #[arg(long, value_name = "N")]
         mqtt_levels: Option<u8>,
+        /// Compact each topic when it has this many new bytes, such as 10MB. 0 is never.
+        #[arg(long, value_name = "SIZE")]
+        compaction_threshold: Option<bytesize::ByteSize>,
     },
     /// Show a namespace's quota and how much of it is used, after changing the limits that are given.
     ///
@@ -133,7 +136,11 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             encryption_required,
             skip_protection,
             mqtt_levels,
+            compaction_threshold,
         } => {
+            if let Some(threshold) = compaction_threshold {
+                api.put(&format!("namespaces/{name}/compactionThreshold"), threshold.as_u64().into())?;
+            }
             if let Some(levels) = mqtt_levels {
                 api.post(&format!("namespaces/{name}/mqttLevels"), levels.into())?;
             }

@@ -8,6 +8,8 @@ use serde_json::{Value, json};
 use super::output::{self, items, limit, size, table, text};
 use super::{Client, Shown, namespaces, path_of, route_of, whole_seconds};
 
+const COMPACTION_POLL: std::time::Duration = std::time::Duration::from_millis(100);
+
 #[derive(clap::Subcommand)]
 pub enum Verb {
     /// List a namespace's topics, with each partition under its own name.
@@ -51,6 +53,23 @@ pub enum Verb {
         for_ever: bool,
         /// Go back to the namespace's.
         #[arg(long, group = "limits")]
+        inherit: bool,
+    },
+    /// Compact a topic now, and wait until that is done. From then on the latest message of each key outlives the retention.
+    Compact {
+        topic: TopicName,
+        /// Only begin it.
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Show how far a topic is compacted, or change when that happens by itself.
+    Compaction {
+        topic: TopicName,
+        /// Compact each partition when it has this many new bytes, such as 10MB. 0 is never.
+        #[arg(long, value_name = "SIZE")]
+        threshold: Option<ByteSize>,
+        /// Go back to the namespace's threshold.
+        #[arg(long, conflicts_with = "threshold")]
         inherit: bool,
     },
     /// Show the versions of a topic's schema.
@@ -107,6 +126,23 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
                 [limit(&json["retentionTimeInMinutes"], "min"), limit(&json["retentionSizeInMB"], "MiB")];
             Shown { text: table(["AGE", "SIZE"], [row]), json }
         }
+        Verb::Compact { topic, no_wait } => {
+            let path = at(&topic, "/compaction");
+            api.put(&path, Value::Null)?;
+            while !no_wait && api.get(&path)?["status"] == "RUNNING" {
+                std::thread::sleep(COMPACTION_POLL);
+            }
+            compaction(api, &topic)?
+        }
+        Verb::Compaction { topic, threshold, inherit } => {
+            let path = at(&topic, "/compactionThreshold");
+            if let Some(threshold) = threshold {
+                api.post(&path, threshold.as_u64().into())?;
+            } else if inherit {
+                api.delete(&path)?;
+            }
+            compaction(api, &topic)?
+        }
         Verb::Schemas { topic } => {
             let json = api.get(&format!("schemas/{}/schemas", path_of(&topic)))?;
             let rows = items(&json["getSchemaResponses"])
@@ -118,6 +154,20 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             Shown::done(format!("Sent the clients of {topic} to attach again."))
         }
     })
+}
+
+fn compaction(api: &Client, topic: &TopicName) -> Result<Shown> {
+    let mut json = api.get(&format!("{}/compaction", route_of(topic)))?;
+    json["threshold"] = api.get(&format!("{}/compactionThreshold?applied=true", route_of(topic)))?;
+    let threshold = if json["threshold"] == 0 { "none".into() } else { size(&json["threshold"]) };
+    let row = [
+        text(&json["status"]),
+        threshold,
+        text(&json["tableMessages"]),
+        size(&json["tableSize"]),
+        size(&json["uncompactedSize"]),
+    ];
+    Ok(Shown { text: table(["STATUS", "THRESHOLD", "MESSAGES", "TABLE", "NOT COMPACTED"], [row]), json })
 }
 
 fn is_partitioned(api: &Client, topic: &TopicName) -> Result<bool> {

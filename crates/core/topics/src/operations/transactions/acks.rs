@@ -192,7 +192,7 @@ fn hold_of(
 ) -> Result<Option<Hold>, Obstacle> {
     let chain = &topic.entries.chain;
     let Some(id) = chain.meant_by_ack(part.id, ack.is_cumulative) else { return Ok(None) };
-    let offset = match chain.find(id) {
+    let offset = match chain.find_for(true, id) {
         _ if chain.is_foreign(id) => return Err(not_allowed("that id is another topic's")),
         Ok(offset) => offset,
         Err(_) if chain.has_trimmed(id) => {
@@ -200,7 +200,7 @@ fn hold_of(
         }
         Err(_) => return Err(not_allowed("this topic has no message with that id")),
     };
-    let messages = size.or_else(|| topic.sizes.messages_at(offset));
+    let messages = size.or_else(|| topic.sizes.messages_at(offset).filter(|_| offset >= chain.start()));
     let taken = match (messages, ack.index) {
         (Some(0), _) => return Ok(None),
         (Some(messages), _) if messages.div_ceil(64) as usize > ACK_SET_WORDS_MAX => {

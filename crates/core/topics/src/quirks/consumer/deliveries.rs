@@ -44,12 +44,29 @@ impl ConsumerQuirks {
     ) -> Progress {
         let Some(watches) = &mut self.watches else { return Progress::Over };
         let Some(first) = &mut watches.first_deliveries else { return Progress::Over };
+        if matches!(first, FirstDeliveries::Padded { is_sent: true, .. })
+            && watches.empty_queue.as_ref().is_none_or(|queue| !queue.is_holding())
+        {
+            watches.empty_queue = None;
+            watches.first_deliveries = None;
+            return Progress::Over;
+        }
         let progress = first.review(cursor, next, has_permits, turn);
         watches.first_deliveries.take_if(|_| progress == Progress::Over);
         progress
     }
 
-    /// Whether the hook above and the two below have nothing to say of the entries from `next` on.
+    /// It is about to be sent batches of which a part is hidden.
+    pub fn expect_hidden_messages(&mut self) {
+        if let Some(watches) = self.watches.as_mut().filter(|watches| watches.empty_queue.is_none())
+            && let Some(FirstDeliveries::OneAtATime { proof, .. }) = watches.first_deliveries
+        {
+            watches.first_deliveries = Some(FirstDeliveries::Padded { proof, is_sent: false });
+            watches.empty_queue = Some(Box::default());
+        }
+    }
+
+    /// Whether the review above and the two hooks below have nothing to say of the entries from `next` on.
     #[inline]
     pub fn is_past_its_start(&self, next: Offset) -> bool {
         self.watches.as_ref().is_none_or(|watches| {
@@ -104,6 +121,11 @@ impl ConsumerQuirks {
     #[inline]
     pub fn may_discard_for_size(&self, entry: &CachedEntry) -> bool {
         size_limit::may_be_discarded(&self.habits, entry)
+    }
+
+    /// Whether its client hides the messages of a batch that the delivery marks as acked.
+    pub fn hides_acked_messages(&self) -> bool {
+        !self.habits.shows_acked_messages
     }
 
     pub fn chunk_handling(&self) -> ChunkHandling {

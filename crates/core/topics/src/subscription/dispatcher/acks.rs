@@ -123,7 +123,7 @@ impl Dispatcher {
     pub fn take_back_from(&mut self, parts: &mut Parts, gone: &[Consumer]) {
         if parts.consumers.is_empty() {
             self.sharing.restart();
-            self.next = 0;
+            self.start_over();
             self.delayed_end = 0;
         }
         let borrowers: BTreeSet<Handle> =
@@ -134,9 +134,18 @@ impl Dispatcher {
         self.update_charges(parts.cursor);
     }
 
+    /// Has a chunked message that is under way sent anew, if it lies before `end`.
+    pub fn take_back_parcels_before(&mut self, parts: &mut Parts, end: Offset) {
+        for consumer in parts.consumers.iter_mut() {
+            if let Some(parcel) = consumer.parcel.take_if(|parcel| parcel.last < end) {
+                self.next = self.next.min(parcel.last);
+            }
+        }
+    }
+
     /// Has an Exclusive or Failover subscription start again from its oldest unacked entry.
     pub fn rewind(&mut self, parts: &mut Parts) {
-        self.next = 0;
+        self.start_over();
         parts.consumers.iter_mut().for_each(|consumer| consumer.parcel = None);
     }
 }

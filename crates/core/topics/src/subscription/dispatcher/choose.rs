@@ -6,6 +6,7 @@ use super::Dispatcher;
 use super::parts::Parts;
 use crate::api::{Events, SubscriptionKind};
 use crate::entries::Offset;
+use crate::quirks::Progress;
 use crate::subscription::consumer::Consumer;
 use crate::subscription::round::Round;
 use crate::subscription::sharing::Slot;
@@ -90,6 +91,24 @@ impl Dispatcher {
             return false;
         }
         !parts.is_congested(index, round)
+    }
+
+    /// Whether a reader that is served alone must ack an entry before it gets another.
+    #[inline]
+    pub(super) fn awaits_first_deliveries(
+        &mut self,
+        parts: &mut Parts,
+        round: &mut Round<impl Log, impl Events>,
+    ) -> bool {
+        let current = parts.consumers.current();
+        let is_lone_reader = !parts.durable && !parts.consumers.are_shared();
+        let Some(reader) = parts.consumers.get_mut(current).filter(|_| is_lone_reader) else { return false };
+        let has_permits = reader.permits.total() > 0;
+        let progress = reader.quirks.review_first_deliveries(parts.cursor, self.next, has_permits, round);
+        if progress == Progress::Refund {
+            reader.permits.grant(1, round.pending);
+        }
+        progress == Progress::AwaitsAck
     }
 
     /// Whether so many entries are parked that no more may be read.

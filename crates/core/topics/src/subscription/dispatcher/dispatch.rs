@@ -13,7 +13,6 @@ use super::parts::Parts;
 use crate::api::{Events, SubscriptionKind};
 use crate::entries::{CachedEntry, Offset};
 use crate::log::{Action, Confirmation};
-use crate::quirks::Progress;
 use crate::shared::VISITS_PER_STEP;
 use crate::subscription::delay_index::Delayed;
 use crate::subscription::round::Round;
@@ -66,7 +65,7 @@ impl Dispatcher {
         parts: &mut Parts,
         round: &mut Round<impl Log, impl Events>,
     ) {
-        if may_send {
+        if may_send && self.send_table(parts, round) {
             self.send_parcels(parts, round);
             if self.send_parked(parts, round) {
                 self.send_due(parts, round);
@@ -101,24 +100,6 @@ impl Dispatcher {
             }
         }
         parts.consumers.iter().any(|consumer| consumer.quirks.departure().is_some())
-    }
-
-    /// Whether a reader that is served alone must ack an entry before it gets another.
-    #[inline]
-    fn awaits_first_deliveries(
-        &mut self,
-        parts: &mut Parts,
-        round: &mut Round<impl Log, impl Events>,
-    ) -> bool {
-        let current = parts.consumers.current();
-        let is_lone_reader = !parts.durable && !parts.consumers.are_shared();
-        let Some(reader) = parts.consumers.get_mut(current).filter(|_| is_lone_reader) else { return false };
-        let has_permits = reader.permits.total() > 0;
-        let progress = reader.quirks.review_first_deliveries(parts.cursor, self.next, has_permits, round);
-        if progress == Progress::Refund {
-            reader.permits.grant(1, round.pending);
-        }
-        progress == Progress::AwaitsAck
     }
 
     /// An entry is dated when its confirmation arrives, which may be long after a successor has taken the shard and let

@@ -36,6 +36,9 @@ impl Dispatcher {
             && self.stall.is_none()
             && self.chunks.is_none()
             && self.holds.is_none()
+            && self.reading.as_ref().is_none_or(|reading| {
+                reading.is_in_log(parts.cursor.next_unacked(self.next)) && reading.walk.fetcher.is_idle()
+            })
             && round.void.is_none_or(|void| void.end() <= parts.cursor.next_unacked(self.next))
             && self.postponed.stretches().is_empty()
             && self.fetcher.as_ref().is_none_or(|fetcher| fetcher.window.is_empty())

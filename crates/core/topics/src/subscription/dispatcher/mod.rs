@@ -5,6 +5,7 @@
 //! - `dispatch.rs` is one round. Begin there.
 //! - `flat.rs` is the short way through it, for a subscription that keeps up.
 //! - `send_delayed.rs` holds entries back until their time, and `stalled_keys.rs` reads on past a consumer that hangs.
+//! - `send_table.rs` sends a table's rows to a consumer that reads compacted.
 //! - `send.rs` sends or parks one entry, and `send_chunks.rs` a chunked message.
 //! - `choose.rs` picks the consumer, and `emit.rs` writes to it.
 //! - `held.rs` ends the holds of transactions.
@@ -22,6 +23,7 @@ mod parts;
 mod send;
 mod send_chunks;
 mod send_delayed;
+mod send_table;
 mod stalled_keys;
 
 use std::borrow::Cow;
@@ -36,6 +38,7 @@ use super::delays::Delays;
 use super::fetch::Fetcher;
 use super::holds::Holds;
 use super::postponed::Postponed;
+use super::reading::Reading;
 use super::sharing::Sharing;
 use super::stall::Stall;
 use crate::cursor::Cursor;
@@ -61,6 +64,8 @@ pub struct Dispatcher {
     chunks: Option<Box<Chunks>>,
     /// Only while transactions hold acks.
     holds: Option<Box<Holds>>,
+    /// Only while its subscription reads compacted.
+    pub reading: Option<Box<Reading>>,
     /// Where a subscription that is not durable began, if earlier entries may still be owed to a consumer that is away.
     began_at: Offset,
     /// The confirmation for which a wake-up is queued.
@@ -76,12 +81,21 @@ impl Dispatcher {
         self.sharing = Sharing::default();
         self.postponed = Postponed::default();
         self.holds = None;
-        self.next = 0;
+        self.start_over();
         self.began_at = 0;
         self.delayed_end = 0;
         if let Some(stall) = &mut self.stall {
             stall.restart();
         }
+    }
+
+    /// Has the oldest unacked entry offered next.
+    fn start_over(&mut self) {
+        if let Some(reading) = &mut self.reading {
+            reading.is_untouched &= self.next == 0;
+            reading.restart();
+        }
+        self.next = 0;
     }
 
     #[inline]
@@ -146,8 +160,13 @@ impl Dispatcher {
         self.delays.as_ref().map(|delays| delays.charged())
     }
 
-    /// Its reads: one for the entries in their order, and one each for delayed ones, passed chunks and forgotten keys.
+    /// All of its reads.
     pub fn fetchers(&self) -> impl Iterator<Item = &Fetcher> {
+        self.log_fetchers().chain(self.reading.as_ref().map(|reading| &reading.walk.fetcher))
+    }
+
+    /// Those of the log: one for the entries in their order, and one each for delayed ones, passed chunks and forgotten keys.
+    fn log_fetchers(&self) -> impl Iterator<Item = &Fetcher> {
         let chunks = self.chunks.as_ref().map(|chunks| &chunks.fetcher);
         self.fetcher
             .as_deref()
@@ -157,7 +176,7 @@ impl Dispatcher {
             .chain(self.stall.as_ref().map(|stall| &stall.fetcher))
     }
 
-    /// The same, to be changed.
+    /// All of its reads, to be changed.
     pub fn fetchers_mut(&mut self) -> impl Iterator<Item = &mut Fetcher> {
         let chunks = self.chunks.as_mut().map(|chunks| &mut chunks.fetcher);
         self.fetcher
@@ -166,6 +185,7 @@ impl Dispatcher {
             .chain(self.delays.as_mut().map(|delays| &mut delays.fetcher))
             .chain(chunks)
             .chain(self.stall.as_mut().map(|stall| &mut stall.fetcher))
+            .chain(self.reading.as_mut().map(|reading| &mut reading.walk.fetcher))
     }
 
     /// The oldest entry that may still have to be sent.

@@ -36,7 +36,7 @@ enum Halt {
 }
 
 /// One that no earlier delivery of the message at `last` has had.
-fn new_uuid(last: Offset, round: &Round<impl Log, impl Events>) -> String {
+pub(super) fn new_uuid(last: Offset, round: &Round<impl Log, impl Events>) -> String {
     format!("{last}-{}-{}", round.cx.now.wall.0, round.cx.shared.stats.delivered_messages)
 }
 
@@ -292,7 +292,7 @@ impl Dispatcher {
         offsets: Range<Offset>,
         round: &mut Round<impl Log, impl Events>,
     ) -> Result<CachedEntry, Halt> {
-        let entry = self.fetchers().find_map(|fetcher| fetcher.get(offsets.start, round.tail));
+        let entry = self.log_fetchers().find_map(|fetcher| fetcher.get(offsets.start, round.tail));
         let entry = entry.ok_or(Halt::Read(offsets))?.into_owned();
         round.steps += parts.steps_for(&entry);
         Ok(entry)

@@ -1,0 +1,77 @@
+//! Which message is the newest of each key, within a stretch of the log.
+//!
+//! A key is known by a secret hash of 128 bits, so it takes the same room however long it is, and no client can make two
+//! collide. Nothing is ever listed in the order of the hashes, so a run can be replayed.
+
+use std::collections::HashMap;
+
+use rustc_hash::FxBuildHasher;
+use siphasher::sip128::SipHasher13;
+
+/// A table that grows moves all that it holds at once. So there is one for about this many keys.
+const KEYS_PER_PART: usize = 7000;
+
+type KeyHash = [u32; 4];
+
+/// The stretch's messages are numbered from zero, in order.
+#[derive(Debug)]
+pub struct Keys {
+    hasher: SipHasher13,
+    parts: Vec<HashMap<KeyHash, u32, FxBuildHasher>>,
+    len: usize,
+    /// A bit for each message, which is set unless it has no key, or a later one has the same.
+    is_newest: Vec<u64>,
+    messages: u32,
+}
+
+impl Keys {
+    pub fn new(secret: &[u8; 16], keys_max: usize) -> Self {
+        let parts = vec![HashMap::default(); keys_max.div_ceil(KEYS_PER_PART).next_power_of_two()];
+        Self { hasher: SipHasher13::new_with_key(secret), parts, len: 0, is_newest: Vec::new(), messages: 0 }
+    }
+
+    /// How many different keys there are.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// The number of the next message.
+    pub fn messages(&self) -> u32 {
+        self.messages
+    }
+
+    /// Counts the next message.
+    pub fn push(&mut self, key: Option<&[u8]>) {
+        let number = self.push_unkeyed(key.is_some());
+        let Some((part, hash)) = key.map(|key| self.hash(key)) else { return };
+        match self.parts[part].insert(hash, number) {
+            Some(older) => self.is_newest[older as usize / 64] &= !(1 << (older % 64)),
+            None => self.len += 1,
+        }
+    }
+
+    /// Counts something that nothing replaces, and returns its number.
+    pub fn push_unkeyed(&mut self, survives: bool) -> u32 {
+        let number = self.messages;
+        self.messages += 1;
+        if number.is_multiple_of(64) {
+            self.is_newest.push(0);
+        }
+        self.is_newest[number as usize / 64] |= u64::from(survives) << (number % 64);
+        number
+    }
+
+    pub fn is_newest(&self, number: u32) -> bool {
+        self.is_newest[number as usize / 64] >> (number % 64) & 1 == 1
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        let (part, hash) = self.hash(key);
+        self.parts[part].contains_key(&hash)
+    }
+
+    fn hash(&self, key: &[u8]) -> (usize, KeyHash) {
+        let hash = self.hasher.hash(key).as_u128();
+        (hash as usize & (self.parts.len() - 1), [0, 32, 64, 96].map(|shift| (hash >> shift) as u32))
+    }
+}

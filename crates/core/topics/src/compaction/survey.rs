@@ -1,0 +1,127 @@
+//! The first half of a pass: going over a stretch of the log to learn which of its messages survive.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use message::Batched;
+use probe::Bug;
+
+use super::keys::Keys;
+use crate::deduplication::Piece;
+use crate::entries::{CachedEntry, Offset, metadata_of};
+
+/// For each key that it has room for, a survey takes in so many entries, and so many messages.
+const ENTRIES_PER_KEY: usize = 2;
+const MESSAGES_PER_KEY: usize = 64;
+/// A chunked message takes as much room as so many keys, and one more for each chunk.
+const KEYS_PER_CHUNKED: usize = 3;
+/// As many as a topic lets its producers leave unfinished.
+const UNFINISHED_MAX: usize = 1024;
+
+#[derive(Debug)]
+pub struct Survey {
+    start: Offset,
+    pub keys: Keys,
+    pub keys_max: usize,
+    /// For each entry, the number after that of its last message.
+    ends: Vec<u32>,
+    /// The chunked messages that lack their last chunk, with where the others are. The longest idle is first.
+    unfinished: Vec<(Piece, Vec<Offset>)>,
+    /// Where the early chunks of each whole message are, by its last.
+    chunked: BTreeMap<Offset, Vec<Offset>>,
+    chunked_weight: usize,
+}
+
+impl Survey {
+    pub fn new(start: Offset, secret: &[u8; 16], keys_max: usize) -> Self {
+        Self {
+            start,
+            keys: Keys::new(secret, keys_max),
+            keys_max,
+            ends: Vec::new(),
+            unfinished: Vec::new(),
+            chunked: BTreeMap::new(),
+            chunked_weight: 0,
+        }
+    }
+
+    /// The entries that it has taken in.
+    pub fn offsets(&self) -> Range<Offset> {
+        self.start..self.start + self.ends.len() as u64
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.keys.len() + self.chunked_weight >= self.keys_max
+            || self.ends.len() >= ENTRIES_PER_KEY * self.keys_max
+            || self.keys.messages() as usize >= MESSAGES_PER_KEY * self.keys_max
+    }
+
+    /// Takes in the next entry, which is `None` if nobody may see it. One from before the start counts only as a chunk.
+    pub fn take(&mut self, offset: Offset, entry: Option<&CachedEntry>) {
+        if let Some(entry) = entry {
+            self.count(offset, entry);
+        }
+        if offset >= self.start {
+            self.ends.push(self.keys.messages());
+        }
+    }
+
+    /// The numbers of an entry's messages.
+    pub fn numbers_of(&self, offset: Offset) -> Range<u32> {
+        let index = (offset - self.start) as usize;
+        index.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[index]
+    }
+
+    /// Where the other chunks are of the message that ends at `offset`.
+    pub fn early_chunks_of(&self, offset: Offset) -> &[Offset] {
+        self.chunked.get(&offset).map_or(&[], Vec::as_slice)
+    }
+
+    /// The first chunk of a message that has not ended yet.
+    pub fn first_unfinished(&self) -> Option<Offset> {
+        self.unfinished.iter().map(|(_, places)| places[0]).min()
+    }
+
+    fn count(&mut self, offset: Offset, entry: &CachedEntry) {
+        let metadata = metadata_of(&entry.body);
+        if let Some(piece) = Piece::of(&metadata) {
+            if let Some(places) = self.follow(piece, offset).filter(|_| offset >= self.start) {
+                self.chunked_weight += KEYS_PER_CHUNKED + places.len();
+                self.chunked.insert(offset, places);
+                self.keys.push(metadata.partition_key);
+            }
+        } else if offset >= self.start {
+            let Some(size) = metadata.batch_size else { return self.keys.push(metadata.partition_key) };
+            let batch = entry.body.uncompressed(&metadata);
+            let Some(messages) = batch.as_ref().and_then(|batch| Batched::all_of(batch, size as usize))
+            else {
+                self.keys.push_unkeyed(true);
+                return;
+            };
+            let has_one_key = probe::planted(Bug::BatchHasOneKey);
+            for message in &messages {
+                self.keys.push(if has_one_key { messages[0].key } else { message.key });
+            }
+        }
+    }
+
+    /// Counts a chunk. If it completes its message, returns where the others are.
+    fn follow(&mut self, piece: Piece, offset: Offset) -> Option<Vec<Offset>> {
+        let known = self.unfinished.iter().rposition(|(other, _)| other.is_of(&piece));
+        let earlier = known.map(|index| self.unfinished.remove(index).1).filter(|_| piece.index > 0);
+        let mut places =
+            Some(earlier.unwrap_or_default()).filter(|places| piece.index as usize <= places.len())?;
+        if piece.is_last() {
+            return Some(places);
+        }
+        // Otherwise it has been stored twice.
+        if piece.index as usize == places.len() {
+            places.push(offset);
+        }
+        if self.unfinished.len() == UNFINISHED_MAX {
+            self.unfinished.remove(0);
+        }
+        self.unfinished.push((piece, places));
+        None
+    }
+}

@@ -1,0 +1,212 @@
+//! Which table each subscription and each reader reads.
+//!
+//! A table has no tombstones, so whoever has seen a value must meet its deletion in the log. A view is therefore chosen at an
+//! attach, is saved before that is answered, and stays until a seek. Only retention can take it away.
+
+use ledger::log::Log;
+use ledger::{LedgerId, Now};
+
+use crate::api::{Ack, ConsumerOptions, Events, MessageId, Refusal, RefusalKind};
+use crate::entries::Offset;
+use crate::quirks::ConsumerQuirks;
+use crate::shard::Shard;
+use crate::shared::{Context, SubscriptionKey};
+use crate::stored::{CompactionRecord, ReaderKey, Record, View};
+use crate::subscription::Subscription;
+use crate::topic::Topic;
+
+/// The view of a consumer whose subscription is made at `start`.
+pub fn of_founder(
+    topic: &Topic,
+    request: &ConsumerOptions,
+    quirks: &ConsumerQuirks,
+    start: Offset,
+) -> Result<Option<View>, Refusal> {
+    let earlier = quirks
+        .place()
+        .filter(|_| !request.durable)
+        .and_then(|reader| topic.places.get(reader)?.view.as_deref().copied());
+    request
+        .reads_compacted
+        .then(|| topic.choose_view(earlier, start, quirks.hides_acked_messages()))
+        .transpose()
+}
+
+/// The view of a subscription once this consumer has joined it. Those that are there keep theirs.
+pub fn of_joiner(
+    topic: &Topic,
+    request: &ConsumerOptions,
+    quirks: &ConsumerQuirks,
+    subscription: &Subscription,
+) -> Result<Option<View>, Refusal> {
+    let (earlier, floor) = (subscription.view(), subscription.cursor.floor());
+    let is_alone = subscription.consumers.is_empty();
+    if request.reads_compacted && (is_alone || earlier.is_some()) {
+        topic.choose_view(earlier, floor, quirks.hides_acked_messages()).map(Some)
+    } else if is_alone || topic.log_floor_of(subscription) == floor {
+        Ok(None)
+    } else {
+        let reason = format!(
+            "another consumer reads {} compacted; set read_compacted alike on all",
+            subscription.name
+        );
+        Err(RefusalKind::ConsumerBusy.because(reason))
+    }
+}
+
+/// Gives a consumer's subscription, and its place, the view that has been chosen.
+pub fn adopt(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    view: Option<View>,
+    quirks: &mut ConsumerQuirks,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Some(view) = view else { return end(shard, key, cx) };
+    let subscription = shard.table.subscription(key).0;
+    let is_afresh = subscription.view().is_none_or(|earlier| earlier == View::Undecided);
+    let reader = quirks.place().filter(|_| !subscription.durable);
+    set(shard, key, view, reader, cx.now);
+    let place = reader.and_then(|reader| shard.table[key.ledger].places.get(reader));
+    let is_in_order = place.is_some_and(|place| place.began_at_id) && !quirks.is_forgetful();
+    let reading = shard.table.subscription(key).0.set_view(view);
+    reading.is_in_order = is_in_order;
+    reading.is_untouched |= is_afresh;
+    let floor = shard.table.subscription(key).0.cursor.floor();
+    if shard.table[key.ledger].needs_hiding(view, floor) {
+        quirks.expect_hidden_messages();
+    }
+}
+
+/// Changes a subscription's view, and that of its attached readers and of these `others`, and has them saved.
+pub fn set(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    view: View,
+    others: impl IntoIterator<Item = ReaderKey>,
+    now: Now,
+) {
+    let Topic { subscriptions, places, .. } = &mut shard.table[key.ledger];
+    let subscription = subscriptions.with_id(key.id).expect("nothing refers to a removed subscription");
+    if subscription.durable && subscription.view() != Some(view) {
+        let record = CompactionRecord::SubscriptionView(key.id, Some(view));
+        shard.writer.record(key.ledger, &Record::Compaction(record), now);
+    }
+    subscription.set_view(view);
+    let attached = subscription.consumers.iter().filter_map(|consumer| consumer.quirks.place());
+    for reader in attached.chain(others).filter(|_| !subscription.durable) {
+        if places.get(reader).is_some_and(|place| place.view.as_deref() != Some(&view))
+            && let Some(place) = places.edit(reader)
+        {
+            place.view = Some(view.into());
+            shard.writer.touch(key.ledger, now);
+        }
+    }
+}
+
+/// Has a subscription get every message from now on. What only a table has is then out of its reach.
+fn end(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl Events>) {
+    let (subscription, chain) = shard.table.subscription(key);
+    let Some(mut reading) = subscription.dispatcher.reading.take() else { return };
+    reading.walk.fetcher.cancel(&mut shard.reads, cx);
+    subscription.ack_before(chain.start());
+    if subscription.durable {
+        shard.writer.record(
+            key.ledger,
+            &Record::Compaction(CompactionRecord::SubscriptionView(key.id, None)),
+            cx.now,
+        );
+        shard.writer.touch(key.ledger, cx.now);
+    }
+}
+
+/// A durable subscription's last consumer has left. If it was sent nothing, the next may take a newer table.
+pub fn on_deserted(shard: &mut Shard, key: SubscriptionKey, now: Now) {
+    let subscription = shard.table.subscription(key).0;
+    if subscription.durable
+        && subscription.dispatcher.reading.as_ref().is_some_and(|reading| reading.is_untouched)
+    {
+        set(shard, key, View::Undecided, None, now);
+    }
+}
+
+/// A seek frees a subscription and its `readers` of their view, unless it is to the message that was named as the last.
+pub fn on_seek(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    target: Option<MessageId>,
+    readers: impl Iterator<Item = ReaderKey>,
+    now: Now,
+) {
+    let reading = shard.table.subscription(key).0.dispatcher.reading.as_ref();
+    if reading.is_some_and(|reading| target.is_none() || reading.promised != target) {
+        set(shard, key, View::Undecided, readers, now);
+    }
+}
+
+/// A consumer that is away is being told of the last message. So its view must not change any more.
+pub fn on_absent_question(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    subscription: &str,
+    reader: Option<ReaderKey>,
+    now: Now,
+) {
+    let topic = &mut shard.table[ledger];
+    let newest = topic.newest_view();
+    if let Some((id, Some(view))) = topic.subscriptions.named(subscription).map(|own| (own.id, own.view())) {
+        let (key, view) = (SubscriptionKey { ledger, id }, topic.decide(view));
+        set(shard, key, view, reader, now);
+        shard.table.subscription(key).0.set_view(view).is_untouched = false;
+    } else if let Some(reader) = reader
+        && topic.places.get(reader).is_some_and(|place| place.view.as_deref() == Some(&View::Undecided))
+        && let Some(place) = topic.places.edit(reader)
+    {
+        place.view = Some(newest.into());
+        shard.writer.touch(ledger, now);
+    }
+}
+
+/// Lets a reader's ack stand for the rows before it.
+pub fn on_readers_ack(shard: &mut Shard, key: SubscriptionKey, ack: &Ack) {
+    let (subscription, chain) = shard.table.subscription(key);
+    if subscription.view().is_some_and(|view| subscription.cursor.floor() < view.horizon()) {
+        let ids = ack.entries.iter().flatten().map(|part| part.id).filter(|&id| !chain.is_foreign(id));
+        for offset in ids.filter_map(|id| chain.find_for(true, id).ok()) {
+            subscription.ack_rows_before(offset);
+        }
+    }
+}
+
+/// Retention is about to take the log before `start`. Whoever still needs that gets the newest table instead, and so may
+/// miss deletions, but no value.
+pub fn on_log_trimmed(shard: &mut Shard, ledger: LedgerId, start: Offset, now: Now) {
+    if start <= shard.table[ledger].newest_view().horizon() {
+        renew(shard, ledger, |topic, each| topic.log_floor_of(each) < start, now);
+    }
+}
+
+/// Gives the newest table to whoever has left rows of an older one unacked, but has acked all that lies between the two. Some
+/// clients never ack a batch of which a part is hidden, and would keep their table and the log after it for good.
+pub fn review(shard: &mut Shard, ledger: LedgerId, now: Now) {
+    let newest = shard.table[ledger].newest_view().horizon();
+    let has_caught_up = |topic: &Topic, each: &Subscription| {
+        let horizon = topic.log_floor_of(each);
+        each.cursor.floor() < horizon && horizon < newest && each.cursor.next_unacked(horizon) >= newest
+    };
+    renew(shard, ledger, has_caught_up, now);
+}
+
+fn renew(shard: &mut Shard, ledger: LedgerId, picks: impl Fn(&Topic, &Subscription) -> bool, now: Now) {
+    let topic = &shard.table[ledger];
+    let view = topic.newest_view();
+    let can_read = |each: &Subscription| {
+        let can_hide = || each.consumers.iter().all(|consumer| consumer.quirks.hides_acked_messages());
+        each.view().is_some() && (can_hide() || !topic.needs_hiding(view, 0))
+    };
+    let picked =
+        topic.subscriptions.iter().filter(|each| can_read(each) && picks(topic, each)).map(|each| each.id);
+    for id in picked.collect::<Vec<_>>() {
+        set(shard, SubscriptionKey { ledger, id }, view, None, now);
+    }
+}

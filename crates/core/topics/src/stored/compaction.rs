@@ -1,0 +1,113 @@
+//! What is stored for compaction: records of the state ledger, and the rows of a table's blocks.
+
+use ledger::{LedgerId, WallTime};
+use serde::{Deserialize, Serialize};
+
+use super::entries::SavedLedger;
+use super::subscription_id::SubscriptionId;
+
+/// A record's place in this list is its number.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CompactionRecord {
+    /// Follows `Vacant`. The ledger is another topic's *shelf*, and its entries are the blocks of tables.
+    Shelf,
+    /// That topic has been deleted, so the ledger is like a deleted topic's.
+    NoShelf,
+    /// The topic is compacted.
+    Wanted {
+        /// Where its tables are.
+        shelf: LedgerId,
+        /// Passes go on until a table accounts for the entries before this.
+        end: u64,
+    },
+    /// A new table, whose blocks are confirmed.
+    Table(SavedTable),
+    /// Nobody reads the table with this horizon any more.
+    Retired(u64),
+    /// How a subscription reads, unless it gets every message.
+    SubscriptionView(SubscriptionId, Option<View>),
+    /// Follows the `Place` of the reader with this key.
+    ReaderView(#[serde(with = "postcard::fixint::le")] u64, View),
+}
+
+/// What a subscription or a reader that asks for compaction is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum View {
+    /// It has been sent nothing since its start or its seek. Its next attach takes the newest table.
+    Undecided,
+    /// Only the log.
+    Log,
+    /// One table, and then the log.
+    Table {
+        /// That table's.
+        horizon: u64,
+        /// The offset after its last row.
+        rows_end: u64,
+    },
+}
+
+/// The latest message of each key, as of some offset.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SavedTable {
+    /// It accounts for the topic's entries before this offset.
+    pub horizon: u64,
+    /// No message that ends at the horizon or later has a chunk before this.
+    pub chunks_from: u64,
+    /// The offset of its first block in the shelf. The others follow.
+    pub first_block: u64,
+    /// What each of them holds.
+    pub blocks: Vec<SavedBlock>,
+    /// The topic's ledgers that it has rows from, each up to the last such row. IDs are made from these.
+    pub ledgers: Vec<SavedLedger>,
+    /// How many messages it has.
+    pub messages: u64,
+    /// The size of its blocks.
+    pub bytes: u64,
+    /// Whether the delivery of any row must hide a part of it.
+    pub hides_messages: bool,
+}
+
+/// What is known of a block without reading it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SavedBlock {
+    /// The offset of its last row.
+    pub last: u64,
+    /// If that is a batch, the index after that of its last survivor.
+    pub last_batch_size: Option<u32>,
+    /// The latest publish time of its rows.
+    pub published: WallTime,
+}
+
+impl SavedBlock {
+    /// A block is laid out as a message with this `marker_type`, whose payload is its rows.
+    pub const MARKER: u32 = 2000;
+}
+
+/// Precedes the bytes of each row.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RowHead {
+    /// That of its entry in the topic. All the chunks of a message have that of the last.
+    pub offset: u64,
+    /// What the bytes are.
+    pub form: RowForm,
+    /// How many they are.
+    pub bytes: u32,
+}
+
+/// What a row has of its entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowForm {
+    /// All of it.
+    Whole,
+    /// All of a batch, of which only the messages with these indexes survive.
+    Masked(Vec<u32>),
+    /// Only the messages with these indexes, uncompressed.
+    Thinned(Vec<u32>),
+    /// All of a chunk that others follow.
+    EarlyChunk {
+        /// Its own ID.
+        id: (i64, i64),
+        /// Its stand-in, if other entries lay between its message's chunks.
+        stand_in: Option<(i64, i64)>,
+    },
+}

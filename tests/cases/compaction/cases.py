@@ -1,0 +1,149 @@
+"""Cases about compaction, with stock clients. Each writes and deletes positions, and holds its table views and readers against a model."""
+
+import collections
+import itertools
+import random
+import sys
+import threading
+
+import pulsar
+from harness import CONTROL, PROGRAMS, by_name, ledgerline, require, wait_until
+from members import Cluster, stock_client
+from subscribers import drive
+
+SECONDS = 900
+JAVA = ["java", "-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=off", "Positions"]
+GO = [PROGRAMS / "go-compaction"]
+PYTHON = [sys.executable, "-Xfaulthandler", __file__.replace("cases.py", "positions.py")]
+TOPIC = "persistent/public/default/positions"
+
+
+def cluster_of(folder, brokers):
+    return Cluster(folder, "broker:threads=2", "broker:balance=false", meta=1, storage=3, brokers=brokers, shards=4)
+
+
+def keep_only_keys(cluster, threshold):
+    cluster.must("PUT", "namespaces/public/default/compactionThreshold", threshold)
+    cluster.must("POST", "namespaces/public/default/retention", {"retentionTimeInMinutes": 0, "retentionSizeInMB": 0})
+
+
+def compact(cluster):
+    cluster.must("PUT", f"{TOPIC}/compaction")
+    require(wait_until(lambda: cluster.must("GET", f"{TOPIC}/compaction")["status"] == "SUCCESS", 120), "the compaction does not end")
+
+
+def in_steps(folder, program, name):
+    """Each round is compacted. In the second the broker is killed afterwards, and in the third as soon as that has begun."""
+    with cluster_of(folder, brokers=1) as cluster:
+        cluster.up()
+        keep_only_keys(cluster, 1 << 30)
+        rounds = itertools.count(1)
+
+        def after_round():
+            number = next(rounds)
+            if number == 3:
+                cluster.must("PUT", f"{TOPIC}/compaction")
+            else:
+                compact(cluster)
+            if number > 1 and not CONTROL:
+                cluster.kill("broker")
+                cluster.up("broker")
+
+        actions = {"compact": lambda: compact(cluster), "round": after_round, "calm": lambda: None, "storm": lambda: None}
+        return drive([*program, name, cluster.url, "3"], actions)
+
+
+def at_random(folder, program):
+    """The threshold begins the passes, and nodes are killed at any moment at which the client has not asked for calm."""
+    with cluster_of(folder, brokers=3) as cluster:
+        cluster.up()
+        keep_only_keys(cluster, 1)
+        dice, is_over, kills = random.Random(), threading.Event(), collections.Counter()
+        calm = threading.Semaphore()
+
+        def strike():
+            while not is_over.wait(dice.uniform(0.2, 2)) and not CONTROL:
+                role = dice.choice(["broker", "broker", "broker", "storage"])
+                node = dice.choice(cluster.names(role))
+                with calm:
+                    cluster.kill(node)
+                is_over.wait(dice.uniform(0, 1))
+                cluster.up(node)
+                kills[role] += 1
+
+        def begin():
+            compact(cluster)
+            striker.start()
+
+        striker = threading.Thread(target=strike, daemon=True)
+        actions = {"compact": begin, "round": lambda: is_over.wait(dice.uniform(0, 1)), "calm": calm.acquire, "storm": calm.release}
+        is_right, seen = drive([*program, "views", cluster.url, "60"], actions)
+        is_over.set()
+        calm.release()
+        striker.join()
+        return is_right, f"{seen}, through kills of {dict(kills)}"
+
+
+def java_views_equal_a_model(folder):
+    return in_steps(folder, JAVA, "views")
+
+
+def go_views_equal_a_model(folder):
+    return in_steps(folder, GO, "views")
+
+
+def python_views_equal_a_model(folder):
+    return in_steps(folder, PYTHON, "views")
+
+
+def java_consumer_acks_a_table(folder):
+    return in_steps(folder, JAVA, "consumer")
+
+
+def java_views_through_kills(folder):
+    return at_random(folder, JAVA)
+
+
+def go_views_through_kills(folder):
+    return at_random(folder, GO)
+
+
+def python_views_through_kills(folder):
+    return at_random(folder, PYTHON)
+
+
+def a_parked_truck_outlives_the_retention(folder):
+    """In a partitioned topic, by the command line."""
+    with cluster_of(folder, brokers=1) as cluster:
+        cluster.up()
+        cluster.must("PUT", f"{TOPIC}/partitions", 3)
+        client, parked = stock_client(cluster.url), {f"truck-{number}": b"depot" for number in range(20)}
+        producer = client.create_producer("positions")
+        for position, truck in itertools.product([b"road", b"depot"], parked):
+            producer.send(position, partition_key=truck)
+        before = cluster.must("GET", f"{TOPIC}/compaction")["status"]
+        said = ledgerline("topics", "compact", "positions", "--dir", cluster.folder, seconds=120)
+        keep_only_keys(cluster, 0)
+        is_empty = wait_until(lambda: cluster.must("GET", f"{TOPIC}/partitioned-stats")["storageSize"] == 0, 120)
+        cluster.kill("broker")
+        cluster.up("broker")
+        read = []
+        for partition in range(3):
+            reader = client.create_reader(f"positions-partition-{partition}", pulsar.MessageId.earliest, is_read_compacted=True)
+            while reader.has_message_available():
+                message = reader.read_next()
+                read.append((message.partition_key(), message.data()))
+        is_right = before == "NOT_RUN" and "SUCCESS" in str(said) and is_empty and sorted(read) == sorted(parked.items())
+        return is_right, f"{len(read)} positions were read, the log is empty: {is_empty}, and the command said {said!r}"
+
+
+CASES = by_name(
+    java_views_equal_a_model,
+    go_views_equal_a_model,
+    python_views_equal_a_model,
+    java_consumer_acks_a_table,
+    java_views_through_kills,
+    go_views_through_kills,
+    python_views_through_kills,
+    a_parked_truck_outlives_the_retention,
+)
