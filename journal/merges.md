@@ -68,7 +68,7 @@ Try a slower pace and gathered reads before links and seals.
 - The model was written after the code. It holds in 204,617 states, and catches six shortcuts. Its first failure was its own: it let a node catch up without the sources that a volume had just replaced, which a rebuild may list again. Real nodes repair those until their records go, and must.
 - A resend's receipt lost its ID, because only the pages of a producer's first and last fingerprint were read. The simulator found it in 1,500 seeds, before it landed.
 - A shard rolled without end when its snapshot was larger than a generation. A snapshot was written so that old generations could be merged, filled new ones, and so called for the next. It is now written only if it frees at least twice the generations that the last one filled. Four seeds in 200,000 showed it, each as something else: a node that stayed behind, or a client that could not subscribe.
-- The checker learnt that a backlog limit had skipped a message only from its ledger's trim, and a volume's ledger is trimmed whole. It now accepts the skip of a message that is beyond the limit if its volume has a later one that is not.
+- The checker learnt that a backlog limit had skipped a message only from its ledger's trim, and a volume's ledger is trimmed whole. It now accepts the skip of a message that is beyond the limit if its volume has a later one that is not. The same goes for a size limit that moved the start before a Shared subscription was made, or sought back.
 - Fast rolls showed [an older bug](bugs/a-waiting-receipt-lost-its-id.md).
 
 ## What is left

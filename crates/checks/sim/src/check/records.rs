@@ -166,16 +166,20 @@ impl Checker {
             && limit.is_some_and(|limit| self.bytes_after(topic, generation) >= limit)
     }
 
-    /// Whether an age limit may have moved the topic's start past this entry, with no sign of it. By true clocks a trim
+    /// Whether retention may have moved the topic's start past this entry, with no sign of it. By true clocks a trim
     /// soon shows that. But a successor whose clock is behind keeps the rest of the ledger, and a Shared consumer shows no gap.
+    /// So does a volume, if a size limit has passed only some of its generations.
     pub(super) fn may_have_aged_unseen(&self, index: usize, ordinal: Ordinal) -> bool {
         let is_protected = |(earlier, stored): (Ordinal, &Stored)| {
             let mut subscriptions = self.subscriptions.iter();
             subscriptions.any(|((topic, _), each)| *topic == index && each.protects(earlier, stored))
         };
-        !self.has_true_clocks
-            && self.retention.is_some_and(|retention| retention.age_seconds.is_some())
-            && !self.topics[index].log[..=ordinal].iter().enumerate().any(is_protected)
+        let (topic, Some(retention)) = (&self.topics[index], self.retention) else { return false };
+        let generation = topic.log[ordinal].position.generation;
+        let is_passed_in_a_volume = self.trimmed_along_with(topic.shard, generation) > generation
+            && retention.bytes.is_some_and(|limit| self.bytes_after(topic, generation) >= limit);
+        (is_passed_in_a_volume || (!self.has_true_clocks && retention.age_seconds.is_some()))
+            && !topic.log[..=ordinal].iter().enumerate().any(is_protected)
     }
 
     /// Once all is acked, an age limit must leave no message in any record. A wrong clock could delay that.
