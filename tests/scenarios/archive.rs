@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use super::merges::await_a_merge;
 use super::rebuild::{rebuild, replace_etcd};
-use crate::harness::{Cluster, Load, assert_mentions, eventually};
+use crate::harness::{Cluster, Load, assert_mentions, eventually, succeed};
 
 fn with_bucket(settings: &str) -> (TempDir, Cluster) {
     let bucket = tempfile::tempdir().unwrap();
@@ -47,30 +47,55 @@ fn archived_messages_outlive_a_merge_their_broker_and_etcd() {
     load.finish(&mut cluster);
 }
 
-#[test]
-fn a_reader_waits_for_a_damaged_object_and_skips_nothing() {
-    let (bucket, cluster) = with_bucket("");
+/// Publishes two messages to `log`, and returns their pack once the disks have let them go.
+fn archive_two_messages(cluster: &Cluster, bucket: &TempDir) -> PathBuf {
     cluster.produce("log", &["one", "two"]);
-    eventually("they leave the disks", || {
-        // A shard's last generation has its state, and so stays.
-        cluster.produce("other", &["later"]);
-        !only_in_bucket(&cluster).is_empty()
-    });
-    let verify = || cluster.operate(&format!("cluster verify --bucket file://{}", bucket.path().display()));
-    assert!(verify().0);
+    eventually("they leave the disks", || !only_in_bucket(cluster).is_empty());
+    let oldest = format!("/{0}.{0}.", only_in_bucket(cluster)[0].id);
+    packs_in(bucket.path()).into_iter().find(|pack| pack.to_str().unwrap().contains(&oldest)).unwrap()
+}
 
-    let oldest = format!("/{0}.{0}.", only_in_bucket(&cluster)[0].id);
-    let pack =
-        packs_in(bucket.path()).into_iter().find(|pack| pack.to_str().unwrap().contains(&oldest)).unwrap();
+#[track_caller]
+fn operate_on(bucket: &TempDir, cluster: &Cluster, command: &str, should_pass: bool, says: &str) {
+    let (passed, printed) =
+        cluster.operate(&format!("cluster {command} --bucket file://{}", bucket.path().display()));
+    assert!(passed == should_pass && printed.contains(says), "{printed}");
+}
+
+#[test]
+fn a_reader_waits_for_a_damaged_object_until_it_is_put_back_or_given_up() {
+    let (bucket, mut cluster) = with_bucket("");
+    let pack = archive_two_messages(&cluster, &bucket);
+    operate_on(&bucket, &cluster, "accept-loss", true, "Nothing is known to be lost");
     let bytes = fs::read(&pack).unwrap();
     fs::write(&pack, &bytes[1..]).unwrap();
-    let (passed, printed) = verify();
-    assert!(!passed, "{printed}");
+    operate_on(&bucket, &cluster, "verify", false, "is damaged");
     std::thread::scope(|scope| {
         let mut consume = cluster.client("consume");
-        let reader = scope.spawn(move || crate::harness::succeed(consume.args(["log", "--count", "2"])));
+        let reader = scope.spawn(move || succeed(consume.args(["log", "--count", "2"])));
         cluster.await_log("broker-0", &["cannot be read from the bucket", "is damaged"]);
         fs::write(&pack, bytes).unwrap();
         assert_eq!(reader.join().unwrap(), "one\ntwo\n");
     });
+
+    fs::remove_file(&pack).unwrap();
+    operate_on(&tempfile::tempdir().unwrap(), &cluster, "accept-loss --yes", false, "not the bucket");
+    operate_on(&bucket, &cluster, "accept-loss --yes", true, "readers will skip them");
+    operate_on(&bucket, &cluster, "accept-loss", true, "Nothing is known to be lost");
+    cluster.produce("log", &["three"]);
+    cluster.restart("broker");
+    assert_ne!(cluster.consume("log --count 1"), ["one"]);
+}
+
+#[test]
+fn a_broker_that_is_given_another_bucket_uploads_nothing() {
+    let ((first, mut cluster), second) = (with_bucket(""), tempfile::tempdir().unwrap());
+    cluster.produce("log", &["one"]);
+    eventually("it is uploaded", || !packs_in(first.path()).is_empty());
+    cluster.configure("broker", &format!("bucket=file://{}", second.path().display()));
+    cluster.restart("broker");
+    cluster.produce("log", &["two"]);
+    cluster.await_log("broker-0", &["cannot be archived", "not the bucket"]);
+    assert!(packs_in(second.path()).is_empty());
+    assert_eq!(cluster.consume("log --count 2"), ["one", "two"]);
 }

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import time
 from pathlib import Path
 
@@ -132,12 +133,45 @@ def lost_node_has_no_history_to_repair(folder):
 def retention_empties_the_bucket(folder):
     with archiving(folder, "bucket_keep_seconds=2", retention="--age=5s", shards=1) as (bucket, cluster):
         fill(cluster, 10, 6)
-        first = sorted(bucket.paths("PUT", ".head"))[0]
+        first = min(bucket.paths("PUT", ".head"))
         is_gone = wait_until(lambda: not bucket.has(first), 120)
         is_whole, said = ledgerline("cluster", "verify", "--dir", cluster.folder, "--bucket", bucket.url)
         return is_gone and is_whole, f"{first} is gone: {is_gone}; {said.splitlines()[-1]}"
 
 
+def copy_of_the_cluster_deletes_nothing(folder):
+    """The original and a copy of its disks run in turns, and give the same numbers to different generations."""
+    with archiving(folder, "bucket_keep_seconds=1", shards=1) as (bucket, cluster):
+
+        def swap_disks(saved_as, taken_from):
+            cluster.kill()
+            for name in cluster.names("meta", "storage"):
+                shutil.copytree(cluster.data(name), Path(folder, saved_as, name))
+                cluster.replace_disk(name, Path(folder, taken_from, name))
+            cluster.up()
+
+        def publish_for(uploads):
+            sent, goal = [], len(bucket.paths("PUT", ".head")) + uploads
+            while len(bucket.paths("PUT", ".head")) < goal:
+                sent += cluster.publish([("log", f"{goal}-{len(sent)}")])
+            return sent
+
+        sent = publish_for(1)
+        swap_disks("copy", "copy")
+        sent += publish_for(6)
+        swap_disks("original", "copy")
+        publish_for(16)
+        swap_disks("spent", "original")
+        is_whole, said = ledgerline("cluster", "verify", "--dir", cluster.folder, "--bucket", bucket.url)
+        read, _ = cluster.read("log")
+        return read == sent and "In the bucket" not in said, f"{len(read)} of {len(sent)} were read; whole: {is_whole}"
+
+
 CASES = by_name(
-    bucket_is_down, uploader_is_killed, history_is_read_and_sought, lost_node_has_no_history_to_repair, retention_empties_the_bucket
+    bucket_is_down,
+    uploader_is_killed,
+    history_is_read_and_sought,
+    lost_node_has_no_history_to_repair,
+    retention_empties_the_bucket,
+    copy_of_the_cluster_deletes_nothing,
 )

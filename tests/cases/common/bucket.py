@@ -44,8 +44,9 @@ class Bucket:
     def _accept(self, listener):
         while True:
             client, server = listener.accept()[0], socket.create_connection(("127.0.0.1", int(self.port)))
+            for end in (client, server):
+                end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             for source, sink in [(client, server), (server, client)]:
-                sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 threading.Thread(target=self._pass_on, args=[source, sink], daemon=True).start()
 
     def _pass_on(self, source, sink):

@@ -144,6 +144,8 @@ impl FaultyBucket {
         let place = weather.dice.index(bytes.len());
         Ok(match name.bytes().map(usize::from).sum::<usize>() % 5 {
             0 => None,
+            // An uploader may replace a damaged head, which would then not come back.
+            _ if name.ends_with(".head") => Some(bytes),
             1 => Some(bytes.slice(..place)),
             2 => Some([&bytes[..place], &[!bytes[place]], &bytes[place + 1..]].concat().into()),
             _ => Some(bytes),

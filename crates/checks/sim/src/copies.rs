@@ -61,7 +61,9 @@ impl World {
     fn lack_of(&mut self, node: usize, matters: impl Fn(&Self, Key) -> bool) -> Option<String> {
         let mut disk = self.inspect(node);
         let me = Holder { node: Host::Storage(node).name(), disk: disk.disk_id() };
-        let mut generations = self.closed_generations().filter(|&(key, _)| matters(self, key));
+        let mut generations = self
+            .closed_generations()
+            .filter(|&(key, closed)| closed.archived.is_none() && matters(self, key));
         let lack =
             generations.find_map(|(key, closed)| self.lack(&mut disk, key, closed, seats_of(closed, &me)));
         Some(format!("{} {}", me.node, lack?))

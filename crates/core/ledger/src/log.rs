@@ -42,8 +42,13 @@ pub trait Log {
     /// Gives up the merge that has [just begun](LogEvent::MergeBegun).
     fn call_off_merge(&mut self);
 
-    /// Whether old generations should be merged, or leave the disks, and cannot because the state ledger is in them.
+    /// Whether the shard has too many generations, and old ones cannot be merged because the state ledger is in them.
     fn is_merge_held_up(&self) -> bool;
+
+    /// Whether the state ledger should leave the closed generations, for the sake of the [archive](crate::archive).
+    fn is_archive_held_up(&self) -> bool {
+        false
+    }
 
     /// Has the ledger's entries deleted from the generations before `keep_from`, some time later. Asking again is
     /// harmless. The request is kept only in memory, so a new owner must repeat it.

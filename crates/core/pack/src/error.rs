@@ -15,6 +15,8 @@ pub enum Error {
     Damaged(String),
     #[error("the object {0} lacks entry {2} of ledger {1}")]
     Lacks(String, LedgerId, EntryId),
+    #[error("this is not the bucket that the cluster has been using, whose object {0} holds the number {1}")]
+    OtherBucket(String, u64),
     #[error(transparent)]
     Unreadable(#[from] Unreadable),
 }

@@ -13,7 +13,7 @@ use probe::Bug;
 
 use crate::bucket::Bucket;
 use crate::error::Result;
-use crate::{backups, names};
+use crate::{backups, copies, names};
 
 /// One generation's objects.
 #[derive(Default)]
@@ -22,8 +22,11 @@ struct Objects {
     expired_at: Vec<WallTime>,
 }
 
-/// What has had no record since before this time may be deleted. `None` while a hold forbids all deleting.
+/// What has had no record since before this time may be deleted. `None` while a hold or a copy forbids all deleting.
 pub async fn horizon(bucket: &impl Bucket, sweep: &Sweep, homes: &[ClusterId]) -> Result<Option<WallTime>> {
+    if copies::is_noticed(bucket, sweep.home).await? {
+        return Ok(None);
+    }
     let keep = sweep.keep.as_millis() as u64;
     // A restore point's time is by another broker's clock.
     let needed_from = backups::needed_from(bucket, homes).await?.map(|time| time.0.saturating_sub(keep / 24));

@@ -195,7 +195,7 @@ impl<B: Bucket> Archive<B> {
         Ok((original, entries.start - place.start..entries.end.min(place.end) - place.start))
     }
 
-    async fn originals(&self, name: Name, ledger: LedgerId) -> Result<Vec<Original>> {
+    pub(crate) async fn originals(&self, name: Name, ledger: LedgerId) -> Result<Vec<Original>> {
         if !name.is_index || ledger == LedgerId::INDEX {
             return Ok(vec![(name, 0..EntryId::MAX)]);
         }

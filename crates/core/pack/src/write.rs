@@ -27,21 +27,25 @@ impl<B: Bucket> Archive<B> {
         let object = names::head(head.name);
         if !self.bucket.create(&object, head.encode().into()).await? {
             probe::reached("archive: a head is there already");
-            if self.is_whole(head.name, &head.record).await? {
-                return Ok(true);
+            match self.head(head.name).await {
+                Ok(rival) if self.covers(&rival, &head.record).await? => return Ok(true),
+                Ok(_) | Err(Error::Damaged(_)) => self.bucket.put(&object, head.encode().into()).await?,
+                Err(error) => return Err(error),
             }
-            self.bucket.put(&object, head.encode().into()).await?;
         }
         self.is_whole(head.name, &head.record).await
     }
 
     /// Whether a head lists every entry of the record, and each of its packs is there in its full size.
     pub async fn is_whole(&self, name: Name, record: &ClosedGeneration) -> Result<bool> {
-        let head = match self.head(name).await {
-            Err(Error::Missing(_) | Error::Damaged(_)) => return Ok(false),
-            found => found?,
-        };
-        let are_there = try_join_all(head.packs.iter().map(|pack| self.has_pack(name, pack))).await?;
+        match self.head(name).await {
+            Err(Error::Missing(_) | Error::Damaged(_)) => Ok(false),
+            found => self.covers(&found?, record).await,
+        }
+    }
+
+    async fn covers(&self, head: &Head, record: &ClosedGeneration) -> Result<bool> {
+        let are_there = try_join_all(head.packs.iter().map(|pack| self.has_pack(head.name, pack))).await?;
         let has_packs = !are_there.contains(&false) || probe::planted(Bug::HeadBeforePacks);
         Ok(has_packs && record.unpacked(&head.packs).is_empty())
     }

@@ -10,7 +10,7 @@ use ledger::{
     AppendTime, ClosedGeneration, ClusterId, Entry, Extent, GenerationId, LedgerId, OpenGeneration, Payload,
     ShardId, WallTime, volume,
 };
-use pack::{Archive, MemoryBucket, Settings, names};
+use pack::{Archive, MemoryBucket, Settings, copies, names};
 use probe::Bug;
 
 const HOME: ClusterId = ClusterId(1);
@@ -167,4 +167,19 @@ fn a_sweep_deletes_only_what_has_had_no_record_for_long() {
     assert_eq!(survivors(None), right);
     assert_ne!(survivors(Some(Bug::SweepBeyondOpen)), right);
     assert_ne!(survivors(Some(Bug::SweepMergedOriginals)), right);
+}
+
+#[test]
+fn a_later_roll_call_is_no_copy_until_the_earlier_one_is_seen_to_go_on() {
+    let are_noticed = |signers: [u64; 3]| {
+        let bucket = MemoryBucket::default();
+        signers.map(|own| {
+            let found = copies::roll_calls(&bucket, HOME).now_or_never().unwrap().unwrap();
+            copies::sign(&bucket, HOME, ledger::RollCallId(own), &found).now_or_never().unwrap().unwrap()
+        })
+    };
+    let [first, second, its_twin] = [1 << 32 | 9, 2 << 32 | 5, 2 << 32 | 6];
+    assert_eq!(are_noticed([first, second, second]), [false; 3]);
+    assert_eq!(are_noticed([first, second, first]), [false, false, true]);
+    assert_eq!(are_noticed([first, second, its_twin]), [false, false, true]);
 }

@@ -1,16 +1,25 @@
 //! The threads that speak to the bucket. They also compress and decompress, which would hold up a lane for milliseconds.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
-use bucket::{Address, Bucket};
+use bucket::Bucket;
 use ledger::archive::{ArchiveReply, ArchiveRequest};
-use pack::Archive;
+use metadata::Client;
+use pack::{Archive, copies, identity};
 use tokio::runtime::Handle;
+use tokio::sync::Mutex;
 
 use crate::{Config, Error, threads};
 
 /// A lane's part of the memory is this many times its part of the cache.
 const CACHE_DIVISOR: usize = 16;
+/// A bucket can be emptied, and a directory can lose its mount.
+const VERDICT_LASTS: Duration = Duration::from_secs(2);
+/// A copy of the cluster is looked for this often, or once for each upload's period if that is shorter.
+const LOOK_INTERVAL: Duration = Duration::from_secs(60);
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// One lane's way to the bucket.
 #[derive(Clone)]
@@ -18,23 +27,91 @@ pub struct BucketThread {
     /// All the lanes share it.
     pub archive: Arc<Archive<Bucket>>,
     pub thread: Handle,
+    identity: Arc<Identity>,
+}
+
+/// Whether the bucket is [the cluster's](pack::identity).
+struct Identity {
+    etcd: Client,
+    recorded: OnceLock<u64>,
+    verdict: Mutex<Option<(Instant, Result<(), String>)>>,
 }
 
 impl BucketThread {
     /// One for each lane. No request is sent yet, so a broker starts although its bucket is down.
-    pub fn start(address: &Address, config: &Config) -> Result<Vec<Self>, Error> {
+    pub fn start(bucket: Bucket, etcd: &Client, config: &Config) -> Result<Vec<Self>, Error> {
         let cache_bytes = (config.lane_bytes() / CACHE_DIVISOR) as u64 * u64::from(config.threads());
-        let archive = Arc::new(Archive::new(
-            Bucket::open(address)?,
-            pack::Settings { cache_bytes, ..Default::default() },
-        ));
-        let start =
-            |lane| Ok(Self { archive: archive.clone(), thread: threads::spawn(&format!("bucket-{lane}"))? });
-        (0..config.threads()).map(start).collect()
+        let archive = Arc::new(Archive::new(bucket, pack::Settings { cache_bytes, ..Default::default() }));
+        let identity =
+            Arc::new(Identity { etcd: etcd.clone(), recorded: OnceLock::new(), verdict: Mutex::default() });
+        let start = |lane| {
+            let thread = threads::spawn(&format!("bucket-{lane}"))?;
+            Ok(Self { archive: archive.clone(), thread, identity: identity.clone() })
+        };
+        let threads = (0..config.threads()).map(start).collect::<Result<Vec<_>, Error>>()?;
+        let interval = LOOK_INTERVAL.min(Duration::from_secs(config.bucket_seconds.get().into()));
+        threads[0].thread.spawn(threads[0].clone().look_for_copies(interval));
+        Ok(threads)
+    }
+
+    async fn look_for_copies(self, interval: Duration) {
+        loop {
+            // The uploads tell of a bucket that fails.
+            if matches!(self.sign().await, Ok(true)) {
+                tracing::error!(
+                    "a copy of this cluster has used its bucket, so nothing there is deleted, and restore points may be the copy's; stop the copy, and remove the folder {}",
+                    copies::folder(self.identity.etcd.settings().id)
+                );
+            }
+            tokio::time::sleep(interval).await;
+        }
+    }
+
+    async fn sign(&self) -> Result<bool, Failure> {
+        let (bucket, etcd) = (&self.archive.bucket, &self.identity.etcd);
+        self.identity.confirm(bucket).await?;
+        let found = copies::roll_calls(bucket, etcd.settings().id).await?;
+        let own = metadata::roll_call::read(etcd).await?.call.id;
+        Ok(copies::sign(bucket, etcd.settings().id, own, &found).await?)
     }
 
     pub fn ask(&self, request: ArchiveRequest, reply: impl FnOnce(ArchiveReply) + Send + 'static) {
-        let archive = self.archive.clone();
-        self.thread.spawn(async move { archive.serve(request, reply).await });
+        let (archive, identity) = (self.archive.clone(), self.identity.clone());
+        self.thread.spawn(async move {
+            // Another bucket can give a reader nothing wrong.
+            if !matches!(request, ArchiveRequest::Read(_))
+                && let Err(reason) = identity.confirm(&archive.bucket).await
+            {
+                return reply(ArchiveReply::Failed(reason));
+            }
+            archive.serve(request, reply).await;
+        });
+    }
+}
+
+impl Identity {
+    async fn confirm(&self, bucket: &Bucket) -> Result<(), String> {
+        let mut last = self.verdict.lock().await;
+        if let Some((_, verdict)) = last.as_ref().filter(|(at, _)| at.elapsed() < VERDICT_LASTS) {
+            return verdict.clone();
+        }
+        let verdict = self.compare(bucket).await.map_err(|error| error.to_string());
+        *last = Some((Instant::now(), verdict.clone()));
+        verdict
+    }
+
+    async fn compare(&self, bucket: &Bucket) -> Result<(), Failure> {
+        let cluster = self.etcd.settings().id;
+        let recorded = match self.recorded.get() {
+            Some(&known) => known,
+            None => match metadata::bucket::identity(&self.etcd).await? {
+                Some(recorded) => recorded,
+                None => {
+                    let own = identity::establish(bucket, cluster, rand::random()).await?;
+                    metadata::bucket::record_identity(&self.etcd, own).await?
+                }
+            },
+        };
+        Ok(identity::confirm(bucket, cluster, *self.recorded.get_or_init(|| recorded)).await?)
     }
 }

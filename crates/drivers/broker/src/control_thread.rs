@@ -113,10 +113,11 @@ async fn start(
     (console, backup_thread): (Arc<Console>, Option<tokio::runtime::Handle>),
     failures: mpsc::Sender<Error>,
 ) -> Result<(Client, Service, Membership), Error> {
-    let bucket = config.bucket.as_ref().map(|address| BucketThread::start(address, config)).transpose()?;
+    let bucket = config.bucket.as_ref().map(bucket::Bucket::open).transpose()?;
     let rack = ledger::racks::named(config.rack.as_deref());
     let client = config.etcd.connect_broker(rack.is_some(), |what| overview.waiting_for(what)).await?;
     overview.waiting_for("etcd");
+    let bucket = bucket.map(|bucket| BucketThread::start(bucket, &client, config)).transpose()?;
     if matches!(config.etcd, Location::Embedded(_)) {
         await_roll_call(&client).await;
     }

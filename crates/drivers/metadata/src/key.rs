@@ -85,6 +85,9 @@ pub const CATALOGUE_TOUCHED: &str = "/ledgerline/catalogue-touched";
 /// The roll call with which the store was last rebuilt, or none. It is absent if the cluster is older than contents.
 pub const REBUILT: &str = "/ledgerline/rebuilt";
 
+/// The number by which the cluster knows its bucket. A restored cluster draws its own, so it is no part of the catalogue.
+pub const BUCKET: &str = "/ledgerline/bucket";
+
 /// For each storage node that an unused store has refused, the cluster to which it belongs.
 pub const STRANGERS: &str = "/ledgerline/strangers/";
 
@@ -307,7 +310,7 @@ mod tests {
             uncopied.map(|(name, _)| name).collect::<Vec<_>>().join(" "),
             "ROOT FORMATS CLOCK BARRIER TERM LIVE SHARDS BROKERS NODES PRESENCE LIMITS_CHANGED BUSY MOVES \
              WATCHERS LOADS MARKS LIMITS_SAVED CLOSED LINEAGE SEATS VACANCIES CHECKSUMS CATALOGUE_SAVED \
-             STRANGERS SITE"
+             BUCKET STRANGERS SITE"
         );
     }
 

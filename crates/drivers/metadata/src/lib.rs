@@ -5,6 +5,7 @@
 
 pub mod backup;
 pub mod broker;
+pub mod bucket;
 pub mod catalogue;
 pub mod checksum;
 pub mod cluster;

@@ -47,7 +47,9 @@ pub(super) struct Archiver {
     read_events: Vec<LogEvent>,
     upload: Option<Upload>,
     pub unarchived: Unarchived,
-    marks: Vec<(MetaId, Archiving)>,
+    mark: Option<(MetaId, Archiving)>,
+    /// Whether it has an upload, or waits for room for one.
+    is_busy: bool,
     /// The generations on the disks that the open one's contents show as archived.
     listed: Vec<GenerationId>,
     review_at: Time,
@@ -63,6 +65,10 @@ pub(super) struct Archiver {
 }
 
 impl Env {
+    fn has_lost(&self, holder: &Holder) -> bool {
+        self.nodes.get(&holder.node).is_some_and(|node| node.record.has_lost(holder.disk))
+    }
+
     /// Whether the holder runs, on that disk, and is to stay.
     fn keeps(&self, holder: &Holder) -> bool {
         self.nodes.get(&holder.node).is_some_and(|node| {
@@ -88,7 +94,8 @@ impl Archiver {
             read_events: Vec::new(),
             upload: None,
             unarchived: Unarchived::default(),
-            marks: Vec::new(),
+            mark: None,
+            is_busy: false,
             listed: Vec::new(),
             review_at: Time::default(),
             // Shards that were opened together should not all roll together.
@@ -120,7 +127,7 @@ impl Archiver {
     }
 
     pub fn is_quiet(&self) -> bool {
-        self.unarchived.generations == 0 && self.marks.is_empty() && self.review_at != Time::default()
+        !self.is_busy && self.review_at != Time::default()
     }
 
     pub fn is_uploading(&self) -> bool {
@@ -144,9 +151,8 @@ impl Archiver {
         let mut wants_roll = false;
         if self.review_at <= now {
             self.review_at = now + REVIEW_INTERVAL;
-            self.review_uploads(writer.key(), closed, env);
             // A generation that has entries rolls soon in any case.
-            wants_roll = self.review_disks(writer, closed, env) && confirmed.entries == 0;
+            wants_roll = self.review(writer, closed, env) && confirmed.entries == 0;
         }
         // While uploads are behind, more generations would only take room in the metadata store.
         if self.roll_at <= now && self.unarchived.generations < 2 {
@@ -157,72 +163,88 @@ impl Archiver {
         wants_roll
     }
 
-    fn review_uploads(&mut self, open: Key, closed: &[ClosedGeneration], env: &mut Env) {
+    /// Ends the upload that is over, and begins the next. Returns whether a generation waits for new contents.
+    fn review(&mut self, writer: &Writer, closed: &[ClosedGeneration], env: &mut Env) -> bool {
         let waiting = || closed.iter().filter(|record| record.awaits_upload());
-        let oldest = waiting().next();
-        self.unarchived = Unarchived { generations: waiting().count(), since: oldest.map(|it| it.closed_at) };
-        let is_over =
-            |upload: &mut Upload| oldest.is_none_or(|oldest| oldest.id != upload.name.key.generation);
+        self.unarchived = Unarchived {
+            generations: waiting().count(),
+            since: waiting().next().map(|oldest| oldest.closed_at),
+        };
+        let (listed, unlisted): (Vec<_>, Vec<_>) =
+            self.unwanted_on_disks(closed, env).into_iter().partition(|record| {
+                self.listed.binary_search(&record.id).is_ok() || probe::planted(Bug::LeaveDisksUnlisted)
+            });
+        let is_over = |upload: &mut Upload| {
+            let record = volume::place_in(closed, upload.name.key.generation).map(|index| &closed[index]);
+            !record.is_some_and(|record| {
+                if upload.is_last_look { record.is_on_disks() } else { record.awaits_upload() }
+            })
+        };
         if let Some(read) = self.upload.take_if(is_over).and_then(|upload| upload.read()) {
             self.reader.cancel(read);
         }
-        let Some(record) = oldest else { return };
-        let archived = Archived::whole(env.cluster);
-        match &self.upload {
-            Some(upload) if upload.is_whole() => self.mark(open, record.id, archived, false, env),
-            None if env.uploads.has_room() => {
+        let (open, next) =
+            (writer.key(), listed.first().copied().filter(|_| writer.is_described()).or(waiting().next()));
+        match (&self.upload, next) {
+            (Some(upload), _) if upload.is_whole() && self.mark.is_none() => {
+                let mark = Archiving {
+                    epoch: self.epoch,
+                    open,
+                    generation: upload.name.key.generation,
+                    archived: Archived::whole(upload.name.home),
+                    leaves_disks: upload.is_last_look,
+                };
+                self.mark = Some((env.ask_meta(Some(open.shard), MetaRequest::Archive(mark)), mark));
+            }
+            (None, Some(record)) if env.uploads.has_room() => {
                 let weight = record.ledgers.values().copied().map(upload::weight).sum();
                 let permit = env.uploads.permit(weight, self.tuning.pack_bytes);
-                let is_new = record.id >= self.first.generation;
-                self.upload = Some(Upload::start(archived.name(open.shard, record), record, is_new, permit));
+                let is_new = record.archived.is_none() && record.id >= self.first.generation;
+                self.upload = Some(Upload::start(
+                    Archived::whole(env.cluster).name(open.shard, record),
+                    record,
+                    is_new,
+                    permit,
+                ));
             }
             _ => {}
         }
+        self.is_busy = next.is_some() || self.upload.is_some();
+        !unlisted.is_empty() && self.unarchived.generations == 0
     }
 
-    /// Takes from the disks what is old, or would need repair. Returns whether some of that waits for new contents.
-    fn review_disks(&mut self, writer: &Writer, closed: &[ClosedGeneration], env: &mut Env) -> bool {
+    /// The archived generations that are old, or would need repair.
+    fn unwanted_on_disks<'a>(
+        &mut self,
+        closed: &'a [ClosedGeneration],
+        env: &Env,
+    ) -> Vec<&'a ClosedGeneration> {
         let state = closed.iter().position(|record| record.ledgers.contains_key(&LedgerId::STATE));
         let recent = closed.len().saturating_sub(self.tuning.generations_on_disk);
-        // Only messages are worth a snapshot, and only while its trim need not wait, or each snapshot could call for the next.
-        let has_messages = |record: &ClosedGeneration| record.ledgers.keys().any(|ledger| ledger.is_topic());
-        self.is_held_up = self.unarchived.generations == 0
-            && state.is_some_and(|at| {
-                !closed[at].is_on_disks() || closed[..recent].iter().skip(at).any(has_messages)
-            });
         let is_overdue = self.short_since.is_some_and(|since| env.now.time - since >= self.tuning.absence);
-        let (mut has_short, mut has_unlisted) = (false, false);
-        for (index, record) in closed[..state.unwrap_or(closed.len())].iter().enumerate() {
-            let Some(archived) = record.archived.filter(|_| record.is_on_disks()) else { continue };
-            let is_short =
-                !record.seats.iter().all(|seat| seat.as_ref().is_some_and(|holder| env.keeps(holder)));
-            has_short |= is_short;
-            if !(index < recent || (is_short && is_overdue)) {
+        let (mut has_short, mut unwanted) = (false, Vec::new());
+        self.is_held_up = state.is_some_and(|first| !closed[first].is_on_disks());
+        for (index, record) in closed.iter().enumerate() {
+            if record.archived.is_none() || !record.is_on_disks() {
                 continue;
             }
-            let is_listed = self.listed.binary_search(&record.id).is_ok();
-            has_unlisted |= !is_listed;
-            if (is_listed && writer.is_described()) || probe::planted(Bug::LeaveDisksUnlisted) {
-                self.mark(writer.key(), record.id, archived, true, env);
+            let is_short = record.seats.contains(&None) || !record.holders().all(|holder| env.keeps(holder));
+            has_short |= is_short;
+            if index >= recent && !(is_short && is_overdue) {
+                continue;
+            }
+            if state.is_none_or(|first| index < first) {
+                unwanted.push(record);
+            } else {
+                // The generation of the snapshot itself has neither, or each snapshot would call for the next.
+                self.is_held_up |= record.ledgers.keys().any(|ledger| ledger.is_topic())
+                    || record.holders().any(|holder| env.has_lost(holder));
             }
         }
+        // A snapshot is no use while its trim must wait.
+        self.is_held_up &= self.unarchived.generations == 0;
         self.short_since = has_short.then(|| self.short_since.unwrap_or(env.now.time));
-        has_unlisted && self.unarchived.generations == 0
-    }
-
-    fn mark(
-        &mut self,
-        open: Key,
-        generation: GenerationId,
-        archived: Archived,
-        leaves_disks: bool,
-        env: &mut Env,
-    ) {
-        let is_asked = self.marks.iter().any(|(_, mark)| mark.leaves_disks == leaves_disks);
-        if !is_asked {
-            let mark = Archiving { epoch: self.epoch, open, generation, archived, leaves_disks };
-            self.marks.push((env.ask_meta(Some(open.shard), MetaRequest::Archive(mark)), mark));
-        }
+        unwanted
     }
 
     /// Asks for a sweep, if one is due. `records` are all that the shard has, with its draft and its leftovers.
@@ -284,7 +306,7 @@ impl Archiver {
         &mut self,
         id: MetaId,
         reply: ArchiveReply,
-        open: Key,
+        writer: &Writer,
         closed: &[ClosedGeneration],
         env: &mut Env,
     ) {
@@ -297,18 +319,25 @@ impl Archiver {
         {
             upload.on_reply(id, reply, &closed[index], env.now.time);
             if upload.is_whole() {
-                self.review_uploads(open, closed, env);
+                self.review(writer, closed, env);
             }
         }
     }
 
     /// A mark whose outcome is unknown is made again at the next review.
-    pub fn on_meta(&mut self, id: MetaId, reply: &MetaReply, closed: &mut [ClosedGeneration], env: &mut Env) {
-        let Some((_, mark)) = self.marks.extract_if(.., |(awaited, _)| *awaited == id).next() else { return };
+    pub fn on_meta(
+        &mut self,
+        id: MetaId,
+        reply: &MetaReply,
+        writer: &Writer,
+        closed: &mut [ClosedGeneration],
+        env: &mut Env,
+    ) {
+        let Some((_, mark)) = self.mark.take_if(|(awaited, _)| *awaited == id) else { return };
         if let (MetaReply::Done, Some(index)) = (reply, volume::place_in(closed, mark.generation)) {
             mark.apply(&mut closed[index]);
             self.review_at = Time::default();
-            self.review_uploads(mark.open, closed, env);
+            self.review(writer, closed, env);
         }
     }
 }

@@ -333,7 +333,7 @@ impl ShardLog {
         if self.reader.awaits_bucket(id) {
             self.reader.on_bucket(id, reply, env.now.time, events);
         } else if let Some(archiver) = &mut self.archiver {
-            archiver.on_reply(id, reply, self.writer.key(), &self.closed, env);
+            archiver.on_reply(id, reply, &self.writer, &self.closed, env);
             self.is_uploading = archiver.is_uploading();
         }
     }
@@ -388,7 +388,7 @@ impl ShardLog {
             let records = self.closed.len() + self.trimmer.leftovers.len();
             self.trimmer.on_reply(id, &reply, &mut self.closed);
             if let Some(archiver) = &mut self.archiver {
-                archiver.on_meta(id, &reply, &mut self.closed, env);
+                archiver.on_meta(id, &reply, &self.writer, &mut self.closed, env);
                 self.is_uploading = archiver.is_uploading();
                 if self.closed.len() + self.trimmer.leftovers.len() < records {
                     archiver.want_sweep(env);
@@ -487,9 +487,11 @@ impl Log for ShardLog {
     }
 
     fn is_merge_held_up(&self) -> bool {
-        self.archiver
-            .as_ref()
-            .map_or_else(|| self.merger.policy.is_held_up(&self.closed), |archiver| archiver.is_held_up)
+        self.archiver.is_none() && self.merger.policy.is_held_up(&self.closed)
+    }
+
+    fn is_archive_held_up(&self) -> bool {
+        self.archiver.as_ref().is_some_and(|archiver| archiver.is_held_up)
     }
 
     fn trim(&mut self, ledger: LedgerId, keep_from: GenerationId) {

@@ -36,6 +36,8 @@ enum Phase {
 #[derive(Debug)]
 pub(super) struct Upload {
     pub name: Name,
+    /// The generation is archived already, and about to leave the disks. Nothing is written unless the bucket has lost some.
+    pub is_last_look: bool,
     phase: Phase,
     /// Each entry goes from here to `asked`, to `gathered`, to one of the `writes`, and then is in one of the `packs`.
     unread: VecDeque<Gap>,
@@ -61,6 +63,7 @@ impl Upload {
     pub fn start(name: Name, record: &ClosedGeneration, is_new: bool, permit: Permit) -> Self {
         Self {
             name,
+            is_last_look: record.archived.is_some(),
             phase: if is_new { Phase::Packing } else { Phase::Resting(Time::default()) },
             unread: record.unpacked(&[]).into(),
             asked: None,

@@ -62,9 +62,7 @@ fn is_reconciled(key: Key, cx: &Context) -> bool {
     let may_be_missed = state.closed().is_some_and(|closed| relies_on_earlier_run(closed, cx));
     // No draft from before this start will be put in force.
     let is_draft = state.closed().is_some_and(ClosedGeneration::is_draft);
-    !state.is_stale
-        && !state.is_asking
-        && (is_draft || (state.is_complete(&cx.me.holder()) && !may_be_missed))
+    !state.is_stale && !state.is_asking && (is_draft || (!state.is_behind(&cx.me.holder()) && !may_be_missed))
 }
 
 /// Whether the record counts on something that this node had before its start and cannot fetch again. That is a

@@ -133,7 +133,7 @@ impl Reconciler {
     pub fn progress(&self) -> Progress {
         let named =
             || self.cx.generations.values().filter(|state| state.closed().is_some_and(|it| !it.is_draft()));
-        let behind = || named().filter(|state| !state.is_complete(&self.cx.me.holder()));
+        let behind = || named().filter(|state| state.is_behind(&self.cx.me.holder()));
         let own = self.cx.roster.record(&self.cx.me.node);
         let racks = self.cx.roster.racks();
         Progress {

@@ -42,10 +42,10 @@ pub fn on_merged(shard: &mut Shard, volume: GenerationId, cx: &mut Context<impl 
     }
 }
 
-/// Brings a snapshot about, if only the state ledger keeps old generations from being merged.
+/// Brings a snapshot about, if only the state ledger keeps old generations from being merged, or on the disks.
 pub fn make_way(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
-    if cx.log.is_merge_held_up()
-        && shard.writer.is_worth_a_snapshot()
+    if ((cx.log.is_merge_held_up() && shard.writer.is_worth_a_snapshot())
+        || (cx.log.is_archive_held_up() && shard.writer.could_leave_closed(cx.log)))
         && let Some(topic) = shard.table.iter_mut().next()
     {
         // Any record will do.

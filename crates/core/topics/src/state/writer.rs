@@ -201,6 +201,12 @@ impl Writer {
         self.chain.generations().map(|all| *all.end()).unwrap_or_default()
     }
 
+    /// Whether a snapshot would let go of any closed generation.
+    pub fn could_leave_closed(&self, log: &impl Log) -> bool {
+        !self.is_snapshot_in_flight
+            && self.chain.generations().is_some_and(|all| *all.start() < log.open_generation())
+    }
+
     /// Whether a snapshot would let go of more generations than it fills. Otherwise each would call for the next.
     pub fn is_worth_a_snapshot(&self) -> bool {
         !self.is_snapshot_in_flight && self.chain.links().len() >= 2 * (self.snapshot_rolls + 1)

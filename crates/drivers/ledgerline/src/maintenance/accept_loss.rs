@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use bucket::Address;
 use ledger::reconcile::Gap;
 use ledger::{
     ClosedGeneration, Holder, Key, LedgerId, NodeName, Ranges, Replication, ShardId, ShardRecord,
@@ -16,6 +17,7 @@ use ledger::{
 };
 use metadata::{Client, Location, cluster, impasse, seats};
 
+use super::archived::{self, Damaged};
 use super::copies::{self, Scrubbed};
 use super::{Access, embedded, listed};
 
@@ -29,6 +31,9 @@ pub struct Args {
     /// Do it. Without this, only list what would be given up.
     #[arg(long)]
     yes: bool,
+    /// The brokers' `bucket`. Without this, nothing that is archived is given up.
+    #[arg(long, value_name = "URL")]
+    bucket: Option<Address>,
 }
 
 /// Entries of a closed generation that no disk has.
@@ -49,22 +54,29 @@ struct Search {
 
 pub fn run(args: &Args) -> Result<()> {
     match args.access.dir.as_deref().filter(|dir| embedded::is_in(dir)) {
+        Some(_) if args.bucket.is_some() => {
+            bail!("standalone cannot give up archived messages; skip them instead")
+        }
         Some(dir) => embedded::ask(dir, args.yes),
-        None => args.access.run(async |etcd| carry_out(&etcd, args.yes, &mut std::io::stdout()).await),
+        None => args
+            .access
+            .run(async |etcd| carry_out(&etcd, args.bucket.as_ref(), args.yes, &mut std::io::stdout()).await),
     }
 }
 
 /// Takes this command's requests for as long as the standalone process that keeps its metadata in `dir` runs.
 pub fn serve_standalone(dir: &Path, metadata: Location) -> Result<()> {
-    embedded::serve(dir, async move |yes, out| carry_out(&metadata.connect(None).await?, yes, out).await)
+    embedded::serve(dir, async move |yes, out| {
+        carry_out(&metadata.connect(None).await?, None, yes, out).await
+    })
 }
 
-async fn carry_out(etcd: &Client, yes: bool, out: &mut impl Write) -> Result<()> {
+async fn carry_out(etcd: &Client, bucket: Option<&Address>, yes: bool, out: &mut impl Write) -> Result<()> {
     for reason in impasse::unreadable(etcd).await? {
         writeln!(out, "This is not a loss, and will not be given up: {reason}.")?;
     }
 
-    let Search { holes, silent, forgotten } = find_holes(etcd).await?;
+    let Search { holes, silent, forgotten } = find_holes(etcd, bucket).await?;
     let impasses = impasse::pending(etcd).await?;
     for node in &silent {
         writeln!(
@@ -130,10 +142,10 @@ async fn await_owners(
     Ok(())
 }
 
-async fn find_holes(etcd: &Client) -> Result<Search> {
+async fn find_holes(etcd: &Client, bucket: Option<&Address>) -> Result<Search> {
     let (nodes, replication) = (cluster::storage_nodes(etcd).await?, etcd.settings().replication);
     let mut search = Search::default();
-    copies::scrub_all(etcd, |found| {
+    let mut judge = |found: Scrubbed| {
         let gaps = nowhere(&found, replication);
         let silent = silent_nodes(&found, &nodes);
         match (gaps.is_empty(), silent.is_empty()) {
@@ -141,8 +153,18 @@ async fn find_holes(etcd: &Client) -> Result<Search> {
             (false, true) => search.holes.push(Hole { key: found.key, record: found.record, gaps }),
             (false, false) => search.silent.extend(silent),
         }
-    })
-    .await?;
+    };
+    copies::scrub_all(etcd, &mut judge).await?;
+    if bucket.is_some() {
+        let running = copies::running(etcd).await?;
+        for Damaged { key, record, damage } in archived::examine(etcd, bucket).await?.1 {
+            let mut held =
+                copies::scrub(key, record.value.named().map(|named| &named.node).collect(), &running).await;
+            // No node has an empty name.
+            held.insert(NodeName::default(), damage.intact);
+            judge(Scrubbed { key, record, held });
+        }
+    }
     search.holes.sort_by_key(|hole| hole.key);
     let is_forgotten = |name: &NodeName| nodes.get(name).is_some_and(|node| node.state == StorageState::Lost);
     let holders = search.holes.iter().flat_map(|hole| hole.record.value.named());
@@ -152,8 +174,10 @@ async fn find_holes(etcd: &Client) -> Result<Search> {
 
 /// The entries that are on no node where a reader or a repair would look.
 fn nowhere(Scrubbed { record, held, .. }: &Scrubbed, replication: Replication) -> Vec<Gap> {
-    let everything = (0..record.value.seats.len()).collect();
-    let stretches = copies::count(&record.value, replication, held.values().map(|held| (everything, held)));
+    // Any seats will do, and one that has left the disks has none.
+    let record = ClosedGeneration { seats: vec![None; replication.write_quorum()], ..record.value.clone() };
+    let everything = (0..record.seats.len()).collect();
+    let stretches = copies::count(&record, replication, held.values().map(|held| (everything, held)));
     stretches.into_iter().filter_map(|(gap, copies)| (copies == 0).then_some(gap)).collect()
 }
 

@@ -1,54 +1,74 @@
-//! The part of `ledgerline cluster verify` that is about the bucket.
+//! The part of `ledgerline cluster verify` and `accept-loss` that is about the bucket.
 
 use anyhow::{Result, ensure};
 use bucket::{Address, Bucket};
 use futures_util::{StreamExt, stream};
-use ledger::ShardId;
+use ledger::{ClosedGeneration, Key, ShardId, Versioned};
 use metadata::{Client, seats};
-use pack::Archive;
+use pack::{Archive, Damage};
 
 const EXAMPLES_MAX: usize = 10;
 const SHARDS_AT_ONCE: usize = 32;
 
+/// An archived generation of which the bucket lacks something.
+pub struct Damaged {
+    pub key: Key,
+    pub record: Versioned<ClosedGeneration>,
+    pub damage: Damage,
+}
+
 /// Fails if the bucket lacks anything that the records count on it for.
 pub async fn verify(etcd: &Client, address: Option<&Address>) -> Result<()> {
+    let (archived, damaged) = examine(etcd, address).await?;
+    if archived > 0 {
+        let how =
+            if address.is_some() { "were read from the bucket" } else { "are checked only with --bucket" };
+        println!("{archived} more generations are archived, and {how}.");
+    }
+    for each in damaged.iter().take(EXAMPLES_MAX) {
+        println!("In the bucket, {}.", each.damage.example);
+    }
+    ensure!(
+        damaged.is_empty(),
+        "{} archived generations are not whole; put their objects back, or see `cluster accept-loss --bucket`",
+        damaged.len()
+    );
+    Ok(())
+}
+
+/// Counts the archived generations, and reads all of them if it is given their bucket.
+pub async fn examine(etcd: &Client, address: Option<&Address>) -> Result<(usize, Vec<Damaged>)> {
     let archive =
         address.map(Bucket::open).transpose()?.map(|bucket| Archive::new(bucket, Default::default()));
-    let verify_shard = async |shard| {
-        let (mut archived, mut flaws) = (0, Vec::new());
-        for record in seats::history(etcd, shard).await? {
-            let Some(name) = record.archive_name(shard) else { continue };
+    let recorded = metadata::bucket::identity(etcd).await?;
+    if let Some((archive, recorded)) = archive.as_ref().zip(recorded) {
+        pack::identity::confirm(&archive.bucket, etcd.settings().id, recorded).await?;
+    }
+    let examine_shard = async |shard| -> Result<_> {
+        let (mut archived, mut damaged) = (0, Vec::new());
+        for listed in seats::history(etcd, shard).await? {
+            let Some(name) = listed.archive_name(shard) else { continue };
             archived += 1;
             // One that has expired meanwhile would look like a loss.
             if let Some(archive) = &archive
-                && let Err(flaw) = archive.verify(name).await
-                && seats::status(etcd, name.key).await?.closed.is_some()
+                && let Some(damage) = archive.verify(name, &listed).await?
+                && let Some(record) = seats::status(etcd, name.key).await?.closed
             {
-                ensure!(!matches!(flaw, pack::Error::Bucket(_)), flaw);
-                flaws.push(flaw);
+                let has_cluster =
+                    recorded.is_some() || archive.bucket.folders("").await?.contains(&name.home.to_string());
+                ensure!(has_cluster, "this bucket has nothing of the cluster {}", name.home);
+                damaged.push(Damaged { key: name.key, record, damage });
             }
         }
-        Ok((archived, flaws))
+        Ok((archived, damaged))
     };
     let mut shards =
-        stream::iter((0..etcd.settings().shards).map(ShardId).map(verify_shard)).buffered(SHARDS_AT_ONCE);
-    let (mut archived, mut flaws) = (0, Vec::new());
+        stream::iter((0..etcd.settings().shards).map(ShardId).map(examine_shard)).buffered(SHARDS_AT_ONCE);
+    let (mut archived, mut damaged) = (0, Vec::new());
     while let Some(shard) = shards.next().await {
         let (count, found) = shard?;
         archived += count;
-        flaws.extend(found);
+        damaged.extend(found);
     }
-    if archived > 0 {
-        let how = if archive.is_some() {
-            "and were read from the bucket"
-        } else {
-            "and are checked only with --bucket"
-        };
-        println!("{archived} more generations are archived, {how}.");
-    }
-    for flaw in flaws.iter().take(EXAMPLES_MAX) {
-        println!("In the bucket, {flaw}.");
-    }
-    ensure!(flaws.is_empty(), "{} archived generations are not whole; put their objects back", flaws.len());
-    Ok(())
+    Ok((archived, damaged))
 }

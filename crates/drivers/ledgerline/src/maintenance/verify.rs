@@ -68,6 +68,7 @@ pub fn run(Args { access, bucket }: &Args) -> Result<()> {
         let open: Vec<_> = shards.iter().filter_map(|shard| shard.open.clone()).collect();
         let closed: Vec<_> = shards.iter().flat_map(|shard| shard.closed.clone()).collect();
         println!("{} closed generations, and {} open ones with entries.", closed.len(), open.len());
+        let in_bucket = super::archived::verify(&etcd, bucket.as_ref()).await;
         if !silent.is_empty() {
             println!("No answer from {}, whose copies are not counted.", listed(silent.keys()));
         }
@@ -98,8 +99,7 @@ let layout = Layout::new(&all, replication);
             "{} shards have stopped, and wait for an operator; `cluster accept-loss` says why",
             stopped.len()
         );
-        super::archived::verify(&etcd, bucket.as_ref()).await?;
-        spread
+        in_bucket.and(spread)
     })
 }
 
