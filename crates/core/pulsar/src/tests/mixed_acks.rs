@@ -1,12 +1,11 @@
 //! An application of Go's that acks some messages of a batch plainly, and others in transactions.
 
 use pulsar_wire::{Ack, AckId, Connect, MessageId, SubType};
+use rand::{RngExt, SeedableRng};
 use topics::transactions::{Ending, TransactionId};
 
 use super::rig::*;
 use super::transactions::ack_in;
-
-const ALL: i64 = 0b111;
 
 /// What the application does with a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +39,8 @@ fn go() -> Connect {
 struct Application {
     rig: Rig,
     batch: MessageId,
+    /// One bit for each of its messages.
+    all: i64,
     kind: SubType,
     /// Whether its client gathers plain acks. Those name only their own messages, until all of a delivery are acked.
     gathers: bool,
@@ -48,7 +49,7 @@ struct Application {
 }
 
 impl Application {
-    fn new(kind: SubType, gathers: bool) -> Self {
+    fn new(kind: SubType, gathers: bool, messages: u32) -> Self {
         let mut rig = Rig::new();
         rig.greet(B, &go());
         let earlier = rig.fill(1);
@@ -56,13 +57,13 @@ impl Application {
         let id = rig.begin();
         rig.ask_all(B, ack_in(id, ack(&earlier)));
         rig.end(id, Ending::Commit).unwrap();
-        let batch = rig.fill_with(1, |_, metadata| metadata.batch_size = Some(3))[0];
-        Self { rig, batch, kind, gathers, done: 0 }
+        let batch = rig.fill_with(1, |_, metadata| metadata.batch_size = Some(messages))[0];
+        Self { rig, batch, all: (1 << messages) - 1, kind, gathers, done: 0 }
     }
 
     fn ack_of(&self, messages: i64) -> Ack {
         let whole = ack(&[self.batch]);
-        let ack_set = if messages == ALL { vec![] } else { vec![ALL & !messages] };
+        let ack_set = if messages == self.all { vec![] } else { vec![self.all & !messages] };
         Ack { ids: vec![AckId { ack_set, ..whole.ids[0].clone() }], ..whole }
     }
 
@@ -93,7 +94,7 @@ impl Application {
             match step {
                 Step::Plain => {
                     self.done |= message;
-                    if self.gathers && sum != ALL {
+                    if self.gathers && sum != self.all {
                         gathered |= message;
                     } else {
                         self.rig.tell(B, self.ack_of(sum));
@@ -129,13 +130,13 @@ impl Application {
         for round in 0..8 {
             self.rig.pass(3_000);
             for (_, delivery) in self.rig.messages(B) {
-                let offered = delivery.ack_set.first().copied().unwrap_or(ALL);
+                let offered = delivery.ack_set.first().copied().unwrap_or(self.all);
                 let order = if round == 0 { order } else { [0, 1, 2] };
                 let steps = order.into_iter().map(|index| (1 << index, plans[index][round.min(1)]));
                 self.work_through(steps.filter(|(message, _)| offered & message != 0));
             }
         }
-        self.done == ALL && self.rig.inspect().subscriptions[0].backlog == 0
+        self.done == self.all && self.rig.inspect().subscriptions[0].backlog == 0
     }
 }
 
@@ -144,7 +145,7 @@ fn try_all_plans(kind: SubType, gathers: bool) {
         let plans = [0, 1, 2].map(|place| PLANS[number / PLANS.len().pow(place) % PLANS.len()]);
         for order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
             assert!(
-                Application::new(kind, gathers).finishes(plans, order),
+                Application::new(kind, gathers, 3).finishes(plans, order),
                 "{plans:?} in the order {order:?}"
             );
         }
@@ -164,4 +165,34 @@ fn a_gathered_ack_covers_nothing_that_a_transaction_has_failed_to_ack() {
 #[test]
 fn nor_does_the_plain_ack_of_a_consumer_that_is_served_alone() {
     try_all_plans(SubType::Failover, true);
+}
+
+#[test]
+fn no_message_is_lost_or_comes_for_ever_however_often_transactions_fail() {
+    for seed in 0..2000 {
+        let mut random = rand::rngs::Xoshiro256PlusPlus::seed_from_u64(seed);
+        let kind = if random.random() { SubType::Shared } else { SubType::Exclusive };
+        let mut application = Application::new(kind, random.random(), 8);
+        let mut plain: i64 = random.random();
+        for _ in 0..60 {
+            application.rig.pass(200);
+            for (_, delivery) in application.rig.messages(B) {
+                let offered = delivery.ack_set.first().copied().unwrap_or(application.all);
+                if random.random_ratio(1, 4) {
+                    // The application gives up on billing a message.
+                    plain |= 1 << random.random_range(0..8);
+                }
+                let step = |message| match random.random_range(0..4) {
+                    _ if plain & message != 0 => (message, Step::Plain),
+                    0 => (message, Step::Abort),
+                    1 => (message, Step::AbortLater),
+                    _ => (message, Step::Commit),
+                };
+                let messages = (0..8).map(|index| 1 << index).filter(|message| offered & message != 0);
+                application.work_through(messages.map(step));
+            }
+        }
+        assert_eq!(application.rig.inspect().subscriptions[0].backlog, 0, "seed {seed}");
+        assert_eq!(application.done, application.all, "seed {seed}");
+    }
 }

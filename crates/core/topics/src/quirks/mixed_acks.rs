@@ -5,15 +5,15 @@
 //! - Timers: none.
 //! - Bug: `journal/bugs/gos-plain-ack-covers-an-aborted-one.md`.
 //!
-//! So a plain ack of several messages *spares* those that a transaction's ack has named. It may have meant them, though:
-//! nothing says which delivery it is for. They are therefore sent again, and the acks of that delivery are believed.
+//! The acks of one delivery only grow. So a plain ack that covers all that a transaction's ack did may be of the same
+//! delivery, and *spares* what that has named. It may have meant those messages, though, so they are sent again. Once any
+//! of them is acked, no later delivery can be mistaken for that one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use budget::{Account, Charge};
 
-use super::repeated_batch_acks::last_of;
 use crate::cursor::{Cursor, ack_set_bytes, all_but};
 use crate::entries::Offset;
 
@@ -21,6 +21,10 @@ use crate::entries::Offset;
 pub const IN_HAND_MAX: u64 = 1000;
 /// Beyond this, the newest batches are forgotten, and count as unwatched.
 const BYTES_MAX: usize = 256 << 10;
+/// How many of a batch's deliveries are remembered.
+const DELIVERIES_MAX: usize = 64;
+/// A delivery is forgotten once the plain acks of so many have come to nothing because of it.
+const FRUITLESS_MAX: u8 = 4;
 
 /// What a subscription keeps once such a client has acked in a transaction.
 #[derive(Debug, Default)]
@@ -38,12 +42,25 @@ pub struct MixedAcks {
 #[derive(Debug)]
 struct Batch {
     messages: u32,
-    /// What transactions' acks have named, and which of those they were for.
-    named: Vec<i64>,
-    meant: Vec<i64>,
-    /// What was last sent again for being spared, and what has been spared since.
+    /// Oldest first.
+    deliveries: Vec<Delivery>,
+    /// What the last ack covered, and whether the entry has been sent again since such acks began to grow.
+    last: Vec<i64>,
+    is_resent: bool,
+    /// What has been sent again after being spared, and what has been spared since.
     resent: Vec<i64>,
     spared: Vec<i64>,
+    /// Whether one of the acks that are growing has come to nothing.
+    is_fruitless: bool,
+}
+
+/// A delivery of which some message has been acked in a transaction.
+#[derive(Debug)]
+struct Delivery {
+    /// What the first such ack covered, and what all of them have.
+    first: Vec<i64>,
+    named: Vec<i64>,
+    fruitless: u8,
 }
 
 /// What a plain ack of one entry comes to.
@@ -78,20 +95,65 @@ fn is_within(part: &[i64], whole: &[i64]) -> bool {
 impl Batch {
     fn new(messages: u32) -> Self {
         let none = || vec![0; messages.div_ceil(64) as usize];
-        Self { messages, named: none(), meant: none(), resent: none(), spared: none() }
+        Self {
+            messages,
+            deliveries: Vec::new(),
+            last: none(),
+            is_resent: false,
+            resent: none(),
+            spared: none(),
+            is_fruitless: false,
+        }
     }
 
     fn bytes(&self) -> usize {
-        4 * ack_set_bytes(self.named.len())
+        (4 + 2 * self.deliveries.len()) * ack_set_bytes(self.last.len())
     }
 
-    /// Which of the messages that a plain ack has `covered` it may not be for.
-    fn take_doubts(&mut self, covered: &[i64]) -> Vec<i64> {
-        if !is_within(covered, &self.resent) {
-            return self.named.clone();
+    /// Returns whether an ack covers more than the last one did.
+    fn follow(&mut self, covered: &[i64]) -> bool {
+        let has_grown = is_within(&self.last, covered) && self.last != covered;
+        self.is_resent &= has_grown;
+        self.is_fruitless &= has_grown;
+        self.last = covered.into();
+        has_grown
+    }
+
+    fn note_named(&mut self, covered: Vec<i64>) {
+        let has_grown = self.follow(&covered);
+        let continues = |it: &&mut Delivery| has_grown && it.fruitless == 0 && is_within(&it.first, &covered);
+        if let Some(newest) = self.deliveries.last_mut().filter(continues) {
+            newest.named = union(&newest.named, &covered);
+            return;
         }
-        let others = without(&self.meant, covered);
-        std::mem::replace(&mut self.meant, others)
+        if self.deliveries.len() == DELIVERIES_MAX {
+            self.deliveries.remove(0);
+        }
+        self.deliveries.push(Delivery { first: covered.clone(), named: covered, fruitless: 0 });
+    }
+
+    /// Which of the messages that a plain ack has `covered` it is surely for.
+    fn meant_by(&mut self, covered: &[i64], free: &[i64], is_unwatched: bool) -> Vec<i64> {
+        let mut meant = covered.to_vec();
+        if is_unwatched && !is_within(covered, &self.resent) {
+            meant.fill(0);
+        }
+        let may_be_its = |it: &Delivery| it.fruitless < FRUITLESS_MAX && is_within(&it.first, covered);
+        for delivery in self.deliveries.iter().filter(|delivery| may_be_its(delivery)) {
+            meant = without(&meant, &delivery.named);
+        }
+        if count(&meant) == 0 && is_within(covered, free) && !std::mem::replace(&mut self.is_fruitless, true)
+        {
+            for delivery in self.deliveries.iter_mut().filter(|delivery| may_be_its(delivery)) {
+                delivery.fruitless += 1;
+            }
+        }
+        meant
+    }
+
+    fn note_resent(&mut self) {
+        self.resent = union(&self.resent, &self.spared);
+        self.spared.fill(0);
     }
 }
 
@@ -121,9 +183,10 @@ impl MixedAcks {
             None => self.unwatch(offset..offset + 1),
             Some(0 | 1) => {}
             Some(messages) => {
-                let (batch, named) = (self.batch(offset, messages), all_but(unacked, messages));
-                batch.meant = union(&batch.meant, &last_of(&named));
-                batch.named = union(&batch.named, &named);
+                let batch = self.batch(offset, messages);
+                let before = batch.bytes();
+                batch.note_named(all_but(unacked, messages));
+                self.bytes += batch.bytes() - before;
                 self.fit(account);
             }
         }
@@ -149,19 +212,17 @@ impl MixedAcks {
     ) -> Reading {
         let is_unwatched = self.unwatched.contains(&offset);
         let (batch, covered) = (self.batch(offset, messages), all_but(unacked, messages));
-        if is_unwatched {
-            batch.named = all_but(&[], messages);
-        }
+        batch.follow(&covered);
         let mut acked = covered.clone();
         if count(&covered) > 1 {
-            acked = without(&covered, &union(&batch.take_doubts(&covered), held));
+            acked = without(&batch.meant_by(&covered, free, is_unwatched), held);
         }
         batch.spared = union(&batch.spared, &without(&covered, &acked));
         let left = without(free, &acked);
-        let must_resend = count(&left) > 0 && is_within(&left, &batch.spared);
+        let must_resend = !batch.is_resent && count(&left) > 0 && is_within(&left, &batch.spared);
         if must_resend {
-            batch.resent = left;
-            batch.spared.fill(0);
+            batch.is_resent = true;
+            batch.note_resent();
         }
         self.fit(account);
         Reading { unacked: all_but(&acked, messages), must_resend }
@@ -169,9 +230,8 @@ impl MixedAcks {
 
     /// The application has asked for an entry again, so what has been spared of it is sent again too.
     pub fn on_nack(&mut self, offset: Offset) {
-        if let Some(batch) = self.batches.get_mut(&offset).filter(|batch| count(&batch.spared) > 0) {
-            batch.resent.clone_from(&batch.spared);
-            batch.spared.fill(0);
+        if let Some(batch) = self.batches.get_mut(&offset) {
+            batch.note_resent();
         }
     }
 

@@ -17,18 +17,12 @@ impl Client {
     }
 }
 
-/// The bit of the last of the `named` messages.
-pub(super) fn last_of(named: &[i64]) -> Vec<i64> {
+/// The bit of the last of the `named` messages. Those that are `free` are neither acked nor held.
+pub fn newest_of(named: &[i64], free: &[i64]) -> Result<Vec<i64>, Refusal> {
     let mut newest = vec![0; named.len()];
     if let Some(index) = named.iter().rposition(|&word| word != 0) {
         newest[index] = 1 << named[index].cast_unsigned().ilog2();
     }
-    newest
-}
-
-/// The message that such an ack is for. Those that are `free` are neither acked nor held.
-pub fn newest_of(named: &[i64], free: &[i64]) -> Result<Vec<i64>, Refusal> {
-    let newest = last_of(named);
     if named.iter().zip(&newest).zip(free).any(|((named, newest), free)| named & !newest & free != 0) {
         return Err(RefusalKind::Conflict.because(
             "this ack would cover other messages of its batch too; create the consumer with \
