@@ -7,17 +7,20 @@ The same happened if the transaction was still open, or its ack was refused or l
 
 **Cause.** The client's ack names every message of the delivery that it has ever acked. The broker allowed for that only in a transaction's ack.
 
-**The mend.** A subscription remembers what transactions' acks have named, and a plain ack of several messages spares those. The application may have meant them, and nothing on the wire says which delivery an ack is for.
-So they are sent again, and an ack of no more than that delivery is believed. The state ledger says that the subscription has such a consumer. After a takeover or a lost connection,
-every batch up to 1,000 entries beyond its last ack counts as named. The price is one or two more deliveries of a message that was acked plainly, even with a receipt.
+**The mend.** Nothing on the wire says which delivery an ack is for, but the acks of one delivery only grow. A subscription remembers what each transaction's ack covered, and a plain ack that covers as much spares those messages.
+The application may have meant them, so they are sent again. Once one of them is acked, later deliveries lack it, and their acks are believed. If none ever is, the memory goes after four fruitless deliveries.
+The state ledger says that the subscription has such a consumer. After a takeover or a lost connection, the first plain ack of every batch up to 1,000 entries beyond its last ack is doubted.
+The price is up to four more deliveries of a message that was acked plainly, even with a receipt.
 
 | Dropped | Why |
 |---|---|
 | Remember it for each consumer | The application keeps its messages across a reconnection. |
 | Believe the last message that the ack names | It loses *b* if *b* is aborted and *a* is acked afterwards. |
+| Believe the acks of whatever was sent again, but doubt each transaction's message once (`192d85c4`) | With receipts each plain message brings its own ack, and the second lost it. Batches of three could not show that. |
 | Spare a named message for good | Two that were aborted, and are then acked plainly, would come for ever. |
 | Send each doubtful message in a delivery of its own | The client gathers their acks into one again. |
 
 **What is left.** Without `EnableBatchIndexAcknowledgment` the client does not send the ack of *a* at all, so no broker can know of it. Nor does one know of a subscription's very first ack in a transaction, if that is lost.
+A worker that sits on a delivery from before a takeover while others finish two more of the same batch could still cover a message whose ack was lost.
 
-**Tests.** `pulsar/src/tests/mixed_acks.rs` tries seven fates for each of three messages, in three orders. The case `transactions/go-mixed-acks` uses the stock client.
+**Tests.** `pulsar/src/tests/mixed_acks.rs` tries seven fates for each of three messages, in three orders, and 2,000 random histories of eight. The case `transactions/go-mixed-acks` uses the stock client.
