@@ -172,7 +172,9 @@ impl Fetcher {
             // A ledger's mean would not do, since its older entries may be far larger.
             let cached = round.tail.first().unwrap_or(end).max(own.counted_end)..end;
             let entries = cached.filter_map(|offset| round.tail.get(offset));
-            window.note_arrivals(entries.map(|entry| weight(1, entry.body.bytes.len() as u64)).sum());
+            let arrived: u64 = entries.map(|entry| weight(1, entry.body.bytes.len() as u64)).sum();
+            // A feed's backlog pins every source's entries, so it is owed three times its rate, and not two.
+            window.note_arrivals(if round.feed.is_some() { arrived * 3 / 2 } else { arrived });
         }
         own.counted_end = end;
         is_queued
