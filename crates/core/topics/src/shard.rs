@@ -17,6 +17,15 @@ use crate::state::Writer;
 use crate::stored::Host;
 use crate::topic::{Table, TopicBudget};
 
+/// A shard's work since the balancer last asked.
+#[derive(Debug, Default)]
+pub struct Load {
+    pub publishes: u64,
+    pub deliveries: u64,
+    /// The deliveries that those publishes call for. A shard whose consumers lag would otherwise look light.
+    pub deliveries_owed: u64,
+}
+
 /// What an operation on one shard works with.
 #[derive(Debug)]
 pub struct Shard {
@@ -43,8 +52,7 @@ pub struct Shard {
     pub agenda: Agenda,
     /// Its part in transactions, once it has had any.
     pub participant: Option<Box<Participant>>,
-    /// Publishes and deliveries since the balancer last asked.
-    pub load: u64,
+    pub load: Load,
     /// Its busiest topics, as of the last look.
     pub busiest: Vec<records::TopicName>,
     /// Whether another broker is about to take it, by a planned move.
@@ -92,7 +100,7 @@ impl Shard {
             page_waiters: PageWaiters::default(),
             agenda: Agenda::default(),
             participant: None,
-            load: 0,
+            load: Load::default(),
             busiest: Vec::new(),
             changes: Changes::default(),
             is_moving: false,

@@ -405,9 +405,10 @@ impl Topics {
         shares.filter(|share| !share.ledgers.is_empty()).map(move |share| now - share.since.time)
     }
 
-    /// Publishes and deliveries since the last call.
+    /// Publishes and deliveries since the last call. Those that consumers have fallen behind with count too.
     pub fn take_load(&mut self) -> u64 {
-        std::mem::take(&mut self.shard.load)
+        let load = std::mem::take(&mut self.shard.load);
+        load.publishes + load.deliveries.max(load.deliveries_owed)
     }
 
     /// What an operator has to look into.

@@ -131,7 +131,7 @@ impl OwnedShard {
             Phase::TakingOver(takeover) => is_overdue.then(|| takeover.obstacle()),
             Phase::Loading(open) => open.alert().or_else(|| {
                 is_overdue
-                    .then(|| "its state cannot be read; bring back the storage nodes that are down".into())
+                    .then(|| "its state has yet to be read; bring back any storage nodes that are down, and check the network".into())
             }),
             Phase::Serving(open) if open.log.stalled_for(now) < patience => {
                 open.alert().or_else(|| open.log.read_alert(now, patience))

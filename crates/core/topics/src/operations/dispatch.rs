@@ -92,7 +92,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     if has_expired_any {
         shard.writer.touch(ledger, cx.now);
     }
-    shard.load += deliveries;
+    shard.load.deliveries += deliveries;
     topic.meter.totals.messages_out += cx.shared.stats.delivered_messages - messages_before;
     topic.meter.totals.bytes_out += cx.shared.stats.delivered_bytes - bytes_before;
     shard.agenda.set_alarm(ledger, alarm);

@@ -31,6 +31,7 @@ pub struct Subscriptions {
     /// Where in `by_id` a round of dispatch begins.
     first: usize,
     next_id: SubscriptionId,
+    with_consumers: u32,
     /// An operator's limit on unacked entries for this topic, in place of the lane's.
     pub own_unacked_max: Option<u32>,
     /// What has been used of the topic's rates, as of its last review.
@@ -76,6 +77,12 @@ impl Subscriptions {
         Some(*self.by_id.remove(index))
     }
 
+    /// How many had consumers in the last round.
+    #[inline]
+    pub fn with_consumers(&self) -> u64 {
+        self.with_consumers.into()
+    }
+
     /// The least id that no subscription has had.
     pub fn next_id(&self) -> SubscriptionId {
         self.next_id
@@ -102,7 +109,9 @@ impl Subscriptions {
         let (earlier, later) = self.by_id.split_at_mut(first);
         let mut wanted = round.chain.stored_end();
         let mut served = 0;
+        self.with_consumers = 0;
         for subscription in later.iter_mut().chain(earlier) {
+            self.with_consumers += u32::from(!subscription.consumers.is_empty());
             if !round.is_spent() {
                 served += 1;
                 let TopicStats { delivered_messages, delivered_bytes, .. } = round.cx.shared.stats;

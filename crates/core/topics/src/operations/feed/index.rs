@@ -76,6 +76,7 @@ pub fn join(
     let bytes = entry.body.bytes.len() as u64;
     partition.meter.totals.messages_in += u64::from(entry.summary.messages());
     partition.meter.totals.bytes_in += bytes;
+    shard.load.deliveries_owed += partition.subscriptions.with_consumers();
     partition.sizes.push(Size::of(&entry));
     if let Some(feed) = &mut partition.feed {
         feed.note_size(bytes);

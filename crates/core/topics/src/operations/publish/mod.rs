@@ -183,7 +183,8 @@ fn count(shard: &mut Shard, publish: &Publish, entry: &CachedEntry, cx: &mut Con
     let totals = &mut shard.table[publish.ledger].meter.totals;
     totals.messages_in += messages;
     totals.bytes_in += bytes;
-    shard.load += 1;
+    shard.load.publishes += 1;
+    shard.load.deliveries_owed += shard.table[publish.ledger].subscriptions.with_consumers();
 }
 
 /// Returns whether a producer may send although its attach is unanswered, or its application was in doubt.
