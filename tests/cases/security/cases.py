@@ -307,6 +307,17 @@ def relayed_question(_):
     return (last.get(1), last.get(2)) == (stored[1], stored[2]), f"{stored} was stored, and the answer was {last or reply}"
 
 
+def publishes_over_http(_folder):
+    """A kept connection of one token's is not used for another's request."""
+    with Cluster() as cluster:
+        nine, ten = (cluster.token(name, f"public/default/{name}=produce") for name in ("nine", "ten"))
+        reader = cluster.token("reader", "public/default=consume")
+        attempts = [(nine, "nine"), (ten, "ten"), (nine, "ten"), (reader, "nine"), (None, "nine")]
+        body = {"messages": [{"payload": "scan"}]}
+        statuses = [cluster.http("POST", f"/topics/persistent/public/default/{topic}", token, body, seconds=90)[0] for token, topic in attempts]
+    return statuses == [200, 200, 403, 403, 401], f"the answers are {statuses}"
+
+
 SECONDS = 300
 CASES = by_name(
     *commands.CASES,
@@ -325,4 +336,5 @@ CASES = by_name(
     swelling_batches,
     relayed_question,
     confined_truck,
+    publishes_over_http,
 )

@@ -9,6 +9,7 @@ use crate::metadata::{
 use crate::{Body, Metadata};
 
 const PROPERTIES: u64 = 4;
+const EVENT_TIME: u64 = 12;
 
 /// What a topic's owner adds to a device's message. A takeover learns from it alone what the device has had stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -63,6 +64,11 @@ impl Body {
     /// The same message, published at another time. Of a field that is given twice, the later one counts.
     pub fn with_publish_time(&self, time: u64) -> Self {
         self.with_field(|out| put_number(PUBLISH_TIME, time, out))
+    }
+
+    /// The same message, about something that happened at this time.
+    pub fn with_event_time(&self, time: u64) -> Self {
+        self.with_field(|out| put_number(EVENT_TIME, time, out))
     }
 
     fn with_field(&self, write: impl FnOnce(&mut Vec<u8>)) -> Self {

@@ -86,6 +86,7 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
         ["" | "metrics" | "caught-up"] | ["console", ..] if only_reads => {
             everywhere(&[Right::Observe, Right::Admin])
         }
+        ["topics", _, _, _, _, ..] => on_topic(4, &[Right::Produce]),
         // What a client with an https:// service URL asks instead of the binary lookups.
         ["lookup", "v2", "topic", _, _, _, _] if only_reads => on_topic(6, USE),
         ["admin", "v2", "persistent" | "non-persistent", _, _, _, "partitions"]

@@ -60,6 +60,9 @@ fn http_paths_are_closed_unless_listed() {
     assert!(!opens("a/b=admin", false, "/admin/v2/persistent/a/c/t"));
     assert!(!opens("a/b=admin", false, "/admin/v2/persistent/a%2Fb/c/t"));
     assert!(!opens("a/b=admin", false, "/admin/v2/tenants/a"));
+    assert!(opens("a/b/t=produce", false, "/topics/persistent/a/b/t/partitions/1"));
+    assert!(!opens("a/b/t=produce", false, "/topics/persistent/a/b/u"));
+    assert!(!opens("a/b=consume", false, "/topics/persistent/a/b/t"));
     assert!(opens("a/b=consume", true, "/admin/v2/persistent/a/b/t/partitions"));
     assert!(!opens("a/b=consume", false, "/admin/v2/persistent/a/b/t/partitions"));
     assert!(!opens("*=observe,produce,consume", true, "/anything/new"));

@@ -1,5 +1,6 @@
 //! What a handler has to work with.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub trait Broker: Send + Sync + 'static {
     /// Whether the record is this broker's own. It may be unable to reach itself by the name that clients use.
     fn is_me(&self, record: &BrokerRecord) -> bool;
 
+    /// Where one of its own lanes listens, if that is the one which others reach at this `host:port`.
+    fn own_lane(&self, advertised: &str) -> Option<SocketAddr>;
     /// How long a request waits for its turn, for its body, or for a topic's owner.
     fn patience(&self) -> Duration;
 

@@ -23,6 +23,10 @@ impl Failure {
         Self { status, reason: reason.to_string() }
     }
 
+    pub fn reason(&self) -> &str {
+        &self.reason
+    }
+
     pub fn malformed(error: impl Display) -> Self {
         Self::new(StatusCode::BAD_REQUEST, format!("the request is malformed: {error}"))
     }

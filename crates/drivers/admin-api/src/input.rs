@@ -23,7 +23,7 @@ use crate::failure::Failure;
 
 const BODY_BYTES_MAX: usize = 64 << 10;
 /// JSON may spend six bytes on each byte of a schema.
-const SCHEMA_BODY_BYTES_MAX: usize = 2 << 20;
+const LARGE_BODY_BYTES_MAX: usize = 2 << 20;
 
 /// The query of a handler that takes none.
 #[derive(Deserialize)]
@@ -138,16 +138,17 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
     }
 }
 
-/// A handler's JSON body, whatever its declared type. An empty one reads as `null`. A schema's may be larger than others.
-pub struct Body<T, const IS_SCHEMA: bool = false>(pub T);
+/// A handler's JSON body, whatever its declared type. An empty one reads as `null`. That of a schema or of messages is large.
+pub struct Body<T, const IS_LARGE: bool = false>(pub T);
 
-impl<T: DeserializeOwned, const IS_SCHEMA: bool> FromRequest<Arc<dyn Broker>> for Body<T, IS_SCHEMA> {
+impl<T: DeserializeOwned, const IS_LARGE: bool> FromRequest<Arc<dyn Broker>> for Body<T, IS_LARGE> {
     type Rejection = Failure;
 
     async fn from_request(request: Request, broker: &Arc<dyn Broker>) -> Result<Self, Failure> {
-        let bytes_max = if IS_SCHEMA { SCHEMA_BODY_BYTES_MAX } else { BODY_BYTES_MAX };
+        let bytes_max = if IS_LARGE { LARGE_BODY_BYTES_MAX } else { BODY_BYTES_MAX };
         let bytes = read_body(request.into_body(), bytes_max, broker.patience()).await?;
-        let json = if bytes.is_empty() { b"null" } else { &bytes[..] };
+        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+        let json = if json.is_empty() { b"null" } else { json };
         from_json(&serde_json::from_slice(json).map_err(Failure::malformed)?).map(Self)
     }
 }

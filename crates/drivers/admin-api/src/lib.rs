@@ -23,6 +23,7 @@ mod owners;
 mod path;
 mod peek;
 mod policies;
+mod publishing;
 mod quota;
 mod retention;
 mod route;
@@ -65,11 +66,12 @@ fn routes() -> Routes {
         decoded::routes(),
         schemas::routes(),
         transactions::routes(),
+        publishing::routes(),
     ];
     parts.into_iter().fold(Routes::new(), Routes::merge)
 }
 
-/// The routes under `/admin` and `/lookup`.
+/// The routes under `/admin`, `/lookup` and `/topics`.
 pub fn router(broker: Arc<dyn Broker>) -> Router {
     openapi::described(routes())
         .into_router()
@@ -86,6 +88,7 @@ pub fn router(broker: Arc<dyn Broker>) -> Router {
 pub async fn attend(broker: Arc<dyn Broker>) {
     tokio::join!(
         broker.pauses().watch(),
+        publishing::close_idle_links(),
         surroundings::end_abandoned_deletions(&*broker),
         skip::forget_old_notes(&*broker)
     );

@@ -310,6 +310,9 @@ mod tests {
         fn is_me(&self, _: &ledger::BrokerRecord) -> bool {
             false
         }
+        fn own_lane(&self, _: &str) -> Option<std::net::SocketAddr> {
+            None
+        }
         fn patience(&self) -> Duration {
             self.2
         }

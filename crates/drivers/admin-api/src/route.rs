@@ -23,6 +23,8 @@ use crate::handshake;
 use crate::input::{self, Body, NoQuery, Query};
 use crate::path::Names;
 
+const SMALL_PUBLISH_BYTES: u64 = 16 << 10;
+
 type Shared = Arc<dyn Broker>;
 
 /// Paths, each with its methods.
@@ -149,6 +151,8 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
     if T::query().is_none() {
         input::from_query::<NoQuery>(&parts.uri)?;
     }
+    let is_small = body.size_hint().upper().is_some_and(|bytes| bytes <= SMALL_PUBLISH_BYTES);
+    let work = if work == Work::Publish && is_small { Work::SmallPublish } else { work };
     let api = Api::enter(&mut parts, &broker, work).await?;
     let pass = Arc::clone(&api.pass);
     let _connected = api.caller.connected();
@@ -221,7 +225,7 @@ impl<T: DeserializeOwned> Arguments for Query<T> {
     }
 }
 
-impl<T: DeserializeOwned, const IS_SCHEMA: bool> Arguments for Body<T, IS_SCHEMA> {
+impl<T: DeserializeOwned, const IS_LARGE: bool> Arguments for Body<T, IS_LARGE> {
     fn body() -> Option<Fields> {
         Some(input::fields_of::<T>())
     }

@@ -113,7 +113,7 @@ fn describe((version, schema): (SchemaVersion, Schema)) -> Result<Value, Failure
     Ok(json!({ "version": version, "type": kind, "timestamp": 0, "data": data, "properties": properties }))
 }
 
-fn not_over_http(kind: &str) -> Failure {
+pub fn not_over_http(kind: &str) -> Failure {
     Failure::new(
         StatusCode::NOT_IMPLEMENTED,
         format!("schemas of type {kind} do not go over HTTP; use a client with a pulsar:// URL"),

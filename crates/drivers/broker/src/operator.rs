@@ -1,6 +1,7 @@
 //! How the admin API, on its own thread, reaches the lanes.
 
 use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -97,6 +98,18 @@ impl admin_api::Broker for Desk {
 
     fn is_me(&self, record: &BrokerRecord) -> bool {
         record.host == self.config.advertise.host.as_str() && record.port == self.config.advertised_port()
+    }
+
+    fn own_lane(&self, advertised: &str) -> Option<SocketAddr> {
+        let port = advertised.strip_prefix(self.config.advertise.host.as_str())?.strip_prefix(':')?;
+        let lane = port.parse::<u16>().ok()?.checked_sub(self.config.advertised_port())?;
+        let host = match self.config.listen.ip() {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+            host => host,
+        };
+        (usize::from(lane) < self.started.get()?.1.len())
+            .then(|| SocketAddr::new(host, self.config.listen.port() + lane))
     }
 
     fn patience(&self) -> Duration {

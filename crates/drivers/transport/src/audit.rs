@@ -68,6 +68,8 @@ fn may_change(method: &Method, path: &str, requester: Option<&Requester>) -> boo
     let is_by_token = matches!(requester, Some(Requester::Subject(_)));
     match path.split('/').collect::<Vec<_>>()[..] {
         _ if method.is_safe() => false,
+        // Messages are no more logged than those of any other producer.
+        ["", "topics", ..] => false,
         ["", "admin", "v2", "schemas", _, _, _, "version" | "compatibility"] => false,
         // A broker passes a request on to a topic's owner, and has written the line itself.
         ["", "admin", "v2", "persistent" | "non-persistent", _, _, _, "owner"]

@@ -32,6 +32,10 @@ pub enum Work {
     Request,
     /// An administrator's request that another broker has passed on.
     Forwarded,
+    /// Messages that come over HTTP.
+    Publish,
+    /// The same, in a body that is known to be small.
+    SmallPublish,
 }
 
 impl Work {
@@ -39,11 +43,11 @@ impl Work {
     fn bytes(self) -> usize {
         match self {
             // The largest schema.
-            Self::Question | Self::Lookup => 256 << 10,
+            Self::Question | Self::Lookup | Self::SmallPublish => 256 << 10,
             // A frame of names, and a page of the store.
             Self::Listing => 8 << 20,
             // The largest body, or a page of the store, and what is made of it.
-            Self::Request | Self::Forwarded => 4 << 20,
+            Self::Request | Self::Forwarded | Self::Publish => 4 << 20,
         }
     }
 }

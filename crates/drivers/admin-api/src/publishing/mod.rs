@@ -1,0 +1,110 @@
+//! Publishing by Pulsar's REST call.
+//!
+//! The broker that gets a request becomes an ordinary producer of the topic's owner, with the caller's token. So rights,
+//! quotas, schemas, feeds and deduplication hold as for any producer, and a message's ID is the same durable receipt.
+//! See `journal/http-publishing.md`.
+
+mod link;
+mod messages;
+mod producer;
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::routing::MethodFilter;
+use metadata::catalogue::{Work, topics};
+use pulsar_wire::MessageId;
+use records::TopicName;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+pub use self::link::close_idle_links;
+use self::messages::Messages;
+use self::producer::Producer;
+use crate::api::Api;
+use crate::failure::Failure;
+use crate::input::Body;
+use crate::owner::for_each;
+use crate::path::Names;
+use crate::route::{Methods, Routes};
+
+/// Pulsar's code for a message that has no receipt.
+const NO_RECEIPT: u8 = 2;
+
+type Receipts = Result<(StatusCode, Json<Value>), Failure>;
+
+pub fn routes() -> Routes {
+    let path = "/topics/{domain}/{tenant}/{namespace}/{topic}";
+    let (post, work) = (MethodFilter::POST, Work::Publish);
+    Routes::new()
+        .route(path, Methods::default().on(post, work, to_topic))
+        .route(&format!("{path}/partitions/{{partition}}"), Methods::default().on(post, work, to_partition))
+}
+
+async fn to_topic(api: Api, names: Names, Body(messages): Body<Messages, true>) -> Receipts {
+    publish(&api, &names.topic, None, &messages).await
+}
+
+async fn to_partition(api: Api, names: Names, Body(messages): Body<Messages, true>) -> Receipts {
+    publish(&api, &names.topic, Some(names.get("partition")?), &messages).await
+}
+
+async fn publish(api: &Api, topic: &TopicName, chosen: Option<u32>, request: &Messages) -> Receipts {
+    let deadline = Instant::now() + api.broker.patience();
+    let messages = request.checked()?;
+    let schema = request.schema(api, topic).await?;
+    let partitions = topics::partitions(&api.store, &topic.path(), chosen.is_none()).await?;
+    if let Some(index) = chosen.filter(|&index| index >= partitions) {
+        return Err(Failure::missing(format!(
+            "{topic} has {partitions} partitions, and none is number {index}"
+        )));
+    }
+    // A repeated request must meet its first attempt, or deduplication would not know it.
+    let keyless = request.producer_name().map_or_else(rand::random, java_hash);
+    let mut places = BTreeMap::<Option<u32>, Vec<usize>>::new();
+    for (place, message) in messages.iter().enumerate() {
+        let hash = message.key.as_deref().map_or(keyless, java_hash);
+        places.entry(chosen.or(hash.checked_rem(partitions))).or_default().push(place);
+    }
+    let (messages, schema) = (&messages, &schema);
+    let outcomes = for_each(places, |(partition, places)| async move {
+        let member =
+            partition.map_or(Ok(topic.clone()), |index| topic.partition(index)).map_err(Failure::refused)?;
+        let own = places.iter().map(|&place| &messages[place]).collect();
+        let mut producer = Producer::new(api, member, request.producer_name(), schema.clone(), own);
+        let failure = producer.publish(deadline).await.err();
+        Ok((places, producer, failure))
+    });
+
+    let (mut results, mut status) = (vec![Value::Null; messages.len()], StatusCode::OK);
+    let mut answer = json!({ "schemaVersion": -1 });
+    for (places, producer, failure) in outcomes.await? {
+        for (index, place) in places.into_iter().enumerate() {
+            results[place] = result(producer.receipts.get(index), &producer.topic, failure.as_ref());
+        }
+        if let Some(version) = producer.schema_version {
+            answer["schemaVersion"] = version.into();
+        }
+        // Pulsar answers 200 even so. But a device that looks only at the status would then lose messages.
+        if let Some(failure) = failure {
+            status = failure.status;
+            answer["reason"] = failure.reason().into();
+        }
+    }
+    answer["messagePublishResults"] = results.into();
+    Ok((status, Json(answer)))
+}
+
+fn result(receipt: Option<&MessageId>, topic: &TopicName, failure: Option<&Failure>) -> Value {
+    let Some(MessageId { ledger, entry, .. }) = receipt else {
+        return json!({ "messageId": null, "errorCode": NO_RECEIPT, "errorMsg": failure.map(Failure::reason) });
+    };
+    let partition = topic.partition_index().map_or(-1, i64::from);
+    json!({ "messageId": format!("{ledger}:{entry}:{partition}"), "errorCode": 0, "errorMsg": null })
+}
+
+/// The hash by which Java's and Go's clients choose a key's partition.
+fn java_hash(key: &str) -> u32 {
+    key.encode_utf16().fold(0_u32, |hash, unit| hash.wrapping_mul(31).wrapping_add(unit.into())) & 0x7fff_ffff
+}

@@ -1,0 +1,204 @@
+//! The producer that lives for one request. It follows its topic to a new owner and resends the very same bytes there, so
+//! each message is stored once.
+
+use std::io;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use message::{Body, Metadata};
+use pulsar_wire::{CloseProducer, Command, MessageId, NO_REQUEST, ProducerSuccess, SendMessage, ServerError};
+use records::{SchemaVersion, TopicName};
+use tokio::time::{Instant, sleep, timeout_at};
+use topics::admin::{Outcome, Verb};
+
+use super::link::Link;
+use super::messages::Message;
+use crate::api::Api;
+use crate::failure::Failure;
+use crate::owner::RETRY;
+
+/// While it waits, it looks this often whether the topic has another owner. A frozen one would never say so.
+const OWNER_POLL: Duration = Duration::from_millis(250);
+
+pub struct Producer<'a> {
+    api: &'a Api,
+    pub topic: TopicName,
+    attach: pulsar_wire::Producer,
+    messages: Vec<&'a Message>,
+    /// Each with its sequence ID. They are made once, at the first attach.
+    entries: Vec<(u64, Body)>,
+    /// Those of its first messages.
+    pub receipts: Vec<MessageId>,
+    pub schema_version: Option<SchemaVersion>,
+}
+
+/// Why an attempt has ended early.
+enum Setback {
+    Passing(String),
+    Final(Failure),
+}
+
+impl From<io::Error> for Setback {
+    fn from(error: io::Error) -> Self {
+        Self::Passing(format!("the topic's owner cannot be reached: {error}"))
+    }
+}
+
+fn refusal(error: ServerError, reason: String) -> Setback {
+    let status = match error {
+        ServerError::Authentication => StatusCode::UNAUTHORIZED,
+        ServerError::Authorization => StatusCode::FORBIDDEN,
+        ServerError::TopicNotFound => StatusCode::NOT_FOUND,
+        ServerError::IncompatibleSchema | ServerError::ProducerFenced => StatusCode::CONFLICT,
+        ServerError::NotAllowed | ServerError::InvalidTopicName | ServerError::TopicTerminated => {
+            StatusCode::PRECONDITION_FAILED
+        }
+        ServerError::ProducerBlockedByQuota | ServerError::ProducerFailedByQuota => {
+            StatusCode::TOO_MANY_REQUESTS
+        }
+        _ => return Setback::Passing(reason),
+    };
+    Setback::Final(Failure::new(status, reason))
+}
+
+impl<'a> Producer<'a> {
+    pub fn new(
+        api: &'a Api,
+        topic: TopicName,
+        name: Option<&str>,
+        schema: Option<pulsar_wire::Schema>,
+        messages: Vec<&'a Message>,
+    ) -> Self {
+        let attach = pulsar_wire::Producer {
+            topic: topic.to_string(),
+            producer_name: name.map(Into::into),
+            user_provided_name: Some(name.is_some()),
+            schema,
+            ..Default::default()
+        };
+        Self { api, topic, attach, messages, entries: Vec::new(), receipts: Vec::new(), schema_version: None }
+    }
+
+    /// Succeeds once every message has its receipt.
+    pub async fn publish(&mut self, deadline: Instant) -> Result<(), Failure> {
+        let (api, topic) = (self.api, self.topic.clone());
+        let mut trouble = "the topic's owner did not answer".to_owned();
+        let attempts = async {
+            loop {
+                let address = address_of_owner(api, &topic).await?;
+                tokio::select! {
+                    () = moves_from(api, &topic, &address) => {}
+                    outcome = self.attempt(&address) => match outcome {
+                        Ok(()) => return Ok(()),
+                        Err(Setback::Final(failure)) => return Err(failure),
+                        Err(Setback::Passing(reason)) => trouble = reason,
+                    },
+                }
+                sleep(RETRY).await;
+                api.check_caller().await?;
+            }
+        };
+        timeout_at(deadline, attempts).await.unwrap_or_else(|_| {
+            Err(Failure::unavailable(format!("{trouble}; a message without an ID may or may not be stored")))
+        })
+    }
+
+    async fn attempt(&mut self, address: &str) -> Result<(), Setback> {
+        let credentials = self.api.authorization.as_ref().and_then(|header| header.to_str().ok());
+        let token = credentials.and_then(|text| text.split_whitespace().nth(1));
+        let mut link = Link::to(address, token).await?;
+        link.producers += 1;
+        let (producer_id, request_id) = (link.producers, 2 * link.producers);
+        let attach = pulsar_wire::Producer { producer_id, request_id, ..self.attach.clone() };
+        self.attach.epoch += 1;
+        link.send(attach.into()).await?;
+        while self.receipts.len() < self.messages.len() {
+            match link.receive().await? {
+                Command::ProducerSuccess(success) if success.request_id == request_id => {
+                    // A caller that has given up may have sent later messages elsewhere.
+                    self.api.check_caller().await.map_err(Setback::Final)?;
+                    self.on_attached(&success, link.message_bytes_max).map_err(Setback::Final)?;
+                    link.write(&self.unanswered_sends(producer_id)).await?;
+                }
+                Command::SendReceipt(receipt) if receipt.producer_id == producer_id => {
+                    if receipt.sequence_id != self.entries[self.receipts.len()].0 {
+                        return Err(Setback::Passing("a receipt is missing".into()));
+                    }
+                    self.receipts.push(receipt.message_id);
+                }
+                Command::Error(error) if [request_id, NO_REQUEST].contains(&error.request_id) => {
+                    return Err(refusal(error.error(), error.message));
+                }
+                Command::SendError(error) if error.producer_id == producer_id => {
+                    return Err(refusal(error.error(), error.message));
+                }
+                Command::CloseProducer(close) if close.producer_id == producer_id => {
+                    return Err(Setback::Passing("the topic has moved, or has no room".into()));
+                }
+                _ => {}
+            }
+        }
+        let close = CloseProducer { producer_id, request_id: request_id + 1, ..Default::default() };
+        if link.send(close.into()).await.is_ok() {
+            link.keep();
+        }
+        Ok(())
+    }
+
+    fn on_attached(&mut self, success: &ProducerSuccess, bytes_max: usize) -> Result<(), Failure> {
+        let first_free = u64::try_from(success.last_sequence_id).map_or(0, |last| last + 1);
+        if let Some(&(unanswered, _)) = self.entries.get(self.receipts.len()) {
+            // Another request under this name may have been given the same numbers, and Pulsar's rule would drop these.
+            let is_in_doubt = self.attach.user_provided_name == Some(true)
+                && self.messages[0].sequence_id().is_none()
+                && unanswered < first_free;
+            let reason = "the topic has moved, and a message without an ID may or may not be stored; \
+                          give each a `sequenceId`, so that it can be repeated safely";
+            return if is_in_doubt { Err(Failure::unavailable(reason)) } else { Ok(()) };
+        }
+        self.attach.producer_name = Some(success.producer_name.clone());
+        self.schema_version = success.schema_version[..].try_into().ok().map(SchemaVersion::from_be_bytes);
+        let stamped = Metadata {
+            producer_name: &success.producer_name,
+            publish_time: transport::Clock::start().now().wall.0,
+            schema_version: &success.schema_version,
+            ..Metadata::default()
+        };
+        for (number, message) in (first_free..).zip(&self.messages) {
+            let sequence_id = message.sequence_id().unwrap_or(number);
+            let entry = message.entry(Metadata { sequence_id, ..stamped });
+            if entry.size() > bytes_max {
+                let reason = format!("a message may have {bytes_max} bytes at most");
+                return Err(Failure::new(StatusCode::PAYLOAD_TOO_LARGE, reason));
+            }
+            self.entries.push((sequence_id, entry));
+        }
+        Ok(())
+    }
+
+    fn unanswered_sends(&self, producer_id: u64) -> Vec<u8> {
+        let mut frames = Vec::new();
+        for &(sequence_id, ref entry) in &self.entries[self.receipts.len()..] {
+            let send = SendMessage { producer_id, sequence_id, ..Default::default() };
+            pulsar_wire::encode(&send.into(), Some(entry), &mut frames);
+        }
+        frames
+    }
+}
+
+async fn address_of_owner(api: &Api, topic: &TopicName) -> Result<String, Failure> {
+    let Outcome::At(owner) = api.ask(topic, Verb::Locate).await? else {
+        unreachable!("a lane locates or waits")
+    };
+    let advertised = owner.broker_url.trim_start_matches("pulsar://");
+    Ok(api.broker.own_lane(advertised).map_or_else(|| advertised.into(), |address| address.to_string()))
+}
+
+async fn moves_from(api: &Api, topic: &TopicName, address: &str) {
+    loop {
+        sleep(OWNER_POLL).await;
+        if address_of_owner(api, topic).await.is_ok_and(|now| now != address) {
+            return;
+        }
+    }
+}

@@ -1,0 +1,148 @@
+"""Cases about publishing over HTTP. What is published is verified by a Pulsar client."""
+
+import base64
+import itertools
+import json
+import threading
+import urllib.error
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import pulsar
+from harness import CONTROL, HTTP, by_name, require, wait_until
+from members import small_cluster, stock_client
+from pulsar.schema import Integer, JsonSchema, Record
+
+SECONDS = 400
+
+
+class Scan(Record):
+    berth = Integer()
+
+
+def post(cluster, topic, messages, **fields):
+    """The status, and the answer."""
+    url = cluster.nodes["broker-0"]["ready_url"].replace("/ready", f"/topics/persistent/public/default/{topic}")
+    body = json.dumps({"messages": [{"payload": it} if isinstance(it, str) else it for it in messages], **fields})
+    try:
+        with HTTP.open(urllib.request.Request(url, body.encode()), timeout=120) as answer:
+            return answer.status, json.load(answer)
+    except urllib.error.HTTPError as refusal:
+        return refusal.code, json.load(refusal)
+
+
+def ids_in(answer):
+    return [result["messageId"] for result in answer["messagePublishResults"]]
+
+
+def read(client, topic, **options):
+    """Its messages, by their IDs as an answer writes them."""
+    reader, found = client.create_reader(topic, pulsar.MessageId.earliest, **options), {}
+    while reader.has_message_available():
+        message = reader.read_next(60_000)
+        place = message.message_id()
+        found[f"{place.ledger_id()}:{place.entry_id()}:{place.partition()}"] = message
+    reader.close()
+    return found
+
+
+def payloads(client, topic):
+    return [message.data().decode() for message in read(client, topic).values()]
+
+
+def verdict(pairs):
+    wrong = {what: found for what, (found, expected) in pairs.items() if found != expected}
+    return not wrong, f"of {len(pairs)} answers, these are wrong: {wrong}"
+
+
+def what_is_stored(folder):
+    with small_cluster(folder, "broker:wait_seconds=100", "broker:balance=false", brokers=2) as cluster:
+        cluster.up()
+        client, pairs = stock_client(cluster.url), {}
+        _, answer = post(cluster, "scans", [{"payload": "Öresund", "key": "k", "properties": {"trip": "7"}, "eventTime": "99"}, ""])
+        stored = read(client, "scans")
+        pairs["the IDs"] = ids_in(answer), list(stored)
+        first = next(iter(stored.values()))
+        found = first.data().decode(), first.partition_key(), first.properties(), first.event_timestamp()
+        pairs["the fields"] = found, ("Öresund", "k", {"trip": "7"}, 99)
+
+        consumer = client.subscribe("delayed", "s", consumer_type=pulsar.ConsumerType.Shared)
+        post(cluster, "delayed", [{"payload": "later", "deliverAfterMs": 3_600_000}, {"payload": "never", "deliverAt": 2**50}, "now"])
+        pairs["delays"] = consumer.receive(60_000).data(), b"now"
+
+        cluster.must("PUT", "persistent/public/default/parts/partitions", 5)
+        _, answer = post(cluster, "parts", [{"payload": key, "key": key} for key in ("a", "b", "truck-17", "a")])
+        pairs["Java's partitions"] = [it.rpartition(":")[2] for it in ids_in(answer)], ["2", "3", "0", "2"]
+        _, chosen = post(cluster, "parts/partitions/2", [{"payload": "chosen", "key": "b"}])
+        pairs["one partition"] = list(read(client, "parts-partition-2")), [ids_in(answer)[0], ids_in(answer)[3], *ids_in(chosen)]
+
+        schema = json.dumps({"type": "JSON", "schema": base64.b64encode(json.dumps(Scan.schema()).encode()).decode()})
+        _, answer = post(cluster, "typed", ['{"berth": 4}'], valueSchema=schema)
+        post(cluster, "typed", ['{"berth": 5}'], schemaVersion=answer["schemaVersion"])
+        pairs["a payload that is no JSON"] = post(cluster, "typed", ["berth"], valueSchema=schema)[0], 400
+        pairs["another schema"] = post(cluster, "typed", ["berth"], valueSchema='{"type": "STRING"}')[0], 409
+        pairs["a schema"] = [it.value().berth for it in read(client, "typed", schema=JsonSchema(Scan)).values()], [4, 5]
+
+        cluster.must("POST", "persistent/public/default/scans/terminate")
+        refused = {
+            "a terminated topic": (post(cluster, "scans", ["x"]), 412),
+            "a missing partition": (post(cluster, "parts/partitions/5", ["x"]), 404),
+            "no payload": (post(cluster, "none", ["x", {"key": "k"}]), 400),
+            "a misspelt field": (post(cluster, "none", [{"payload": "x", "deliverAfterMS": 5}]), 400),
+            "falling numbers": (post(cluster, "none", [{"payload": "x", "sequenceId": number} for number in (2, 1)]), 400),
+            "too many": (post(cluster, "none", ["x"] * 1001), 400),
+            "Avro": (post(cluster, "none", ["x"], valueSchema='{"type": "AVRO"}'), 501),
+        }
+        pairs |= {what: (status, expected) for what, ((status, _), expected) in refused.items()}
+        return verdict(pairs | {"what the refused have stored": (payloads(client, "none"), [])})
+
+
+def repeated_request(folder):
+    with small_cluster(folder, "broker:wait_seconds=100") as cluster:
+        cluster.up()
+        cluster.must("POST", "namespaces/public/default/deduplication", True)
+        cluster.kill("broker")
+        cluster.up()
+        numbered = ([{"payload": str(number), "sequenceId": number} for number in numbers] for numbers in ([1, 2], [1, 2], [2, 3]))
+        unnumbered = [["4"], [{"payload": "5", "sequenceId": 0}]]
+        statuses = {post(cluster, "scans", messages, producerName="truck")[0] for messages in [*numbered, *unnumbered]}
+        return verdict({"the statuses": (statuses, {200}), "the topic": (payloads(stock_client(cluster.url), "scans"), list("12345"))})
+
+
+def stored_once_as_owners_fail(folder):
+    """The broker that takes the requests stays. One other is killed, and one frozen."""
+    with small_cluster(folder, "broker:wait_seconds=100", brokers=3, shards=16) as cluster, ThreadPoolExecutor(16) as pool:
+        cluster.up()
+        receipts, stop = {f"truck-{number}": {} for number in range(16)}, threading.Event()
+
+        def drive(topic):
+            for first in itertools.takewhile(lambda _: not stop.is_set(), itertools.count(step=5)):
+                texts = [str(number) for number in range(first, first + 5)]
+                status, answer = post(cluster, topic, texts, producerName="gps" * (len(topic) % 2))
+                if status != 200:
+                    return f"{status} {answer['reason']}"
+                receipts[topic] |= zip(ids_in(answer), texts, strict=True)
+            return None
+
+        def let_all_go_on():
+            before = [len(it) for it in receipts.values()]
+            has_gone_on = lambda truck, now, then: truck.done() or len(now) > then + 50  # noqa: E731
+            require(wait_until(lambda: all(map(has_gone_on, trucks, receipts.values(), before)), 150), "the trucks stand still")
+
+        trucks = [pool.submit(drive, topic) for topic in receipts]
+        try:
+            for fail, broker in ((cluster.kill, "broker-1"), (cluster.pause, "broker-2")):
+                let_all_go_on()
+                if not CONTROL:
+                    fail(broker)
+            let_all_go_on()
+        finally:
+            stop.set()
+        pairs = {"the failures": ({truck.result() for truck in trucks}, {None})}
+        client = stock_client(cluster.url.partition(",")[0])
+        for topic, known in receipts.items():
+            pairs[topic] = [(place, it.data().decode()) for place, it in read(client, topic).items()] == list(known.items()), True
+        return verdict(pairs)
+
+
+CASES = by_name(what_is_stored, repeated_request, stored_once_as_owners_fail)
