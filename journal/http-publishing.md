@@ -20,4 +20,5 @@ payload if it cannot encode one, and answers 200 when messages have failed. We r
 
 Only a request whose every message has its receipt gets 200. Keys choose partitions as in Java. Without a schema a payload is plain bytes, where Pulsar gives the topic a string schema. Avro is refused.
 
-Unnumbered messages under a name take the next sequence IDs. If the topic moves, another request may be given the same ones, and Pulsar's rule would then acknowledge a resend and drop it. So that case gets 503.
+Unnumbered messages under a name take the next sequence IDs. If the topic moves, another request may be given the same ones, and Pulsar's rule would then acknowledge a resend and drop it. Such a receipt has no ID, and gets 503.
+We first judged by the last sequence ID at the attach. The fault test showed that this also refused a request whose own messages were stored.

@@ -109,27 +109,27 @@ def repeated_request(folder):
         return verdict({"the statuses": (statuses, {200}), "the topic": (payloads(stock_client(cluster.url), "scans"), list("12345"))})
 
 
-def stored_once_as_owners_fail(folder):
+def stored_once_as_owners_fail(folder, trucks_per_topic=1):
     """The broker that takes the requests stays. One other is killed, and one frozen."""
-    with small_cluster(folder, "broker:wait_seconds=100", brokers=3, shards=16) as cluster, ThreadPoolExecutor(16) as pool:
+    with small_cluster(folder, "broker:wait_seconds=100", brokers=3, shards=16) as cluster, ThreadPoolExecutor(64) as pool:
         cluster.up()
-        receipts, stop = {f"truck-{number}": {} for number in range(16)}, threading.Event()
+        receipts, stop = {(f"truck-{number}", truck): {} for number in range(16) for truck in range(trucks_per_topic)}, threading.Event()
 
-        def drive(topic):
+        def drive(topic, truck):
             for first in itertools.takewhile(lambda _: not stop.is_set(), itertools.count(step=5)):
-                texts = [str(number) for number in range(first, first + 5)]
+                texts = [f"{truck}:{number}" for number in range(first, first + 5)]
                 status, answer = post(cluster, topic, texts, producerName="gps" * (len(topic) % 2))
                 if status != 200:
                     return f"{status} {answer['reason']}"
-                receipts[topic] |= zip(ids_in(answer), texts, strict=True)
+                receipts[topic, truck] |= zip(ids_in(answer), texts, strict=True)
             return None
 
         def let_all_go_on():
             before = [len(it) for it in receipts.values()]
-            has_gone_on = lambda truck, now, then: truck.done() or len(now) > then + 50  # noqa: E731
+            has_gone_on = lambda truck, now, then: truck.done() or len(now) > then + 50
             require(wait_until(lambda: all(map(has_gone_on, trucks, receipts.values(), before)), 150), "the trucks stand still")
 
-        trucks = [pool.submit(drive, topic) for topic in receipts]
+        trucks = [pool.submit(drive, *pair) for pair in receipts]
         try:
             for fail, broker in ((cluster.kill, "broker-1"), (cluster.pause, "broker-2")):
                 let_all_go_on()
@@ -140,9 +140,14 @@ def stored_once_as_owners_fail(folder):
             stop.set()
         pairs = {"the failures": ({truck.result() for truck in trucks}, {None})}
         client = stock_client(cluster.url.partition(",")[0])
-        for topic, known in receipts.items():
-            pairs[topic] = [(place, it.data().decode()) for place, it in read(client, topic).items()] == list(known.items()), True
+        for (topic, truck), known in receipts.items():
+            stored = [(place, it.data().decode()) for place, it in read(client, topic).items()]
+            pairs[topic, truck] = [it for it in stored if it[1].startswith(f"{truck}:")] == list(known.items()), True
         return verdict(pairs)
 
 
-CASES = by_name(what_is_stored, repeated_request, stored_once_as_owners_fail)
+def stored_once_among_namesakes(folder):
+    return stored_once_as_owners_fail(folder, trucks_per_topic=3)
+
+
+CASES = by_name(what_is_stored, repeated_request, stored_once_as_owners_fail, stored_once_among_namesakes)

@@ -124,6 +124,12 @@ impl<'a> Producer<'a> {
                     if receipt.sequence_id != self.entries[self.receipts.len()].0 {
                         return Err(Setback::Passing("a receipt is missing".into()));
                     }
+                    // While the topic moved, a namesake was given the same numbers, and Pulsar's rule has dropped this.
+                    if receipt.message_id.ledger < 0 && self.messages[0].sequence_id().is_none() {
+                        let reason = "another request has used this `producerName` meanwhile; a message \
+                                      without an ID may or may not be stored";
+                        return Err(Setback::Final(Failure::unavailable(reason)));
+                    }
                     self.receipts.push(receipt.message_id);
                 }
                 Command::Error(error) if [request_id, NO_REQUEST].contains(&error.request_id) => {
@@ -146,16 +152,10 @@ impl<'a> Producer<'a> {
     }
 
     fn on_attached(&mut self, success: &ProducerSuccess, bytes_max: usize) -> Result<(), Failure> {
-        let first_free = u64::try_from(success.last_sequence_id).map_or(0, |last| last + 1);
-        if let Some(&(unanswered, _)) = self.entries.get(self.receipts.len()) {
-            // Another request under this name may have been given the same numbers, and Pulsar's rule would drop these.
-            let is_in_doubt = self.attach.user_provided_name == Some(true)
-                && self.messages[0].sequence_id().is_none()
-                && unanswered < first_free;
-            let reason = "the topic has moved, and a message without an ID may or may not be stored; \
-                          give each a `sequenceId`, so that it can be repeated safely";
-            return if is_in_doubt { Err(Failure::unavailable(reason)) } else { Ok(()) };
+        if !self.entries.is_empty() {
+            return Ok(());
         }
+        let first_free = u64::try_from(success.last_sequence_id).map_or(0, |last| last + 1);
         self.attach.producer_name = Some(success.producer_name.clone());
         self.schema_version = success.schema_version[..].try_into().ok().map(SchemaVersion::from_be_bytes);
         let stamped = Metadata {
