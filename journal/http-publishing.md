@@ -22,3 +22,14 @@ Only a request whose every message has its receipt gets 200. Keys choose partiti
 
 Unnumbered messages under a name take the next sequence IDs. If the topic moves, another request may be given the same ones, and Pulsar's rule would then acknowledge a resend and drop it. Such a receipt has no ID, and gets 503.
 We first judged by the last sequence ID at the attach. The fault test showed that this also refused a request whose own messages were stored.
+
+## Figures
+
+One run of 3 s each, on a busy machine, against a debug build of standalone with its data in memory. They are rough, and nothing was tuned.
+
+| Callers | Each request | Requests a second | p50, ms | p99, ms |
+|--:|---|--:|--:|--:|
+| 1 | One message of 200 bytes | 162 | 6.2 | 7.9 |
+| 32 | The same | 3,163 | 10.7 | 19.3 |
+| 8 | 1,000 such messages | 224 | 34.9 | 70.8 |
+| 4 | One message of 1 MB | 294 | 13.1 | 28.8 |

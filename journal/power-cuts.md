@@ -296,3 +296,4 @@ It takes the same eight machines, with merges on in the cluster of small files, 
 At `dbfafe4d`, 64 cuts and a rebuild of etcd lost and doubled none of 6.05 million messages and 3.98 million receipted acks. One of the four clusters merged. Both controls, which ignore syncs, failed as they must.
 
 One of eight Go services that billed from a feed stood still halfway, and a fresh consumer then got the rest. That is not traced.
+We could not repeat it: 28 such services billed every scan through six minutes in which all servers were killed again and again, in the longer run without their connections being closed.

@@ -18,6 +18,7 @@ a growth adds. It then [closes its old partitions](a-new-topics-subscribe-timed-
 Each close waited for a commit, so that took up to 18 s under faults, and both times the next fault came first. One of the two looked like a slow Key_Shared subscription: its other consumer had all the work, at one ack receipt for each 3 ms.
 
 So a consumer that has sent nothing but permits is now closed at once. What is left is a fault that takes an answered partition while the others are still being asked for.
+That is not rare. On a starved machine the client took seconds over a subscribe, and its own keep-alive closed connections. In the same seed all six of Go's consumers then hung.
 The check excuses that from the wire, and only for messages that a last consumer then gets from the subscription.
 
 **Test.** `topics/go-subscribe-never-returns` forces it, and is expected to fail.

@@ -52,6 +52,9 @@ async fn to_partition(api: Api, names: Names, Body(messages): Body<Messages, tru
 
 async fn publish(api: &Api, topic: &TopicName, chosen: Option<u32>, request: &Messages) -> Receipts {
     let deadline = Instant::now() + api.broker.patience();
+    if topic.is_of_coordinators() {
+        return Err(Failure::refused(format!("{topic} stands for the coordinators, and takes no messages")));
+    }
     let messages = request.checked()?;
     let schema = request.schema(api, topic).await?;
     let partitions = topics::partitions(&api.store, &topic.path(), chosen.is_none()).await?;
