@@ -56,7 +56,7 @@ public class Harbormesh {
         }
     }
 
-    static void routing(PulsarClient client) throws PulsarClientException {
+    static void routing(PulsarClient client) throws Exception {
         try (TableView<String> positions = client.newTableView(Schema.STRING).topic(NAMESPACE + "positions").create()) {
             positions.forEach((truck, position) -> System.out.println(truck + " " + position));
         }
