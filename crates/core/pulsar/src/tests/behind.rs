@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use budget::Limit;
-use pulsar_wire::{Ack, AckId, Command, MessageId, Producer, ServerError, SubType, Subscribe};
+use pulsar_wire::{Ack, AckId, Command, Flow, MessageId, Producer, ServerError, SubType, Subscribe};
 
 use super::rig::*;
 use topics::{ClientId, Totals};
@@ -243,4 +243,34 @@ fn a_consumer_that_a_takeover_left_seconds_behind_does_not_queue_with_those_that
     }
     assert_eq!(rig.shared.budgets.stats().limits_hit.of(Limit::Memory), 0, "memory plays no part");
     assert!(tenths < 100 && others > 0, "{tenths} tenths of a second, in which the others got {others}");
+}
+
+#[test]
+fn a_reader_overtakes_a_busy_topic_although_each_read_takes_25_ms() {
+    const PER_MILLI: u64 = 10;
+    let mut rig = Rig::new();
+    let mut stored = rig.fill(5_000).len();
+    rig.produce(B, producer("busy"));
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    let mut delivered = 0;
+    for milli in 0..2_000 {
+        rig.tick(1);
+        for number in milli * PER_MILLI..(milli + 1) * PER_MILLI {
+            rig.tell(B, send("busy", number));
+        }
+        while rig.confirm_one() {}
+        stored += rig.receipts(B).len();
+        // By then the lane has seen the publishes, and so has begun to hold backlogs back.
+        if milli == 100 {
+            rig.tell(A, Flow { consumer_id: 0, permits: 1_000_000 });
+        }
+        if milli % 25 == 0 {
+            rig.answer_one();
+        }
+        for (_, ledger) in rig.shared.call_readers(rig.now.time) {
+            rig.with(|topics, _| topics.wake(ledger));
+        }
+        delivered += take(&mut rig, A).len();
+    }
+    assert_eq!(delivered, stored);
 }

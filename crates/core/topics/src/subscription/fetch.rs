@@ -26,6 +26,11 @@ const TAIL_LAG: Duration = Duration::from_secs(5);
 const READ_WEIGHT: u64 = 4 << 10;
 /// A read may ask for this many entries however tight the budget is.
 const READ_ENTRIES_MIN: u64 = 32;
+/// A subscription has one read at a time. To gain on a busy topic from distant storage, each may therefore ask for this
+/// many times what was published during the one before...
+const TIMES_ARRIVED: u64 = 3;
+/// ...up to this many times the usual size.
+const TIMES_READ_BYTES_MAX: u32 = 4;
 
 #[derive(Debug, Default)]
 pub struct Fetcher {
@@ -36,6 +41,8 @@ pub struct Fetcher {
     background: Option<Box<InBackground>>,
     /// What the last read brought, if that was dropped for being far more than it had reserved.
     dropped_bytes: u32,
+    /// How many entries were published while the last read of a backlog was in flight.
+    arrived: u32,
     /// Where the last read began.
     last_start: Option<Offset>,
     /// Since when its next read has waited for the budget.
@@ -114,7 +121,11 @@ impl Fetcher {
         span_of: impl Fn(&Round<'a, 'b, L, E>, Range<Offset>, u32) -> Span,
         round: &mut Round<'a, 'b, L, E>,
     ) {
-        let mut span = span_of(round, offsets.clone(), round.cx.shared.tuning.read_bytes);
+        let (owed, usual_bytes) =
+            (TIMES_ARRIVED * u64::from(self.arrived), round.cx.shared.tuning.read_bytes);
+        let owed_bytes = u32::try_from(owed * mean_bytes).unwrap_or(u32::MAX);
+        let bytes_max = owed_bytes.clamp(usual_bytes, usual_bytes.saturating_mul(TIMES_READ_BYTES_MAX));
+        let mut span = span_of(round, offsets.clone(), bytes_max);
         let (class, budget) = if is_backlog {
             (Class::Backlog, round.cx.shared.tuning.read_budget_bytes / 2)
         } else {
@@ -129,7 +140,7 @@ impl Fetcher {
             let wanted =
                 (span.entries.end - span.entries.start).min(u64::from(span.bytes_max).div_ceil(mean_bytes));
             let earlier = self.background.as_ref().map(|own| &own.admission);
-            let entries = round.cx.shared.background.slice(earlier, wanted, mean_bytes);
+            let entries = round.cx.shared.background.slice(earlier, wanted, mean_bytes).max(owed.min(wanted));
             if !self.enter_background(READ_WEIGHT + weight(entries, mean_bytes), round) {
                 probe::reached("dispatch: a backlog waits for its turn");
                 return;
@@ -140,6 +151,7 @@ impl Fetcher {
         }
         let cx = &mut *round.cx;
         self.last_start = Some(offsets.start);
+        self.arrived = 0;
         // A tiny entry takes several times its size in a window.
         let entries = (span.entries.end - span.entries.start).min(u64::from(span.bytes_max) / mean_bytes);
         let overhead = u32::try_from(entries * size_of::<CachedEntry>() as u64).unwrap_or(u32::MAX);
@@ -175,6 +187,9 @@ impl Fetcher {
             let arrived: u64 = entries.map(|entry| weight(1, entry.body.bytes.len() as u64)).sum();
             // A feed's backlog pins every source's entries, so it is owed three times its rate, and not two.
             window.note_arrivals(if round.feed.is_some() { arrived * 3 / 2 } else { arrived });
+        }
+        if self.read.is_some() {
+            self.arrived = self.arrived.saturating_add(end.saturating_sub(own.counted_end) as u32);
         }
         own.counted_end = end;
         is_queued
