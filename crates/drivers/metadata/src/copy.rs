@@ -4,11 +4,10 @@ use ledger::catalogue_copy::{Catalogue, Saved, Summary, Version, Write, saved_up
 use ledger::{Replication, Revision, RollCallId, StorageRecord};
 
 use crate::kv::{Item, Op, Store, Txn};
+use crate::pages::Pages;
 use crate::starts::Starts;
 use crate::{Error, Record, cluster, impasse, key, roll_call};
 
-/// etcd walks the rest of the range for every page, so small pages would cost it far more in all.
-const PAGE_RECORDS: usize = 8192;
 /// A schema can be a thousand times the size of a topic's record.
 const PAGE_SCHEMAS: usize = 256;
 
@@ -43,7 +42,7 @@ pub(crate) fn write_of(item: Item) -> Result<(String, Write), Error> {
 #[derive(Default)]
 pub struct Snapshot {
     prefixes_done: usize,
-    from: String,
+    pages: Option<Pages>,
 }
 
 impl Snapshot {
@@ -52,11 +51,15 @@ impl Snapshot {
         let Some(&prefix) = key::COPIED_BESIDES.iter().chain(key::CATALOGUE).nth(self.prefixes_done) else {
             return Ok(None);
         };
-        let limit = if prefix == key::SCHEMAS { PAGE_SCHEMAS } else { PAGE_RECORDS };
-        let page = Op::Page { prefix: prefix.into(), from: self.from.as_str().max(prefix).into(), limit };
-        let items = store.transact(Txn::of([page])).await?.reads.swap_remove(0);
-        self.from = items.get(limit - 1).map(|last| format!("{}\0", last.key)).unwrap_or_default();
-        self.prefixes_done += usize::from(self.from.is_empty());
+        let pages = self.pages.get_or_insert_with(|| match prefix {
+            key::SCHEMAS => Pages::of_at_most(PAGE_SCHEMAS, prefix.into()),
+            _ => Pages::under(prefix.into()),
+        });
+        let Some(items) = pages.next(store).await? else {
+            self.pages = None;
+            self.prefixes_done += 1;
+            return Ok(Some(Vec::new()));
+        };
         // A record that no member has intact is lost already, and must not keep the others from being copied.
         Ok(Some(items.into_iter().filter_map(|item| write_of(item).ok()).collect()))
     }

@@ -25,6 +25,7 @@ pub mod limits;
 pub mod lineage;
 mod location;
 mod memory;
+mod pages;
 pub mod rebuild;
 mod record;
 pub mod roll_call;

@@ -1,6 +1,6 @@
 //! Keeping this node's [copy of the catalogue](ledger::catalogue_copy) up to date.
 //!
-//! A copy begins with a snapshot, and then takes each write. After any trouble, and once it has doubled in size, a new one
+//! A copy begins with a snapshot, and then takes each write. After any trouble, and once it has more than doubled, a new one
 //! is begun. A restored store never overwrites what it has lost: that copy is first set aside, for a rebuild.
 
 use std::convert::Infallible;
@@ -192,7 +192,9 @@ impl Keeper {
         whole_at: Revision,
         saved: &watch::Sender<Revision>,
     ) -> Result<Infallible, Break> {
-        let length_max = REWRITE_BYTES_MIN.max(2 * writer.length());
+        let doubled = REWRITE_BYTES_MIN.max(2 * writer.length());
+        // A node saves nothing while it takes a snapshot, so the nodes must not all take theirs together.
+        let length_max = rand::random_range(doubled..2 * doubled);
         while writer.length() < length_max {
             let mut gathered = Vec::new();
             queue.recv_many(&mut gathered, QUEUE_MAX).await;

@@ -11,9 +11,9 @@ use records::catalogue::{Answer, Refusal, Selection, TopicChanges, TopicList};
 use records::listing::{Filter, Names, Recent, TopicEvent};
 use records::pattern::Pattern;
 
-pub(super) use super::pages::Pages;
 use super::{CatalogueStore, Failure};
 use crate::key;
+pub(super) use crate::pages::Pages;
 
 /// How much of the names one step tries a pattern on.
 const STEP_BYTES: usize = 4 << 10;

@@ -16,7 +16,6 @@ pub mod growths;
 pub mod intents;
 pub mod listing;
 pub mod namespaces;
-mod pages;
 pub mod quota;
 pub mod restores;
 pub mod schemas;

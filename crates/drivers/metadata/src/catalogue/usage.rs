@@ -110,6 +110,8 @@ pub(super) async fn commit(
     if txn.writes() {
         txn.then.push(Op::put(key::usage(namespace, stripe), &(account.usage.stripes[stripe] + charge)));
         txn = account.guard(namespace, stripe, txn);
+        // etcd stops at the first guard that fails, and among many brokers that is mostly this one.
+        txn.guards.rotate_right(1);
     }
     if !store.transact(txn).await?.guards_held {
         verdicts.fill(Ok(false));

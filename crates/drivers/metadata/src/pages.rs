@@ -4,15 +4,16 @@
 //! prefix that the last page's final keys share, and which moves on or is widened when it is exhausted. No unread
 //! record ever lies before it. See `journal/many-topics.md`.
 
-use super::Failure;
+use crate::Error;
 use crate::kv::{Item, Op, Store, Txn};
 
 const PAGE_RECORDS: usize = 2048;
-/// The window has at least so many of the last page's records, so that it is worth a request.
-const WINDOW_RECORDS_MIN: usize = 512;
+/// The window has at least one in so many of the last page's records, so that it is worth a request.
+const WINDOW_PARTS: usize = 4;
 
 /// The records under a prefix, in the order of their keys.
-pub(super) struct Pages {
+pub(crate) struct Pages {
+    limit: usize,
     prefix_bytes: usize,
     window: String,
     /// Whether the window has moved on, and nothing has been found in it yet.
@@ -23,22 +24,32 @@ pub(super) struct Pages {
 
 impl Pages {
     pub fn under(prefix: String) -> Self {
-        Self { prefix_bytes: prefix.len(), from: Some(prefix.clone()), window: prefix, is_guess: false }
+        Self::of_at_most(PAGE_RECORDS, prefix)
+    }
+
+    pub fn of_at_most(limit: usize, prefix: String) -> Self {
+        Self {
+            limit,
+            prefix_bytes: prefix.len(),
+            from: Some(prefix.clone()),
+            window: prefix,
+            is_guess: false,
+        }
     }
 
     /// Only the last page can be empty.
-    pub async fn next(&mut self, store: &impl Store) -> Result<Option<Vec<Item>>, Failure> {
+    pub async fn next(&mut self, store: &impl Store) -> Result<Option<Vec<Item>>, Error> {
         // It doubles, since names can have hundreds of bytes in common.
         let mut widening = 1;
         while let Some(from) = self.from.clone() {
-            let page = Op::Page { prefix: self.window.clone(), from, limit: PAGE_RECORDS };
+            let page = Op::Page { prefix: self.window.clone(), from, limit: self.limit };
             let items = store.transact(Txn::of([page])).await?.reads.swap_remove(0);
             if let Some(last) = items.last() {
                 self.is_guess = false;
                 self.from = Some(format!("{}\0", last.key));
             }
-            if let Some(last) = items.get(PAGE_RECORDS - 1) {
-                let pairs = last.key.chars().zip(items[PAGE_RECORDS - WINDOW_RECORDS_MIN].key.chars());
+            if let Some(last) = items.get(self.limit - 1) {
+                let pairs = last.key.chars().zip(items[self.limit - self.limit / WINDOW_PARTS].key.chars());
                 self.window = pairs.map_while(|(ours, theirs)| (ours == theirs).then_some(ours)).collect();
             } else if self.window.len() == self.prefix_bytes {
                 self.from = None;
@@ -68,7 +79,6 @@ mod tests {
     use ledger::Revision;
 
     use super::*;
-    use crate::Error;
     use crate::kv::Outcome;
 
     /// Sorted keys, which count the requests and what etcd would walk for them.
@@ -90,6 +100,17 @@ mod tests {
             let reads = vec![range.iter().take(*limit).map(item).collect()];
             Ok(Outcome { revision, term: 0, member: 0, guards_held: true, reads })
         }
+    }
+
+    #[tokio::test]
+    async fn a_snapshot_of_a_large_catalogue_walks_it_only_a_few_times() {
+        const COUNT: usize = 400_000;
+        let mut keys = Vec::from_iter((0..COUNT).map(|number| crate::key::topic(&format!("a/b/v-{number}"))));
+        keys.sort_unstable();
+        let store = Counting { keys, requests: Cell::new(0), walked: Cell::new(0) };
+        let mut snapshot = crate::copy::Snapshot::default();
+        while snapshot.next(&store).await.unwrap().is_some() {}
+        assert!((COUNT..COUNT * 10).contains(&store.walked.get()), "{:?}", store.walked);
     }
 
     #[tokio::test]
