@@ -141,6 +141,24 @@ fn a_backlog_takes_two_reads_however_many_topics_it_has() {
 }
 
 #[test]
+fn a_takeover_needs_no_more_reads_for_many_recent_messages_than_for_one() {
+    static LONG_KEY: [u8; 300] = [b'k'; 300];
+    let reads_with = |count: u64| {
+        let mut rig = fleet();
+        for number in 0..count {
+            let metadata = Metadata { partition_key: Some(&LONG_KEY), ..metadata("gps", number) };
+            rig.tell(A, send_with(&metadata, number));
+        }
+        let before = rig.log.reads_started;
+        rig.take_over(|_| true);
+        let reads = rig.log.reads_started - before;
+        assert_eq!(unacked(&mut rig), Vec::from_iter(0..count));
+        reads
+    };
+    assert_eq!(reads_with(50), reads_with(1));
+}
+
+#[test]
 fn a_message_is_in_the_feed_once_whatever_a_recovery_keeps_of_it_and_its_pointer() {
     for kept in [&[][..], &[POINTERS], &[VAN_A], &[POINTERS, VAN_A]] {
         let mut rig = fleet();

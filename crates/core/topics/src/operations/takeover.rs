@@ -253,7 +253,11 @@ impl Phase {
 fn replay_from(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &mut Context<impl Log, impl Events>) {
     let chain = &shard.table[ledger].entries.chain;
     if offset < chain.stored_end() {
-        let span = chain.span(ledger, offset..chain.stored_end(), cx.shared.tuning.read_bytes);
+        let mut span = chain.span(ledger, offset..chain.stored_end(), cx.shared.tuning.read_bytes);
+        if shard.table[ledger].feed.is_some() {
+            // The limit is on the entries that the pointers name. By the pointers' own size, a read would bring only one.
+            span.bytes_max = cx.shared.tuning.read_bytes;
+        }
         shard.reads.start(Reader::Replay(ledger), offset, span, Class::Tail, cx.log);
     }
 }
