@@ -60,6 +60,38 @@ def restore_brings_everything_back(folder):
         )
 
 
+def restore_brings_a_table_back(folder):
+    """Only the table has the messages, since retention has emptied the log. The restored cluster compacts on from it."""
+    bucket, topic = directory_bucket(folder), "persistent/public/default/positions"
+
+    def report(site, client, reports):
+        producer = client.create_producer("positions")
+        sent = [(id_of(producer.send(text.encode(), partition_key=text[0])), text) for text in reports]
+        require(*site.command("topics", "compact", "positions"))
+        return sent
+
+    def view(client):
+        reader, read = client.create_reader("positions", pulsar.MessageId.earliest, is_read_compacted=True), []
+        while reader.has_message_available():
+            message = reader.read_next()
+            read.append((id_of(message.message_id()), message.data().decode()))
+        return read
+
+    with Site(folder, 0, bucket) as old, Site(folder, 1, bucket) as new:
+        old.up()
+        client = stock_client(old.url)
+        sent = report(old, client, ["a1", "b1", "a2"])
+        old.must("POST", f"{topic}/retention", {"retentionTimeInMinutes": 0, "retentionSizeInMB": 0})
+        require(wait_until(lambda: old.must("GET", f"{topic}/stats")["storageSize"] == 0, 120), "the log stays")
+        old.await_backup()
+        client.close()
+        old.destroy()
+        new.restore()
+        client = stock_client(new.url)
+        restored, later = view(client), report(new, client, ["a3"])
+        return verdict(restored=(restored, sent[1:]), later=(view(client), [sent[1], *later]))
+
+
 def earlier_point_and_a_second_restore(folder):
     bucket = directory_bucket(folder)
     with Site(folder, 0, bucket) as first, Site(folder, 1, bucket) as second, Site(folder, 2, bucket) as third:
@@ -237,6 +269,7 @@ def open_transaction_outlives_a_hand_over(folder):
 
 CASES = by_name(
     restore_brings_everything_back,
+    restore_brings_a_table_back,
     earlier_point_and_a_second_restore,
     rehearsal_outlasts_the_originals_retention,
     successor_deletes_what_it_has_inherited,

@@ -8,7 +8,7 @@ import threading
 
 import pulsar
 from harness import CONTROL, PROGRAMS, by_name, ledgerline, require, wait_until
-from members import Cluster, stock_client
+from members import EARLIEST, Cluster, stock_client
 from subscribers import drive
 
 SECONDS = 900
@@ -113,7 +113,7 @@ def python_views_through_kills(folder):
 
 
 def a_parked_truck_outlives_the_retention(folder):
-    """In a partitioned topic, by the command line."""
+    """In a partitioned topic, by the command line. Then etcd is lost, and rebuilt."""
     with cluster_of(folder, brokers=1) as cluster:
         cluster.up()
         cluster.must("PUT", f"{TOPIC}/partitions", 3)
@@ -125,9 +125,10 @@ def a_parked_truck_outlives_the_retention(folder):
         said = ledgerline("topics", "compact", "positions", "--dir", cluster.folder, seconds=120)
         keep_only_keys(cluster, 0)
         is_empty = wait_until(lambda: cluster.must("GET", f"{TOPIC}/partitioned-stats")["storageSize"] == 0, 120)
-        cluster.kill("broker")
-        cluster.up("broker")
-        read = []
+        cluster.kill()
+        cluster.replace_disk("meta-0")
+        require(*cluster.command("cluster", "rebuild-metadata", "--yes", seconds=200))
+        client, read = stock_client(cluster.url), []
         for partition in range(3):
             reader = client.create_reader(f"positions-partition-{partition}", pulsar.MessageId.earliest, is_read_compacted=True)
             while reader.has_message_available():
@@ -137,7 +138,42 @@ def a_parked_truck_outlives_the_retention(folder):
         return is_right, f"{len(read)} positions were read, the log is empty: {is_empty}, and the command said {said!r}"
 
 
+def java_uses_every_way_to_read(folder):
+    with cluster_of(folder, brokers=1) as cluster:
+        cluster.up()
+        return drive([*JAVA[:-1], "CompactedWays", cluster.url, cluster.nodes["broker-0"]["ready_url"].removesuffix("/ready")], {})
+
+
+def python_acks_a_thinned_batch(folder):
+    with cluster_of(folder, brokers=1) as cluster:
+        cluster.up()
+        client = stock_client(cluster.url)
+        producer = client.create_producer("positions", batching_enabled=True, batching_max_publish_delay_ms=60_000)
+        for position in (b"road", b"depot"):
+            producer.send_async(position, None, partition_key="truck")
+        producer.flush()
+        compact(cluster)
+        client.create_producer("positions").send(b"end")
+        firsts = []
+        for _ in range(2):
+            consumer = client.subscribe("positions", "routing", is_read_compacted=True, batch_index_ack_enabled=bool(CONTROL), **EARLIEST)
+            message = consumer.receive()
+            firsts.append(message.data())
+            consumer.acknowledge(message)
+            consumer.close()
+        return firsts == [b"depot", b"end"], f"two consumers began with {firsts}"
+
+
+def go_views_a_bare_tombstone(folder):
+    with cluster_of(folder, brokers=1) as cluster:
+        cluster.up()
+        return drive([*GO, "tombstone", cluster.url, "0"], {})
+
+
 CASES = by_name(
+    java_uses_every_way_to_read,
+    python_acks_a_thinned_batch,
+    go_views_a_bare_tombstone,
     java_views_equal_a_model,
     go_views_equal_a_model,
     python_views_equal_a_model,

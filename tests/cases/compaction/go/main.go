@@ -34,7 +34,24 @@ func main() {
 	client = must(pulsar.NewClient(pulsar.ClientOptions{
 		URL: os.Args[2], KeepAliveInterval: 3 * time.Second, OperationTimeout: 2 * time.Minute, Logger: log.DefaultNopLogger(),
 	}))
-	rounds := must(strconv.Atoi(os.Args[3]))
+	if os.Args[1] == "tombstone" {
+		tombstone()
+	}
+	views(must(strconv.Atoi(os.Args[3])))
+}
+
+// The client discards a message that has no payload, no properties and no batch around it.
+func tombstone() {
+	producer := open(client.CreateProducer, pulsar.ProducerOptions{Topic: topic, Schema: pulsar.NewStringSchema(nil), DisableBatching: os.Getenv("CONTROL") == ""})
+	must(producer.Send(ever, &pulsar.ProducerMessage{Key: "truck-0", Payload: []byte("depot")}))
+	must(producer.Send(ever, &pulsar.ProducerMessage{Key: "truck-0", Payload: []byte{}}))
+	must(producer.Send(ever, &pulsar.ProducerMessage{Key: "truck-1", Payload: []byte("road")}))
+	model["truck-1"] = "road"
+	compare("the view", contents(view()))
+	end("ok the truck is gone")
+}
+
+func views(rounds int) {
 	write(0)
 	lasting := view()
 	ask("compact")

@@ -1,12 +1,17 @@
 //! A compacted topic: what its table holds, who reads which, and what becomes of its shelf.
 
+use std::collections::BTreeMap;
+
 use ledger::LedgerId;
 use ledger::log::LogEvent;
 use message::{Batched, Body, Chunk, Metadata, append_keyed_to_batch};
 use pulsar_wire::{
-    CloseConsumer, Command, Connect, Frame, GetLastMessageId, MessageId, Seek, SendMessage, ServerError,
-    SubType, Subscribe,
+    CloseConsumer, Command, Connect, Flow, Frame, GetLastMessageId, MessageId, Seek, SendMessage,
+    ServerError, SubType, Subscribe,
 };
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use records::{Caps, Retention};
 use topics::ClientId;
 use topics::admin::{Outcome, Verb};
@@ -73,7 +78,7 @@ fn compacted(request: Subscribe) -> Subscribe {
 }
 
 fn read(rig: &mut Rig, request: Subscribe) -> Vec<String> {
-    rig.consume(C, request, 100);
+    rig.consume(C, request, 1_000);
     let all = seen(rig, C);
     rig.ask(C, CloseConsumer::default());
     all
@@ -440,4 +445,133 @@ fn the_client_for_cpp_pays_for_placeholders_since_it_grants_permits_for_them() {
     );
     rig.consume(A, compacted(reader(MessageId::EARLIEST)), 3);
     assert_eq!(seen(&mut rig, A), ["a3"]);
+}
+
+/// A cursor that reads compacted may lie before its chain's start, which nothing else expects.
+#[test]
+fn no_mix_of_requests_breaks_an_invariant_or_the_table() {
+    for seed in 0..300 {
+        let dice = &mut SmallRng::seed_from_u64(seed);
+        let mut rig = Rig::tuned(|tuning| {
+            tuning.snapshot_gap_bytes = 0;
+            tuning.read_bytes = *[100, 100_000].choose(dice).unwrap();
+            tuning.compaction_keys_max = *[3, 100].choose(dice).unwrap();
+        });
+        for client in [A, B] {
+            let versions =
+                ["", "Pulsar-Java-v4.0.7", "Pulsar Go v0.21.0", "Pulsar-CPP-v3.7.1", "pulsar-rs-v6.9.1"];
+            let client_version = versions.choose(dice).unwrap().to_string();
+            rig.greet(client, &Connect { client_version, protocol_version: 21, ..Connect::default() });
+        }
+        let caps = Caps { compaction_threshold: Some(dice.random_range(1..200)), ..Caps::UNSET };
+        let policy = Retention {
+            age_seconds: *[Some(0), Some(60)].choose(dice).unwrap(),
+            ttl_seconds: dice.random_bool(0.5).then_some(3),
+            caps,
+            ..AT_ONCE
+        };
+        rig.shared.policies.set_retention("public/default".into(), Some(policy));
+        let (mut ids, mut history) = (vec![MessageId::EARLIEST, MessageId::LATEST], Vec::new());
+        for step in 0..150 {
+            if dice.random_bool(0.25) {
+                let count = dice.random_range(1..4);
+                let report = |_| {
+                    format!(
+                        "{}{}",
+                        dice.random_range('a'..'h'),
+                        step.to_string().repeat(dice.random_range(0..3))
+                    )
+                };
+                let reports: Vec<String> = (0..count).map(report).collect();
+                ids.extend(write(&mut rig, &reports.join(",")));
+                history.extend(reports);
+            } else {
+                do_anything(&mut rig, &ids, dice);
+            }
+            rig.name_bytes();
+        }
+        rig.crash();
+        assert_eq!(fold(view(&mut rig)), fold(history), "seed {seed}");
+    }
+}
+
+fn fold(reports: Vec<String>) -> BTreeMap<u8, String> {
+    let mut table: BTreeMap<_, _> =
+        reports.into_iter().map(|report| (report.as_bytes()[0], report)).collect();
+    table.retain(|_, report| report.len() > 1);
+    table
+}
+
+fn do_anything(rig: &mut Rig, ids: &[MessageId], dice: &mut SmallRng) {
+    let (client, id) = (*[A, B].choose(dice).unwrap(), *ids.choose(dice).unwrap());
+    let time = rig.now.wall.0 - dice.random_range(0..100_000);
+    match dice.random_range(0..17) {
+        0..3 => {
+            let others = Subscribe {
+                durable: Some(false),
+                subscription: "others".into(),
+                ..subscribe(SubType::Failover)
+            };
+            let kinds = [
+                reader(id),
+                reader(MessageId::EARLIEST),
+                subscribe(SubType::Failover),
+                subscribe(SubType::Shared),
+                others,
+            ];
+            let request = kinds.choose(dice).unwrap().clone();
+            let read_compacted = request.sub_type() != SubType::Shared && dice.random_bool(0.85);
+            rig.tell(client, Subscribe { read_compacted, ..request });
+            rig.settle();
+            rig.tell(client, Flow { consumer_id: 0, permits: dice.random_range(1..4) });
+        }
+        3..5 => rig.tell(client, Flow { consumer_id: 0, permits: dice.random_range(1..9) }),
+        5 => rig.tell(client, ack(&[id])),
+        6 => rig.tell(client, cumulative(id)),
+        7 => rig.tell(client, redeliver(&[id][..dice.random_range(0..2)])),
+        8 => rig.tell(
+            client,
+            Seek { message_id: Some(pulsar_wire::AckId::new(id.ledger, id.entry)), ..Seek::default() },
+        ),
+        9 => rig.tell(client, Seek { publish_time: Some(time), ..Seek::default() }),
+        10 => rig.tell(client, GetLastMessageId::default()),
+        11 => rig.disconnect(client),
+        12 => {
+            let (name, id) = (|| "billing".into(), topics::MessageId { ledger: id.ledger, entry: id.entry });
+            let verbs = [
+                Verb::Inspect { barrier: true },
+                Verb::SeekId { name: name(), id, unacked: Vec::new() },
+                Verb::SeekTime { name: name(), time: ledger::WallTime(time) },
+                Verb::Skip { name: name(), entries: 1 },
+                Verb::PeekUnacked { name: name(), nth: 1 },
+                Verb::Unload,
+            ];
+            let request = topics::admin::Request {
+                topic: records::TopicName::parse(TOPIC).unwrap(),
+                verb: verbs.choose(dice).unwrap().clone(),
+            };
+            rig.with(|topics, cx| topics.administer(topics::admin::RequestId(0), request, cx));
+        }
+        13 if dice.random_bool(0.5) => rig.crash(),
+        13 => {
+            rig.settle();
+            let mergeable = rig
+                .log
+                .closed
+                .iter()
+                .take_while(|closed| !closed.ledgers.contains_key(&LedgerId::STATE))
+                .count();
+            if mergeable > 1 {
+                rig.log.begin_merge(0..mergeable, rig.now.wall);
+                rig.report(Some(LogEvent::MergeBegun));
+                let merged = rig.log.finish_merge();
+                rig.report(merged);
+            }
+        }
+        14 => rig.roll(),
+        _ => rig.tick(5_000),
+    }
+    if dice.random_bool(0.7) {
+        rig.settle();
+    }
 }
