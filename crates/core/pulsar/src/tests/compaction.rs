@@ -483,6 +483,8 @@ fn no_mix_of_requests_breaks_an_invariant_or_the_table() {
                     )
                 };
                 let reports: Vec<String> = (0..count).map(report).collect();
+                rig.settle();
+                rig.heard(FILLER);
                 ids.extend(write(&mut rig, &reports.join(",")));
                 history.extend(reports);
             } else {

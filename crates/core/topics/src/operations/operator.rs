@@ -163,7 +163,7 @@ fn apply_verb(
             let ledger = ledger?;
             let chain = &shard.table[ledger].entries.chain;
             let offset = place_of(place, chain)?.checked_add_signed(steps);
-            return Ok(peek::peek(shard, id, ledger, offset.filter(|&it| it >= chain.start()), cx));
+            return Ok(peek::peek(shard, id, ledger, offset, cx));
         }
         Verb::PeekUnacked { name, nth } => {
             let key = key_of(shard, ledger?, &name)?;

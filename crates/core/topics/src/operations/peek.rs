@@ -20,7 +20,8 @@ pub fn peek(
     cx: &mut Context<impl Log, impl Events>,
 ) -> Option<Outcome> {
     let chain = &shard.table[ledger].entries.chain;
-    let Some(offset) = offset.filter(|&offset| shard.table[ledger].shows(offset)) else {
+    let Some(offset) = offset.filter(|&offset| offset >= chain.start() && shard.table[ledger].shows(offset))
+    else {
         return Some(Outcome::NoEntry);
     };
     let span = chain.span(ledger, offset..offset + 1, cx.shared.tuning.read_bytes);
