@@ -16,7 +16,7 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 | Disks | [storage layout](storage-layout.md), [shared chunks](shared-chunks.md), [one sync for each beat](one-sync-a-beat.md), [a node's memory](storage-memory.md), [stored formats](stored-formats.md), [an entry's kind](entry-kinds.md), [the upgrade to format 3](upgrade-to-format-3.md), [repair](repair.md), [racks](racks.md), [retention](retention.md), [one backlog](one-backlog.md), [lag by name](lag-by-name.md), [caps](caps.md) |
 | Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the roll call](roll-call.md), [the rebuild](rebuild.md), [merges](merges.md), [backups](backup.md) |
 | The catalogue | [isolation](catalogue-isolation.md), [quotas](quotas.md), [one gate for control work](control-work.md), [the topic watcher](topic-watcher.md), [overlapping growths](bugs/overlapping-growths.md), [schema stopped the control thread](bugs/schema-stopped-the-control-thread.md), [schema names copied their namespace](bugs/schema-names-copied-their-namespace.md), [schema read fetched every version](bugs/schema-read-fetched-every-version.md), [namespace could fill etcd](bugs/namespace-could-fill-etcd.md), [listing spelled out every partition](bugs/listing-spelled-out-every-partition.md), [slow questions delayed failover](bugs/slow-questions-delayed-failover.md), [pattern missed a new topic](bugs/pattern-missed-a-new-topic.md) |
-| Clients | [feeds](feeds.md), [transactions](transactions.md), [MQTT](mqtt.md), [publishing over HTTP](http-publishing.md), [workarounds behind hooks](workarounds.md), [a hung Key_Shared consumer](stalled-keys.md), [Pulsar's protocol](pulsar-protocol.md), [codec](client-codec.md), [the schema check](schema-check.md), [deduplication](deduplication.md), [what producers' names may cost](producer-names.md), [stored time](stored-time.md), [the broker's time in each entry](append-time.md), [spaced IDs](spaced-ids.md), [delayed delivery](delayed-delivery.md), [a reader after a seek](reader-after-a-seek.md), [a first subscribe](first-subscribe.md), [their own test suites](clients-own-suites.md) |
+| Clients | [feeds](feeds.md), [transactions](transactions.md), [compaction](compaction.md), [MQTT](mqtt.md), [publishing over HTTP](http-publishing.md), [workarounds behind hooks](workarounds.md), [a hung Key_Shared consumer](stalled-keys.md), [Pulsar's protocol](pulsar-protocol.md), [codec](client-codec.md), [the schema check](schema-check.md), [deduplication](deduplication.md), [what producers' names may cost](producer-names.md), [stored time](stored-time.md), [the broker's time in each entry](append-time.md), [spaced IDs](spaced-ids.md), [delayed delivery](delayed-delivery.md), [a reader after a seek](reader-after-a-seek.md), [a first subscribe](first-subscribe.md), [their own test suites](clients-own-suites.md) |
 | Under stress | [a takeover's cost](takeover-cost.md), [balancer](balancer.md), [overload](overload.md), [a window on each link](link-windows.md), [one rule for memory](one-rule.md), [the first budgets](budgets.md), [slow links](slow-links.md), [a hostile tenant](hostile-tenant.md), [the background window](background-window.md), [the pace before it](backlog-pace.md) |
 | Speed and size | [baseline](baseline.md), [bottlenecks](bottlenecks.md), [event loop](event-loop.md), [a port for each lane](lane-ports.md), [the door](door.md), [pacing](pacing.md), [frames](frames.md), [the stream](stream.md), [the flat path](flat-path.md), [a first attempt at more, withdrawn](speed-first-attempt.md), [sync timing](sync-timing.md), [copysets](copysets.md), [the tail cache](tail-cache.md), [growth](growth.md), [separate machines](scale.md), [the present code at full size](full-size.md) |
 | Under stress | [a takeover's cost](takeover-cost.md), [balancer](balancer.md), [overload](overload.md), [one rule for memory](one-rule.md), [the first budgets](budgets.md), [slow links](slow-links.md), [a hostile tenant](hostile-tenant.md), [the background window](background-window.md), [the pace before it](backlog-pace.md) |
@@ -41,6 +41,7 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 |---|---|
 | Deduplication | [attach overtook its own sends](bugs/attach-overtook-its-own-sends.md), [overdraft locked out producers](bugs/overdraft-locked-out-producers.md), [takeover evicted its own fingerprints](bugs/takeover-evicted-its-own-fingerprints.md), [name forgotten before its sends](bugs/name-forgotten-before-its-sends.md), [number outlived a lost entry](bugs/number-outlived-a-lost-entry.md), [numbers dropped new messages](bugs/numbers-dropped-new-messages.md), [generated names collided](bugs/generated-names-collided.md), [stolen name](bugs/stolen-name.md), [Go client not recognised](bugs/go-client-not-recognised.md), [highest sequence ID spoiled a name](bugs/highest-sequence-id-spoiled-a-name.md), [rule by number outlived its policy](bugs/rule-by-number-outlived-its-policy.md), [doubtful resends doubled or held](bugs/doubtful-resends-doubled-or-held.md), [overtaken send called duplicate](bugs/overtaken-send-called-duplicate.md), [chunks doubled and dropped](bugs/chunks-doubled-and-dropped.md), [replaced producer called duplicate](bugs/replaced-producer-called-duplicate.md), [pulsar-rs hung up and doubled](bugs/pulsar-rs-hung-up-and-doubled.md), [throttle answered for the client](bugs/throttle-answered-for-the-client.md), [a name expired before its receipts](bugs/a-name-expired-before-its-receipts.md), [an early return doubled a resend](bugs/an-early-return-doubled-a-resend.md), [a deletion forgot a withheld receipt](bugs/a-deletion-forgot-a-withheld-receipt.md), [a paused producer answered too early](bugs/a-paused-producer-answered-too-early.md) |
 | Message IDs | [equal ids in two topics](bugs/equal-ids-in-two-topics.md), [a salvage gave a topic another's messages](bugs/a-salvage-gave-a-topic-anothers-messages.md), [deleted topic repeated its ids](bugs/deleted-topic-repeated-its-ids.md), [untagged id rewound](bugs/untagged-id-rewound.md), [ids fell after a loss](bugs/ids-fell-after-a-loss.md) |
+| Compaction | [a peek before the log ended the broker](bugs/a-peek-before-the-log.md), [a view changed its table](bugs/a-view-changed-its-table.md), [faults of table views](bugs/faults-of-table-views.md) |
 | Limits and retention | [a feed gave up chunks first](bugs/a-feed-gave-up-chunks-first.md), [a backlog kept the read budget](bugs/a-backlog-kept-the-read-budget.md), [the last ID named a void entry](bugs/the-last-id-named-a-void-entry.md), [Go keeps only the last chunk](bugs/go-keeps-only-the-last-chunk.md), [delayed messages waited for their own gaps](bugs/delayed-messages-waited-for-their-own-gaps.md), [expired by the producer's clock](bugs/expired-by-the-producers-clock.md), [younger after a takeover](bugs/younger-after-a-takeover.md), [receipts waited for a snapshot](bugs/receipts-waited-for-a-snapshot.md), [deposed owner delivered expired messages](bugs/deposed-owner-delivered-expired-messages.md), [slow successor expired a backlog](bugs/slow-successor-expired-a-backlog.md), [backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md), [slow roll counted many times](bugs/slow-roll-counted-many-times.md), [retention of size zero](bugs/retention-of-size-zero.md), [limits hid retained messages](bugs/limits-hid-retained-messages.md), [new topic inherited a time to live](bugs/new-topic-inherited-a-time-to-live.md) |
 | Consumers and producers | [a late send wedged Java's producer](bugs/a-late-send-wedged-javas-producer.md), [Go's plain ack covers an aborted one](bugs/gos-plain-ack-covers-an-aborted-one.md), [a dead broker in the URL](bugs/a-dead-broker-in-the-url.md), [a bookmark outlived its subscription](bugs/a-bookmark-outlived-its-subscription.md), [delays stopped a subscription](bugs/delays-stopped-a-subscription.md), [overdue delays drained slowly](bugs/overdue-delays-drained-slowly.md), [key ranges ignored](bugs/key-ranges-ignored.md), [forged batch starved consumers](bugs/forged-batch-starved-consumers.md), [seek misled by a slow clock](bugs/seek-misled-by-a-slow-clock.md), [non persistent waited for acks](bugs/non-persistent-waited-for-acks.md), [cleared delays blocked a subscription](bugs/cleared-delays-blocked-a-subscription.md), [standby refused for its name](bugs/standby-refused-for-its-name.md) |
 | Takeovers | [a stuck shard hid its owner](bugs/a-stuck-shard-hid-its-owner.md), [marooned owner kept its clients](bugs/marooned-owner-kept-its-clients.md), [new seats unwatched](bugs/new-seats-unwatched.md), [idle cluster moved a shard](bugs/idle-cluster-moved-a-shard.md), [noise moved a shard](bugs/noise-moved-a-shard.md), [faded burst moved a shard](bugs/faded-burst-moved-a-shard.md), [endless flush](bugs/endless-flush.md), [topic starts in the future](bugs/topic-starts-in-the-future.md), [questions crowded out claims](bugs/questions-crowded-out-claims.md) |

@@ -43,6 +43,7 @@ def billing(client: pulsar.Client) -> None:
 
 
 def routing(client: pulsar.Client) -> None:
+    # For thousands of trucks, use a reader instead: see docs/develop/python.md.
     positions = client.create_table_view(f"{NAMESPACE}/positions")
     positions.for_each(lambda truck, position: print(truck, position.decode()))
 

@@ -14,7 +14,8 @@ from subscribers import drive
 SECONDS = 900
 JAVA = ["java", "-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=off", "Positions"]
 GO = [PROGRAMS / "go-compaction"]
-PYTHON = [sys.executable, "-Xfaulthandler", __file__.replace("cases.py", "positions.py")]
+REPORTING_A_CRASH = ["sh", "-c", '"$@"; [ $? != 139 ] || echo BROKEN a segmentation fault ended its process', "sh"]
+PYTHON = [*REPORTING_A_CRASH, sys.executable, __file__.replace("cases.py", "positions.py")]
 TOPIC = "persistent/public/default/positions"
 
 
@@ -53,7 +54,7 @@ def in_steps(folder, program, name):
         return drive([*program, name, cluster.url, "3"], actions)
 
 
-def at_random(folder, program):
+def at_random(folder, program, name="views"):
     """The threshold begins the passes, and nodes are killed at any moment at which the client has not asked for calm."""
     with cluster_of(folder, brokers=3) as cluster:
         cluster.up()
@@ -77,7 +78,7 @@ def at_random(folder, program):
 
         striker = threading.Thread(target=strike, daemon=True)
         actions = {"compact": begin, "round": lambda: is_over.wait(dice.uniform(0, 1)), "calm": calm.acquire, "storm": calm.release}
-        is_right, seen = drive([*program, "views", cluster.url, "60"], actions)
+        is_right, seen = drive([*program, name, cluster.url, "60"], actions)
         is_over.set()
         calm.release()
         striker.join()
@@ -110,6 +111,11 @@ def go_views_through_kills(folder):
 
 def python_views_through_kills(folder):
     return at_random(folder, PYTHON)
+
+
+def python_readers_through_kills(folder):
+    """The same, with views that the application folds from a reader."""
+    return at_random(folder, PYTHON, "readers")
 
 
 def a_parked_truck_outlives_the_retention(folder):
@@ -181,5 +187,6 @@ CASES = by_name(
     java_views_through_kills,
     go_views_through_kills,
     python_views_through_kills,
+    python_readers_through_kills,
     a_parked_truck_outlives_the_retention,
 )

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import sys
+import threading
 import time
 
 import pulsar
@@ -72,7 +73,25 @@ def compare(who, table):
         end(f"BROKEN {who} has {len(wrong)} trucks wrong: {wrong[0]} at {table.get(wrong[0])}, not {model[wrong[0]]}")
 
 
-rounds, lasting = int(sys.argv[3]), client.create_table_view(TOPIC)
+def follow(reader, table):
+    while message := reader.read_next():
+        table[message.partition_key()] = message.data()
+
+
+def view(is_lasting=False):
+    if sys.argv[1] == "views":
+        return persist(client.create_table_view, TOPIC)
+    reader, table = persist(client.create_reader, TOPIC, pulsar.MessageId.earliest, is_read_compacted=True), {}
+    while reader.has_message_available():
+        apply(reader.read_next(), table)
+    if is_lasting:
+        threading.Thread(target=follow, args=(reader, table), daemon=True).start()
+    else:
+        reader.close()
+    return table
+
+
+rounds, lasting = int(sys.argv[3]), view(is_lasting=True)
 write(0)
 ask("compact")
 paused, read = persist(client.create_reader, TOPIC, pulsar.MessageId.earliest, receiver_queue_size=10, is_read_compacted=True), {}
@@ -83,7 +102,7 @@ for turn in range(1, rounds + 1):
     ask("round")
     # On a connection that breaks, the client says that there is no more to read.
     ask("calm")
-    compare(f"a new view in round {turn}", persist(client.create_table_view, TOPIC))
+    compare(f"a new view in round {turn}", view())
     ask("storm")
 ask("calm")
 while paused.has_message_available():
@@ -93,4 +112,4 @@ deadline = time.monotonic() + 120
 while wrong_in(lasting) and time.monotonic() < deadline:
     time.sleep(0.05)
 compare("the lasting view", lasting)
-end(f"ok all had the same {len(lasting)} trucks after {rounds} rounds")
+end(f"ok all had the same {sum(map(bool, model.values()))} trucks after {rounds} rounds")
