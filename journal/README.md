@@ -51,4 +51,4 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 | Syncs and checks | [open seeds](bugs/open-seeds.md), [no test saw a missing sync](bugs/no-test-saw-a-missing-sync.md), [directory name never synced](bugs/directory-name-never-synced.md), [sync believed after a failed one](bugs/sync-believed-after-a-failed-one.md), [restart trusted the page cache](bugs/restart-trusted-the-page-cache.md), [tests that judged nothing](bugs/tests-that-judged-nothing.md) |
 | One tenant against another | [partial acks killed every owner](bugs/partial-acks-killed-every-owner.md), [held requests kept their properties](bugs/held-requests-kept-their-properties.md), [subscriptions stalled a lane](bugs/subscriptions-stalled-a-lane.md), [buffers had no sum](bugs/buffers-had-no-sum.md), [silent sockets blocked a port](bugs/silent-sockets-blocked-a-port.md), [large entry overran the read budget](bugs/large-entry-overran-the-read-budget.md), [dispatch had no end](bugs/dispatch-had-no-end.md), [consumers left one by one](bugs/consumers-left-one-by-one.md), [memory that no budget saw](bugs/memory-that-no-budget-saw.md), [topics could crowd one shard](bugs/topics-could-crowd-one-shard.md), [one backlog starved the others](bugs/one-backlog-starved-the-others.md), [answers outgrew their questions](bugs/answers-outgrew-their-questions.md), [a byte bought a roll](bugs/a-byte-bought-a-roll.md), [defaults too small for one lane](bugs/defaults-too-small-for-one-lane.md) |
 | Out of room | [burst overran the reserve](bugs/burst-overran-the-reserve.md), [full cluster locks out consumers](bugs/full-cluster-locks-out-consumers.md), [catch up exhausts a node](bugs/catch-up-exhausts-a-node.md) |
-| etcd | [resumed etcd had no roll call](bugs/resumed-etcd-had-no-roll-call.md), [etcd alone lost its last write](bugs/etcd-alone-lost-its-last-write.md), [recover alone left in a unit file](bugs/recover-alone-left-in-a-unit-file.md), [restored metadata reused ids](bugs/restored-metadata-reused-ids.md), [a majority missed a restore](bugs/a-majority-missed-a-restore.md), [a late member vouched for a restore](bugs/a-late-member-vouched-for-a-restore.md), [copy of etcd wrote to production](bugs/copy-of-etcd-wrote-to-production.md), [copy of a member took the quorum](bugs/copy-of-a-member-took-the-quorum.md), [forgotten repair dropped the copy](bugs/forgotten-repair-dropped-the-copy.md) |
+| etcd | [a rebuild dropped restored shards](bugs/a-rebuild-dropped-restored-shards.md), [resumed etcd had no roll call](bugs/resumed-etcd-had-no-roll-call.md), [etcd alone lost its last write](bugs/etcd-alone-lost-its-last-write.md), [recover alone left in a unit file](bugs/recover-alone-left-in-a-unit-file.md), [restored metadata reused ids](bugs/restored-metadata-reused-ids.md), [a majority missed a restore](bugs/a-majority-missed-a-restore.md), [a late member vouched for a restore](bugs/a-late-member-vouched-for-a-restore.md), [copy of etcd wrote to production](bugs/copy-of-etcd-wrote-to-production.md), [copy of a member took the quorum](bugs/copy-of-a-member-took-the-quorum.md), [forgotten repair dropped the copy](bugs/forgotten-repair-dropped-the-copy.md) |

@@ -21,6 +21,20 @@ The rejected ones were not built.
 | A rehearsal's hold | It lies in the rehearsal's own folder, and goes with that. | In the original's folder, which a rehearsal would need the right to write. |
 | The new cluster | It keeps its own ID and storage nodes, and a record keeps brokers away until it is filled. | Replacing its record, as a rebuild does, would strand the nodes that had joined it. |
 
+## Figures
+
+Three brokers with two lanes each, 1,024 shards and 20,000 messages a second, against SeaweedFS with 30 ms added to each request. Disks were in memory, and the machine's load was 60 to 90. Each figure is from one run, with `bucket_seconds=30`.
+
+| | 50,000 topics | 400,000 topics |
+|---|--:|--:|
+| Lost with the site, s | 37 | 37 |
+| The restore command, s | 4.5 | 5.8 |
+| Until every shard served, s | 13.2 | 14.2 |
+| Objects written for 27 beats | 74 | 74 |
+
+Beats are a sixth of the period, so the default period should lose 220 to 250 s. That was not run.
+With 400,000 topics, a broker answered a hold in 2 to 4 ms and a cut in 4 to 9 ms, and a hand-over under load took 11.5 s. With 7, 24 and 60 deletions of topics a second, 20, 13 and 11 beats of 20 gave a point.
+
 ## How we know
 
 A simulator seed with both billing and a bucket has a keeper; `--backups` makes that all of them. Every entry of the oldest and the newest point is read from the bucket. Up to three points are restored and run as clusters of their own, in which billing first tries to commit all that it ever began, and must then bill each scan once.
@@ -29,6 +43,8 @@ The simulated keeper's own requests to the bucket never fail, and its calls are 
 ## What went wrong
 
 - **A restore gave out the original's IDs again.** It skipped generations as an accepted loss does, and so did the original when its etcd was rebuilt after its last point. Three seeds of 600 found it before it landed. A restore now lands a quarter of a skip further.
+- [A rebuild of etcd dropped the shards that had just been restored](bugs/a-rebuild-dropped-restored-shards.md).
+- The case of a lost site once called two scans torn. Restored again, each had one invoice and its ack: the balancer had moved their shard while the case read it, and the case counted the redelivery. It now counts each ID once.
 - We expected SeaweedFS to start in 3 s. It takes one write then, and no other for 15 s.
 
 ## What is left
@@ -38,4 +54,5 @@ The simulated keeper's own requests to the bucket never fail, and its calls are 
 - A restore checks only that each shard's newest generation is in the bucket. `cluster verify --bucket` reads the rest.
 - Expiry trusts clocks to a twenty-fourth of `bucket_keep_seconds`. Beyond that, the oldest points can lose entries.
 - Entries that an operator gives up after a point are still listed in it, and their readers would wait.
+- If etcd is lost when only some restored shards have been opened, the operator must choose between those shards' history and what the others have taken since.
 - Each restore uses one and a quarter of about 240 skips of the generations' numbers.

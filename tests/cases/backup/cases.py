@@ -3,8 +3,12 @@
 import contextlib
 import itertools
 import json
+import os
+import random
 import shutil
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pulsar
@@ -14,8 +18,11 @@ from members import EARLIEST, stock_client
 from pulsar.schema import StringSchema
 from sites import Site, directory_bucket, id_of, send, unacked, verdict
 from subscribers import drive, numbers
+from trucks import MQTT_PORT, Truck
 
 SECONDS = 600
+# Some cases read etcd's records.
+os.environ["ETCD_ENABLE_GRPC_GATEWAY"] = "true"
 
 
 def ack(site, client, topic, texts):
@@ -195,7 +202,7 @@ def promotion_stops_the_old_site(folder):
         )
 
 
-def hand_over_loses_nothing(folder):
+def hand_over_loses_nothing(folder, meanwhile=lambda old: None):
     bucket = directory_bucket(folder)
     with Site(folder, 0, bucket, "broker:bucket_seconds=180") as old, Site(folder, 1, bucket) as new:
         old.up()
@@ -216,7 +223,9 @@ def hand_over_loses_nothing(folder):
         require(wait_until(lambda: all(receipts.values()), 60), "nothing is published")
         threading.Thread(target=make_namespaces, daemon=True).start()
         require(wait_until(lambda: made, 60), "no namespace is made")
+        faults = ThreadPoolExecutor().submit(meanwhile, old)
         is_done, said = old.command("cluster", "hand-over", "--yes", seconds=150)
+        faults.result()
         assert is_done, said
         said, successor = new.restore("--promote"), stock_client(new.url)
         return verdict(
@@ -224,6 +233,130 @@ def hand_over_loses_nothing(folder):
             lost_namespaces=(set(made) - set(json.loads(new.admin("GET", "namespaces/public")[1])), set()),
             said=("nothing is lost" in said, True),
             cancelled=(old.command("cluster", "hand-over", "--cancel")[0], False),
+        )
+
+
+def hand_over_through_faults(folder):
+    def strike(old):
+        require(wait_until(lambda: old.records("meta-0", "/ledgerline/site"), 60, 0.01), "the hand-over has not begun")
+        old.pause("broker-1")
+        time.sleep(random.uniform(0, 3))
+        old.resume("broker-1")
+        for name in random.sample(["broker-0", "broker-1", "storage-0"], 3):
+            time.sleep(random.uniform(0, 1.5))
+            old.kill(name)
+            old.start(name)
+
+    return hand_over_loses_nothing(folder, strike)
+
+
+def restored_cluster_merges_and_is_rebuilt(folder):
+    """Its volumes then stand for generations of both clusters."""
+    bucket, sent = directory_bucket(folder), []
+    first, second, third = (Site(folder, number, bucket, "broker:merge_above_generations=2", "broker:generations_on_disk=0", shards=1) for number in range(3))
+
+    def fill_until_merged(site):
+        client, indexes = stock_client(site.url), lambda: len(list(Path(folder).glob("bucket/*/shards/0/indexes/*.head")))
+        wanted = indexes() + 2
+        require(wait_until(lambda: sent.extend(send(client, "van", numbers(3, len(sent)))) or indexes() >= wanted, 200), "nothing is merged")
+        client.close()
+
+    with first, second, third:
+        first.up()
+        fill_until_merged(first)
+        first.await_backup()
+        first.destroy()
+        second.restore("--promote")
+        fill_until_merged(second)
+        second.kill()
+        shutil.rmtree(second.data("meta-0"))
+        is_done, said = second.command("cluster", "rebuild-metadata", "--yes", seconds=120)
+        assert is_done, said
+        rebuilt = unacked(stock_client(second.url), "van", "all")
+        second.await_backup()
+        second.command("cluster", "down")
+        third.restore("--promote")
+        restored = unacked(stock_client(third.url), "van", "all")
+        is_whole, said = third.command("cluster", "verify", "--bucket", bucket)
+        return verdict(rebuilt=(rebuilt, sent), restored=(restored, sent), verified=(is_whole or said, True))
+
+
+def changes_under_way_are_finished(folder):
+    """A broker dies while it grows and deletes topics. After a restore each is whole, or else can be made again, empty."""
+    bucket, names, root = directory_bucket(folder), [f"t{number}" for number in range(24)], "persistent/public/default"
+    with Site(folder, 0, bucket) as old, Site(folder, 1, bucket) as new:
+        old.up()
+        for name in names:
+            old.must("PUT", f"{root}/{name}/partitions", 2)
+            old.must("PUT", f"{root}/{name}/subscription/s")
+        for number, name in enumerate(names):
+            call = ("DELETE", f"{root}/{name}/partitions?force=true", None) if number % 3 else ("POST", f"{root}/{name}/partitions", 4)
+            threading.Timer(number / 200, old.admin, (*call, "broker-1")).start()
+        wait_until(lambda: len(old.records("meta-0", "/ledgerline/topic/")) < len(names), 60, 0)
+        old.kill("broker-1")
+        _, then = old.await_backup()
+        old.destroy()
+        require(*new.try_restore("--promote", "--at", then))
+        is_settled = lambda: new.records("meta-0", "/ledgerline/deletion/") == {}
+        require(not is_settled(), "no change was under way")
+        new.up()
+        settles, faults = wait_until(is_settled, 120), []
+        # As after any broker's death, it is the caller who repeats a growth.
+        for name in names[::3]:
+            new.admin("POST", f"{root}/{name}/partitions", 4)
+            faults += [name] * (new.must("GET", f"{root}/{name}/partitions")["partitions"] != 4)
+        for name in names:
+            is_new = new.admin("PUT", f"{root}/{name}/partitions", 4)[0] == 204
+            partitions = new.must("GET", f"{root}/{name}/partitioned-stats")["partitions"].values()
+            subscribed = [bool(partition["subscriptions"]) for partition in partitions]
+            if any(subscribed) if is_new else len(subscribed) == 4 and not all(subscribed):
+                faults.append((name, is_new, subscribed))
+        return verdict(settles=(settles, True), faults=(faults, []))
+
+
+def rebuild_refuses_unopened_shards(folder):
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket) as old, Site(folder, 1, bucket) as new:
+        old.up()
+        require(old.publish([("van", "0")], 60), "nothing is published")
+        old.await_backup()
+        old.destroy()
+        require(*new.try_restore("--promote"))
+        new.up("storage")
+        said = wait_until(lambda: "copy of its catalogue" not in (said := new.command("cluster", "verify")[1]) and said, 60)
+        new.kill()
+        shutil.rmtree(new.data("meta-0"))
+        is_rebuilt, refusal = new.command("cluster", "rebuild-metadata", "--yes", seconds=120)
+        return verdict(verify=("could NOT be rebuilt" in said or said, True), rebuild=((is_rebuilt, "was restored from a bucket" in refusal), (False, True)))
+
+
+def tables_and_sessions_come_back(folder):
+    bucket, compaction = directory_bucket(folder), "persistent/public/default/positions/compaction"
+    old, new = (Site(folder, number, bucket, **{"mqtt-port": MQTT_PORT}) for number in (0, 1))
+    with old, new:
+        old.up()
+        client, truck, office = stock_client(old.url), Truck("truck"), Truck("office")
+        producer = client.create_producer("positions")
+        for number in range(9):
+            producer.send(b"%d" % number, partition_key=f"van-{number % 3}")
+        old.must("PUT", compaction)
+        require(wait_until(lambda: old.must("GET", compaction)["status"] == "SUCCESS", 120), "the compaction does not end")
+        truck.subscribe("orders/truck")
+        truck.leave()
+        office.publish("orders/truck", b"turn back", 2)
+        office.settle()
+        office.leave()
+        old.await_backup()
+        client.close()
+        old.destroy()
+        new.restore("--promote")
+        client, truck, office = stock_client(new.url), Truck("truck"), Truck("office")
+        office.publish("orders/truck", b"end", 2)
+        reader = client.create_reader("positions", pulsar.MessageId.earliest, is_read_compacted=True)
+        return verdict(
+            table=([reader.read_next(120_000).data() for _ in range(3)], [b"6", b"7", b"8"]),
+            session=(truck.had_session, True),
+            orders=([message.payload for message in truck.until(b"end")], [b"turn back"]),
         )
 
 
@@ -275,6 +408,11 @@ CASES = by_name(
     successor_deletes_what_it_has_inherited,
     promotion_stops_the_old_site,
     hand_over_loses_nothing,
+    hand_over_through_faults,
+    restored_cluster_merges_and_is_rebuilt,
+    changes_under_way_are_finished,
+    rebuild_refuses_unopened_shards,
+    tables_and_sessions_come_back,
     stuck_hand_over_is_cancelled,
     open_transaction_aborts_in_a_restore,
     open_transaction_outlives_a_hand_over,

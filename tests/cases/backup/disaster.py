@@ -54,7 +54,7 @@ class Truck:
         pairs[f"{self.topic}'s next ID is new"] = (fresh in dict(sent), False)
         for name, acked_at in self.acked_at.items():
             if name in LISTINGS:
-                found = with_ids(PROCESSES.run([*LISTINGS[name], site.url, self.topic, name], 120)[1])
+                found = list(dict.fromkeys(with_ids(PROCESSES.run([*LISTINGS[name], site.url, self.topic, name], 120)[1])))
             else:
                 found = unacked(client, self.topic, name)
             ids = dict(found)
@@ -105,7 +105,7 @@ def site_lost_under_load(folder):
     command = [Path(__file__).parents[3] / "scripts/s3-server", Path(folder) / "s3"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as server:
         bucket = server.stdout.readline().strip()
-        old, new = (Site(folder, number, bucket, "broker:bucket_seconds=3", brokers=3, shards=32) for number in (0, 1))
+        old, new = (Site(folder, number, bucket, "broker:bucket_seconds=3", "broker:balance=true", brokers=3, shards=32) for number in (0, 1))
         with old:
             _old_client, trucks = run_until_destroyed(old)
         with new:

@@ -18,9 +18,9 @@ def directory_bucket(folder):
 
 
 class Site(members.Cluster):
-    def __init__(self, folder, number, bucket, *settings, brokers=2, shards=8):
-        settings = ("broker:threads=2", f"broker:bucket={bucket}", "broker:bucket_seconds=1", *settings)
-        shape = {"meta": 1, "storage": 3, "brokers": brokers, "shards": shards}
+    def __init__(self, folder, number, bucket, *settings, **shape):
+        settings = ("broker:threads=2", "broker:balance=false", f"broker:bucket={bucket}", "broker:bucket_seconds=1", *settings)
+        shape = {"meta": 1, "storage": 3, "brokers": 2, "shards": 8} | shape
         harness.Cluster.__init__(self, Path(folder) / f"site-{number}", members.PORT + 200 * number, *settings, **shape)
         self.bucket = bucket
 
@@ -75,7 +75,7 @@ def send(client, topic, texts):
 
 
 def unacked(client, topic, subscription, source=None):
-    """All that a subscription is sent, up to a message that is published now."""
+    """All that a subscription is sent, up to a message that is published now. What a shard's move redelivers counts once."""
     consumer = client.subscribe(topic, subscription, **members.EARLIEST)
     (_, end), *_ = send(client, source or topic, [f"end {time.time()}"])
     found = []
@@ -83,7 +83,7 @@ def unacked(client, topic, subscription, source=None):
         if not text.startswith("end"):
             found.append((id_of(message.message_id()), text))
     consumer.close()
-    return found
+    return list(dict.fromkeys(found))
 
 
 def difference(found, expected):

@@ -93,6 +93,8 @@ pub const STRANGERS: &str = "/ledgerline/strangers/";
 
 /// Present while the cluster is being restored or handed over, and once another has taken its place.
 pub const SITE: &str = "/ledgerline/site";
+/// The shards that a restore from a bucket has written. Until one is opened, no storage node knows its records.
+pub const INHERITED_SHARDS: &str = "/ledgerline/inherited-shards";
 /// The transactions with lower numbers are from before the cluster was restored from a bucket.
 pub const ABORTED_BELOW: &str = "/ledgerline/live/aborted-below";
 
@@ -122,7 +124,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
 ];
 /// What else they copy, for a rebuild to decide by.
 pub(crate) const COPIED_BESIDES: &[&str] =
-    &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, IMPASSES];
+    &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, IMPASSES, INHERITED_SHARDS];
 
 /// Whether a list under this prefix can be long. The others are one namespace's usage or watchers, a number for each
 /// storage node, or the checksums that come with a long list.

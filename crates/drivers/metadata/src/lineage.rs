@@ -89,7 +89,8 @@ pub async fn forks(store: &impl Store) -> Result<Vec<Fork>, Error> {
     Ok(shard_records(store).await?.into_values().filter_map(|record| record.fork.map(|fork| *fork)).collect())
 }
 
-async fn shard_records(store: &impl Store) -> Result<BTreeMap<ShardId, ShardRecord>, Error> {
+/// The record of every shard that has been claimed.
+pub async fn shard_records(store: &impl Store) -> Result<BTreeMap<ShardId, ShardRecord>, Error> {
     let mut records = BTreeMap::new();
     for item in store.list(key::SHARDS.into()).await? {
         records.extend(key::parse_shard(&item.key).zip(Some(item.decode()?)));

@@ -71,4 +71,5 @@ records! {
     "rebuilt" => ledger::RollCallId,
     "predecessor" => ledger::ClusterId,
     "site" => crate::backup::site::Site,
+    "inherited-shards" => Vec<ledger::ShardId>,
 }

@@ -10,6 +10,10 @@ pub enum Doubt {
     TooManyGone(Vec<NodeName>),
     #[error("shard {0} has entries, but no node has a copy of its records")]
     Undescribed(ShardId),
+    #[error(
+        "shard {0} was restored from a bucket, and no node has its records yet; run `ledgerline cluster restore` again, into a new cluster"
+    )]
+    Unopened(ShardId),
     #[error("{0} may have been served, but no node has its copy of the shard's records")]
     LostContents(Key),
     #[error("no node has some entries of {0}")]

@@ -52,6 +52,11 @@ pub fn run(args: &Args) -> Result<()> {
     let planning = Restore::plan(&bucket, order, wall_time(SystemTime::now()));
     let restore = runtime.block_on(Waiting::during("the bucket is being read", planning)).map_err(explain)?;
     summarise(&restore, args);
+    if runtime.block_on(pack::copies::is_noticed(&bucket, restore.point.settings.id))? {
+        println!(
+            "WARNING: a copy of that cluster has used the bucket too, and this restore point may be the copy's."
+        );
+    }
     ensure!(args.yes, "nothing was changed; run this again with --yes");
 
     let flags = Context { dir: args.dir.clone(), etcd: args.etcd.clone(), ..Context::default() };

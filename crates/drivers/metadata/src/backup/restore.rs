@@ -105,6 +105,8 @@ impl Image {
         filling
             .clear(|key| copy::is_catalogue(key) || own.iter().any(|prefix| key.starts_with(prefix)))
             .await?;
+        let shards = Vec::from_iter(self.shards.keys().copied());
+        filling.write([vec![Op::put(key::INHERITED_SHARDS.into(), &shards)]]).await?;
         // A limit may have been lifted after the restore point.
         filling.write_catalogue(&self.catalogue, self.aborted_below.is_some()).await?;
         filling.write(self.shard_records()).await?;

@@ -55,6 +55,13 @@ pub async fn plan(
     for (shard, survey) in survey_shards(surveyor, &overviews, settings.replication).await? {
         shards.insert(shard, survey.decide(shard, settings.replication, first_free, gone, always_described)?);
     }
+    for shard in copy::record::<Vec<ShardId>>(&catalogue, key::INHERITED_SHARDS)?.unwrap_or_default() {
+        let unknown = ShardSurvey::default().decide(shard, settings.replication, first_free, gone, true)?;
+        let rebuilt = shards.entry(shard).or_insert(unknown);
+        if rebuilt.record.open.is_none() {
+            rebuilt.doubts.push(Doubt::Unopened(shard));
+        }
+    }
     Ok(Plan { settings, attendance, roll_call, shards, is_merged, undone, strayed, catalogue, overviews })
 }
 
