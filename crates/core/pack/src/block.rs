@@ -29,9 +29,12 @@ pub(crate) struct Unpacked {
 pub(crate) fn pack(entries: &[Vec<Entry>], block_bytes: usize) -> (Pack, Vec<u8>) {
     let mut sorted: Vec<_> = entries.iter().flatten().collect();
     sorted.sort_by_key(|entry| (entry.ledger, entry.id));
+    // Growing it would copy it, and have twice as many pages cleared.
+    let mut packed = Vec::with_capacity(
+        sorted.iter().map(|entry| size_of::<Stored>() + entry.payload.bytes.len() * 65 / 64).sum(),
+    );
     let mut sorted = sorted.into_iter();
-    let (mut blocks, mut packed, mut unpacked, mut scratch) =
-        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let (mut blocks, mut unpacked, mut scratch) = (Vec::new(), Vec::new(), Vec::new());
     while sorted.len() > 0 {
         let mut entries: Vec<(LedgerId, Range<EntryId>)> = Vec::new();
         unpacked.clear();
