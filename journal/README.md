@@ -14,7 +14,7 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 |---|---|
 | The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md), [sick machines](gauge.md), [false verdicts](false-verdicts.md), [silent zones](silent-zones.md) |
 | Disks | [storage layout](storage-layout.md), [shared chunks](shared-chunks.md), [one sync for each beat](one-sync-a-beat.md), [a node's memory](storage-memory.md), [stored formats](stored-formats.md), [an entry's kind](entry-kinds.md), [the upgrade to format 3](upgrade-to-format-3.md), [repair](repair.md), [racks](racks.md), [retention](retention.md), [one backlog](one-backlog.md), [lag by name](lag-by-name.md), [caps](caps.md) |
-| Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the roll call](roll-call.md), [the rebuild](rebuild.md), [merges](merges.md), [backups](backup.md) |
+| Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the roll call](roll-call.md), [the rebuild](rebuild.md), [merges](merges.md), [the archive](archive.md), [backups](backup.md) |
 | The catalogue | [isolation](catalogue-isolation.md), [quotas](quotas.md), [one gate for control work](control-work.md), [the topic watcher](topic-watcher.md), [overlapping growths](bugs/overlapping-growths.md), [schema stopped the control thread](bugs/schema-stopped-the-control-thread.md), [schema names copied their namespace](bugs/schema-names-copied-their-namespace.md), [schema read fetched every version](bugs/schema-read-fetched-every-version.md), [namespace could fill etcd](bugs/namespace-could-fill-etcd.md), [listing spelled out every partition](bugs/listing-spelled-out-every-partition.md), [slow questions delayed failover](bugs/slow-questions-delayed-failover.md), [pattern missed a new topic](bugs/pattern-missed-a-new-topic.md) |
 | Clients | [feeds](feeds.md), [transactions](transactions.md), [compaction](compaction.md), [MQTT](mqtt.md), [publishing over HTTP](http-publishing.md), [workarounds behind hooks](workarounds.md), [a hung Key_Shared consumer](stalled-keys.md), [Pulsar's protocol](pulsar-protocol.md), [codec](client-codec.md), [the schema check](schema-check.md), [deduplication](deduplication.md), [what producers' names may cost](producer-names.md), [stored time](stored-time.md), [the broker's time in each entry](append-time.md), [spaced IDs](spaced-ids.md), [delayed delivery](delayed-delivery.md), [a reader after a seek](reader-after-a-seek.md), [a first subscribe](first-subscribe.md), [their own test suites](clients-own-suites.md) |
 | Under stress | [a takeover's cost](takeover-cost.md), [balancer](balancer.md), [overload](overload.md), [a window on each link](link-windows.md), [one rule for memory](one-rule.md), [the first budgets](budgets.md), [slow links](slow-links.md), [a hostile tenant](hostile-tenant.md), [the background window](background-window.md), [the pace before it](backlog-pace.md) |
@@ -45,7 +45,7 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 | Limits and retention | [a feed gave up chunks first](bugs/a-feed-gave-up-chunks-first.md), [a backlog kept the read budget](bugs/a-backlog-kept-the-read-budget.md), [the last ID named a void entry](bugs/the-last-id-named-a-void-entry.md), [Go keeps only the last chunk](bugs/go-keeps-only-the-last-chunk.md), [delayed messages waited for their own gaps](bugs/delayed-messages-waited-for-their-own-gaps.md), [expired by the producer's clock](bugs/expired-by-the-producers-clock.md), [younger after a takeover](bugs/younger-after-a-takeover.md), [receipts waited for a snapshot](bugs/receipts-waited-for-a-snapshot.md), [deposed owner delivered expired messages](bugs/deposed-owner-delivered-expired-messages.md), [slow successor expired a backlog](bugs/slow-successor-expired-a-backlog.md), [backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md), [slow roll counted many times](bugs/slow-roll-counted-many-times.md), [retention of size zero](bugs/retention-of-size-zero.md), [limits hid retained messages](bugs/limits-hid-retained-messages.md), [new topic inherited a time to live](bugs/new-topic-inherited-a-time-to-live.md) |
 | Consumers and producers | [a late send wedged Java's producer](bugs/a-late-send-wedged-javas-producer.md), [Go's plain ack covers an aborted one](bugs/gos-plain-ack-covers-an-aborted-one.md), [a dead broker in the URL](bugs/a-dead-broker-in-the-url.md), [a bookmark outlived its subscription](bugs/a-bookmark-outlived-its-subscription.md), [delays stopped a subscription](bugs/delays-stopped-a-subscription.md), [overdue delays drained slowly](bugs/overdue-delays-drained-slowly.md), [key ranges ignored](bugs/key-ranges-ignored.md), [forged batch starved consumers](bugs/forged-batch-starved-consumers.md), [seek misled by a slow clock](bugs/seek-misled-by-a-slow-clock.md), [non persistent waited for acks](bugs/non-persistent-waited-for-acks.md), [cleared delays blocked a subscription](bugs/cleared-delays-blocked-a-subscription.md), [standby refused for its name](bugs/standby-refused-for-its-name.md) |
 | Takeovers | [a stuck shard hid its owner](bugs/a-stuck-shard-hid-its-owner.md), [marooned owner kept its clients](bugs/marooned-owner-kept-its-clients.md), [new seats unwatched](bugs/new-seats-unwatched.md), [idle cluster moved a shard](bugs/idle-cluster-moved-a-shard.md), [noise moved a shard](bugs/noise-moved-a-shard.md), [faded burst moved a shard](bugs/faded-burst-moved-a-shard.md), [endless flush](bugs/endless-flush.md), [topic starts in the future](bugs/topic-starts-in-the-future.md), [questions crowded out claims](bugs/questions-crowded-out-claims.md) |
-| Repair | [a late read made a volume a draft](bugs/a-late-read-made-a-volume-a-draft.md), [seat moved onto the other copy](bugs/seat-moved-onto-the-other-copy.md), [emptied node counted twice](bugs/emptied-node-counted-twice.md), [close counted an emptied node](bugs/close-counted-an-emptied-node.md), [extra holder caught up](bugs/extra-holder-caught-up.md), [neither readable nor lost](bugs/neither-readable-nor-lost.md), [deleted before the watch](bugs/deleted-before-the-watch.md), [read overtaken by a rewrite](bugs/read-overtaken-by-a-rewrite.md) |
+| Repair | [a copy swept the original's archive](bugs/a-copy-swept-the-originals-archive.md), [a late read made a volume a draft](bugs/a-late-read-made-a-volume-a-draft.md), [seat moved onto the other copy](bugs/seat-moved-onto-the-other-copy.md), [emptied node counted twice](bugs/emptied-node-counted-twice.md), [close counted an emptied node](bugs/close-counted-an-emptied-node.md), [extra holder caught up](bugs/extra-holder-caught-up.md), [neither readable nor lost](bugs/neither-readable-nor-lost.md), [deleted before the watch](bugs/deleted-before-the-watch.md), [read overtaken by a rewrite](bugs/read-overtaken-by-a-rewrite.md) |
 | Damaged disks | [torn flush taken for damage](bugs/torn-flush-taken-for-damage.md), [old journal gap counted again](bugs/old-journal-gap-counted-again.md), [unreadable journal came back](bugs/unreadable-journal-came-back.md), [truncated entries came back](bugs/truncated-entries-came-back.md), [bad sectors fetch for ever](bugs/bad-sectors-fetch-for-ever.md), [unreadable identity](bugs/unreadable-identity.md) |
 | Upgrades | [ordinary commit taken for a snapshot](bugs/ordinary-commit-taken-for-a-snapshot.md), [older format called a loss](bugs/older-format-called-a-loss.md), [unreadable files taken for damage](bugs/unreadable-files-taken-for-damage.md), [up started the old binary](bugs/up-started-the-old-binary.md) |
 | Syncs and checks | [open seeds](bugs/open-seeds.md), [no test saw a missing sync](bugs/no-test-saw-a-missing-sync.md), [directory name never synced](bugs/directory-name-never-synced.md), [sync believed after a failed one](bugs/sync-believed-after-a-failed-one.md), [restart trusted the page cache](bugs/restart-trusted-the-page-cache.md), [tests that judged nothing](bugs/tests-that-judged-nothing.md) |

@@ -96,7 +96,11 @@ fn assert_caught(bug: Bug) {
 
 /// A bug that the usual mix reaches once in thousands of seeds gets the faults that it needs, or it would escape by chance.
 fn faults_for(bug: Bug) -> Option<&'static [Fault]> {
-    (bug == Bug::DamageIsAbsence).then_some(&[Fault::CorruptDisk, Fault::KillBroker])
+    match bug {
+        Bug::DamageIsAbsence => Some(&[Fault::CorruptDisk, Fault::KillBroker]),
+        Bug::LeaveDisksUnlisted => Some(&[Fault::LoseMetadata]),
+        _ => None,
+    }
 }
 
 /// A bug that loses data may also wedge a shard, or trip an assertion. That does not count: a promise's own
