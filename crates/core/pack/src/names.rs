@@ -41,7 +41,7 @@ pub(crate) fn expired(name: Name, at: WallTime) -> String {
     format!("{}.{EXPIRED}{}", stem(name), at.0)
 }
 
-/// The generation that an object of this shard belongs to, and the time if it is [such a one](expired).
+/// The generation that an object of this shard belongs to, and the time if it marks that as expired.
 pub fn parse(home: ClusterId, shard: ShardId, object: &str) -> Option<(Name, Option<WallTime>)> {
     let (folder, file) = object.rsplit_once('/')?;
     let [last, number, tenure, kind] = file.split('.').collect::<Vec<_>>().try_into().ok()?;
