@@ -14,9 +14,13 @@ public class Billing {
     static String[] args;
 
     public static void main(String[] arguments) throws Exception {
+        run(Billing.class, arguments);
+    }
+
+    static void run(Class<?> cases, String[] arguments) {
         args = arguments;
         try {
-            Billing.class.getDeclaredMethod(args[0], PulsarClient.class).invoke(null, connect());
+            cases.getDeclaredMethod(args[0], PulsarClient.class).invoke(null, connect());
         } catch (Exception failure) {
             failure.printStackTrace();
             verdict(false, String.valueOf(failure.getCause()).replace('\n', ' '));
@@ -61,7 +65,7 @@ public class Billing {
     static void work(PulsarClient client) throws Exception {
         var scans = client.newConsumer().topic("scans").subscriptionName("billing").subscriptionType(SubscriptionType.Shared)
                 .negativeAckRedeliveryDelay(200, MILLISECONDS).subscribe();
-        var invoices = producer(client);
+        var invoices = client.newProducer().topic("invoices").property("unmixed-batches", "true").sendTimeout(0, SECONDS).create();
         var pool = Executors.newCachedThreadPool();
         pool.invokeAll(Collections.nCopies(16, () -> {
             while (true) {

@@ -81,6 +81,33 @@ def retry_after_abort(folder):
         return drive([*JAVA, "retryAfterAbort", cluster.url], {})
 
 
+def sends(folder, name, *settings, is_unmixed=False):
+    with Cluster(folder, "broker:threads=1", *settings, meta=1, storage=3, brokers=1, shards=2) as cluster:
+        cluster.up()
+        if is_unmixed:
+            cluster.must("POST", "namespaces/public/default/unmixedBatches", True)
+            # A broker that starts has every policy.
+            cluster.kill("broker")
+            cluster.up("broker")
+        return drive([*JAVA[:-1], "Sends", name, cluster.url], {})
+
+
+def plain_send_in_an_aborted_batch(folder):
+    return sends(folder, "plainInAnAbortedBatch")
+
+
+def namespace_keeps_its_batches(folder):
+    return sends(folder, "unmixedBatch", is_unmixed=True)
+
+
+def late_sends_cost_no_reconnection(folder):
+    return sends(folder, "lateSends")
+
+
+def billing_goes_on_after_many_aborts(folder):
+    return sends(folder, "abortsInARow", "broker:memory_bytes=268435456")
+
+
 def operator_aborts(folder):
     """Its client finds the coordinators over HTTP."""
     with three_brokers(folder) as cluster:
@@ -192,6 +219,10 @@ CASES = by_name(
     go_conflict_holds_nothing_back,
     commit_after_every_broker_has_died,
     retry_after_abort,
+    plain_send_in_an_aborted_batch,
+    namespace_keeps_its_batches,
+    late_sends_cost_no_reconnection,
+    billing_goes_on_after_many_aborts,
     operator_aborts,
     java_bills_a_million_once,
     go_bills_a_million_once,

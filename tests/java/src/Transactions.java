@@ -38,7 +38,8 @@ final class Transactions extends Scenarios {
 
     void aReaderEndsAtTheLastCommittedMessage() throws Exception {
         String topic = freshTopic();
-        try (var producer = batchingProducer(topic, 3).create(); var reader = reader(topic, MessageId.earliest).create()) {
+        try (var producer = batchingProducer(topic, 3).property("unmixed-batches", "true").create();
+                var reader = reader(topic, MessageId.earliest).create()) {
             Transaction first = begin(), second = begin();
             send(producer, first, range(0, 3));
             Check.that(!reader.hasMessageAvailable(), "an open transaction's message is promised");
@@ -131,7 +132,8 @@ final class Transactions extends Scenarios {
 
     void aBatchOrChunksThatComeAfterTheEndDoNotStopTheirProducer() throws Exception {
         String topic = freshTopic();
-        try (var batching = batchingProducer(topic, 2).create(); var chunking = producer(topic).enableChunking(true).chunkMaxMessageSize(200).create();
+        try (var batching = batchingProducer(topic, 2).property("unmixed-batches", "true").create();
+                var chunking = producer(topic).enableChunking(true).chunkMaxMessageSize(200).create();
                 var reader = reader(topic, MessageId.earliest).create()) {
             Transaction aborted = begin(), committed = begin();
             send(batching, aborted, List.of(9, 9));

@@ -74,6 +74,7 @@ public class Sink {
         flink.setRestartStrategy(RestartStrategies.fixedDelayRestart(20, 1000));
         // A transaction that a dead task leaves open holds back the topic until it times out.
         var stock = PulsarSink.builder().setServiceUrl(args[0]).setTopics("numbers").setSerializationSchema(new SimpleStringSchema())
+                .setConfig(PulsarSinkOptions.PULSAR_PRODUCER_PROPERTIES, java.util.Map.of("unmixed-batches", "true"))
                 .setConfig(PulsarSinkOptions.PULSAR_WRITE_TRANSACTION_TIMEOUT, 60_000L).setDeliveryGuarantee(DeliveryGuarantee.EXACTLY_ONCE).build();
         flink.fromSequence(1, NUMBERS).map(new Slowly()).sinkTo(new Interrupted(stock));
         flink.execute();

@@ -64,7 +64,7 @@ public class Biller {
     }
 
     static Producer<byte[]> producer(PulsarClient client, String topic) throws Exception {
-        return persist(() -> client.newProducer().topic(topic).sendTimeout(0, SECONDS).create());
+        return persist(() -> client.newProducer().topic(topic).property("unmixed-batches", "true").sendTimeout(0, SECONDS).create());
     }
 
     static Consumer<byte[]> consumer(PulsarClient client, String topic, String name, SubscriptionType type) throws Exception {

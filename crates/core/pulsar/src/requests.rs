@@ -217,6 +217,7 @@ fn attach_producer(client: ClientId, request: Producer) -> Result<Parsed, Box<Co
     let topic = topic(&request.topic, request.request_id, Expected::Other)?;
     let options = ProducerOptions {
         encrypts: request.encrypted(),
+        has_unmixed_batches: transactions::declares_unmixed_batches(&request),
         access: match request.access_mode() {
             AccessMode::Shared => Access::Shared,
             AccessMode::Exclusive => Access::Exclusive,

@@ -20,6 +20,12 @@ pub fn id_of(high: Option<u64>, low: Option<u64>) -> Option<TransactionId> {
     high.or(low).map(|_| TransactionId { coordinator: high.unwrap_or(0), number: low.unwrap_or(0) })
 }
 
+/// Whether a producer says, by a property, that it puts no plain message into a transaction's batch.
+pub fn declares_unmixed_batches(producer: &pulsar_wire::Producer) -> bool {
+    let mut properties = producer.properties.iter();
+    properties.any(|pair| pair.key == "unmixed-batches" && pair.value.trim().eq_ignore_ascii_case("true"))
+}
+
 /// What an ack in the transaction with this number says besides.
 #[inline(never)]
 pub fn of_ack(ack: &pulsar_wire::Ack, number: u64) -> Box<InTransaction> {

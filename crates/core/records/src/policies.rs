@@ -57,6 +57,11 @@ pub struct Policies {
     pub schemas_are_fixed: bool,
     /// How many leading levels of an MQTT name choose its topic. With none, all names share the topic `mqtt`.
     pub mqtt_levels: u8,
+    // It lets transactions keep their batches. It is off by default because an abort loses any plain message that a client
+    // has put into one. Turn it on where transactions have producers of their own. See
+    // journal/bugs/an-abort-lost-a-plain-message.md.
+    /// Whether no producer sends plainly while it has a transaction's messages to send.
+    pub has_unmixed_batches: bool,
 }
 
 impl Policies {

@@ -115,8 +115,23 @@ impl Withheld {
         {
             self.early_rows.remove(&edge.remove_entry().0);
         }
+        self.thin_edges();
         if !self.void.contains(readable.start) {
             self.void.remove_before(readable.start);
+        }
+    }
+
+    /// Leaves each row of void entries only its first edge, which is all that [`Self::last_shown`] uses. Otherwise aborts
+    /// would use up the memory that the next commit needs.
+    fn thin_edges(&mut self) {
+        let (mut from, stable_end) = (0, self.stable_end().unwrap_or(Offset::MAX));
+        while let Some((&first, _)) = self.edges.range(from..).next()
+            && first < stable_end
+        {
+            from = self.void.next_absent(first).max(first + 1);
+            for (edge, _) in self.edges.extract_if(first + 1..from, |_, _| true) {
+                self.early_rows.remove(&edge);
+            }
         }
     }
 

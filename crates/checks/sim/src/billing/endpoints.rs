@@ -6,8 +6,8 @@ use std::time::Duration;
 use ledger::{ShardId, Time};
 use message::{Body, Metadata, TransactionId, append_to_batch};
 use pulsar_wire::{
-    Command, Flow, Frame, InitialPosition, Lookup, LookupOutcome, Message, MessageId, Producer, SendMessage,
-    SubType, Subscribe,
+    Command, Flow, Frame, InitialPosition, KeyValue, Lookup, LookupOutcome, Message, MessageId, Producer,
+    SendMessage, SubType, Subscribe,
 };
 
 use super::audit::Place;
@@ -245,8 +245,17 @@ impl<T> Endpoints<T> {
         let frame = match endpoint.subscription {
             None => {
                 let (producer_name, epoch) = (Some(self.name.clone()), endpoint.attaches);
-                Producer { topic, producer_id: id, request_id, producer_name, epoch, ..Default::default() }
-                    .into()
+                let properties = vec![KeyValue { key: "unmixed-batches".into(), value: "true".into() }];
+                Producer {
+                    topic,
+                    producer_id: id,
+                    request_id,
+                    producer_name,
+                    epoch,
+                    properties,
+                    ..Default::default()
+                }
+                .into()
             }
             Some((subscription, kind)) => Subscribe {
                 topic,

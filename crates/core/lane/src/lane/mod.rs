@@ -559,6 +559,7 @@ impl Lane {
             Change::Policies(namespace, policies) => {
                 let policies = policies.unwrap_or_default();
                 shards.shared.policies.set_device_levels(&namespace, policies.mqtt_levels);
+                shards.shared.policies.set_unmixed_batches(&namespace, policies.has_unmixed_batches);
                 shards.shared.policies.require_encryption(&namespace, policies.encryption_required);
                 shards
                     .shared

@@ -115,6 +115,7 @@ impl Inlets {
         let options = ProducerOptions {
             name: None,
             encrypts: false,
+            has_unmixed_batches: false,
             reconnections: 0,
             may_hide_reconnection: false,
             access: Access::Shared,

@@ -47,6 +47,7 @@ mod snapshots;
 mod state;
 mod stock_producers;
 mod stragglers;
+mod transactional_sends;
 mod transactions;
 mod trims;
 mod unprocessed;

@@ -69,7 +69,7 @@ impl Rig {
     }
 }
 
-fn send_in(id: TransactionId, mut frame: Frame) -> Frame {
+pub(super) fn send_in(id: TransactionId, mut frame: Frame) -> Frame {
     let Command::Send(send) = &mut frame.command else { panic!() };
     (send.txn_id_high, send.txn_id_low) = (Some(id.coordinator), Some(id.number));
     frame

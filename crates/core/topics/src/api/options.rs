@@ -45,6 +45,8 @@ pub struct ProducerOptions {
     pub name: Option<String>,
     /// Whether it says that it will encrypt its messages.
     pub encrypts: bool,
+    /// Whether it says that it puts no plain message into a transaction's batch.
+    pub has_unmixed_batches: bool,
     /// How often it says that it has reconnected.
     pub reconnections: u64,
     /// Whether it may reconnect without saying so, if its client has that habit.

@@ -164,7 +164,16 @@ pub fn admit_producer(
     let (reconnections, is_returning) = (request.reconnections, request.exclusive_epoch.is_some());
     let lost = cx.shared.connections.lost_producers(client);
     let must_resume = reconnections > 0 && lost.is_some_and(|lost| lost.must_resume(address.attachment));
-    Ok((ledger, Producer { name, welcomed: false, reconnections, is_returning, must_resume, presence }))
+    let producer = Producer {
+        name,
+        welcomed: false,
+        reconnections,
+        is_returning,
+        must_resume,
+        has_unmixed_batches: request.has_unmixed_batches,
+        presence,
+    };
+    Ok((ledger, producer))
 }
 
 /// The producer that is attached at this address, and its topic.

@@ -58,6 +58,8 @@ pub struct Producer {
     pub is_returning: bool,
     /// Whether its next send must be the one at which it was sent away.
     pub must_resume: bool,
+    /// Whether it has said that it puts no plain message into a transaction's batch.
+    pub has_unmixed_batches: bool,
     pub presence: Presence,
 }
 

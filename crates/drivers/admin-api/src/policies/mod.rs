@@ -39,6 +39,7 @@ const ENFORCED: &[Policy] = &[
     rules::RETENTION,
     rules::SKIP_PROTECTION,
     rules::MQTT_LEVELS,
+    rules::UNMIXED_BATCHES,
     rules::SCHEMA_UPDATES,
     rules::TIME_TO_LIVE,
 ];

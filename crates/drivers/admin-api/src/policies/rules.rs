@@ -66,6 +66,17 @@ pub const MQTT_LEVELS: Policy = Policy {
     },
 };
 
+/// Nor this.
+pub const UNMIXED_BATCHES: Policy = Policy {
+    field: "unmixedBatches",
+    path: Some("unmixedBatches"),
+    get: |settings| json!(settings.policies.has_unmixed_batches.then_some(true)),
+    set: |value, settings, _| {
+        settings.policies.has_unmixed_batches = from_json::<Option<bool>>(value)?.unwrap_or(false);
+        Ok(())
+    },
+};
+
 pub const COMPATIBILITY: Policy = Policy {
     field: "schema_compatibility_strategy",
     path: Some("schemaCompatibilityStrategy"),

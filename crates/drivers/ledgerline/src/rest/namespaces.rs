@@ -53,6 +53,9 @@ pub enum Verb {
         /// How many leading levels of an MQTT name choose its topic. With 0, all go to `mqtt`. A change ends the sessions.
         #[arg(long, value_name = "N")]
         mqtt_levels: Option<u8>,
+        /// Whether transactions have producers of their own, and so may send batches. An abort loses a plain message in one.
+        #[arg(long, value_name = "BOOL")]
+        unmixed_batches: Option<bool>,
         /// Compact each topic when it has this many new bytes, such as 10MB. 0 is never.
         #[arg(long, value_name = "SIZE")]
         compaction_threshold: Option<bytesize::ByteSize>,
@@ -136,6 +139,7 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             encryption_required,
             skip_protection,
             mqtt_levels,
+            unmixed_batches,
             compaction_threshold,
         } => {
             if let Some(threshold) = compaction_threshold {
@@ -143,6 +147,9 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             }
             if let Some(levels) = mqtt_levels {
                 api.post(&format!("namespaces/{name}/mqttLevels"), levels.into())?;
+            }
+            if let Some(are_unmixed) = unmixed_batches {
+                api.post(&format!("namespaces/{name}/unmixedBatches"), are_unmixed.into())?;
             }
             if let Some(enabled) = skip_protection {
                 api.post(&format!("namespaces/{name}/skipProtection"), enabled.into())?;
@@ -206,6 +213,7 @@ fn policies(api: &Client, namespace: &str) -> Result<Shown> {
         ("encryption required", text(&json["encryption_required"])),
         ("skip protection", json["skipProtectionEnabled"].as_bool().unwrap_or(true).to_string()),
         ("mqtt levels", json["mqttLevels"].as_u64().unwrap_or(0).to_string()),
+        ("unmixed batches", json["unmixedBatches"].as_bool().unwrap_or(false).to_string()),
         ("retention age", limit(&retention["retentionTimeInMinutes"], "min")),
         ("retention size", limit(&retention["retentionSizeInMB"], "MiB")),
         ("backlog", if !backlog.is_u64() { "no limit".into() } else { size(backlog) }),

@@ -2,7 +2,8 @@
 //!
 //! What a topic stores of a producer is a gap-free prefix of what it sent: a send that is not stored
 //! detaches its producer, whose client then attaches again and resends from the gap. Were a later
-//! send stored first, the producer's messages would be out of order.
+//! send stored first, the producer's messages would be out of order. Only a send that comes after its
+//! transaction's end may leave a gap, since nothing can ever fill it.
 
 mod chunks;
 mod duplicates;
@@ -19,7 +20,7 @@ use records::TopicName;
 pub use self::incoming::Incoming;
 pub use self::receipts::{answer, answer_new};
 pub use self::refusals::{fail_send, refuse_resumably, refuse_send, resume};
-use super::transactions::sends;
+use super::transactions::sends::{self, Rejection};
 use super::{blocked_attach, detach, devices, feed, postponed_receipts};
 use crate::api::{ClientId, Delivery, Event, Events, MessageId, RefusalKind, Request};
 use crate::backlog::Size;
@@ -219,14 +220,22 @@ fn admit_to_transaction(
     body: &Body,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
-    let Incoming { address, ledger, send, has_waited, .. } = incoming;
+    let Incoming { address, ledger, producer, send, has_waited } = incoming;
     let Some(member) = Membership::of(metadata) else { return true };
     if !has_waited && sends::must_wait(shard, member) {
         sends::enqueue(shard, address, Request::Send(send, Ok(body.clone())), cx);
     } else if sends::is_mislabelled(shard, member) {
         publish(shard, incoming, body.without_transaction(), cx);
-    } else if let Err(reason) = sends::check(shard, (address, ledger), member, metadata, cx.shared) {
-        turn_down(shard, incoming, Unfit::Refused(reason), cx);
+    } else if let Err(rejection) =
+        sends::check(shard, (address, ledger, producer), member, metadata, cx.shared)
+    {
+        match rejection {
+            // A detach costs the client a backoff, in which more of its sends would become late.
+            Rejection::Late(reason) => {
+                _ = refusals::report(shard, address, send, RefusalKind::NotAllowed.because(reason), cx)
+            }
+            Rejection::Other(reason) => turn_down(shard, incoming, Unfit::Refused(reason), cx),
+        }
     } else {
         return true;
     }

@@ -60,8 +60,7 @@ pub fn check_resumption(
     true
 }
 
-/// Refuses a send, and detaches its producer so that no later send is stored ahead of it. Clients take an error to
-/// be about their oldest unanswered send, so the error waits behind the earlier receipts.
+/// Refuses a send, and detaches its producer so that no later send is stored ahead of it.
 pub fn fail_send(
     shard: &mut Shard,
     address: Address,
@@ -69,11 +68,28 @@ pub fn fail_send(
     refusal: Refusal,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    if report(shard, address, send, refusal, cx)
+        && !probe::planted(Bug::StoreAfterFailedSend)
+        && detach::detach(shard, address, cx)
+    {
+        shard.pending.after_barrier(cx.log, Action::AnnounceEviction(address));
+    }
+}
+
+/// Tells a producer that its send is refused, and returns whether it will hear that. Clients take an error to be about their
+/// oldest unanswered send, so the error waits behind the earlier receipts.
+pub fn report(
+    shard: &mut Shard,
+    address: Address,
+    send: SendId,
+    refusal: Refusal,
+    cx: &mut Context<impl Log, impl Events>,
+) -> bool {
     let producer = attach_producer::producer_at(shard, address, cx);
     if producer.is_some_and(|(ledger, producer)| shard.table[ledger].producers.names.is_paused(producer.name))
     {
         // The error would be taken for an earlier send's, which was ignored. This one will be resent too.
-        return;
+        return false;
     }
     if refusal.kind == RefusalKind::Damaged {
         probe::reached("publish: a damaged send");
@@ -84,9 +100,7 @@ pub fn fail_send(
         None => Action::Emit(address, Event::SendRefused(send, refusal)),
     };
     shard.pending.after_barrier(cx.log, action);
-    if !probe::planted(Bug::StoreAfterFailedSend) && detach::detach(shard, address, cx) {
-        shard.pending.after_barrier(cx.log, Action::AnnounceEviction(address));
-    }
+    true
 }
 
 /// Has a paused producer resend what was ignored, if it has now read all its receipts.

@@ -14,11 +14,22 @@ use crate::entries::Offset;
 use crate::operations::detach;
 use crate::participant::{Membership, Queued};
 use crate::shard::Shard;
-use crate::shared::{Context, Shared};
+use crate::shared::{Context, Producer, Shared};
 use crate::stored::Record;
 use crate::topic::Life;
 
 const UNBATCH: &str = "create the producer with DisableBatching";
+const MAY_BE_MIXED: &str = "a transaction's batch of several messages may have plain ones too, which an abort would \
+     lose; create the producer with enableBatching(false), or, if it sends only in transactions, with the property \
+     unmixed-batches=true; `ledgerline namespaces set --unmixed-batches true` says that of all a namespace's producers";
+
+/// Why a send of a transaction is not stored.
+pub enum Rejection {
+    /// Its transaction has ended. No resend of it will be stored either, so later sends need not wait for one.
+    Late(String),
+    /// A resend may fare better.
+    Other(String),
+}
 
 /// Whether a send must wait for word from its coordinator. One that may be a plain message needs fresh word: after an
 /// abort it would be lost without an error.
@@ -63,17 +74,22 @@ pub fn enqueue(
     }
 }
 
-/// Whether a send of a transaction whose status is known may be stored. The error says why not.
+/// Whether a send of a transaction whose status is known may be stored.
 pub fn check(
     shard: &Shard,
-    (address, ledger): (Address, LedgerId),
+    (address, ledger, producer): (Address, LedgerId, Producer),
     Membership { id, is_doubtful }: Membership,
     metadata: &Metadata,
     shared: &mut Shared,
-) -> Result<(), String> {
+) -> Result<(), Rejection> {
     let topic = &shard.table[ledger];
     if !topic.is_persistent {
-        return Err("a non-persistent topic takes no part in transactions".into());
+        return Err(Rejection::Other("a non-persistent topic takes no part in transactions".into()));
+    }
+    // Nothing in a batch says which of its messages are the transaction's.
+    let is_unmixed = producer.has_unmixed_batches || shared.policies.has_unmixed_batches(&topic.name);
+    if metadata.message_count() > 1 && !is_doubtful && !is_unmixed {
+        return Err(Rejection::Other(MAY_BE_MIXED.into()));
     }
     let status = shard.participant.as_ref().and_then(|participant| participant.status(id));
     // An outage can outlast any transaction, and clients do not reliably get over the refusal of a chunk or a batch.
@@ -83,12 +99,13 @@ pub fn check(
     let fault = match status.expect("the send has waited for it") {
         Status::Open(subject) if *subject != shared.connections.subject(address.client) => Fault::Unknown,
         Status::Open(_) if is_doubtful && metadata.message_count() > 1 => {
-            return Err(format!(
+            return Err(Rejection::Other(format!(
                 "this client may have batched a transaction's message with others; {UNBATCH}"
-            ));
+            )));
         }
         Status::Open(_) => {
-            return shared.budgets.admit_to_transaction(topic.name.namespace()).map_err(|it| it.to_string());
+            let admitted = shared.budgets.admit_to_transaction(topic.name.namespace());
+            return admitted.map_err(|refusal| Rejection::Other(refusal.to_string()));
         }
         // It is void from the start, just as if it had come before the abort.
         Status::Ended(Ending::Abort) | Status::Unknown if !is_doubtful && !may_be_refused => return Ok(()),
@@ -96,11 +113,13 @@ pub fn check(
         Status::Unknown => Fault::Unknown,
     };
     probe::reached("transactions: a late send is refused");
+    let reason = format!("{fault}; send the message in a new one");
     Err(match is_doubtful {
-        true => format!(
+        true => Rejection::Other(format!(
             "{fault}; if this message is not in {id}, the client has mislabelled its batch: {UNBATCH}"
-        ),
-        false => format!("{fault}; send the message in a new one"),
+        )),
+        false if may_be_refused => Rejection::Late(reason),
+        false => Rejection::Other(reason),
     })
 }
 
