@@ -12,35 +12,17 @@ from collections import defaultdict
 from pathlib import Path
 
 import pulsar
+import versions
+from fleet import EARLIEST, FEED, ROUTE, TOPICS, begin, producer, take, verdict
 from harness import CONTROL, PROCESSES, by_name, require, wait_until
-from members import small_cluster, stock_client
-from pulsar.schema import AvroSchema
+from members import small_cluster
 
-FEED = "persistent://freight/eu/vehicle-*"
-ROUTE = "feeds/freight/eu/vehicle-*"
-TOPICS = "persistent/freight/eu"
-EARLIEST = {"initial_position": pulsar.InitialPosition.Earliest}
 SERVICES = {
     "java": ["java", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-Dorg.slf4j.simpleLogger.defaultLogLevel=off", "FeedService"],
     "go": [f"{os.environ['PROGRAMS']}/go-feeds"],
     "python": [sys.executable, str(Path(__file__).with_name("service.py"))],
 }
 INSTANCES = 4
-
-
-def begin(cluster):
-    cluster.up()
-    cluster.must("PUT", "tenants/freight", {})
-    cluster.must("PUT", "namespaces/freight/eu")
-    return stock_client(cluster.url)
-
-
-def producer(client, topic, **options):
-    return client.create_producer(f"freight/eu/{topic}", producer_name="gps", send_timeout_millis=0, **options)
-
-
-def take(consumer, count):
-    return [consumer.receive(60_000) for _ in range(count)]
 
 
 def backlogs(cluster):
@@ -55,10 +37,6 @@ def is_refused(attempt):
     except pulsar.PulsarException:
         return True
     return False
-
-
-def verdict(met):
-    return all(met.values()), f"of {len(met)} expectations, these do not hold: {[what for what in met if not met[what]]}"
 
 
 def life(folder):
@@ -111,45 +89,6 @@ def life(folder):
         met["the next feed begins afresh"] = take(everything, 1)[0].data() == b"5"
         alone = client.subscribe("freight/eu/vehicle-1", "driver", **EARLIEST)
         met["its topics are as they were"] = [(it.producer_name(), it.data()) for it in take(alone, 5)] == [("gps", b"%d" % n) for n in range(1, 6)]
-        client.close()
-        met["its namespace can be deleted"] = cluster.admin("DELETE", "namespaces/freight/eu?force=true")[0] == 204
-        return verdict(met)
-
-
-def scan_schema(*fields):
-    definition = {"type": "record", "name": "Scan", "fields": [{"name": name, "type": "int", "default": 0} for name in fields]}
-    return AvroSchema(None, schema_definition=definition)
-
-
-def older_schemas(folder):
-    """Topics that are older than their feed have numbered the same schemas differently. Each message must be read by its own."""
-    with small_cluster(folder) as cluster:
-        client = begin(cluster)
-        histories = {"vehicle-1": ["a", "ba"], "vehicle-2": ["ba"], "vehicle-3": ["cab", "a"]}
-        senders = [(fields, client.create_producer(f"freight/eu/{topic}", schema=scan_schema(*fields))) for topic in histories for fields in histories[topic]]
-        cluster.must("POST", "schemas/freight/eu/vehicle-4/schema", {"type": "AVRO", "schema": scan_schema("c", "b").schema_info().schema()})
-        cluster.must("PUT", ROUTE)
-        for topic, fields in (("vehicle-2", "bca"), ("vehicle-4", "cb"), ("vehicle-5", "ba"), ("vehicle-6", "ca")):
-            senders.append((fields, client.create_producer(f"freight/eu/{topic}", schema=scan_schema(*fields))))
-
-        billing, met = client.subscribe(FEED, "billing", schema=scan_schema(*"abc")), {}
-        for when in ("at first", "after a takeover"):
-            sent = [{name: 10 * number + ord(name) for name in fields} for number, (fields, _) in enumerate(senders)]
-            for scan, (_, sender) in zip(sent, senders, strict=True):
-                sender.send(scan)
-            read = sorted(tuple(message.value()[name] for name in "abc") for message in take(billing, len(sent)))
-            met[f"every scan is read rightly {when}"] = read == sorted(tuple(scan.get(name, 0) for name in "abc") for scan in sent)
-            billing.unsubscribe()
-            cluster.kill("broker")
-            cluster.up("broker")
-            billing = client.subscribe(FEED, "billing", schema=scan_schema(*"abc"))
-        met["one source cannot delete the schemas of all"] = cluster.admin("DELETE", "schemas/freight/eu/vehicle-5/schema")[0] == 409
-        billing.close()
-        cluster.must("DELETE", f"{ROUTE}?force=true")
-        for topic, number in (("vehicle-2", 2), ("vehicle-5", 7)):
-            alone = client.subscribe(f"freight/eu/{topic}", "driver", schema=scan_schema(*"abc"), **EARLIEST)
-            met[f"{topic} is read rightly without the feed"] = take(alone, 1)[0].value() == {**sent[number], "c": 0}
-        met["no wider feed takes the topics from their schemas"] = cluster.admin("PUT", "feeds/freight/eu/*")[0] == 409
         client.close()
         met["its namespace can be deleted"] = cluster.admin("DELETE", "namespaces/freight/eu?force=true")[0] == 204
         return verdict(met)
@@ -305,5 +244,5 @@ def go_reads_pythons_chunks(folder):
 
 SECONDS = 400
 CASES = by_name(
-    life, older_schemas, three_services_by_failover, three_services_by_key, as_wide_as_the_fleet, dead_broker_in_the_url, go_reads_pythons_chunks
+    life, *versions.CASES, three_services_by_failover, three_services_by_key, as_wide_as_the_fleet, dead_broker_in_the_url, go_reads_pythons_chunks
 )

@@ -318,6 +318,21 @@ def publishes_over_http(_folder):
     return statuses == [200, 200, 403, 403, 401], f"the answers are {statuses}"
 
 
+def one_source_sets_no_feeds_schema(_folder):
+    """A truck publishes with a schema, and its own administrator uploads one. Neither may keep the fleet from having its own."""
+    with Cluster() as cluster:
+        cluster.http("PUT", "/admin/v2/feeds/public/default/van-*", cluster.operator, seconds=90)
+        body = {"valueSchema": '{"type": "STRING", "schema": ""}', "messages": [{"payload": "scan"}]}
+        requests = [
+            ("/topics/persistent/public/default/van-7", cluster.token("truck", "public/default/van-7=produce"), body),
+            ("/admin/v2/schemas/public/default/van-8/schema", cluster.token("keeper", "public/default/van-8=admin"), {"type": "INT32"}),
+            ("/admin/v2/schemas/public/default/van-9/schema", cluster.token("fleet", "public/default/va*=admin"), {"type": "INT64"}),
+            ("/admin/v2/schemas/public/default/van-10/schema", cluster.operator, {"type": "STRING"}),
+        ]
+        statuses = [cluster.http("POST", *request, seconds=90)[0] for request in requests]
+    return statuses == [200, 200, 200, 409], f"the answers are {statuses}"
+
+
 SECONDS = 300
 CASES = by_name(
     *commands.CASES,
@@ -337,4 +352,5 @@ CASES = by_name(
     relayed_question,
     confined_truck,
     publishes_over_http,
+    one_source_sets_no_feeds_schema,
 )

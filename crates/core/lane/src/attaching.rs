@@ -72,7 +72,10 @@ impl<P: Protocol> Attaching<'_, P> {
             let is_held = open.is_some_and(|open| open.topics.is_held(&attach.topic));
             let requires_schema = matches!(attach.role, Role::Producer(_))
                 && self.shards.shared.policies.caps_of(&attach.topic).requires_schema == Some(true);
-            let needs_no_check = attach.schema.is_none() && !requires_schema;
+            let wants_translation = matches!(attach.role, Role::Producer(_))
+                && (attach.schema.is_some()
+                    || open.is_some_and(|open| open.topics.wants_translation(&attach.topic)));
+            let needs_no_check = attach.schema.is_none() && !requires_schema && !wants_translation;
             if is_known && !is_held && needs_no_check && !self.may_lack_its_rule(attach) {
                 self.pass(shard, waiting, None);
             } else if let Err(refusal) = topics::validate(attach, &self.shards.shared) {
@@ -100,6 +103,8 @@ impl<P: Protocol> Attaching<'_, P> {
                     may_create: attach.may_create_topic,
                     schema: attach.schema.clone().map(|schema| (schema, usage)),
                     requires_schema,
+                    wants_translation,
+                    reach: attach.reach,
                 };
                 let asked = self.catalogue.ask_admission(shard, admission);
                 self.hold(shard, waiting, asked.map_or(Wait::Shard, |id| Wait::Catalogue(id.0)));
@@ -171,6 +176,7 @@ impl<P: Protocol> Attaching<'_, P> {
                     .get(&*topic.path())
                     .filter(|_| is_still_there && !self.may_lack_its_rule(&waiting.attach))
                 {
+                    waiting.translation = Some(Vec::new());
                     self.pass(shard, waiting, Some(version));
                 } else {
                     waiting.asks_alone = true;

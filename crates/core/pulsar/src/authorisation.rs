@@ -7,9 +7,12 @@ use bytes::Bytes;
 use ledger::WallTime;
 use pulsar_wire::{AuthChallenge, AuthData, Command, NO_REQUEST, ServerError};
 use records::TopicName;
+use records::catalogue::Question;
 use security::{Examined, Pass, Right, TokenError, TokenKeys};
+use topics::Role;
 
 use crate::expected::Expected;
+use crate::requests::Parsed;
 
 /// A client is asked for a fresh token from this long before its own expires, and again at this interval.
 const RENEW_AHEAD_MILLIS: u64 = 60_000;
@@ -88,6 +91,23 @@ impl Authorisation {
             }
             Err(error) if error.may_pass() => Judgement::Postpone(error),
             Err(error) => Judgement::Refuse(error),
+        }
+    }
+
+    /// Notes in a request that brings a schema how far the token's right goes, since a feed's sources share their schemas.
+    pub(crate) fn confine(&self, request: &mut Parsed) {
+        match request {
+            Parsed::Attach(attach) if attach.schema.is_some() => {
+                let right =
+                    if matches!(attach.role, Role::Producer(_)) { Right::Produce } else { Right::Consume };
+                attach.reach = self.pass.rights.reach(&attach.topic.path(), right);
+            }
+            Parsed::Question(_, question) => {
+                if let Question::Admit(admission) = &mut **question {
+                    admission.reach = self.pass.rights.reach(&admission.topic, Right::Produce);
+                }
+            }
+            _ => {}
         }
     }
 

@@ -6,6 +6,7 @@ use pulsar_wire::{
     Producer, SendMessage, ServerError, SubType, Subscribe, TopicsMode, refuse_unsupported,
 };
 use records::catalogue::{Admission, Question, SchemaUse, Selection};
+use records::feed::Reach;
 use records::{Schema, SchemaVersion, TopicName};
 use smallvec::SmallVec;
 use topics::{
@@ -123,6 +124,8 @@ fn parse_rare(client: ClientId, command: Command) -> Result<Parsed, Box<Command>
                 may_create: false,
                 schema: schema(it.schema).map(|schema| (schema, SchemaUse::Write)),
                 requires_schema: false,
+                wants_translation: false,
+                reach: Reach::ALL,
             };
             Parsed::Question(it.request_id, Question::Admit(admission).into())
         }
@@ -237,6 +240,7 @@ fn attach_producer(client: ClientId, request: Producer) -> Result<Parsed, Box<Co
         topic,
         may_create_topic: true,
         schema: request.schema.and_then(schema),
+        reach: Reach::ALL,
         schema_version: None,
         labels: Labels::new(pairs(request.properties)),
         role: Role::Producer(options),
@@ -289,6 +293,7 @@ fn attach_consumer(client: ClientId, request: Subscribe) -> Result<Parsed, Box<C
         topic,
         may_create_topic,
         schema: request.schema.and_then(schema),
+        reach: Reach::ALL,
         schema_version: None,
         labels: Labels::new(pairs(request.properties)),
         role: Role::Consumer(options),

@@ -134,6 +134,11 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
         {
             *body = Err(refusal);
         }
+        if let (Parsed::Attach(_) | Parsed::Question(..), Some(authorisation)) =
+            (&parsed, &session.authorisation)
+        {
+            authorisation.confine(&mut parsed);
+        }
         session.commands += u64::from(!matches!(parsed, Parsed::Pong));
         let commands = session.commands;
         if let Some(quirks) = &mut session.quirks

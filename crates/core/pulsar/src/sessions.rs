@@ -30,7 +30,7 @@ pub struct Session {
     /// What its driver has found out about its token, until its first command is judged.
     pub examined: Option<Box<Examined>>,
     /// Present once it has shown a valid token.
-    authorisation: Option<Box<Authorisation>>,
+    pub authorisation: Option<Box<Authorisation>>,
 }
 
 /// What a server needs if clients must show tokens.

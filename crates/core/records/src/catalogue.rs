@@ -101,6 +101,10 @@ pub struct Admission {
     pub schema: Option<(Schema, SchemaUse)>,
     /// Whether a client without a schema is refused if the topic has one.
     pub requires_schema: bool,
+    /// Whether the answer is to have the topic's translation.
+    pub wants_translation: bool,
+    /// Decides whether its schema can become that of a whole feed.
+    pub reach: crate::feed::Reach,
 }
 
 /// Asks which version one schema is, in each of many topics that exist. It changes nothing.
@@ -136,8 +140,8 @@ pub enum Answer {
         watchers: u32,
         /// Whether it is one of a topic's partitions, and not merely named like one.
         is_partition: bool,
-        /// If a producer's topic had schemas before it shared a feed's, that feed's number for each of them.
-        translation: Vec<u32>,
+        /// If a producer's topic had schemas before it shared a feed's, that feed's number for each of them. `None` unless asked for.
+        translation: Option<Vec<u32>>,
     },
     /// For each topic, the version with which it would admit the client, or `None` if only an [`Admission`] can tell.
     Recognised(Vec<Option<SchemaVersion>>),

@@ -1,5 +1,7 @@
 //! The index of a topic's schemas. Messages name their schema by its version, so a version never changes its meaning.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::Refusal;
@@ -24,7 +26,58 @@ pub struct Summary {
     pub bytes: u32,
 }
 
+/// All that is kept under one name, but for the schemas themselves.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaIndex {
+    /// Those that are kept under this name.
+    pub versions: Versions,
+    /// Those of them that decode messages, but set no rule for others and are not their latest.
+    pub aside: BTreeMap<SchemaVersion, Aside>,
+    /// The versions of its feed's that a source has used, in order, unless it simply follows the feed's.
+    pub brought: Vec<(SchemaVersion, Summary)>,
+}
+
+/// Why a version is set aside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Aside {
+    /// A source had it before the feed.
+    Adopted,
+    /// A client brought it to a source, and had no right on the whole feed.
+    Guest,
+    /// Its topic has been deleted, and a resend may still name it.
+    Former,
+}
+
+impl SchemaIndex {
+    /// What it takes of the quota, when it is kept under this name.
+    pub fn cost(&self, name: &str) -> Amounts {
+        let brought = (!self.brought.is_empty()).then_some(size_of_val(&self.brought[..]) as u32);
+        let sizes = self.versions.0.iter().map(|summary| summary.map_or(0, |summary| summary.bytes));
+        sizes.chain(brought).map(|bytes| Amounts::of_schema(name, bytes)).sum()
+    }
+
+    /// Adds a version for this topic, if there is room. Guests may take half of it.
+    pub fn add(&mut self, topic: &str, new: Summary, aside: Option<Aside>) -> Result<SchemaVersion, Refusal> {
+        if aside == Some(Aside::Guest) {
+            let guests =
+                self.versions.live().filter(|(version, _)| self.aside.get(version) == Some(&Aside::Guest));
+            let sizes: Vec<_> =
+                guests.map(|(_, guest)| guest).chain([new]).map(|guest| guest.bytes as usize).collect();
+            if sizes.len() > VERSIONS_MAX / 2 || sizes.iter().sum::<usize>() > TOPIC_BYTES_MAX / 2 {
+                let reason =
+                    "its feed has too many from tokens for single sources; upload this one to the feed";
+                return Err(unfit(topic, reason.into()));
+            }
+        }
+        let version = self.versions.0.len() as SchemaVersion;
+        self.versions = self.versions.with(topic, new)?;
+        self.aside.extend(aside.map(|aside| (version, aside)));
+        Ok(version)
+    }
+}
+
 /// The versions that a topic has had, in order. A retired one has `None` in its place.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions(pub Vec<Option<Summary>>);
 
 impl Versions {
@@ -34,16 +87,6 @@ impl Versions {
             .iter()
             .enumerate()
             .filter_map(|(version, summary)| Some((version as SchemaVersion, (*summary)?)))
-    }
-
-    /// The versions that have this digest, the latest first.
-    pub fn with_digest(&self, digest: Digest) -> impl Iterator<Item = SchemaVersion> {
-        self.live().rev().filter(move |(_, summary)| summary.digest == digest).map(|(version, _)| version)
-    }
-
-    /// What they take of the quota, when they are kept under this topic's name.
-    pub fn cost(&self, topic: &str) -> Amounts {
-        self.0.iter().map(|summary| Amounts::of_schema(topic, summary.map_or(0, |it| it.bytes))).sum()
     }
 
     /// These versions and one more, if the topic has room for it.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 use std::sync::Arc;
 
+use records::feed::Reach;
 use records::partitions::partition_of;
 use records::{PARTITION_INFIX, TopicName};
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,16 @@ impl Holding {
     /// The same for one topic. A right on a partitioned topic holds on its partitions.
     pub fn allow_on(&self, topic: &TopicName, rights: &[Right]) -> bool {
         self.allow(&topic.path(), rights)
+    }
+
+    /// How far beyond a topic this right goes.
+    pub fn reach(&self, path: &str, right: Right) -> Reach {
+        let whole = partition_of(path).map_or(path, |(whole, _)| whole);
+        let lengths = Vec::from_iter(records::namespace_of(whole).len() + 1..=whole.len());
+        let too_wide = lengths.partition_point(|&length| {
+            !self.allow(&format!("{}*", &whole[..whole.floor_char_boundary(length)]), &[right])
+        });
+        Reach(lengths.get(too_wide).copied().unwrap_or(usize::MAX))
     }
 
     /// Whether any of `rights` is held on a namespace, or on some of its topics.

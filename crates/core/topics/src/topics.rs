@@ -377,6 +377,11 @@ impl Topics {
         self.shard.table.find(topic).is_some_and(|ledger| self.shard.table[ledger].held_for.is_some())
     }
 
+    /// Whether the topic has turned a message away, for want of its feed's numbers for its schemas.
+    pub fn wants_translation(&self, topic: &TopicName) -> bool {
+        self.shard.table.find(topic).is_some_and(|ledger| self.shard.table[ledger].translation.is_wanted())
+    }
+
     /// The bookmarks that other partitions must have before this attach makes its subscription.
     pub fn bookmarks_needed_by(&self, attach: &Attach) -> Option<admin::Bookmark> {
         bookmarks::needed_by(&self.shard, attach)

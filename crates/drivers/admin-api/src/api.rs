@@ -73,6 +73,8 @@ pub struct Api {
     pub(crate) sockets: Arc<Semaphore>,
     /// The caller's credentials, with which other brokers are asked on its behalf.
     pub authorization: Option<HeaderValue>,
+    /// What its token allows, if it needs one.
+    pub(crate) rights: Option<Arc<security::Holding>>,
     /// Whether the caller is a web browser, which any page can make send a `GET`.
     pub is_browser: bool,
     pub(crate) caller: Arc<Caller>,
@@ -102,6 +104,7 @@ impl Api {
             pass: Arc::new(pass),
             sockets: Arc::new(Semaphore::new(AT_ONCE)),
             authorization: parts.headers.get(header::AUTHORIZATION).cloned(),
+            rights: parts.extensions.remove().map(Arc::new),
             is_browser: transport::browser::is_browser(&parts.headers),
             caller,
         })

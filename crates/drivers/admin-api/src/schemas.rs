@@ -6,7 +6,9 @@ use axum::Json;
 use axum::http::StatusCode;
 use metadata::catalogue::{namespaces, schemas};
 use records::catalogue::SchemaUse;
+use records::feed::Reach;
 use records::{Schema, SchemaVersion};
+use security::Right;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -66,7 +68,9 @@ impl Upload {
 async fn upload(api: Api, names: Names, Body(upload): Body<Upload, true>) -> Answer {
     let schema = upload.into_schema(&names)?;
     let rule = namespaces::policies(&api.store, names.namespace()).await?.compatibility();
-    let version = schemas::admit(&api.store, &names.topic.path(), &schema, SchemaUse::Write, rule).await?;
+    let path = names.topic.path();
+    let reach = api.rights.as_ref().map_or(Reach::ALL, |rights| rights.reach(&path, Right::Admin));
+    let version = schemas::admit(&api.store, &path, &schema, SchemaUse::Write, rule, reach).await?;
     Ok(Json(json!({ "version": { "version": version } })))
 }
 

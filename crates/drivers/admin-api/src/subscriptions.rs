@@ -150,6 +150,8 @@ async fn create(api: Api, names: Names, Body(mut position): Body<Option<Position
             may_create: true,
             schema: None,
             requires_schema: false,
+            wants_translation: false,
+            reach: records::feed::Reach::ALL,
         };
         api.after_deletion(&names.topic, || topics::admit(&api.store, &admission)).await?;
     }

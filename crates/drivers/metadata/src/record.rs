@@ -3,7 +3,7 @@
 use ledger::meta::{Move, ShardLoad};
 use ledger::{BrokerRecord, ClosedGeneration, ClusterSettings, Presence, ShardRecord, StorageRecord};
 use records::quota::Amounts;
-use records::versions::Summary;
+use records::versions::SchemaIndex;
 use records::watchers::Census;
 use records::{Notes, Policies, Retention, Schema, Tenant};
 
@@ -56,7 +56,7 @@ records! {
     "notes" => Notes,
     "grants" => records::Grants,
     "schema" => Schema,
-    "schema-index" => Vec<Option<Summary>>,
+    "schema-index" => SchemaIndex,
     "quota, usage" => Amounts,
     "watchers" => Census,
     "impasse" => impasse::Record,

@@ -140,10 +140,13 @@ async fn attend(stream: TcpStream, place: Place) {
                     if counted.get().is_none() {
                         counted.set(port.count_client(&pass.subject)?).ok();
                     }
-                    Ok(pass.subject)
+                    Ok(pass)
                 });
                 match admitted {
-                    Ok(subject) => request.extensions_mut().insert(Requester::Subject(subject)),
+                    Ok(Pass { subject, rights, .. }) => {
+                        request.extensions_mut().insert(rights);
+                        request.extensions_mut().insert(Requester::Subject(subject))
+                    }
                     Err(refusal) => return Ok(refuse(refusal)),
                 };
             }

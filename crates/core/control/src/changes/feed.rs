@@ -7,8 +7,6 @@
 //!
 //! Every step can be repeated. If the last is cut short, a consumer's attach also completes it for that partition.
 
-use std::collections::BTreeMap;
-
 use ledger::Revision;
 use records::TopicName;
 use records::feed::{self, OlderTopics};
@@ -44,17 +42,20 @@ pub async fn declare(author: Author<'_>, name: &TopicName, shards: u32) -> Resul
 /// Tells the owners of the topics that this call returns.
 async fn translate(author: Author<'_>, path: &str, adopt: Call) -> Result<OlderTopics, Failure> {
     let page: OlderTopics = author.call(path, adopt.clone()).await?;
-    let mut alike = BTreeMap::<_, Vec<_>>::new();
-    for older in &page.0 {
+    let translations =
+        Vec::from_iter(page.0.iter().map(|older| Verb::TranslateSchemas(older.translation.clone())));
+    let (mut topics, mut verbs) = (Vec::new(), Vec::new());
+    for (older, verb) in page.0.iter().zip(&translations) {
         let name = TopicName::from_path(&older.path).map_err(|error| Kind::Refused.because(error))?;
-        alike.entry(&older.translation).or_default().extend(members_of(&name, older.partitions)?);
+        topics.extend(members_of(&name, older.partitions)?);
+        verbs.resize(topics.len(), verb);
     }
     let stands = || async {
         let is_same = author.call::<OlderTopics>(path, adopt.clone()).await? == page;
         is_same.then_some(true).ok_or_else(|| Kind::Postponed.because("a topic has been deleted meanwhile"))
     };
-    for (translation, topics) in alike {
-        author.change_if(&topics, &Verb::TranslateSchemas(translation.clone()), stands).await?;
+    if !topics.is_empty() {
+        author.change_each_if(&topics, &verbs, stands).await?;
     }
     Ok(page)
 }

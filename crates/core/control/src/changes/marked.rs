@@ -21,6 +21,16 @@ impl Author<'_> {
         verb: &Verb,
         is_wanted: impl Fn() -> F,
     ) -> Result<Vec<Outcome>, Failure> {
+        self.change_each_if(topics, &vec![verb; topics.len()], is_wanted).await
+    }
+
+    /// The same with a verb for each topic.
+    pub(super) async fn change_each_if<F: Future<Output = Result<bool, Failure>>>(
+        self,
+        topics: &[TopicName],
+        verbs: &[&Verb],
+        is_wanted: impl Fn() -> F,
+    ) -> Result<Vec<Outcome>, Failure> {
         let mut outcomes = vec![Outcome::Changed; topics.len()];
         let mut left: Vec<usize> = (0..topics.len()).collect();
         let mut wait = self.wait();
@@ -31,6 +41,7 @@ impl Author<'_> {
                 let (mut places, mut changes) = (Vec::new(), Vec::new());
                 for (&index, mark) in left.iter().zip(marks) {
                     let Outcome::Mark(mark) = mark else { continue };
+                    let verb = verbs[index];
                     let change = match verb {
                         Verb::Subscribe { .. } if probe::planted(Bug::ChangeIgnoresItsMark) => verb.clone(),
                         _ => Verb::If(Condition::Unchanged(mark), verb.clone().into()),

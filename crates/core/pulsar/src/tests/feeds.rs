@@ -416,6 +416,7 @@ fn an_older_topics_schema_versions_are_translated() {
     let versions = || {
         let mut rig = fleet();
         assert_eq!(run(&mut rig, "van-a", Verb::TranslateSchemas(vec![1, 0])), Outcome::Done);
+        assert_eq!(run(&mut rig, "van-b", Verb::TranslateSchemas(Vec::new())), Outcome::Done);
         for (number, (client, version)) in (0..).zip([(A, 0_u64), (A, 1), (A, 2), (A, 4), (B, 2)]) {
             let schema_version = &version.to_be_bytes();
             rig.ask(client, send_with(&Metadata { schema_version, ..metadata("gps", number) }, number));
@@ -426,6 +427,14 @@ fn an_older_topics_schema_versions_are_translated() {
     assert_eq!(versions(), [1, 0, 0, 2, 2]);
     probe::plant(Some(probe::Bug::FeedKeepsSchemaVersion));
     assert_ne!(versions(), [1, 0, 0, 2, 2]);
+}
+
+#[test]
+fn a_source_takes_no_message_with_a_version_until_it_knows_its_feeds_numbers() {
+    let mut rig = fleet();
+    let heard = rig.ask(A, send_with(&Metadata { schema_version: &[0; 8], ..metadata("gps", 0) }, 0));
+    assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+    assert_eq!(unacked(&mut rig), [0; 0]);
 }
 
 #[test]

@@ -1,26 +1,75 @@
 //! From the versions of a source's schema to those of its feed's.
 //!
 //! A topic that had versions of its own before the feed keeps their numbers, and numbers the feed's on from there. So
-//! this never changes, and is empty for a later topic.
+//! this never changes, and is empty for a later topic. Only the catalogue can tell which kind a topic is, so a source takes
+//! no message that names a version until the catalogue has been asked.
 
 use crate::stored::{FeedRecord, Record};
 
-/// The feed's number for each of the topic's own versions.
 #[derive(Debug, Default)]
-pub struct Translation(pub Box<[u32]>);
+pub struct Translation {
+    /// The feed's number for each of the topic's own versions.
+    numbers: Box<[u32]>,
+    state: State,
+}
+
+/// What the owner knows. That there are no numbers is not saved, so each owner learns it anew.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Unknown,
+    /// A message has needed it, so the next producer's attach asks for it.
+    Wanted,
+    Known,
+}
 
 impl Translation {
+    pub fn new(numbers: &[u32]) -> Self {
+        Self {
+            numbers: numbers.into(),
+            state: if numbers.is_empty() { State::Unknown } else { State::Known },
+        }
+    }
+
+    /// Takes the catalogue's answer, which says nothing if it is empty and there is no feed yet. Returns whether to save it.
+    pub fn learn(&mut self, numbers: &[u32], is_source: bool) -> bool {
+        let is_news = !numbers.is_empty() && *self.numbers != *numbers;
+        if is_news {
+            *self = Self::new(numbers);
+        } else if self.numbers.is_empty() {
+            self.state = if is_source { State::Known } else { State::Unknown };
+        }
+        is_news
+    }
+
+    /// Whether it is known. If not, it is wanted from now on.
+    #[inline]
+    pub fn require(&mut self) -> bool {
+        if self.state != State::Known {
+            self.state = State::Wanted;
+        }
+        self.state == State::Known
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.state == State::Wanted
+    }
+
     /// The feed's number for the version that a message names, unless that stays as it is.
     #[inline]
     pub fn of(&self, version: &[u8]) -> Option<u64> {
-        if self.0.is_empty() || probe::planted(probe::Bug::FeedKeepsSchemaVersion) {
+        if self.numbers.is_empty() || probe::planted(probe::Bug::FeedKeepsSchemaVersion) {
             return None;
         }
         let version = u64::from_be_bytes(version.try_into().ok()?);
-        Some(version.checked_sub(self.0.len() as u64).unwrap_or_else(|| self.0[version as usize].into()))
+        Some(
+            version
+                .checked_sub(self.numbers.len() as u64)
+                .unwrap_or_else(|| self.numbers[version as usize].into()),
+        )
     }
 
     pub fn save(&self) -> Option<Record> {
-        (!self.0.is_empty()).then(|| Record::Feed(FeedRecord::Translation(self.0.to_vec())))
+        (!self.numbers.is_empty()).then(|| Record::Feed(FeedRecord::Translation(self.numbers.to_vec())))
     }
 }

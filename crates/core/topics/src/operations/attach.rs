@@ -172,8 +172,8 @@ fn accept(
     match &waiting.attach.role {
         Role::Producer(options) => {
             let (ledger, producer) = attach_producer::admit_producer(shard, &waiting.attach, options, cx)?;
-            if !waiting.translation.is_empty() {
-                feed_life::translate(shard, ledger, std::mem::take(&mut waiting.translation), cx.now);
+            if let Some(versions) = waiting.translation.take() {
+                feed_life::translate(shard, ledger, versions, cx.now);
             }
             let handle = enrol(shard, waiting, ledger, Party::Producer(producer), cx);
             let Attach { address, request_id, schema_version, .. } = waiting.attach;

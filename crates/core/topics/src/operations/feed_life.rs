@@ -6,7 +6,7 @@ use records::{TopicName, feed};
 
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Events, Refusal, RefusalKind};
-use crate::feed::{Source, Translation};
+use crate::feed::Source;
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::Context;
@@ -85,8 +85,8 @@ pub fn on_deleted(shard: &mut Shard, deleted: LedgerId, now: Now) {
 
 /// Tells a topic the numbers that feeds have for the versions of its own schema.
 pub fn translate(shard: &mut Shard, ledger: LedgerId, versions: Vec<u32>, now: Now) {
-    if *shard.table[ledger].translation.0 != versions {
-        shard.table[ledger].translation = Translation(versions.as_slice().into());
+    let topic = &mut shard.table[ledger];
+    if topic.translation.learn(&versions, topic.source.is_some()) {
         shard.writer.record(ledger, &Record::Feed(FeedRecord::Translation(versions)), now);
     }
 }

@@ -44,7 +44,7 @@ pub struct WaitingAttach {
     /// The partitions below this number have the bookmarks that it needs.
     pub bookmarked: u32,
     /// What the catalogue has said of a feed's numbers for its topic's schemas.
-    pub translation: Vec<u32>,
+    pub translation: Option<Vec<u32>>,
     /// Whether a batch has failed to recognise its schema, so that it must be admitted by itself.
     pub asks_alone: bool,
     /// What its namespace pays until it is answered.
@@ -63,7 +63,7 @@ impl WaitingAttach {
             until,
             bookmarked: 0,
             asks_alone: false,
-            translation: Vec::new(),
+            translation: None,
             charge,
             reserved: None,
         })

@@ -28,7 +28,7 @@ impl FeedRecord {
             Self::NoSource => topic.source = None,
             Self::WasNamed(name) if topic.life != Life::Live => topic.name = name,
             Self::WasNamed(_) => return None,
-            Self::Translation(versions) => topic.translation = Translation(versions.into()),
+            Self::Translation(versions) => topic.translation = Translation::new(&versions),
         }
         Some(())
     }

@@ -272,7 +272,7 @@ impl Remains {
     fn restore(&self, topic: &mut Topic) {
         topic.ordinal = self.ordinal.unwrap_or(topic.ordinal);
         topic.producers.exclusive_epoch = self.exclusive_epoch;
-        topic.translation = Translation(self.translation.as_slice().into());
+        topic.translation = Translation::new(&self.translation);
         for (&id, name) in &self.subscriptions {
             if topic.subscriptions.named(name).is_none() {
                 topic.subscriptions.add(Subscription::new(id, name.clone(), true));

@@ -39,14 +39,20 @@ async fn admit(store: &impl CatalogueStore, admission: Admission) -> Result<Answ
             return Ok((None, is_partition));
         };
         if policies.schemas_are_fixed {
-            schemas::check_nothing_is_added(store, topic, schema, *usage).await?;
+            schemas::check_nothing_is_added(store, topic, schema, *usage, admission.reach).await?;
         }
-        let version = schemas::admit(store, topic, schema, *usage, policies.compatibility()).await?;
+        let version =
+            schemas::admit(store, topic, schema, *usage, policies.compatibility(), admission.reach).await?;
         Ok::<_, Failure>((Some(version), is_partition))
     };
     let count = async { if admission.is_new { watchers::count(store, topic).await } else { Ok(0) } };
-    let writes = matches!(admission.schema, Some((_, records::catalogue::SchemaUse::Write)));
-    let translate = async { if writes { schemas::translation(store, topic).await } else { Ok(Vec::new()) } };
+    let translate = async {
+        if admission.wants_translation {
+            schemas::translation(store, topic).await.map(Some)
+        } else {
+            Ok(None)
+        }
+    };
     let ((version, is_partition), watchers, translation) = tokio::try_join!(register, count, translate)?;
     Ok(Answer::Admitted { version, watchers, is_partition, translation })
 }

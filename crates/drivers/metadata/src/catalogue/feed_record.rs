@@ -22,6 +22,17 @@ pub(super) async fn is_declared(store: &impl Store, topic: &str) -> Result<bool,
     Ok(declared.iter().any(|feed| feed == topic))
 }
 
+/// Whether any feed exists that shares the schemas which are kept under this one's name.
+pub(super) async fn is_in_use(store: &impl Store, family: &str) -> Result<bool, Failure> {
+    let (Feeds(declared), _) = read(store, namespace_of(family)).await?;
+    for feed in declared {
+        if records::feed::includes(family, &feed) && store.get::<u32>(key::topic(&feed)).await?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Refuses a topic that has a feed's name and [cannot be told from one](records::Sharding).
 pub(super) async fn check_lookalike(store: &impl Store, topic: &str, partitions: u32) -> Result<(), Failure> {
     let settings = async { store.get::<ledger::ClusterSettings>(key::CLUSTER.into()).await };

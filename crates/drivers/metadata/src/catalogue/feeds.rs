@@ -4,10 +4,11 @@ use ledger::Revision;
 use records::catalogue::Refusal;
 use records::feed::{self, Feeds, OlderTopic, OlderTopics};
 use records::partitions::check_count;
+use records::versions::SchemaIndex;
 use records::{TopicPath, namespace_of};
 
 use super::feed_record::{is_declared, read};
-use super::schemas::Adoption;
+use super::schemas::{self, Adoption};
 use super::{CatalogueStore, Failure, topics};
 use crate::key;
 use crate::kv::{Op, Store, Txn};
@@ -68,6 +69,7 @@ pub async fn reserve(store: &impl CatalogueStore, new: &str) -> Result<Option<Re
         if after.0.len() >= FEEDS_MAX {
             return Err(Refusal::OverLimit(format!("a namespace has {FEEDS_MAX} feeds at most")).into());
         }
+        schemas::check_room(store, new).await?;
         after.0.push(new.into());
         txn.then.push(Op::put(key::feeds(namespace), &after));
         store.transact(txn).await?;
@@ -97,8 +99,9 @@ pub async fn adopt_schemas(
         if !standing.reads[2 * place + 1].is_empty() {
             return Err(Refusal::NotNow(format!("{path} is being deleted")).into());
         }
-        if let Some(partitions) = standing.record::<u32>(2 * place)? {
-            let translation = adoption.translation(store, path, index.decode()?).await?;
+        let SchemaIndex { versions, .. } = index.decode()?;
+        if let Some(partitions) = standing.record::<u32>(2 * place)?.filter(|_| !versions.0.is_empty()) {
+            let translation = adoption.translation(store, path, versions).await?;
             older.push(OlderTopic { path: path.into(), partitions: partitions.value, translation });
         }
     }

@@ -9,7 +9,7 @@ use ledger::Revision;
 use ledger::catalogue_copy::{Catalogue, Write};
 use records::namespace_of;
 use records::quota::Amounts;
-use records::versions::Versions;
+use records::versions::SchemaIndex;
 
 use super::Failure;
 use super::usage::{self, Change};
@@ -90,7 +90,7 @@ fn cost(catalogue: &Catalogue, key: &str) -> Result<Amounts, Error> {
     let cost = if let Some(path) = key.strip_prefix(key::TOPICS) {
         copy::record(catalogue, key)?.map(|partitions| Amounts::of_topic(path, partitions))
     } else if let Some(path) = key.strip_prefix(key::SCHEMA_INDEXES) {
-        copy::record(catalogue, key)?.map(|versions| Versions(versions).cost(path))
+        copy::record(catalogue, key)?.map(|index: SchemaIndex| index.cost(path))
     } else {
         None
     };

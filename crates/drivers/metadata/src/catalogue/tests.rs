@@ -2,6 +2,7 @@ use std::cell::Cell;
 
 use ledger::{ClusterId, ClusterSettings, Replication};
 use records::catalogue::{Admission, Answer, Question, Refusal, SchemaUse, Selection, TopicList};
+use records::feed::Reach;
 use records::intents::IntentId;
 use records::quota::Amounts;
 use records::{Compatibility, LimitKinds, Schema};
@@ -25,8 +26,15 @@ fn store() -> MemoryStore {
 }
 
 async fn admits(store: &MemoryStore, topic: &str, may_create: bool) -> bool {
-    let admission =
-        Admission { topic: topic.into(), is_new: false, may_create, schema: None, requires_schema: false };
+    let admission = Admission {
+        topic: topic.into(),
+        is_new: false,
+        may_create,
+        schema: None,
+        requires_schema: false,
+        wants_translation: false,
+        reach: Reach::ALL,
+    };
     matches!(
         answer(store, Question::Admit(admission)).await,
         Ok(Answer::Admitted { version: None, watchers: 0, .. })
@@ -223,7 +231,7 @@ async fn a_name_that_no_partition_can_have_keeps_its_own_schemas_unless_an_earli
     let [new, uploaded, old] = [1, 2, 3].map(|day| format!("{TOPIC}-partition-2027010{day}"));
     let of = |kind| schema(json!([{"name": "weight", "type": kind}]));
     let write = async |topic, kind| {
-        schemas::admit(&store, topic, &of(kind), SchemaUse::Write, Compatibility::Full).await
+        schemas::admit(&store, topic, &of(kind), SchemaUse::Write, Compatibility::Full, Reach::ALL).await
     };
     let first = async |topic| schemas::get(&store, topic, Some(0)).await.map(|(_, schema)| schema);
     topics::create(&store, TOPIC, 0).await.unwrap();
@@ -247,7 +255,9 @@ async fn a_topics_deletion_leaves_the_schemas_that_a_plain_topic_of_an_earlier_v
         // Only one whose number is a date is now created with an index.
         topics::create(&store, &old, 0).await.unwrap();
         store.transact(Txn::of([Op::Delete(crate::key::schema_index(&old))])).await.unwrap();
-        schemas::admit(&store, &old, &weight, SchemaUse::Write, Compatibility::Full).await.unwrap();
+        schemas::admit(&store, &old, &weight, SchemaUse::Write, Compatibility::Full, Reach::ALL)
+            .await
+            .unwrap();
         topics::remove(&store, TOPIC, None).await.unwrap();
         assert!(!admits(&store, TOPIC, false).await);
         assert_eq!(schemas::get(&store, &old, Some(0)).await, Ok((0, weight)), "{old}");
@@ -264,7 +274,9 @@ async fn a_topic_whose_schemas_are_deleted_by_force_does_not_take_its_namesakes(
     for (topic, kind) in [(TOPIC, "int"), (&dated, "string")] {
         topics::create(&store, topic, 0).await.unwrap();
         let schema = schema(json!([{"name": "weight", "type": kind}]));
-        schemas::admit(&store, topic, &schema, SchemaUse::Write, Compatibility::Full).await.unwrap();
+        schemas::admit(&store, topic, &schema, SchemaUse::Write, Compatibility::Full, Reach::ALL)
+            .await
+            .unwrap();
     }
     schemas::remove(&store, &dated).await.unwrap();
     assert_eq!(schemas::versions(&store, &dated).await, Ok(Vec::new()));
@@ -392,7 +404,9 @@ async fn a_change_that_only_a_schemas_properties_show_is_checked() {
         (numbered(1, "INT32"), numbered(1, "SINT32")),
     ] {
         let store = store();
-        let admit = async |schema, usage, rule| schemas::admit(&store, TOPIC, schema, usage, rule).await.ok();
+        let admit = async |schema, usage, rule| {
+            schemas::admit(&store, TOPIC, schema, usage, rule, Reach::ALL).await.ok()
+        };
         let mut annotated = first.clone();
         annotated.properties.push(("team".into(), "billing".into()));
         assert_eq!(admit(&first, SchemaUse::Write, Compatibility::Full).await, Some(0));
@@ -413,7 +427,8 @@ async fn schemas_get_versions_and_an_incompatible_one_is_refused() {
     let first = schema(json!([id]));
     let optional = schema(json!([id, {"name": "port", "type": ["null", "string"], "default": null}]));
     let required = schema(json!([id, {"name": "weight", "type": "long"}]));
-    let admit = async |schema, usage, rule| schemas::admit(&store, TOPIC, schema, usage, rule).await.ok();
+    let admit =
+        async |schema, usage, rule| schemas::admit(&store, TOPIC, schema, usage, rule, Reach::ALL).await.ok();
 
     assert_eq!(admit(&first, SchemaUse::Read, Compatibility::Full).await, Some(0));
     assert_eq!(admit(&optional, SchemaUse::Read, Compatibility::Full).await, Some(0));
@@ -457,8 +472,9 @@ impl CatalogueStore for Metered {}
 async fn a_read_fetches_one_version_and_a_known_schema_none() {
     let store = Metered(store(), Cell::new(0));
     let text = |n: u8| Schema { kind: 1, definition: vec![n; 250_000].into(), ..schema(json!([])) };
-    let admit =
-        async |n| schemas::admit(&store, TOPIC, &text(n), SchemaUse::Write, Compatibility::Full).await;
+    let admit = async |n| {
+        schemas::admit(&store, TOPIC, &text(n), SchemaUse::Write, Compatibility::Full, Reach::ALL).await
+    };
     for n in 0..33 {
         assert_eq!(admit(n).await, Ok(n.into()));
     }
@@ -476,7 +492,7 @@ async fn a_schema_is_the_same_whatever_the_layout_of_its_json() {
     for definition in [r#"{"type":"array","items":"int"}"#, r#"{ "items": "int", "type": "array" }"#] {
         let schema = Schema { definition: definition.into(), ..schema(json!([])) };
         assert_eq!(
-            schemas::admit(&store, TOPIC, &schema, SchemaUse::Write, Compatibility::Full).await,
+            schemas::admit(&store, TOPIC, &schema, SchemaUse::Write, Compatibility::Full, Reach::ALL).await,
             Ok(0)
         );
     }
@@ -488,7 +504,8 @@ async fn each_quota_refuses_by_name_and_deleting_refunds_all_of_it() {
     let set = async |limits| quota::update(&store, "harbor/east", |quota| *quota = limits).await.unwrap();
     let default = Amounts::DEFAULT_QUOTA;
     let upload = async |topic| {
-        schemas::admit(&store, topic, &schema(json!([])), SchemaUse::Write, Compatibility::Full).await
+        schemas::admit(&store, topic, &schema(json!([])), SchemaUse::Write, Compatibility::Full, Reach::ALL)
+            .await
     };
 
     set(Amounts { topics: 4, ..default }).await;

@@ -11,7 +11,7 @@ use records::{AutoCreation, Notes, Policies, Retention, bytes_of, namespace_of};
 
 use super::growths::being_deleted;
 use super::quota::NOTES_BYTES_MAX;
-use super::schemas::{Index, may_name_partition};
+use super::schemas::{Kept, may_name_partition};
 use super::usage::Change;
 use super::{CatalogueStore, Failure, deletions, growths, quota};
 use crate::kv::{Op, Store, Txn, revision_of};
@@ -82,7 +82,7 @@ async fn creation(store: &impl Store, topic: &str, partitions: u32) -> Result<Ch
     }
     let mut change = write(topic, None, partitions);
     if partition_of(topic).is_some() && !may_name_partition(topic) {
-        change.txn = Index::read(store, topic).await?.keep_apart(change.txn);
+        change.txn = Kept::read(store, topic).await?.keep_apart(change.txn);
     }
     Ok(change)
 }
@@ -314,11 +314,7 @@ pub async fn remove(
         let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
         let record = read.record::<u32>(0)?;
         let retention = revision_of(&read.record::<Retention>(1)?);
-        let index = Index::read(store, topic).await?;
-        let Change { mut txn, mut charge } = match index.is_shared(store).await? {
-            true => Change { txn: Txn::default(), charge: Amounts::default() },
-            false => index.clear(0),
-        };
+        let Change { mut txn, mut charge } = Kept::read(store, topic).await?.at_deletion(store).await?;
         txn = txn.guarded(key::deletion(topic), revision_of(&intent));
         if txn.then.len() > SCHEMAS_WITH_TOPIC_MAX {
             store.commit(namespace_of(topic), Change { txn, charge }).await?;
@@ -351,7 +347,7 @@ pub async fn remove(
 
 /// Forgets the schemas that are kept under a name, unless it has become a topic's or their index has changed.
 pub(super) async fn remove_orphan(store: &impl CatalogueStore, name: &str) -> Result<(), Failure> {
-    let Change { txn, charge } = Index::read(store, name).await?.clear(0);
+    let Change { txn, charge } = Kept::read(store, name).await?.clear(0);
     let txn = txn.guarded(key::topic(name), Revision::ABSENT);
     store.commit(namespace_of(name), Change { txn, charge }).await.map(drop)
 }

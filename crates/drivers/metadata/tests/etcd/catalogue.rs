@@ -34,6 +34,8 @@ async fn admit(store: Share, topic: String) -> Answer {
         may_create: true,
         schema: None,
         requires_schema: false,
+        wants_translation: false,
+        reach: records::feed::Reach::ALL,
     };
     let _pass = store.enter(Work::Question).await;
     loop {
@@ -133,7 +135,7 @@ async fn a_namespace_that_holds_all_that_it_may_keeps_no_other_waiting() {
     let others_carry_on = async {
         assert_eq!(
             admit(store.clone(), format!("{NAMESPACE}/t")).await,
-            Answer::Admitted { version: None, watchers: 0, is_partition: false, translation: Vec::new() }
+            Answer::Admitted { version: None, watchers: 0, is_partition: false, translation: None }
         );
         assert_eq!(listed(&store).await.len(), 1);
     };

@@ -59,6 +59,9 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
         return refuse_send(shard, address, cx);
     }
     let topic = &mut shard.table[ledger];
+    if topic.source.is_some() && !metadata.schema_version.is_empty() && !topic.translation.require() {
+        return refuse_resumably(shard, address, SendDigest::of(send, &body), cx);
+    }
     let stamp = match topic.producers.judge(
         producer.name,
         address.client,

@@ -1,17 +1,22 @@
 //! Adding the versions that a topic had of its own to those of its feed, whether or not they are compatible.
 
-use records::versions::Summary;
-use records::{Layout, SchemaVersion, namespace_of};
+use records::catalogue::Refusal;
+use records::versions::{Aside, SchemaIndex, Versions};
+use records::{Layout, feed};
 
-use super::Index;
-use crate::catalogue::{CatalogueStore, Failure};
+use super::index::Index;
+use super::kept::change_of;
+use crate::catalogue::listing::Pages;
+use crate::catalogue::{CatalogueStore, Failure, feed_record};
+use crate::key;
+use crate::kv::Op;
 
 /// The number for a version that has been retired. No feed has it.
 const RETIRED: u32 = u32::MAX;
 
 /// Remembers the histories that it has seen. A fleet's topics have only a few between them.
 #[derive(Default)]
-pub struct Adoption(Vec<(Vec<Option<Summary>>, Vec<u32>)>);
+pub struct Adoption(Vec<(Versions, Vec<u32>)>);
 
 impl Adoption {
     /// The [`translation`] of a topic whose own versions are these.
@@ -19,46 +24,72 @@ impl Adoption {
         &mut self,
         store: &impl CatalogueStore,
         topic: &str,
-        own: Vec<Option<Summary>>,
+        own: Versions,
     ) -> Result<Vec<u32>, Failure> {
         if let Some((_, known)) = self.0.iter().find(|(history, _)| *history == own) {
             return Ok(known.clone());
         }
-        let (numbers, do_digests_tell) = adopt(store, topic).await?;
-        if do_digests_tell && numbers.len() == own.len() {
+        let (numbers, do_digests_tell) = adopt(store, topic, Index::of_topic(store, topic).await?).await?;
+        if do_digests_tell && numbers.len() == own.0.len() {
             self.0.push((own, numbers.clone()));
         }
         Ok(numbers)
     }
 }
 
-/// The feed's number for each of a topic's own versions. It is empty if the topic shares no feed's schemas.
+/// Refuses a feed that could not take all of its sources' schemas. Once it had begun to, none of them could add another.
+pub async fn check_room(store: &impl CatalogueStore, feed: &str) -> Result<(), Failure> {
+    let (mut pages, mut all) = (Pages::under(key::schema_index(feed::prefix(feed))), Versions::default());
+    while let Some(page) = pages.next(store).await? {
+        for item in page.iter().filter(|item| feed::covers(feed, &item.key[key::SCHEMA_INDEXES.len()..])) {
+            for (_, summary) in item.decode::<SchemaIndex>()?.versions.live() {
+                if all.live().all(|(_, known)| known.digest != summary.digest) {
+                    all = all.with(feed, summary).map_err(|_| {
+                        Refusal::OverLimit(format!("the topics of {feed} have more different schemas than one feed can; choose a longer prefix"))
+                    })?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The feed's number for each of a topic's own versions. It is empty unless the topic is a source of a feed that exists.
 pub async fn translation(store: &impl CatalogueStore, topic: &str) -> Result<Vec<u32>, Failure> {
-    Ok(adopt(store, topic).await?.0)
+    let index = Index::of_topic(store, topic).await?;
+    if index.own_count() == 0 || !feed_record::is_in_use(store, &index.family.name).await? {
+        return Ok(Vec::new());
+    }
+    Ok(adopt(store, topic, index).await?.0)
 }
 
 /// Also says whether any topic with the same digests has the same schemas.
-async fn adopt(store: &impl CatalogueStore, topic: &str) -> Result<(Vec<u32>, bool), Failure> {
-    let (mut index, mut numbers, mut do_digests_tell) =
-        (Index::of_topic(store, topic).await?, Vec::new(), true);
-    while numbers.len() < index.own_count() {
-        let schema = index.fetch(store, numbers.len() as SchemaVersion).await?;
-        let Some((summary, schema)) = index.versions.0[numbers.len()].zip(schema) else {
-            do_digests_tell &= index.versions.0[numbers.len()].is_none();
+async fn adopt(
+    store: &impl CatalogueStore,
+    topic: &str,
+    mut index: Index,
+) -> Result<(Vec<u32>, bool), Failure> {
+    let (mut numbers, mut do_digests_tell) = (Vec::new(), true);
+    while let Some(version) = Some(numbers.len() as u64).filter(|&version| version < index.own_count()) {
+        let Some((summary, schema)) = index.summary(version).zip(index.fetch(store, version).await?) else {
+            do_digests_tell &= index.summary(version).is_none();
             numbers.push(RETIRED);
             continue;
         };
         do_digests_tell &= !Layout::matters_for(&schema);
-        let latest = index.find(store, &schema, summary).await?;
-        match latest.and_then(|latest| latest.checked_sub(index.own_count() as SchemaVersion)) {
-            Some(shared) => numbers.push(shared as u32),
-            None => {
-                store.commit(namespace_of(topic), index.add(topic, &schema, summary)?).await?;
-                index = Index::of_topic(store, topic).await?;
-            }
+        if let Some(shared) = index.find_among(index.of_family(), store, &schema, summary).await? {
+            numbers.push((shared - index.own_count()) as u32);
+            continue;
         }
+        let mut family = index.family.index.clone();
+        let put = Op::put(
+            key::schema(&index.family.name, family.add(topic, summary, Some(Aside::Adopted))?),
+            &schema,
+        );
+        index.commit(store, index.family.replace(family, change_of([put]))).await?;
+        index = Index::of_topic(store, topic).await?;
     }
     // It may have been deleted meanwhile.
-    numbers.truncate(index.own_count());
+    numbers.truncate(index.own_count() as usize);
     Ok((numbers, do_digests_tell))
 }

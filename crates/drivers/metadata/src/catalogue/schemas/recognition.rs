@@ -10,7 +10,8 @@ use ledger::Revision;
 use records::SchemaVersion;
 use records::catalogue::Recognition;
 
-use super::{Index, summarize};
+use super::admission::summarize;
+use super::index::Index;
 use crate::catalogue::{CatalogueStore, Failure};
 use crate::kv::{GETS_MAX, Item, Op, Outcome, Store, Txn};
 use crate::{Error, key};
@@ -23,13 +24,15 @@ pub async fn recognise(
     let summary = summarize(store, &asked.namespace, &asked.schema).await?;
     let store = &ReadOnce { store, found: Mutex::default() };
     store.read_indexes(asked).await?;
-    let (mut versions, mut by_family) = (Vec::new(), BTreeMap::new());
+    let (mut versions, mut by_history) = (Vec::new(), BTreeMap::new());
     for topic in &asked.topics {
         let index = Index::of_topic(store, topic).await?;
-        if index.own_count() == 0 && !by_family.contains_key(&index.family) {
-            by_family.insert(index.family.clone(), index.find(store, &asked.schema, summary).await?);
+        let history = if index.own_count() == 0 { index.history() } else { Vec::new() };
+        let key = (index.family.name.clone(), history.clone());
+        if !by_history.contains_key(&key) {
+            by_history.insert(key.clone(), index.find_among(history, store, &asked.schema, summary).await?);
         }
-        versions.push(by_family.get(&index.family).copied().flatten().filter(|_| index.own_count() == 0));
+        versions.push(by_history[&key]);
     }
     Ok(versions)
 }
@@ -101,6 +104,7 @@ mod tests {
 
     use ledger::{ClusterId, ClusterSettings};
     use records::catalogue::SchemaUse;
+    use records::feed::Reach;
     use records::{Compatibility, Schema};
 
     use super::*;
@@ -133,9 +137,16 @@ mod tests {
             };
             let asked = Recognition { namespace: "a/b".into(), schema, topics };
             let admit = async |topic| {
-                schemas::admit(&store, topic, &asked.schema, SchemaUse::Write, Compatibility::Full)
-                    .await
-                    .unwrap()
+                schemas::admit(
+                    &store,
+                    topic,
+                    &asked.schema,
+                    SchemaUse::Write,
+                    Compatibility::Full,
+                    Reach::ALL,
+                )
+                .await
+                .unwrap()
             };
             let mut expected = vec![Some(0); asked.topics.len()];
             if has_older_topic {

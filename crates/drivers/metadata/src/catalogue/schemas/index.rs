@@ -1,0 +1,166 @@
+//! The versions that one topic's messages may name, under the numbers by which they do.
+//!
+//! A feed's sources share its versions, the *family*. One that had versions of its own keeps them, and numbers the family's
+//! on from there. Any of those decodes a message. But a topic's latest version, and the rule for its next, go by its
+//! *history*: what it has used itself, or else what the family shares. So no stranger's schema is ever taken for its own.
+
+use ledger::Revision;
+use records::versions::{Aside, Summary};
+use records::{Compatibility, Layout, Schema, SchemaVersion, compatibility, namespace_of};
+
+use super::kept::Kept;
+use crate::catalogue::usage::Change;
+use crate::catalogue::{CatalogueStore, Failure, feed_record};
+use crate::key;
+use crate::kv::Store;
+
+pub struct Index {
+    /// Where new versions go: under the topic's name, or under its feed's.
+    pub family: Kept,
+    /// What the topic has beside a feed's family.
+    pub own: Option<Kept>,
+    /// That of the namespace's feeds, by which the family was chosen.
+    feeds_revision: Revision,
+}
+
+impl Index {
+    pub async fn of_topic(store: &impl Store, topic: &str) -> Result<Self, Failure> {
+        let (own, (feeds, feeds_revision)) =
+            tokio::try_join!(Kept::own_of(store, topic), feed_record::read(store, namespace_of(topic)))?;
+        Ok(match feeds.family_of(topic).filter(|&family| *family != own.name) {
+            Some(family) => Self { family: Kept::read(store, family).await?, own: Some(own), feeds_revision },
+            None => Self { family: own, own: None, feeds_revision },
+        })
+    }
+
+    /// What the topic has of its own, if it is a source. A feed within a deleted wider one is none.
+    pub fn source(&self) -> Option<&Kept> {
+        self.own.as_ref().filter(|own| !records::feed::is_feed(&own.name))
+    }
+
+    /// The topic's number for the family's first version.
+    pub fn own_count(&self) -> SchemaVersion {
+        self.own.as_ref().map_or(0, |own| own.index.versions.0.len() as SchemaVersion)
+    }
+
+    /// Where a version is kept, and its number there.
+    fn locate(&self, version: SchemaVersion) -> (&Kept, SchemaVersion) {
+        match &self.own {
+            Some(own) if version < self.own_count() => (own, version),
+            _ => (&self.family, version - self.own_count()),
+        }
+    }
+
+    /// `None` if there is no such version, or it is retired.
+    pub fn summary(&self, version: SchemaVersion) -> Option<Summary> {
+        let (kept, version) = self.locate(version);
+        *kept.index.versions.0.get(version as usize)?
+    }
+
+    pub fn aside(&self, version: SchemaVersion) -> Option<Aside> {
+        let (kept, version) = self.locate(version);
+        kept.index.aside.get(&version).copied()
+    }
+
+    /// The family's versions that have not been retired.
+    pub fn of_family(&self) -> Vec<SchemaVersion> {
+        self.family.index.versions.live().map(|(version, _)| version + self.own_count()).collect()
+    }
+
+    /// Those of them that are set aside for this reason, or else those that the family shares.
+    pub fn standing(&self, aside: Option<Aside>) -> Vec<SchemaVersion> {
+        self.of_family().into_iter().filter(|&version| self.aside(version) == aside).collect()
+    }
+
+    /// What a source has used itself, in order. It is empty while the source simply follows its feed.
+    pub fn own_history(&self) -> Vec<SchemaVersion> {
+        let Some(Kept { index, .. }) = self.source() else { return Vec::new() };
+        let had = index.versions.live().filter(|(version, _)| !index.aside.contains_key(version));
+        let brought = index.brought.iter().map(|&(version, summary)| (version + self.own_count(), summary));
+        let is_live = |&(version, summary): &_| self.summary(version) == Some(summary);
+        had.chain(brought).filter(is_live).map(|(version, _)| version).collect()
+    }
+
+    /// The topic's versions, of which the last is its latest.
+    pub fn history(&self) -> Vec<SchemaVersion> {
+        let own = self.own_history();
+        if own.is_empty() { self.standing(None) } else { own }
+    }
+
+    /// `None` if the version has been deleted since the index was read.
+    pub async fn fetch(&self, store: &impl Store, version: SchemaVersion) -> Result<Option<Schema>, Failure> {
+        let (kept, version) = self.locate(version);
+        Ok(store.get(key::schema(&kept.name, version)).await?.map(|record| record.value))
+    }
+
+    /// The version that is this schema: in the topic's history if possible, and otherwise in the family.
+    pub async fn find(
+        &self,
+        store: &impl CatalogueStore,
+        schema: &Schema,
+        summary: Summary,
+    ) -> Result<Option<SchemaVersion>, Failure> {
+        self.find_among(
+            [self.of_family(), self.standing(None), self.history()].concat(),
+            store,
+            schema,
+            summary,
+        )
+        .await
+    }
+
+    /// The last of these versions that is this schema.
+    pub async fn find_among(
+        &self,
+        mut versions: Vec<SchemaVersion>,
+        store: &impl CatalogueStore,
+        schema: &Schema,
+        summary: Summary,
+    ) -> Result<Option<SchemaVersion>, Failure> {
+        versions.retain(|&version| self.summary(version).is_some_and(|old| old.digest == summary.digest));
+        if !Layout::matters_for(schema) {
+            return Ok(versions.pop());
+        }
+        while let Some(version) = versions.pop() {
+            versions.retain(|&other| other != version);
+            let Some(old) = self.fetch(store, version).await? else { continue };
+            let new = schema.clone();
+            if old.properties == new.properties
+                || store.compute(move || Layout::of(&new).agrees_with(&Layout::of(&old))).await
+            {
+                return Ok(Some(version));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The inner error says what keeps `new` from following these versions.
+    pub async fn check(
+        &self,
+        versions: &[SchemaVersion],
+        store: &impl CatalogueStore,
+        new: &Schema,
+        rule: Compatibility,
+    ) -> Result<Result<(), String>, Failure> {
+        for &version in versions.iter().rev().take(compatibility::versions_to_check(rule)) {
+            let Some(old) = self.fetch(store, version).await? else { continue };
+            let new = new.clone();
+            if let Err(reason) = store.compute(move || compatibility::check(&new, &old, version, rule)).await
+            {
+                return Ok(Err(reason));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Returns false if anything has changed that the change was made from.
+    pub async fn commit(
+        &self,
+        store: &impl CatalogueStore,
+        Change { txn, charge }: Change,
+    ) -> Result<bool, Failure> {
+        let namespace = namespace_of(&self.family.name);
+        let txn = txn.guarded(key::feeds(namespace), self.feeds_revision);
+        store.commit(namespace, Change { txn, charge }).await
+    }
+}

@@ -1,0 +1,113 @@
+//! The versions that are kept under one name, and what becomes of them when their topic comes or goes.
+
+use ledger::Revision;
+use records::partitions::partition_of;
+use records::quota::Amounts;
+use records::versions::{Aside, SchemaIndex, Versions};
+use records::{TopicPath, namespace_of};
+
+use crate::catalogue::listing::Pages;
+use crate::catalogue::usage::Change;
+use crate::catalogue::{CatalogueStore, Failure, feed_record};
+use crate::key;
+use crate::kv::{Op, Store, Txn, revision_of};
+
+/// One name's index, as it was read.
+pub struct Kept {
+    pub name: TopicPath,
+    revision: Revision,
+    pub index: SchemaIndex,
+}
+
+impl Kept {
+    pub async fn read(store: &impl Store, name: &str) -> Result<Self, Failure> {
+        let record = store.get(key::schema_index(name)).await?;
+        let revision = revision_of(&record);
+        Ok(Self { name: name.into(), revision, index: record.map(|record| record.value).unwrap_or_default() })
+    }
+
+    /// A partitioned topic's partitions share its schemas.
+    pub async fn own_of(store: &impl Store, topic: &str) -> Result<Self, Failure> {
+        let Some((parent, _)) = partition_of(topic) else { return Self::read(store, topic).await };
+        if !may_name_partition(topic) {
+            // An earlier version made such a topic without an index, and wrote its messages under its namesake's.
+            let is_listed = store.get::<u32>(key::topic(topic)).await?.is_some();
+            let own = Self::read(store, topic).await?;
+            if own.revision != Revision::ABSENT || !is_listed {
+                return Ok(own);
+            }
+        }
+        Self::read(store, parent).await
+    }
+
+    /// Whether a feed's source, or a plain topic that is named like a partition, may have written its messages under these versions too.
+    async fn is_shared(
+        &self,
+        store: &impl CatalogueStore,
+        feeds: &records::feed::Feeds,
+    ) -> Result<bool, Failure> {
+        if records::feed::is_feed(&self.name) {
+            return Ok(feeds.0.contains(&self.name));
+        }
+        let mut namesakes = Pages::under(key::topic(&format!("{}-partition-", self.name)));
+        while let Some(page) = namesakes.next(store).await? {
+            for item in page.iter() {
+                if Self::own_of(store, &item.key[key::TOPICS.len()..]).await?.name == self.name {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Adds to a topic's creation that it has an index, if only an empty one, and so shares no namesake's.
+    pub fn keep_apart(&self, mut txn: Txn) -> Txn {
+        let key = key::schema_index(&self.name);
+        txn.then.push(Op::put(key.clone(), &self.index));
+        txn.guarded(key, self.revision)
+    }
+
+    /// Their part in the deletion of their topic.
+    pub async fn at_deletion(&self, store: &impl CatalogueStore) -> Result<Change, Failure> {
+        if self.index.versions.0.is_empty() {
+            return Ok(self.clear(0));
+        }
+        let (feeds, _) = feed_record::read(store, namespace_of(&self.name)).await?;
+        if self.is_shared(store, &feeds).await? {
+            return Ok(change_of([]));
+        }
+        if feeds.family_of(&self.name).is_none() {
+            return Ok(self.clear(0));
+        }
+        // Without them, the numbers in its producers' resends would be taken for the feed's.
+        let versions = self.index.versions.clone();
+        let aside = versions.live().map(|(version, _)| (version, Aside::Former)).collect();
+        Ok(self.replace(SchemaIndex { versions, aside, brought: Vec::new() }, change_of([])))
+    }
+
+    /// Adds to a change that the index is replaced.
+    pub(super) fn replace(&self, index: SchemaIndex, Change { mut txn, charge }: Change) -> Change {
+        let key = key::schema_index(&self.name);
+        let is_empty = index == SchemaIndex::default();
+        txn.then.push(if is_empty { Op::Delete(key.clone()) } else { Op::put(key.clone(), &index) });
+        let charge = charge + index.cost(&self.name) - self.index.cost(&self.name);
+        Change { txn: txn.guarded(key, self.revision), charge }
+    }
+
+    /// Deletes every version, and leaves the first `numbers_kept` retired.
+    pub fn clear(&self, numbers_kept: usize) -> Change {
+        let deletes =
+            self.index.versions.live().map(|(version, _)| Op::Delete(key::schema(&self.name, version)));
+        let index = SchemaIndex { versions: Versions(vec![None; numbers_kept]), ..SchemaIndex::default() };
+        self.replace(index, change_of(deletes))
+    }
+}
+
+pub(super) fn change_of(ops: impl IntoIterator<Item = Op>) -> Change {
+    Change { txn: Txn::of(ops), charge: Amounts::default() }
+}
+
+/// No partition has a number as high as a date or most serial numbers.
+pub fn may_name_partition(topic: &str) -> bool {
+    partition_of(topic).is_some_and(|(_, index)| index < records::partitions::PARTITIONS_MAX)
+}

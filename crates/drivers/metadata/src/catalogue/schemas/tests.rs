@@ -1,0 +1,125 @@
+//! What a feed does to its sources' schemas, and what it must not.
+
+use ledger::{ClusterId, ClusterSettings};
+use records::Compatibility;
+use records::catalogue::SchemaUse::{self, Read, Write};
+use records::feed::Reach;
+use serde_json::json;
+
+use super::*;
+use crate::MemoryStore;
+use crate::catalogue::{feeds, topics};
+
+const FEED: &str = "public/default/v-*";
+const ONE: &str = "public/default/v-1";
+const TWO: &str = "public/default/v-2";
+const THREE: &str = "public/default/v-3";
+const ONE_TOPIC: Reach = Reach(usize::MAX);
+
+fn store() -> MemoryStore {
+    MemoryStore::new(ClusterSettings { id: ClusterId(1), shards: 4, replication: Default::default() })
+}
+
+/// A field for each letter. Capitals are strings, which no integer of the same name can follow.
+fn avro(fields: &str) -> Schema {
+    let field = |name: char| match name.is_ascii_uppercase() {
+        true => json!({ "name": name.to_ascii_lowercase(), "type": "string", "default": "" }),
+        false => json!({ "name": name, "type": "int", "default": 0 }),
+    };
+    let definition =
+        json!({ "type": "record", "name": "Scan", "fields": Vec::from_iter(fields.chars().map(field)) });
+    let kind = Schema::KINDS.iter().position(|&kind| kind == "AVRO").unwrap() as i32;
+    Schema { kind, definition: definition.to_string().into(), name: String::new(), properties: Vec::new() }
+}
+
+/// As many different, compatible lists of fields as are wanted.
+fn many() -> impl Iterator<Item = String> {
+    ('a'..'m').flat_map(|first| ('m'..='z').map(move |second| format!("{first}{second}")))
+}
+
+async fn bring(
+    store: &MemoryStore,
+    topic: &str,
+    fields: &str,
+    usage: SchemaUse,
+    reach: Reach,
+) -> Option<u64> {
+    admit(store, topic, &avro(fields), usage, Compatibility::Full, reach).await.ok()
+}
+
+async fn write(store: &MemoryStore, topic: &str, fields: &str) -> Option<u64> {
+    topics::create(store, topic, 0).await.ok();
+    bring(store, topic, fields, Write, Reach::ALL).await
+}
+
+async fn latest(store: &MemoryStore, topic: &str) -> Option<Schema> {
+    get(store, topic, None).await.ok().map(|(_, schema)| schema)
+}
+
+async fn declare(store: &MemoryStore) {
+    let reserved = feeds::reserve(store, FEED).await.unwrap().unwrap();
+    feeds::adopt_schemas(store, FEED, "public/default/v-").await.unwrap();
+    assert!(feeds::list(store, FEED, 4, reserved).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_feed_changes_neither_a_sources_latest_schema_nor_its_rule() {
+    let store = store();
+    write(&store, ONE, "wp").await.unwrap();
+    write(&store, TWO, "W").await.unwrap();
+    declare(&store).await;
+    assert_eq!(get(&store, ONE, None).await, Ok((0, avro("wp"))));
+    assert_eq!(versions(&store, ONE).await, Ok(vec![(0, avro("wp"))]));
+    assert_eq!(latest(&store, THREE).await, None);
+    assert!(bring(&store, ONE, "w", Read, Reach::ALL).await.is_some());
+    assert_eq!((write(&store, ONE, "wp").await, write(&store, ONE, "W").await), (Some(0), None));
+
+    write(&store, THREE, "wp").await.unwrap();
+    let next = write(&store, ONE, "pwx").await.unwrap();
+    assert_eq!(get(&store, ONE, None).await, Ok((next, avro("pwx"))));
+    assert_eq!((latest(&store, TWO).await, latest(&store, THREE).await), (Some(avro("W")), Some(avro("wp"))));
+    assert_eq!(write(&store, THREE, "wX").await, None, "a new schema must be compatible with the feed's");
+}
+
+#[tokio::test]
+async fn a_number_keeps_its_meaning_when_its_source_or_its_feeds_schemas_are_deleted() {
+    let store = store();
+    write(&store, ONE, "pw").await.unwrap();
+    write(&store, TWO, "wp").await.unwrap();
+    declare(&store).await;
+    topics::remove(&store, TWO, None).await.unwrap();
+    assert_eq!(latest(&store, TWO).await, None);
+    assert_eq!(get(&store, TWO, Some(0)).await, Ok((0, avro("wp"))));
+    assert_eq!(translation(&store, TWO).await, Ok(vec![1]));
+
+    remove(&store, FEED).await.unwrap();
+    assert_eq!(write(&store, THREE, "x").await, Some(2));
+}
+
+#[tokio::test]
+async fn a_token_for_one_source_sets_no_rule_for_the_others() {
+    let store = store();
+    declare(&store).await;
+    bring(&store, ONE, "W", Read, ONE_TOPIC).await.unwrap();
+    assert_eq!(write(&store, TWO, "w").await, Some(0));
+
+    assert_eq!(bring(&store, ONE, "W", Write, ONE_TOPIC).await, None);
+    assert_eq!(bring(&store, ONE, "wd", Write, ONE_TOPIC).await, Some(1));
+    assert_eq!(bring(&store, ONE, "w", Write, ONE_TOPIC).await, Some(0));
+    assert_eq!(get(&store, FEED, Some(1)).await, Ok((1, avro("wd"))));
+    assert_eq!((latest(&store, ONE).await, latest(&store, TWO).await), (Some(avro("wd")), Some(avro("w"))));
+    for fields in many() {
+        bring(&store, ONE, &fields, Write, ONE_TOPIC).await;
+    }
+    assert!(write(&store, TWO, "wD").await.is_some());
+}
+
+#[tokio::test]
+async fn a_feed_over_too_many_schemas_is_refused_before_it_changes_anything() {
+    let store = store();
+    for (number, fields) in (1..=125).zip(many()) {
+        write(&store, &format!("public/default/v-{number}"), &fields).await.unwrap();
+    }
+    assert!(matches!(feeds::reserve(&store, FEED).await, Err(Failure::Refused(Refusal::OverLimit(_)))));
+    assert_eq!(write(&store, ONE, "new").await, Some(1));
+}
