@@ -56,6 +56,11 @@ impl SchemaIndex {
         sizes.chain(brought).map(|bytes| Amounts::of_schema(name, bytes)).sum()
     }
 
+    /// Whether its versions have outlived their topic.
+    pub fn is_of_deleted_topic(&self) -> bool {
+        self.versions.live().all(|(version, _)| self.aside.get(&version) == Some(&Aside::Former))
+    }
+
     /// Adds a version for this topic, if there is room. Guests may take half of it.
     pub fn add(&mut self, topic: &str, new: Summary, aside: Option<Aside>) -> Result<SchemaVersion, Refusal> {
         if aside == Some(Aside::Guest) {
