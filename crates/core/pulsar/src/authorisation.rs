@@ -6,13 +6,11 @@
 use bytes::Bytes;
 use ledger::WallTime;
 use pulsar_wire::{AuthChallenge, AuthData, Command, NO_REQUEST, ServerError};
+use records::Reach;
 use records::TopicName;
-use records::catalogue::Question;
 use security::{Examined, Pass, Right, TokenError, TokenKeys};
-use topics::Role;
 
 use crate::expected::Expected;
-use crate::requests::Parsed;
 
 /// A client is asked for a fresh token from this long before its own expires, and again at this interval.
 const RENEW_AHEAD_MILLIS: u64 = 60_000;
@@ -94,21 +92,9 @@ impl Authorisation {
         }
     }
 
-    /// Notes in a request that brings a schema how far the token's right goes, since a feed's sources share their schemas.
-    pub(crate) fn confine(&self, request: &mut Parsed) {
-        match request {
-            Parsed::Attach(attach) if attach.schema.is_some() => {
-                let right =
-                    if matches!(attach.role, Role::Producer(_)) { Right::Produce } else { Right::Consume };
-                attach.reach = self.pass.rights.reach(&attach.topic.path(), right);
-            }
-            Parsed::Question(_, question) => {
-                if let Question::Admit(admission) = &mut **question {
-                    admission.reach = self.pass.rights.reach(&admission.topic, Right::Produce);
-                }
-            }
-            _ => {}
-        }
+    /// How far beyond a topic the token has this right.
+    pub fn reach(&self, path: &str, right: Right) -> Reach {
+        self.pass.rights.reach(path, right)
     }
 
     /// Takes up the rights that have been granted since the last review.

@@ -6,8 +6,8 @@ use pulsar_wire::{
     Producer, SendMessage, ServerError, SubType, Subscribe, TopicsMode, refuse_unsupported,
 };
 use records::catalogue::{Admission, Question, SchemaUse, Selection};
-use records::feed::Reach;
-use records::{Schema, SchemaVersion, TopicName};
+use records::{Reach, Schema, SchemaVersion, TopicName};
+use security::Right;
 use smallvec::SmallVec;
 use topics::{
     Access, Ack, Address, Attach, Attachment, ClientId, ConsumerOptions, EntryPart, Labels, MessageId,
@@ -15,6 +15,7 @@ use topics::{
     SubscriptionKind,
 };
 
+use crate::authorisation::Authorisation;
 use crate::events::schema_response;
 use crate::expected::Expected;
 use crate::quirks::{are_random_names, has_siblings, may_have_siblings, unmarked};
@@ -47,6 +48,25 @@ pub enum Parsed {
     Answered(Box<Command>),
     /// A client has no business sending it.
     Unexpected,
+}
+
+impl Parsed {
+    /// Notes in a request that brings a schema how far the token's right goes, since a feed's sources share their schemas.
+    pub fn confine(&mut self, authorisation: &Authorisation) {
+        match self {
+            Self::Attach(attach) if attach.schema.is_some() => {
+                let right =
+                    if matches!(attach.role, Role::Producer(_)) { Right::Produce } else { Right::Consume };
+                attach.reach = authorisation.reach(&attach.topic.path(), right);
+            }
+            Self::Question(_, question) => {
+                if let Question::Admit(admission) = &mut **question {
+                    admission.reach = authorisation.reach(&admission.topic, Right::Produce);
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Parses a frame. A send, a grant of permits and an ack of one entry allocate nothing.

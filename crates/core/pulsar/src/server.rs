@@ -137,7 +137,7 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
         if let (Parsed::Attach(_) | Parsed::Question(..), Some(authorisation)) =
             (&parsed, &session.authorisation)
         {
-            authorisation.confine(&mut parsed);
+            parsed.confine(authorisation);
         }
         session.commands += u64::from(!matches!(parsed, Parsed::Pong));
         let commands = session.commands;

@@ -104,7 +104,7 @@ pub struct Admission {
     /// Whether the answer is to have the topic's translation.
     pub wants_translation: bool,
     /// Decides whether its schema can become that of a whole feed.
-    pub reach: crate::feed::Reach,
+    pub reach: crate::Reach,
 }
 
 /// Asks which version one schema is, in each of many topics that exist. It changes nothing.

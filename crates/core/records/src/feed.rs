@@ -71,20 +71,6 @@ impl Feeds {
     }
 }
 
-/// How far beyond its topic a client's right goes: it holds on all names that begin with so many bytes of that topic's path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Reach(pub usize);
-
-impl Reach {
-    /// That of every client of a cluster without tokens.
-    pub const ALL: Self = Self(0);
-
-    /// Whether it holds on all the sources of the topic's feed.
-    pub fn spans(self, feed: &str) -> bool {
-        self.0 <= prefix(feed).len()
-    }
-}
-
 /// A topic that has had schemas of its own, and shares a feed's from now on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OlderTopic {

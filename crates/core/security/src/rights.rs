@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use records::feed::Reach;
 use records::partitions::partition_of;
-use records::{PARTITION_INFIX, TopicName};
+use records::{PARTITION_INFIX, Reach, TopicName};
 use serde::{Deserialize, Serialize};
 
 /// Stands for every namespace, and for the cluster itself.

@@ -151,7 +151,7 @@ async fn create(api: Api, names: Names, Body(mut position): Body<Option<Position
             schema: None,
             requires_schema: false,
             wants_translation: false,
-            reach: records::feed::Reach::ALL,
+            reach: records::Reach::ALL,
         };
         api.after_deletion(&names.topic, || topics::admit(&api.store, &admission)).await?;
     }

@@ -102,7 +102,7 @@ impl Client {
             topic: topic.clone(),
             may_create_topic: matches!(role, Role::Producer(_)),
             schema: None,
-            reach: records::feed::Reach::ALL,
+            reach: records::Reach::ALL,
             schema_version: None,
             labels: Default::default(),
             role,

@@ -22,7 +22,7 @@ pub struct Attach {
     /// For the catalogue to admit, before the topic sees the request.
     pub schema: Option<Schema>,
     /// Decides whether that schema can become a whole feed's.
-    pub reach: records::feed::Reach,
+    pub reach: records::Reach,
     /// The version under which the catalogue has admitted the schema. A producer is told it.
     pub schema_version: Option<SchemaVersion>,
     /// What it says of itself.

@@ -2,10 +2,9 @@ use std::cell::Cell;
 
 use ledger::{ClusterId, ClusterSettings, Replication};
 use records::catalogue::{Admission, Answer, Question, Refusal, SchemaUse, Selection, TopicList};
-use records::feed::Reach;
 use records::intents::IntentId;
 use records::quota::Amounts;
-use records::{Compatibility, LimitKinds, Schema};
+use records::{Compatibility, LimitKinds, Reach, Schema};
 use serde_json::{Value, json};
 
 use super::{

@@ -35,7 +35,7 @@ async fn admit(store: Share, topic: String) -> Answer {
         schema: None,
         requires_schema: false,
         wants_translation: false,
-        reach: records::feed::Reach::ALL,
+        reach: records::Reach::ALL,
     };
     let _pass = store.enter(Work::Question).await;
     loop {

@@ -3,9 +3,8 @@
 //! A schema becomes a whole feed's only if its client has its right on all of that feed.
 
 use records::catalogue::{Refusal, SchemaUse};
-use records::feed::Reach;
 use records::versions::{Aside, Summary, check_size, unfit};
-use records::{Compatibility, Schema, SchemaVersion, compatibility};
+use records::{Compatibility, Reach, Schema, SchemaVersion, compatibility};
 
 use super::index::Index;
 use super::kept::change_of;

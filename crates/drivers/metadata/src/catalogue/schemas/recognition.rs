@@ -104,8 +104,7 @@ mod tests {
 
     use ledger::{ClusterId, ClusterSettings};
     use records::catalogue::SchemaUse;
-    use records::feed::Reach;
-    use records::{Compatibility, Schema};
+    use records::{Compatibility, Reach, Schema};
 
     use super::*;
     use crate::MemoryStore;

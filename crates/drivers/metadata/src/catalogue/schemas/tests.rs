@@ -2,8 +2,8 @@
 
 use ledger::{ClusterId, ClusterSettings};
 use records::Compatibility;
+use records::Reach;
 use records::catalogue::SchemaUse::{self, Read, Write};
-use records::feed::Reach;
 use serde_json::json;
 
 use super::*;
