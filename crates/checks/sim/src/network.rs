@@ -66,6 +66,7 @@ struct End {
     announced: bool,
     life: Life,
     tampered: bool,
+    opened_at: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -167,9 +168,14 @@ impl Network {
             announced: false,
             life: Life::Open,
             tampered: false,
+            opened_at: agenda.now(),
         }));
         self.send(agenda, socket, Packet::Open);
         socket
+    }
+
+    pub fn opened_at(&self, socket: Socket) -> Time {
+        self.ends[socket.0].opened_at
     }
 
     pub fn send(&mut self, agenda: &mut Agenda<Event>, from: Socket, packet: Packet) {

@@ -4,7 +4,7 @@
 //!
 //! - `edge/` has the connections. It stores nothing, and asks again until it is answered, so a device does not notice
 //!   that a shard has moved.
-//! - `home.rs` decides which connection has a session, and when a will is published.
+//! - `home/` decides which connection has a session, and when a will is published.
 //! - `owner/` publishes and consumes for the guests of the lane's topics, as an ordinary client of that lane.
 //!
 //! `names.rs` and `entries.rs` say how MQTT's names and messages appear to Pulsar's clients. See `journal/mqtt.md`.

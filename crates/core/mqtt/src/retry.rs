@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use ledger::Time;
 
+/// A connection ends if a shard leaves it without an answer for this long. It may be this broker that is cut off.
+pub const PATIENCE: Duration = Duration::from_secs(30);
 /// A question is repeated after a third of the time that it has waited, within these bounds.
 const REPEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 

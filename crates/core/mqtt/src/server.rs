@@ -52,6 +52,11 @@ impl Mqtt {
         self.edges.note_examined(client, examined);
     }
 
+    /// Notes for how long a new connection had been open at this time of the driver's, with its wait in the kernel.
+    pub fn note_age(&mut self, client: ClientId, age: Duration, driver_time: Time) {
+        self.edges.note_age(client, age, driver_time);
+    }
+
     fn report_hang_ups<D: Devices + Peers>(&mut self, lent: &mut Lent<impl Speaks<D>, D>) {
         while let Some(client) = self.edges.hung_up.pop() {
             let (lane, wires) = &mut lent.with(self);

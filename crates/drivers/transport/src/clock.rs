@@ -24,6 +24,11 @@ impl Clock {
         Now { time: self.time(), wall: WallTime(since_1970.as_millis() as u64) }
     }
 
+    /// How long ago `then` was when this clock showed `time`. It may be from before the clock started.
+    pub fn age_at(&self, time: Time, then: Instant) -> Duration {
+        (self.started + (time - Time(0))).saturating_duration_since(then)
+    }
+
     /// When this clock started, by the wall clock as it is set now.
     pub fn started_since_1970(&self) -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(self.started.elapsed())

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::time::Instant;
 
 use budget::Charge;
 use mio::net::TcpStream;
@@ -29,6 +30,8 @@ pub struct Socket {
     pub(crate) unread: Vec<u8>,
     /// The token among those bytes, if that thread has checked it.
     pub examined: Option<Box<Examined>>,
+    /// When it was opened, if the other side did that.
+    pub called_at: Option<Instant>,
 }
 
 impl Socket {
@@ -40,7 +43,13 @@ impl Socket {
             place: None,
             unread: Vec::new(),
             examined: None,
+            called_at: None,
         }
+    }
+
+    pub(crate) fn of_caller(stream: TcpStream) -> Self {
+        let called_at = Some(crate::listener::called_at(&stream));
+        Self { called_at, ..Self::new(stream, None) }
     }
 
     #[inline]

@@ -24,6 +24,37 @@ pub fn bind(address: impl ToSocketAddrs) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
+/// When a caller to which nothing has been sent yet opened its connection. The kernel takes calls even while this process is paused.
+pub(crate) fn called_at(stream: &TcpStream) -> Instant {
+    let now = Instant::now();
+    now.checked_sub(silence_towards(stream)).unwrap_or(now)
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "none of our libraries wraps this option")]
+fn silence_towards(stream: &TcpStream) -> Duration {
+    use std::os::fd::AsRawFd;
+    // SAFETY: the struct has only integers, and the kernel writes no more than its size. A failure leaves it zero.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let mut size = size_of_val(&info) as libc::socklen_t;
+        libc::getsockopt(
+            stream.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut size,
+        );
+        info
+    };
+    Duration::from_millis(info.tcpi_last_data_sent.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn silence_towards(_: &TcpStream) -> Duration {
+    Duration::ZERO
+}
+
 pub(crate) struct Listener {
     socket: mio::net::TcpListener,
     /// When to call `accept` next. The kernel will not remind us of callers that are already waiting.
@@ -56,5 +87,19 @@ impl Listener {
                 }
             }
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_is_as_old_as_its_wait_in_the_kernel() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let _caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        std::thread::sleep(Duration::from_millis(300));
+        let stream = TcpStream::from_std(listener.accept().unwrap().0);
+        assert!(called_at(&stream).elapsed() >= Duration::from_millis(100));
     }
 }

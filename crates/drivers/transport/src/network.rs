@@ -389,14 +389,14 @@ impl<T> Network<T> {
                 self.strangers.entrance.arrive(peer, stream);
                 self.admit_strangers();
             } else {
-                self.events.push_back(Event::Incoming(Socket::new(stream, None)));
+                self.events.push_back(Event::Incoming(Socket::of_caller(stream)));
             }
         }
     }
 
     fn admit_strangers(&mut self) {
         while let Some((stream, place)) = self.strangers.entrance.admit() {
-            let mut socket = Socket::new(stream, None);
+            let mut socket = Socket::of_caller(stream);
             socket.hello = credentials::installed().map(|credentials| Hello::new(credentials, self.callers));
             socket.place = Some(place);
             self.events.push_back(Event::Incoming(socket));

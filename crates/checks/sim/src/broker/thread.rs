@@ -183,6 +183,7 @@ impl Thread {
                 self.handle(env, now, Input::ClientOpened(client));
                 if let Host::Client(FIRST_DEVICE..) = env.network.address(socket.peer()).host {
                     self.server.pass_to_second(client, now);
+                    self.server.second.note_age(client, env.now() - env.network.opened_at(socket), now.time);
                 }
                 return;
             }

@@ -1,6 +1,9 @@
 //! Holds what each device is told against what the others have sent and been told.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledger::Time;
 
 use super::report::Report;
 use crate::check::{ensure, violated};
@@ -13,6 +16,9 @@ pub struct Audit {
     answered: BTreeSet<(usize, usize)>,
     wills_owed: BTreeSet<(usize, usize)>,
     wills: BTreeSet<(usize, usize)>,
+    /// When each connection was opened, and whether the brokers' clocks are good enough to tell their ages.
+    opened: BTreeMap<(usize, usize), Time>,
+    pub has_true_clocks: bool,
     /// The scans of the first route that no member of the share has had.
     unshared: BTreeSet<Report>,
     /// The devices that must have subscribed before anything is published.
@@ -50,6 +56,10 @@ impl Audit {
         }
     }
 
+    pub fn on_connect(&mut self, device: usize, connection: usize, now: Time) {
+        self.opened.insert((device, connection), now);
+    }
+
     pub fn on_connack(&mut self, device: usize, connection: usize) {
         self.answered.insert((device, connection));
     }
@@ -84,8 +94,13 @@ impl Audit {
                 ensure!(self.wills.insert((device, connection)), StoredOnce, "{report:?} comes twice");
                 let scans = self.scans.entry((device, 0)).or_default();
                 let latest = scans.sent[..scans.dispatched].last().map_or(0, |&(_, connection)| connection);
-                // A CONNECT that was never answered may have reached its broker after a later one.
-                let is_late = connection < latest && self.answered.contains(&(device, connection));
+                // A CONNECT that was never answered may follow a later one, but only if no broker can tell.
+                let is_clearly_older = || {
+                    let lead = self.opened[&(device, latest)] - self.opened[&(device, connection)];
+                    self.has_true_clocks && lead > Duration::from_secs(1)
+                };
+                let is_late = connection < latest
+                    && (self.answered.contains(&(device, connection)) || is_clearly_older());
                 ensure!(!is_late, Order, "{report:?} follows a scan of the later connection {latest}");
             }
         }

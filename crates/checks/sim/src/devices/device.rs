@@ -103,6 +103,7 @@ impl Device {
         let Some(connection) = &mut self.connection else {
             if !is_done && (has_begun || matches!(self.role, Role::Dispatcher | Role::Worker)) {
                 self.connect(env);
+                audit.on_connect(self.number, self.connections, now);
             }
             return;
         };

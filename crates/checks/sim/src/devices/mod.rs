@@ -45,6 +45,7 @@ impl Fleet {
 
         let roles = [Role::Truck, Role::Truck, Role::Dispatcher, Role::Worker, Role::Worker, Role::Visitor];
         let mut audit = Audit::default();
+        audit.has_true_clocks = scenario.has_true_clocks();
         let mut devices = Vec::new();
         for (number, role) in roles.into_iter().enumerate() {
             audit.unsubscribed.extend(matches!(role, Role::Dispatcher | Role::Worker).then_some(number));

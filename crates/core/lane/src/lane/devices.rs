@@ -30,6 +30,16 @@ impl Lane {
         self.cluster.env.now
     }
 
+    /// Its driver's time, which goes on while the process is paused.
+    pub fn driver_time(&self) -> Time {
+        self.clock.to_driver(self.now().time)
+    }
+
+    /// Whether it knows that the others count its broker as running.
+    pub fn is_registered(&self) -> bool {
+        self.cluster.directory.is_following() && self.cluster.directory.running_as(self.id().broker).is_some()
+    }
+
     /// The shard that has a topic.
     pub fn shard_of(&self, topic: &TopicName) -> ShardId {
         self.cluster.shard_of(topic)

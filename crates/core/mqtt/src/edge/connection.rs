@@ -8,21 +8,20 @@ use mqtt_proto::v5::{Connack, Disconnect, DisconnectReasonCode as Code, Packet};
 use records::TopicName;
 use security::{Right, TokenKeys};
 use smol_str::SmolStr;
-use topics::devices::{EdgeNews, GuestAsk, HomeAsk, TopicNews};
+use topics::devices::{EdgeNews, GuestAsk, HomeAsk, Objection, TopicNews};
 
 use super::deliveries::Deliveries;
 use super::handshake::{Applicant, Application};
+use super::hold::Hold;
 use super::link::{Link, Stage};
 use super::links::Links;
 use super::publishing::Publishing;
 use super::socket::{Cx, Refusal};
 use super::subscribing::Pending;
+use crate::home::keep_alive_of;
 use crate::letters::to_home;
 use crate::port::Devices;
-use crate::retry::Retry;
-
-/// A connection ends if a shard leaves it without an answer for this long. It may be this broker that is cut off.
-const PATIENCE: Duration = Duration::from_secs(30);
+use crate::retry::{PATIENCE, Retry};
 
 pub struct Connection {
     phase: Phase,
@@ -32,6 +31,7 @@ pub struct Connection {
     pending: Option<Box<Pending>>,
     /// For what it asks of its home.
     retry: Retry,
+    hold: Hold,
     keep_alive: Duration,
     /// Whether its session was to outlast it.
     is_kept: bool,
@@ -83,6 +83,7 @@ impl Connection {
     ) -> Self {
         Self {
             keep_alive: Duration::from_secs(application.terms.keep_alive_seconds.into()),
+            hold: Hold::new(keep_alive_of(&application.terms), now),
             is_kept: application.terms.expiry_seconds > 0,
             phase: Phase::Applying(Box::new(application)),
             links,
@@ -156,7 +157,8 @@ impl Connection {
     /// Its socket has closed.
     pub fn end(&mut self, end: &End) {
         self.links.socket.mute();
-        let unclean = Farewell { wants_will: self.has_connack(), expiry_seconds: None };
+        // Even without a CONNACK it may have the session, and its will has then replaced an earlier one.
+        let unclean = Farewell { wants_will: true, expiry_seconds: None };
         self.phase = match (&self.phase, end) {
             (Phase::Applying(application), _) if application.ticket.is_none() => Phase::Over,
             (Phase::Closing(_) | Phase::Over, _) => return,
@@ -172,11 +174,18 @@ impl Connection {
         match (news, &mut self.phase) {
             (EdgeNews::Closed, Phase::Closing(_)) => self.phase = Phase::Over,
             (_, Phase::Closing(_) | Phase::Over) => {}
+            (EdgeNews::Refused(Objection::Superseded), Phase::Applying(_)) => {
+                // A device that is still there calls again after a close, but may give up after a refusal.
+                self.links.socket.mute();
+                let reason = "its session may have had a newer connection";
+                return Err(End::CutShort(Refusal::new(Code::SessionTakenOver, reason)));
+            }
+            (EdgeNews::Staying, _) => self.hold.confirm(cx.lane.now().time),
             (EdgeNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
             (EdgeNews::Invited(ticket), Phase::Applying(application))
-                if application.ticket != Some(ticket) =>
+                if application.ticket.is_none_or(|(known, _)| known != ticket) =>
             {
-                application.ticket = Some(ticket);
+                application.ticket = Some((ticket, application.age.at(cx.lane.driver_time())));
                 self.apply(cx);
             }
             (EdgeNews::Connected { birth, epoch, topics }, Phase::Applying(application)) => {
@@ -247,7 +256,7 @@ impl Connection {
             }
             (TopicNews::Parcels { run: number, key, segment }, Stage::Admitted(..)) => {
                 let Some(run) = link.run().filter(|run| run.number == number) else { return Ok(()) };
-                run.starting.end();
+                run.note_life(cx.lane.now().time);
                 if *run.key.get_or_insert(key) != key {
                     self.restart_run(index, cx);
                     return Ok(());
@@ -284,7 +293,7 @@ impl Connection {
     }
 
     /// Call it a few times a second while its socket is open. Returns whether it has something to say.
-    pub fn review(&mut self, keys: Option<&TokenKeys>, cx: &mut Cx) -> Result<bool, End> {
+    pub fn review(&mut self, keys: Option<&TokenKeys>, is_in_doubt: bool, cx: &mut Cx) -> Result<bool, End> {
         let now = cx.lane.now();
         if self.has_connack()
             && !self.keep_alive.is_zero()
@@ -304,6 +313,13 @@ impl Connection {
             return Err(
                 Refusal::new(Code::AdministrativeAction, "the namespace's mqtt_levels has changed").into()
             );
+        }
+        if self.hold.has_lapsed(is_in_doubt, now.time) {
+            let reason = "this broker is cut off from etcd and from the session; connect to another";
+            return Err(End::CutShort(Refusal::new(Code::ServerBusy, reason)));
+        }
+        if self.has_connack() && self.hold.is_report_due(is_in_doubt, now.time) {
+            cx.lane.post(to_home(cx.lane, &self.links.me.session, HomeAsk::Stay(self.links.me.edge)));
         }
         for index in 0..self.links.all.len() {
             if self.links.all[index].has_lost_run(cx.lane) {
@@ -381,9 +397,10 @@ impl Connection {
     fn apply(&self, cx: &mut Cx) {
         let (Phase::Applying(application), edge) = (&self.phase, self.links.me.edge) else { return };
         let ask = match application.ticket {
-            Some(ticket) => HomeAsk::Connect {
+            Some((ticket, age)) => HomeAsk::Connect {
                 edge,
                 ticket,
+                age_millis: age.as_millis() as u64,
                 is_clean: application.is_clean,
                 terms: application.terms.clone(),
             },

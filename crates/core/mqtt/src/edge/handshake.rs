@@ -1,8 +1,10 @@
 //! Judging a `CONNECT`, and answering it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lane::ClientId;
+use ledger::Time;
 use mqtt_proto::QosPid;
 use mqtt_proto::v5::{
     Connack, ConnackProperties, Connect, ConnectReasonCode as Code, LastWill, Publish, PublishProperties,
@@ -34,8 +36,19 @@ pub struct Application {
     /// The client ID, if the broker has made it up.
     assigned_id: Option<Arc<str>>,
     message_bytes_max: usize,
-    /// What its home has last given it.
-    pub ticket: Option<u64>,
+    pub age: Age,
+    /// What its home has last given it, and how old it was then.
+    pub ticket: Option<(u64, Duration)>,
+}
+
+/// For how long a connection had been open at some time of the driver's.
+#[derive(Clone, Copy)]
+pub struct Age(pub Duration, pub Time);
+
+impl Age {
+    pub fn at(self, driver_time: Time) -> Duration {
+        self.0 + (driver_time - self.1)
+    }
 }
 
 pub fn socket_for(client: ClientId, version: Version, connect: &Connect) -> Socket {
@@ -75,6 +88,7 @@ impl Applicant {
         socket: Socket,
         connect: Connect,
         pass: Option<Pass>,
+        age: Age,
         message_bytes_max: usize,
         cx: &mut Cx,
     ) -> Result<Self, Refusal> {
@@ -128,7 +142,7 @@ impl Applicant {
             levels,
             will: last_will.map(|will| will_of(will, &links, &publishing, cx)).transpose()?,
         };
-        let application = Application { is_clean, terms, assigned_id, message_bytes_max, ticket: None };
+        let application = Application { is_clean, terms, assigned_id, message_bytes_max, age, ticket: None };
         Ok(Self { links, publishing, application })
     }
 }

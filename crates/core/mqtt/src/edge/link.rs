@@ -96,6 +96,14 @@ pub struct Run {
     pub stream: Stream<Answer>,
 }
 
+impl Run {
+    /// The topic has been heard.
+    pub fn note_life(&mut self, now: Time) {
+        self.starting.end();
+        self.speaks_at = now + SIGN_OF_LIFE;
+    }
+}
+
 /// A run that has failed is begun again after this long, since the next may fail at once too.
 const RESTART_AFTER: Duration = Duration::from_millis(50);
 
@@ -241,7 +249,8 @@ impl Link {
                 let asks = [
                     self.next_publish(now),
                     self.next_release(now),
-                    self.next_word(me, now),
+                    self.next_call(me, now),
+                    self.next_word(now),
                     self.next_change(now),
                 ];
                 for ask in asks.into_iter().flatten() {
@@ -301,17 +310,15 @@ impl Link {
         change.as_ref().filter(|_| changing.is_due(now)).cloned().map(GuestAsk::Change)
     }
 
-    fn next_word(&mut self, me: &Identity, now: Time) -> Option<GuestAsk> {
+    /// Asks for the run, and later shows that it is alive. Both need an answer, or a device could listen to nothing for ever.
+    fn next_call(&mut self, me: &Identity, now: Time) -> Option<GuestAsk> {
         let run = self.run()?;
-        let Some(key) = run.key else {
-            let is_due = run.speaks_at <= now && run.starting.is_due(now);
-            return is_due.then_some(GuestAsk::Listen { run: run.number, levels: me.levels });
-        };
-        if run.speaks_at <= now {
-            run.stream.show_life();
-        }
-        let segment = run.stream.next_segment(now)?;
-        run.speaks_at = now + SIGN_OF_LIFE;
-        Some(GuestAsk::Answers(key, segment))
+        let is_due = run.speaks_at <= now && run.starting.is_due(now);
+        is_due.then_some(GuestAsk::Listen { run: run.number, levels: me.levels })
+    }
+
+    fn next_word(&mut self, now: Time) -> Option<GuestAsk> {
+        let run = self.run()?;
+        Some(GuestAsk::Answers(run.key?, run.stream.next_segment(now)?))
     }
 }

@@ -3,6 +3,7 @@
 mod connection;
 mod deliveries;
 mod handshake;
+mod hold;
 mod link;
 mod links;
 mod publishing;
@@ -23,7 +24,8 @@ use topics::devices::EdgeNews;
 
 use self::connection::{Connection, End};
 use self::deliveries::Deliveries;
-use self::handshake::Applicant;
+use self::handshake::{Age, Applicant};
+use self::hold::Doubt;
 use self::socket::Socket;
 pub use self::socket::{Cx, Refusal};
 use crate::packets::{Fault, Frame, Version, decode_connect};
@@ -51,6 +53,7 @@ pub struct Edges {
     sweep: Sweep,
     sweeps: u64,
     swept_at: Time,
+    doubt: Doubt,
     /// Present if clients must show tokens, and then also the keys by which the present sweep checks those.
     key_source: Option<KeySource>,
     keys: Option<Arc<TokenKeys>>,
@@ -62,8 +65,9 @@ pub struct Edges {
 struct Seat {
     /// Present from its `CONNECT` on.
     connection: Option<Box<Connection>>,
-    /// What its driver has found out about its token before that.
+    /// What its driver has found out about its token and its age before that.
     examined: Option<Box<Examined>>,
+    age: Option<Age>,
     /// Without a connection, when its socket is closed, and whether all that it sends until then is ignored.
     closes_at: Time,
     is_lingering: bool,
@@ -85,6 +89,7 @@ impl Edges {
             sweep: Sweep::default(),
             sweeps: 0,
             swept_at: Time::default(),
+            doubt: Doubt::default(),
             key_source,
             keys: None,
             message_bytes_max,
@@ -112,6 +117,12 @@ impl Edges {
     pub fn note_examined(&mut self, client: ClientId, examined: Option<Box<Examined>>) {
         if let Some(seat) = self.open.get_mut(client) {
             seat.examined = examined;
+        }
+    }
+
+    pub fn note_age(&mut self, client: ClientId, age: Duration, driver_time: Time) {
+        if let Some(seat) = self.open.get_mut(client) {
+            seat.age = Some(Age(age, driver_time));
         }
     }
 
@@ -186,9 +197,10 @@ impl Edges {
             .key_source
             .as_ref()
             .map(|keys| handshake::authenticate(client, &connect, (&keys(), examined), cx));
+        let age = seat.age.unwrap_or(Age(Duration::ZERO, cx.lane.driver_time()));
         let applicant = pass
             .transpose()
-            .and_then(|pass| Applicant::new(socket, connect, pass, self.message_bytes_max, cx))
+            .and_then(|pass| Applicant::new(socket, connect, pass, age, self.message_bytes_max, cx))
             .inspect_err(|refusal| socket.refuse(refusal, false, cx.driver))?;
         seat.connection = Some(Box::new(Connection::new(applicant, deliveries, cx.lane.now().time)));
         self.stir(client);
@@ -302,10 +314,11 @@ impl Edges {
             self.sweeps += 1;
             self.keys = self.key_source.as_ref().filter(|_| self.sweeps.is_multiple_of(4)).map(|keys| keys());
         }
+        let is_in_doubt = self.doubt.review(cx.lane);
         let mut outcomes = Vec::new();
         for (client, seat) in self.sweep.next_slice(&mut self.open, now) {
             let outcome = match &mut seat.connection {
-                Some(connection) => connection.review(self.keys.as_deref(), cx),
+                Some(connection) => connection.review(self.keys.as_deref(), is_in_doubt, cx),
                 None if seat.closes_at <= now => Err(End::Lost),
                 None => Ok(false),
             };

@@ -62,6 +62,7 @@ impl Outlets {
             self.by_guest.insert(guest, (lane.epoch_of(outlet.shard), Box::new(outlet)));
         }
         if let Some(outlet) = self.wake(guest, lane, out) {
+            outlet.heard_at = lane.now().time;
             outlet.stream.show_life();
         }
     }

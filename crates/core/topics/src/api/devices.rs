@@ -125,14 +125,19 @@ pub struct Will {
 pub enum HomeAsk {
     /// Asks for a ticket. Each is good once, so that a late copy of a `Connect` takes no session over.
     Knock(Edge),
-    /// Makes this the session's connection, and begins the session anew if it `is_clean`.
-    Connect { edge: Edge, ticket: u64, is_clean: bool, terms: Terms },
+    /// A `Connect` without an age, which is not answered. It keeps the others at their numbers.
+    Retired(Edge, u64, bool, Terms),
     /// Adds a topic at which the connection has become a guest. The answer shows that it was not replaced before that.
     Use { edge: Edge, topic: TopicName, guest: u64 },
     /// The connection has ended, and may have changed its session's expiry.
     Close { edge: Edge, wants_will: bool, expiry_seconds: Option<u32> },
     /// A topic's answer to [`Sender::Home`].
     FromTopic(TopicName, u64, TopicNews),
+    /// Makes this the session's connection, and begins the session anew if it `is_clean`. The connection had been
+    /// open for `age_millis` when it got the ticket.
+    Connect { edge: Edge, ticket: u64, age_millis: u64, is_clean: bool, terms: Terms },
+    /// The connection is alive, and asks whether it still has the session.
+    Stay(Edge),
 }
 
 /// What a connection can be told.
@@ -151,6 +156,8 @@ pub enum EdgeNews {
     Refused(Objection),
     /// The answer of the topic for which it has this index.
     FromTopic(u8, TopicNews),
+    /// It still has the session.
+    Staying,
 }
 
 /// Why a connection cannot go on. A text is for a person.
@@ -188,6 +195,7 @@ pub enum GuestAsk {
     /// Changes its filters.
     Change(Change),
     /// Begins the run of deliveries with this number, in place of any with a lower one. So many `levels` choose its topic.
+    /// It is repeated as a sign of life, and always answered.
     Listen { run: u64, levels: u8 },
     /// Its part in the run to which the topic has given this key.
     Answers(u64, Segment<Answer>),

@@ -69,6 +69,11 @@ impl<'a> DeviceStore<'a> {
         (self.devices().last_epoch + 1).max(self.now.wall.0)
     }
 
+    /// What the home's clock showed when it was last saved.
+    pub fn saved_clock(&self) -> u64 {
+        self.devices().clock
+    }
+
     /// The guest with this number.
     pub fn guest(&self, number: u64) -> Option<&Guest> {
         self.devices().guest(number)

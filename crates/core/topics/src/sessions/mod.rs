@@ -27,6 +27,8 @@ const LISTED_TOPIC_BYTES: usize = 48;
 pub struct Devices {
     pub sessions: BTreeMap<SessionName, Session>,
     pub last_epoch: u64,
+    /// See [`DeviceRecord::Clock`].
+    pub clock: u64,
     guests: BTreeMap<u64, Box<Guest>>,
     numbers: BTreeMap<SmolStr, u64>,
     pub retained: Retained,
@@ -45,6 +47,8 @@ pub struct Session {
     saved: Box<SavedSession>,
     /// Since when this owner has been counting the time for which its device is missing.
     pub missed_since: Option<Time>,
+    /// See [`DeviceRecord::Called`].
+    pub called_at: u64,
     pub(crate) charge: Option<Charge>,
 }
 
@@ -105,10 +109,13 @@ impl Devices {
         match record {
             DeviceRecord::Session(name, Some(saved)) => {
                 self.last_epoch = self.last_epoch.max(saved.epoch);
-                self.sessions.insert(name, Session { saved, missed_since: None, charge: None });
+                let called_at = self.sessions.get(&name).map_or(0, |session| session.called_at);
+                self.sessions.insert(name, Session { saved, missed_since: None, called_at, charge: None });
             }
             DeviceRecord::Session(name, None) => _ = self.sessions.remove(&name)?,
             DeviceRecord::LastEpoch(epoch) => self.last_epoch = epoch,
+            DeviceRecord::Clock(millis) => self.clock = millis,
+            DeviceRecord::Called(name, millis) => self.sessions.get_mut(&name)?.called_at = millis,
             DeviceRecord::Joined { guest: number, name, birth, epoch } => {
                 let guest = self.guests.entry(number).or_insert_with(|| {
                     let guest = Guest { name: name.clone(), birth, ..Guest::default() };
@@ -140,10 +147,13 @@ impl Devices {
 
     /// All of it, for a snapshot.
     pub fn save(&self) -> impl Iterator<Item = DeviceRecord> {
-        let sessions = self
-            .sessions
-            .iter()
-            .map(|(name, session)| DeviceRecord::Session(name.clone(), Some(session.saved.clone())));
+        let sessions = self.sessions.iter().flat_map(|(name, session)| {
+            [
+                DeviceRecord::Session(name.clone(), Some(session.saved.clone())),
+                DeviceRecord::Called(name.clone(), session.called_at),
+            ]
+        });
+        let clock = (self.clock > 0).then_some(DeviceRecord::Clock(self.clock));
         let guests = self.guests.iter().flat_map(|(&number, guest)| {
             let Guest { birth, epoch, .. } = **guest;
             let joined = DeviceRecord::Joined { guest: number, name: guest.name.clone(), birth, epoch };
@@ -155,7 +165,12 @@ impl Devices {
                 self.retained.at(offset).map(|entry| (offset, entry.clone())),
             )
         });
-        [DeviceRecord::LastEpoch(self.last_epoch)].into_iter().chain(sessions).chain(guests).chain(retained)
+        [DeviceRecord::LastEpoch(self.last_epoch)]
+            .into_iter()
+            .chain(clock)
+            .chain(sessions)
+            .chain(guests)
+            .chain(retained)
     }
 
     /// Panics if its indexes or its total have drifted.

@@ -31,6 +31,10 @@ pub enum DeviceRecord {
     Guest(u64, GuestRecord),
     /// The retained message of this name, with its offset; or that there is none any more.
     Retained(SmolStr, Option<(u64, Bytes)>),
+    /// The home's clock has reached so many milliseconds.
+    Clock(u64),
+    /// By that clock, none of the connections that this session has had was opened later than this.
+    Called(SessionName, u64),
 }
 
 /// A change to one guest. A bare `u16` is a packet ID.

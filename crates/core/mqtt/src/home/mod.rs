@@ -4,6 +4,8 @@
 //! none. A will is published under an epoch of its own, as the session's only message of that epoch, so that its topic
 //! knows a repeat. The session takes no connection until that is stored, and the device's next messages follow it.
 
+mod seniority;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use topics::devices::{
 use topics::stored::{DeviceRecord, Presence, SavedSession};
 use topics::{DeviceStore, Session};
 
+use self::seniority::{HomeClock, Standing, must_remember, standing_of};
 use crate::entries::body_of;
 use crate::letters::{home_of, to_edge, to_topic};
 
@@ -36,6 +39,7 @@ pub struct Homes {
     sharding: Sharding,
     topics: Vec<(ShardId, TopicName)>,
     invitations: BTreeMap<Edge, Invitation>,
+    clocks: BTreeMap<TopicName, HomeClock>,
     /// The next home to look over, and when.
     next: (usize, Time),
 }
@@ -45,6 +49,8 @@ struct Invitation {
     /// That of the home's shard. Under another, the same connection may have come and gone.
     epoch: Option<Epoch>,
     since: Time,
+    /// The same, by the home's clock.
+    invited_at: u64,
 }
 
 /// One session, while it is being decided about.
@@ -52,6 +58,8 @@ struct Visit<'a, 'b> {
     store: &'a mut DeviceStore<'b>,
     sharding: &'a Sharding,
     name: &'a SessionName,
+    /// What the home's clock shows.
+    clock: u64,
 }
 
 impl Homes {
@@ -59,7 +67,13 @@ impl Homes {
         let sharding = Sharding::new(shards);
         let topics =
             (0..HOMES).map(TopicName::of_home).map(|topic| (sharding.shard_of(&topic), topic)).collect();
-        Self { sharding, topics, invitations: BTreeMap::new(), next: Default::default() }
+        Self {
+            sharding,
+            topics,
+            invitations: BTreeMap::new(),
+            clocks: BTreeMap::new(),
+            next: Default::default(),
+        }
     }
 
     pub fn on_note(&mut self, name: &SessionName, ask: HomeAsk, lane: &mut Lane, out: &mut impl Protocol) {
@@ -74,24 +88,50 @@ impl Homes {
             // Its creation was lost with an earlier owner. If there is no room for it now, the sender asks again.
             _ = lane.create_home(&topic, out);
         }
-        let epoch = lane.epoch_of(shard);
+        let (epoch, driver_time) = (lane.epoch_of(shard), lane.driver_time());
         let Some(store) = &mut lane.device_store(shard, &topic).ok().filter(|store| !store.is_swamped())
         else {
             return;
         };
-        let mut visit = Visit { store, sharding: &self.sharding, name };
+        let clock = self.clocks.entry(topic).or_default().read(epoch, store.saved_clock(), driver_time);
+        let mut visit = Visit { store, sharding: &self.sharding, name, clock };
         let invited =
             |edge| self.invitations.get(edge).filter(|known| known.epoch == epoch).map(|known| known.ticket);
         match ask {
             HomeAsk::Connect { edge, .. } if visit.of_connection(edge).is_some() => visit.welcome(edge),
-            HomeAsk::Connect { edge, ticket, is_clean, terms } if invited(&edge) == Some(ticket) => {
-                if visit.connect(edge, is_clean, terms) {
-                    self.invitations.remove(&edge);
+            HomeAsk::Connect { edge, ticket, age_millis, is_clean, terms }
+                if invited(&edge) == Some(ticket) =>
+            {
+                let last_called_at = visit.store.session(name).map_or(0, |session| session.called_at);
+                let invitation = self.invitations.get_mut(&edge).expect("it has a ticket");
+                match standing_of(age_millis, (invitation.invited_at, clock), last_called_at) {
+                    Standing::Newest => {
+                        if visit.connect(edge, last_called_at.max(clock - age_millis), is_clean, terms) {
+                            self.invitations.remove(&edge);
+                        }
+                    }
+                    Standing::Outdated => {
+                        probe::reached("devices: an older connection is turned away");
+                        self.invitations.remove(&edge);
+                        store.post(to_edge(edge, EdgeNews::Refused(Objection::Superseded)));
+                    }
+                    Standing::Unknown => {
+                        invitation.ticket = store.random();
+                        invitation.invited_at = clock;
+                        store.post(to_edge(edge, EdgeNews::Invited(invitation.ticket)));
+                    }
                 }
             }
+            HomeAsk::Stay(edge) => visit.stay(edge),
+            HomeAsk::Retired(..) => {}
             HomeAsk::Knock(edge) | HomeAsk::Connect { edge, .. } => {
                 let ticket = invited(&edge).unwrap_or_else(|| store.random());
-                self.invitations.insert(edge, Invitation { ticket, epoch, since: store.now().time });
+                if invited(&edge).is_none() {
+                    self.invitations.insert(
+                        edge,
+                        Invitation { ticket, epoch, since: store.now().time, invited_at: clock },
+                    );
+                }
                 store.post(to_edge(edge, EdgeNews::Invited(ticket)));
             }
             HomeAsk::Use { edge, topic, guest } => {
@@ -124,17 +164,28 @@ impl Homes {
             }
             if lane.device_store(*shard, topic).is_ok_and(|store| !store.is_swamped()) {
                 let running = lane.running_brokers();
+                let (epoch, driver_time) = (lane.epoch_of(*shard), lane.driver_time());
                 let store = &mut lane.device_store(*shard, topic).expect("it has just been found");
-                look_over(store, &self.sharding, running.as_deref());
+                let clock = self.clocks.entry(topic.clone()).or_default().read(
+                    epoch,
+                    store.saved_clock(),
+                    driver_time,
+                );
+                look_over(store, &self.sharding, running.as_deref(), clock);
             }
         }
     }
 }
 
-fn look_over(store: &mut DeviceStore, sharding: &Sharding, running: Option<&[Incarnation]>) {
+fn look_over(store: &mut DeviceStore, sharding: &Sharding, running: Option<&[Incarnation]>, clock: u64) {
     let now = store.now().time;
     let mut due = Vec::new();
+    let mut last_called_at = 0;
     for (name, session) in store.sessions() {
+        last_called_at = last_called_at.max(session.called_at);
+        if is_over(session.saved()) && must_remember(session.called_at, clock) {
+            continue;
+        }
         match patience_of(session.saved(), running) {
             Some(patience) if now - *session.missed_since.get_or_insert(now) >= patience => {
                 due.push(name.clone())
@@ -147,23 +198,35 @@ fn look_over(store: &mut DeviceStore, sharding: &Sharding, running: Option<&[Inc
         }
     }
     for name in &due {
-        Visit { store, sharding, name }.on_timer(running);
+        Visit { store, sharding, name, clock }.on_timer(running);
     }
+    // This tells a successor that those connections are older than any which has waited for it.
+    if last_called_at > 0 && must_remember(last_called_at, store.saved_clock()) {
+        store.change(DeviceRecord::Clock(clock));
+    }
+}
+
+fn is_over(saved: &SavedSession) -> bool {
+    saved.presence == Presence::Ended && saved.leaving.is_empty()
 }
 
 /// For how long a session stays as it is, counted from when this owner missed its device. `None` is for ever.
 fn patience_of(saved: &SavedSession, running: Option<&[Incarnation]>) -> Option<Duration> {
     match saved.presence {
         Presence::Connected(Edge(lane, _)) if running?.contains(&lane.broker) => None,
-        Presence::Connected(_) => match saved.terms.keep_alive_seconds {
-            0 => Some(ASSUMED_KEEP_ALIVE * 3 / 2),
-            keep_alive => Some(seconds(keep_alive.into()) * 3 / 2),
-        },
+        Presence::Connected(_) => Some(keep_alive_of(&saved.terms) * 3 / 2),
         Presence::Away(away) => {
             let limit = Some(limit_of(&saved.terms)).filter(|&limit| limit < u32::MAX)?;
             Some(seconds(limit.saturating_sub(away)).min((seconds(limit) / 8).max(AWAY_STEP_MIN)))
         }
         Presence::Mourned(_) | Presence::Ended => Some(Duration::ZERO),
+    }
+}
+
+pub fn keep_alive_of(terms: &Terms) -> Duration {
+    match terms.keep_alive_seconds {
+        0 => ASSUMED_KEEP_ALIVE,
+        keep_alive => seconds(keep_alive.into()),
     }
 }
 
@@ -213,7 +276,8 @@ impl Visit<'_, '_> {
     }
 
     fn save(&mut self, saved: SavedSession) {
-        let is_gone = saved.presence == Presence::Ended && saved.leaving.is_empty();
+        let called_at = self.store.session(self.name).map_or(0, |session| session.called_at);
+        let is_gone = is_over(&saved) && !must_remember(called_at, self.clock);
         self.store.change(DeviceRecord::Session(self.name.clone(), (!is_gone).then(|| Box::new(saved))));
     }
 
@@ -230,7 +294,7 @@ impl Visit<'_, '_> {
     }
 
     /// Returns false if the connection must ask again.
-    fn connect(&mut self, edge: Edge, is_clean: bool, terms: Terms) -> bool {
+    fn connect(&mut self, edge: Edge, called_at: u64, is_clean: bool, terms: Terms) -> bool {
         self.count_absence(is_clean);
         let earlier = self.load();
         let epoch = self.store.next_epoch();
@@ -258,6 +322,8 @@ impl Visit<'_, '_> {
             self.store.post(to_edge(edge, EdgeNews::Refused(objection)));
             return true;
         }
+        self.store.change(DeviceRecord::Clock(self.clock));
+        self.store.change(DeviceRecord::Called(self.name.clone(), called_at));
         if let Some(Presence::Connected(replaced)) = presence {
             probe::reached("devices: a connection replaces another");
             self.store.post_when_durable(to_edge(replaced, EdgeNews::Refused(Objection::Superseded)));
@@ -271,6 +337,17 @@ impl Visit<'_, '_> {
         if let Some(SavedSession { birth, epoch, topics, .. }) = self.load() {
             self.store.post_when_durable(to_edge(edge, EdgeNews::Connected { birth, epoch, topics }));
         }
+    }
+
+    fn stay(&mut self, edge: Edge) {
+        let news = match self.store.session(self.name) {
+            Some(session) if session.saved().presence == Presence::Connected(edge) => {
+                session.missed_since = None;
+                EdgeNews::Staying
+            }
+            _ => EdgeNews::Refused(Objection::Superseded),
+        };
+        self.store.post_when_durable(to_edge(edge, news));
     }
 
     /// Whoever replaces the connection after this finds the topic in the list, and the guest at the topic.
@@ -309,7 +386,11 @@ impl Visit<'_, '_> {
             }
             Presence::Away(_) => self.count_absence(false),
             Presence::Mourned(_) => self.begin_will(),
-            Presence::Ended => {}
+            Presence::Ended => {
+                if !must_remember(session.called_at, self.clock) && is_over(session.saved()) {
+                    self.store.change(DeviceRecord::Session(self.name.clone(), None));
+                }
+            }
         }
     }
 
