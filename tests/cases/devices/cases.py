@@ -1,71 +1,23 @@
 """Cases about devices that speak MQTT. What they publish is verified by a Pulsar consumer."""
 
 import contextlib
+import functools
 import itertools
-import json
 import subprocess
 import threading
 from collections import defaultdict
 
+import fencing
 import pulsar
-from harness import CONTROL, by_name, http, require, wait_until
-from members import Cluster, stock_client
-from trucks import MQTT_PORT, PATIENCE, Truck, properties
+import queues
+from depot import Service, fleet, owner_of, port_of, restart
+from harness import CONTROL, by_name, require, wait_until
+from trucks import PATIENCE, Truck, properties
 
 SECONDS = 240
 SESSIONS = "pulsar/system/mqtt_sessions-partition-"
 # The home that the name "truck" hashes to.
 HOME_OF_TRUCK = 15
-
-
-@contextlib.contextmanager
-def fleet(folder, brokers, levels=0):
-    shape = {"meta": 1, "storage": 3, "brokers": brokers, "shards": 16, "mqtt-port": MQTT_PORT}
-    with Cluster(folder, "broker:threads=2", "broker:balance=false", **shape) as cluster:
-        cluster.up()
-        if levels:
-            cluster.must("POST", "namespaces/public/default/mqttLevels", levels)
-            restart(cluster, "broker")
-        yield cluster, stock_client(cluster.url)
-
-
-def restart(cluster, *which):
-    if not CONTROL:
-        cluster.kill(*which)
-        cluster.up()
-
-
-def port_of(broker):
-    return MQTT_PORT + int(broker.removeprefix("broker-"))
-
-
-def owner_of(cluster, topic):
-    status, text = http(cluster.nodes["broker-0"]["ready_url"].replace("/ready", f"/lookup/v2/topic/persistent/{topic}"), timeout=PATIENCE)
-    require(status == 200, f"the lookup of {topic} answers {status} {text}")
-    port = int(json.loads(text)["brokerUrl"].rpartition(":")[2])
-    return next(name for name in cluster.names("broker") if port in cluster.nodes[name]["ports"])
-
-
-class Service:
-    """Reads a topic, and keeps each key's payloads. A message that is delivered again counts once, by its ID."""
-
-    def __init__(self, client, topic="mqtt"):
-        self.client, self.topic, self.by_key, self.seen = client, topic, defaultdict(list), set()
-        self.consumer = client.subscribe(topic, "service", initial_position=pulsar.InitialPosition.Earliest)
-
-    def read_until(self, condition):
-        while not condition():
-            message = self.consumer.receive(PATIENCE * 1000)
-            if (place := (message.message_id().ledger_id(), message.message_id().entry_id())) not in self.seen:
-                self.seen.add(place)
-                self.by_key[message.partition_key()].append(message.data().decode())
-                self.last = message
-
-    def read_all(self):
-        self.client.create_producer(self.topic).send(b"", partition_key="end")
-        self.read_until(lambda: "end" in self.by_key)
-        del self.by_key["end"]
-        return self.by_key
 
 
 @contextlib.contextmanager
@@ -85,10 +37,19 @@ def steadily(send):
     thread.join()
 
 
+def send_in_order(truck, name, waiting):
+    """Paho sends a new message ahead of those that it must resend, so after a break none is given to it until those are done. Returns whether none waits."""
+    if not truck.ends.empty() and truck.client.is_connected() and len(truck.acks) >= truck.sent:
+        truck.ends.queue.clear()
+    while waiting and truck.ends.empty():
+        truck.publish(name, waiting.pop(0), 2)
+    return not waiting
+
+
 def stored_once_through_kills(folder):
     """Each stock client publishes at QoS 2 through every broker. All are killed in turn, so each truck loses its edge, its home and its owner."""
     with fleet(folder, brokers=3) as (cluster, client):
-        service, trucks, programs = Service(client), {}, {}
+        service, trucks, programs, waiting = Service(client), {}, {}, defaultdict(list)
         dispatcher = Truck("dispatcher")
         dispatcher.subscribe("trucks/#")
         for port in map(port_of, cluster.names("broker")):
@@ -104,7 +65,8 @@ def stored_once_through_kills(folder):
 
         def send(number):
             for name, truck in trucks.items():
-                truck.publish(f"trucks/{name}", number, 2)
+                waiting[name].append(number)
+                send_in_order(truck, f"trucks/{name}", waiting[name])
             for program in programs.values():
                 print(number, file=program.stdin, flush=True)
 
@@ -115,7 +77,8 @@ def stored_once_through_kills(folder):
                 service.read_until(lambda goal=goal: all(len(service.by_key[key]) >= goal for key in keys))
                 if broker:
                     restart(cluster, broker)
-        for truck in trucks.values():
+        for name, truck in trucks.items():
+            require(wait_until(functools.partial(send_in_order, truck, f"trucks/{name}", waiting[name]), PATIENCE), f"{name} has not come back")
             truck.settle()
         service.read_until(lambda: all(sent[-1] in service.by_key[key][-1:] for key in keys))
         dispatcher.publish("trucks/end", b"end", 2)
@@ -227,4 +190,4 @@ def publish_and_leave(folder):
         return is_tidy and service.by_key["scans"] == lines, f"{len(service.by_key['scans'])} lines are stored; the subscriptions are {subscriptions()}"
 
 
-CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, publish_and_leave)
+CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, publish_and_leave, *fencing.ALL, *queues.ALL)

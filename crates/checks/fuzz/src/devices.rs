@@ -191,6 +191,9 @@ fn any_packet(rig: &Rig, device: &Device, choices: &mut Choices) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    mod deliveries;
+    mod sessions;
+
     use v5::{DisconnectReasonCode as Code, Packet};
 
     use super::*;
@@ -212,6 +215,23 @@ mod tests {
         let answers = exchange(rig, client, encode(connect));
         assert!(matches!(&answers[0], Packet::Connack(it) if it.reason_code as u8 == 0), "{answers:?}");
         client
+    }
+
+    /// Connects to a session that is kept, and returns all that comes at once.
+    fn resumed(rig: &mut Rig, id: &str) -> (ClientId, Vec<Packet>) {
+        let mut connect = v5::Connect { clean_start: false, ..v5::Connect::new(id.into(), 0) };
+        connect.properties.session_expiry_interval = Some(3600);
+        let client = rig.open_device();
+        (client, exchange(rig, client, encode(connect)))
+    }
+
+    fn payloads(packets: &[Packet]) -> Vec<&[u8]> {
+        packets
+            .iter()
+            .filter_map(
+                |packet| if let Packet::Publish(publish) = packet { Some(&*publish.payload) } else { None },
+            )
+            .collect()
     }
 
     fn message(id: u16, name: &str, bytes: usize) -> v5::Publish {

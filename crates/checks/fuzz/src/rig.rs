@@ -182,6 +182,7 @@ impl Rig {
         self.port.open.insert(client);
         self.input(Input::ClientOpened(client));
         self.server.pass_to_second(client, self.now);
+        self.server.second.note_age(client, Default::default(), self.now.time);
         client
     }
 

@@ -12,7 +12,7 @@ use ruzstd::decoding::{BlockDecodingStrategy, FrameDecoder};
 use crate::{Body, Metadata};
 
 /// No larger payload is decompressed. Clients end a batch at 128 KiB by default, and always at the size of a message.
-const UNCOMPRESSED_BYTES_MAX: usize = 16 << 20;
+pub(crate) const UNCOMPRESSED_BYTES_MAX: usize = 16 << 20;
 /// Nor is one that claims to grow by more than this factor.
 const GROWTH_MAX: usize = 1024;
 /// A payload may have this many blocks, and one more for so many bytes that it holds. Encoders make far larger ones.
@@ -47,7 +47,7 @@ pub(crate) fn uncompressed<'a>(metadata: &Metadata, payload: &'a [u8]) -> Option
 }
 
 /// It stops soon after `size` bytes.
-fn decompress(compression: u32, payload: &[u8], size: usize) -> Option<Vec<u8>> {
+pub(crate) fn decompress(compression: u32, payload: &[u8], size: usize) -> Option<Vec<u8>> {
     let blocks_max = BLOCKS_ASSURED + size / BYTES_PER_BLOCK;
     if compression == ZSTD {
         return decompress_zstd(payload, size, blocks_max);

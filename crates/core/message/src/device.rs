@@ -1,7 +1,10 @@
 //! Messages that come from devices or go to them, which know nothing of batches or of this layout.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 
+use crate::compression::{UNCOMPRESSED_BYTES_MAX, decompress};
 use crate::fields::{Fields, Value, put_bytes, put_number, put_sized, split_sized, without};
 use crate::metadata::{
     BATCHED_PARTITION_KEY, BATCHED_PROPERTIES, DEVICE_STAMP, PARTITION_KEY, PUBLISH_TIME, payload_size, split,
@@ -101,13 +104,28 @@ impl Body {
         Some(DeviceStamp { guest, epoch, sequence, level, packet_id, is_retained: is_retained != 0 })
     }
 
-    /// Its messages, each as an uncompressed entry of its own. There are none if it is a chunk, or
-    /// [cannot be read](Self::uncompressed).
+    /// About what it takes once it is [unpacked](Self::unpacked).
+    pub fn unpacked_size(&self) -> usize {
+        let compressed = self.metadata().ok().filter(|metadata| metadata.compression != 0);
+        let claimed = compressed.map_or(0, |metadata| metadata.uncompressed_size as usize);
+        self.bytes.len() + if claimed <= UNCOMPRESSED_BYTES_MAX { claimed } else { 0 }
+    }
+
+    /// Its messages, each as an uncompressed entry of its own. There are none if it is a chunk, encrypted, malformed or
+    /// too large. It may grow by any factor, so the caller must have room for its [size](Self::unpacked_size).
     pub fn unpacked(&self) -> Unpacked {
-        let Some(metadata) = self.metadata().ok().filter(|metadata| metadata.chunk.is_none()) else {
+        let Some(metadata) =
+            self.metadata().ok().filter(|metadata| metadata.chunk.is_none() && !metadata.is_encrypted)
+        else {
             return Unpacked::default();
         };
-        let Some(payload) = self.uncompressed(&metadata) else { return Unpacked::default() };
+        let (stored, size) = (self.payload().unwrap_or_default(), metadata.uncompressed_size as usize);
+        let payload = match metadata.compression {
+            0 => Some(Cow::from(stored)),
+            _ if size > UNCOMPRESSED_BYTES_MAX => None,
+            codec => decompress(codec, stored, size).filter(|plain| plain.len() == size).map(Cow::from),
+        };
+        let Some(payload) = payload else { return Unpacked::default() };
         let single = match metadata {
             Metadata { batch_size: Some(_), publish_time, .. } => {
                 return Unpacked { single: None, batch: payload.into_owned().into(), publish_time };

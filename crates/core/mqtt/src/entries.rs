@@ -10,6 +10,8 @@ use ledger::WallTime;
 use message::{Body, KeyValue, Metadata};
 use mqtt_proto::v5::{Publish, PublishProperties, UserProperty};
 
+use crate::names::is_plain;
+
 const CONTENT_TYPE: &str = "mqtt-content-type";
 const RESPONSE_TOPIC: &str = "mqtt-response-topic";
 /// It is written in Base64.
@@ -52,7 +54,7 @@ pub fn body_of(entry: Bytes) -> Body {
 pub fn contents_of(entry: &Bytes, now: WallTime) -> (Bytes, PublishProperties) {
     let body = body_of(entry.clone());
     let payload = entry.slice(entry.len() - body.payload().map_or(0, <[u8]>::len)..);
-    let is_string = |text: &str| text.len() <= u16::MAX.into() && !text.contains('\0');
+    let is_string = |text: &str| text.len() <= u16::MAX.into() && is_plain(text);
     let mut properties = PublishProperties::default();
     for KeyValue { key, value } in body.properties() {
         match key.as_str() {
@@ -62,7 +64,9 @@ pub fn contents_of(entry: &Bytes, now: WallTime) -> (Bytes, PublishProperties) {
             }
             _ if !(is_string(&key) && is_string(&value)) => {}
             CONTENT_TYPE => properties.content_type = Some(value.into()),
-            RESPONSE_TOPIC => properties.response_topic = value.as_str().try_into().ok(),
+            RESPONSE_TOPIC => {
+                properties.response_topic = value.as_str().try_into().ok().filter(|_| !value.is_empty())
+            }
             IS_TEXT => properties.payload_is_utf8 = Some(value == "true" && str::from_utf8(&payload).is_ok()),
             EXPIRY_SECONDS => {
                 let published = body.metadata().map_or(now.0, |metadata| metadata.publish_time);
@@ -74,4 +78,8 @@ pub fn contents_of(entry: &Bytes, now: WallTime) -> (Bytes, PublishProperties) {
         }
     }
     (payload, properties)
+}
+
+pub fn has_expired(entry: &Bytes, now: WallTime) -> bool {
+    contents_of(entry, now).1.message_expiry_interval == Some(0)
 }

@@ -83,9 +83,15 @@ impl Namer {
     }
 }
 
+/// Whether every device takes this text. One may hang up at any other, and would be sent it again at each return.
+pub fn is_plain(text: &str) -> bool {
+    let is_non_character = |code: u32| (0xfdd0..=0xfdef).contains(&code) || code & 0xfffe == 0xfffe;
+    !text.contains(|letter: char| letter.is_control() || is_non_character(letter.into()))
+}
+
 /// Whether a message may have this name.
 pub fn is_name(name: &str) -> bool {
-    (1..=NAME_BYTES_MAX).contains(&name.len()) && !mqtt_proto::TopicName::is_invalid(name)
+    (1..=NAME_BYTES_MAX).contains(&name.len()) && is_plain(name) && !mqtt_proto::TopicName::is_invalid(name)
 }
 
 /// Whether each wildcard is a whole level. The codec lets a last level such as `+a` pass.

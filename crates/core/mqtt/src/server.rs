@@ -192,7 +192,8 @@ impl<D: Devices + Peers> Speaks<D> for Mqtt {
             self.tick_at = now + TICK;
             self.edges.stir_restless(now);
             shards.0.tick(lent.lane);
-            shards.1.outlets.wake_unconfirmed();
+            let (lane, wires) = &mut lent.with(self);
+            shards.1.outlets.tick(lane, wires);
         }
         if self.tidy_at <= now {
             self.tidy_at = now + TIDY;
@@ -224,6 +225,10 @@ impl<D> Events for Wire<'_, D> {
 
     fn is_congested(&mut self, _: ClientId) -> bool {
         false
+    }
+
+    fn make_room(&mut self, _: ClientId, bytes: usize) -> bool {
+        self.0.make_room(bytes)
     }
 }
 

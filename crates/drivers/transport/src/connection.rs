@@ -189,6 +189,8 @@ pub(crate) struct Reading {
     pub interrupted: bool,
     /// A `Readable` event is on its way.
     pub queued: bool,
+    /// See [`Network::read_to_the_end`](crate::Network::read_to_the_end).
+    pub outlasts_writing: bool,
 }
 
 impl<T> Connection<T> {

@@ -99,6 +99,13 @@ impl<T> Network<T> {
         }
     }
 
+    /// Only a read finds this connection closed, so all that its peer sent before a reset is read. Output is then discarded.
+    pub fn read_to_the_end(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.reading.outlasts_writing = true;
+        }
+    }
+
     /// Stops reading, so that TCP pushes back on the sender. Writing goes on.
     pub fn pause(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(id) {

@@ -355,7 +355,7 @@ impl<T> Network<T> {
             return;
         }
         let Some(connection) = self.connections.get_mut(id) else { return };
-        if event.is_error() && connection.reading.paused {
+        if event.is_error() && connection.reading.paused && !connection.reading.outlasts_writing {
             // It is not being read, so no read would report the error.
             self.fail(id, ErrorKind::ConnectionReset.into());
             return;

@@ -172,8 +172,13 @@ impl<T> Network<T> {
         }
         let queued_before = connection.output.queued();
         if let Err(error) = connection.transmit() {
-            self.fail(id, error);
-            return;
+            if !connection.reading.outlasts_writing {
+                self.fail(id, error);
+                return;
+            }
+            connection.output.buffer.clear();
+            connection.output.written = 0;
+            connection.output.blocked = false;
         }
         if let Some(held) = connection.settle_output() {
             let has_moved = connection.output.queued() < queued_before;

@@ -92,7 +92,8 @@ impl Tls {
                 Err(error) => return Err(error),
             }
         }
-        self.send(input.stream)?;
+        // What has arrived counts even if nothing can be sent any more.
+        self.send(input.stream).or_else(|error| if count == 0 { Err(error) } else { Ok(false) })?;
         if count == 0 { Err(ErrorKind::WouldBlock.into()) } else { Ok(count) }
     }
 

@@ -70,6 +70,18 @@ impl Lane {
         self.shards.shared.budgets.device_accounts(namespace)
     }
 
+    /// Its account for the messages that are on their way to them.
+    pub fn delivery_account(&mut self, namespace: &str) -> Account {
+        self.shards.shared.budgets.delivery_account(namespace)
+    }
+
+    /// Lets the entries that have found no room in such an account try again.
+    pub fn retry_deliveries(&mut self, out: &mut impl Protocol) {
+        if std::mem::take(&mut self.shards.shared.budgets.are_devices_held_back) {
+            self.client_drained(ClientId::DEVICES, out);
+        }
+    }
+
     /// Sends a letter, at the next flush or [`Self::take_device_notes`].
     pub fn post(&mut self, letter: Letter) {
         self.shards.shared.letters.push(letter);

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use mqtt_proto::v5::Publish;
 use mqtt_proto::{Pid, QosPid};
 use smol_str::SmolStr;
+use topics::DropReason;
 use topics::devices::{Answer, Offer, Parcel, Place};
 
 use super::link::Stage;
@@ -21,6 +22,8 @@ use crate::stream::NUMBERS;
 const LEVEL_2: u16 = 1 << 15;
 /// Only the first so many names get an alias.
 const ALIASES_MAX: usize = 8;
+/// Less memory than this is not worth a word to the topic.
+const FREED_BYTES_MIN: usize = 16 << 10;
 
 pub struct Deliveries {
     /// How many messages the device takes at a time, and how many aliases.
@@ -49,6 +52,15 @@ fn packet_id(is_level_2: bool, index: usize, number: u16, links: &Links) -> Opti
 fn answer(index: usize, answer: Answer, links: &mut Links) {
     if let Some(run) = links.all[index].run() {
         run.stream.push(answer);
+    }
+}
+
+/// The edge holds this offer no longer.
+fn free(index: usize, offer: &Offer, links: &mut Links) {
+    let Some(run) = links.all[index].run() else { return };
+    run.freed += offer.entry.len();
+    if run.freed >= FREED_BYTES_MIN {
+        run.stream.push(Answer::Freed(std::mem::take(&mut run.freed) as u64));
     }
 }
 
@@ -81,8 +93,9 @@ impl Deliveries {
                     Some(Step::Received(place)) if place == offer.place => {
                         answer(index, Answer::Taken(place), links)
                     }
-                    _ => self.unsent.push_back((index, offer)),
+                    _ => return self.unsent.push_back((index, offer)),
                 }
+                free(index, &offer, links);
             }
             // It must not wait behind messages, which may be waiting for the room that it makes.
             Parcel::Release(number) => {
@@ -131,23 +144,33 @@ impl Deliveries {
                 return;
             }
             let (_, offer) = self.unsent.pop_front().expect("it has just been seen");
-            if self.write(index, &offer, pid, links, cx) && offer.level > 0 {
-                self.in_flight.insert(pid.value(), (index, Step::Sent(offer.place)));
-            } else {
-                answer(index, Answer::Taken(offer.place), links);
+            match self.write(index, &offer, pid, links, cx) {
+                Ok(()) if offer.level > 0 => {
+                    _ = self.in_flight.insert(pid.value(), (index, Step::Sent(offer.place)))
+                }
+                Ok(()) => answer(index, Answer::Taken(offer.place), links),
+                Err(reason) => answer(index, Answer::Dropped(offer.place, reason), links),
             }
+            free(index, &offer, links);
         }
         self.unsent.shrink_to(4);
     }
 
-    /// Returns false if the message is not for sending: it has expired, is too large, or may have had its one chance.
-    fn write(&mut self, index: usize, offer: &Offer, pid: Pid, links: &Links, cx: &mut Cx) -> bool {
+    /// Sends a message, unless it may have had its one chance at level 0. The error says why it can never be sent.
+    fn write(
+        &mut self,
+        index: usize,
+        offer: &Offer,
+        pid: Pid,
+        links: &Links,
+        cx: &mut Cx,
+    ) -> Result<(), DropReason> {
         let dup =
             offer.may_repeat && links.all[index].subscriber.as_ref().is_some_and(|own| own.has_earlier_run());
         let (payload, mut properties) = contents_of(&offer.entry, cx.lane.now().wall);
         let qos_pid = match offer.level {
-            _ if properties.message_expiry_interval == Some(0) => return false,
-            0 if dup => return false,
+            0 if dup => return Ok(()),
+            _ if properties.message_expiry_interval == Some(0) => return Err(DropReason::Expired),
             0 => QosPid::Level0,
             1 => QosPid::Level1(pid),
             _ => QosPid::Level2(pid),
@@ -158,13 +181,15 @@ impl Deliveries {
         properties.topic_alias = alias.map(|alias| alias as u16 + 1);
         properties.subscription_id = offer.tag.and_then(|tag| tag.try_into().ok());
         let Ok(topic_name) = (if known.is_some() { "" } else { offer.name.as_str() }).try_into() else {
-            return false;
+            return Err(DropReason::Undeliverable);
         };
         let publish = Publish { dup, retain: offer.is_retained, qos_pid, topic_name, payload, properties };
-        let is_sent = links.socket.send(publish, cx.driver);
-        if is_sent && alias != known {
+        if !links.socket.send(publish, cx.driver) {
+            return Err(DropReason::Undeliverable);
+        }
+        if alias != known {
             self.aliases.push(offer.name.clone());
         }
-        is_sent
+        Ok(())
     }
 }

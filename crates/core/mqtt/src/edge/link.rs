@@ -94,6 +94,8 @@ pub struct Run {
     speaks_at: Time,
     pub starting: Retry,
     pub stream: Stream<Answer>,
+    /// The size of the entries that have left the edge, and that the topic still pays for.
+    pub freed: usize,
 }
 
 impl Run {
@@ -188,6 +190,7 @@ impl Link {
             speaks_at: lane.now().time + if run.is_some() { RESTART_AFTER } else { Duration::ZERO },
             starting: Retry::default(),
             stream: Stream::default(),
+            freed: 0,
         });
     }
 

@@ -72,7 +72,9 @@ impl Publishing {
     /// A message as its topic is to store it.
     pub fn prepare(&self, publish: &Publish, session: &str, cx: &Cx) -> Result<Publication, Refusal> {
         if !is_name(&publish.topic_name) {
-            let reason = format!("a message needs a name, of {NAME_BYTES_MAX} bytes at most");
+            let reason = format!(
+                "a message needs a name without control characters, of {NAME_BYTES_MAX} bytes at most"
+            );
             return Err(Refusal::new(Code::TopicNameInvalid, reason));
         }
         let body = body_of(entry_of(publish, session, cx.lane.now().wall));

@@ -7,6 +7,9 @@ use records::{TopicName, catalogue};
 use topics::devices::Objection;
 use topics::{Address, Attach, Attachment, Event, Habits, MessageId, Refusal, RefusalKind, Request, Role};
 
+/// Entries are charged for only once they leave the inbox, and are unpacked then. So it takes this much at a time.
+const INBOX_BYTES_MAX: usize = 16 << 20;
+
 /// What one of its producers or consumers has been told.
 #[derive(Debug)]
 pub enum Heard {
@@ -25,11 +28,25 @@ pub struct Inbox {
     pub pings: u32,
     /// Whether the lane has closed it.
     pub is_closed: bool,
+    /// The size of the large entries that it has made room for.
+    bytes: usize,
 }
 
 impl Inbox {
     pub fn is_empty(&self) -> bool {
         self.heard.is_empty() && self.pings == 0 && !self.is_closed
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= INBOX_BYTES_MAX
+    }
+
+    pub fn make_room(&mut self, bytes: usize) -> bool {
+        let has_room = !self.is_full();
+        if has_room {
+            self.bytes += bytes;
+        }
+        has_room
     }
 
     pub fn on_event(&mut self, attachment: Attachment, event: Event<'_>) {

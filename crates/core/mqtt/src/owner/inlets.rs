@@ -12,11 +12,12 @@ use ledger::{ShardId, Time};
 use message::{Body, DeviceStamp};
 use records::TopicName;
 use topics::devices::{GuestAsk, Objection, Publication, TopicAsk, TopicNews};
-use topics::{Access, Attachment, ProducerOptions, Request, Retained, Role, SendId};
+use topics::{Access, Attachment, DeviceStore, ProducerOptions, Request, Retained, Role, SendId};
 
 use super::client::{self, Client, Heard};
-use crate::entries::body_of;
+use crate::entries::{body_of, has_expired};
 use crate::letters::Asker;
+use topics::stored::DeviceRecord;
 
 /// What a topic's retained messages may take. Every snapshot of its shard copies them.
 const RETAINED_BYTES_MAX: usize = 1 << 20;
@@ -28,7 +29,8 @@ const WAITING_BYTES: usize = 256;
 /// A lane's inlets.
 #[derive(Default)]
 pub struct Inlets {
-    by_topic: BTreeMap<TopicName, Attachment>,
+    /// Wills have an inlet of their own. A full backlog must not hold one up: its device may be the one to empty that.
+    by_topic: BTreeMap<(TopicName, bool), Attachment>,
     by_producer: BTreeMap<Attachment, Inlet>,
     /// Those at which notes wait.
     pub crowded: BTreeSet<Attachment>,
@@ -36,6 +38,7 @@ pub struct Inlets {
 
 struct Inlet {
     topic: TopicName,
+    is_for_wills: bool,
     is_attached: bool,
     /// The notes that wait for the attach, for room in the lane, or until the topic's rate allows more.
     waiting: VecDeque<(Asker, TopicAsk, Charge)>,
@@ -66,6 +69,19 @@ pub struct Batch {
 }
 
 impl Inlet {
+    /// By how much a message makes the retained ones grow, if it fits. Nobody could be told of a will's refusal, so wills get more room.
+    fn room_to_retain(&self, body: &Body, store: &mut DeviceStore) -> Option<usize> {
+        let limit = if self.is_for_wills { 2 * RETAINED_BYTES_MAX } else { RETAINED_BYTES_MAX };
+        let fitting = |retained: &Retained| {
+            Some(growth_by(body, retained))
+                .filter(|&growth| growth == 0 || retained.bytes() + self.growth + growth <= limit)
+        };
+        fitting(store.retained()).or_else(|| {
+            clear_expired(store);
+            fitting(store.retained())
+        })
+    }
+
     fn is_open(&self, lane: &Lane) -> bool {
         self.is_attached && lane.accepts_publishes() && self.rests_until <= lane.now().time
     }
@@ -73,8 +89,9 @@ impl Inlet {
 
 impl Inlets {
     /// Whether a note that needs this topic's inlet may be carried out at once.
-    pub fn is_free(&self, topic: &TopicName, lane: &Lane) -> bool {
-        let inlet = self.by_topic.get(topic).map(|producer| &self.by_producer[producer]);
+    pub fn is_free(&self, topic: &TopicName, asker: &Asker, lane: &Lane) -> bool {
+        let inlet =
+            self.by_topic.get(&(topic.clone(), asker.is_home())).map(|producer| &self.by_producer[producer]);
         inlet.is_some_and(|inlet| inlet.waiting.is_empty() && inlet.is_open(lane))
     }
 
@@ -86,9 +103,9 @@ impl Inlets {
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) {
-        let producer = match self.by_topic.get(&topic) {
+        let producer = match self.by_topic.get(&(topic.clone(), asker.is_home())) {
             Some(&producer) => producer,
-            None => self.open(&topic, client, lane, out),
+            None => self.open(&topic, asker.is_home(), client, lane, out),
         };
         let bytes = match &ask {
             TopicAsk::As { ask: GuestAsk::Publish { publications, .. }, .. } => {
@@ -108,6 +125,7 @@ impl Inlets {
     fn open(
         &mut self,
         topic: &TopicName,
+        is_for_wills: bool,
         client: &mut Client,
         lane: &mut Lane,
         out: &mut impl Protocol,
@@ -118,6 +136,7 @@ impl Inlets {
             has_unmixed_batches: false,
             reconnections: 0,
             may_hide_reconnection: false,
+            is_for_wills,
             access: Access::Shared,
             exclusive_epoch: None,
             initial_subscription: None,
@@ -125,6 +144,7 @@ impl Inlets {
         let producer = client.attach(topic, Role::Producer(options), lane, out);
         let inlet = Inlet {
             topic: topic.clone(),
+            is_for_wills,
             is_attached: false,
             waiting: VecDeque::new(),
             rests_until: Time::default(),
@@ -133,7 +153,7 @@ impl Inlets {
             growth: 0,
             used_at: lane.now().time,
         };
-        self.by_topic.insert(topic.clone(), producer);
+        self.by_topic.insert((topic.clone(), is_for_wills), producer);
         self.by_producer.insert(producer, inlet);
         producer
     }
@@ -158,7 +178,7 @@ impl Inlets {
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) {
-        let producer = self.by_topic[topic];
+        let producer = self.by_topic[&(topic.clone(), asker.is_home())];
         let inlet = self.by_producer.get_mut(&producer).expect("both maps have the same inlets");
         inlet.used_at = lane.now().time;
         let next = inlet.taken.get(&(guest, epoch)).copied().unwrap_or(0).max(stored).max(settled);
@@ -174,18 +194,24 @@ impl Inlets {
         };
         for (sequence, publication) in (next..).zip(publications.into_iter().skip(known as usize)) {
             let Publication { entry, level, packet_id, is_retained } = publication;
-            let stamp = DeviceStamp { guest, epoch, sequence, level, packet_id, is_retained };
-            let body = body_of(entry).with_device_stamp(stamp);
-            let mut growth = 0;
-            if is_retained && let Ok(store) = lane.device_store(shard, topic) {
-                growth = growth_by(&body, store.retained());
-                if growth > 0 && store.retained().bytes() + inlet.growth + growth > RETAINED_BYTES_MAX {
+            let mut stamp = DeviceStamp { guest, epoch, sequence, level, packet_id, is_retained };
+            let plain = body_of(entry);
+            let (mut body, mut growth) = (plain.with_device_stamp(stamp), 0);
+            if is_retained && let Ok(mut store) = lane.device_store(shard, topic) {
+                match inlet.room_to_retain(&body, &mut store) {
+                    Some(bytes) => growth = bytes,
                     // Unconfirmed sends may replace each other. If so, this one will fit when it comes again.
-                    if inlet.growth == 0 {
-                        let reason = format!("the retained messages of {topic} may take 1 MiB; clear some");
-                        lane.post(asker.answer(topic, TopicNews::Refused(Objection::OverLimit(reason))));
+                    None if inlet.growth > 0 => return,
+                    None if inlet.is_for_wills => {
+                        tracing::warn!(%topic, "a will is published but not retained, since the retained messages are full");
+                        stamp.is_retained = false;
+                        body = plain.with_device_stamp(stamp);
                     }
-                    return;
+                    None => {
+                        let reason = format!("the retained messages of {topic} may take 1 MiB; clear some");
+                        return lane
+                            .post(asker.answer(topic, TopicNews::Refused(Objection::OverLimit(reason))));
+                    }
                 }
             }
             inlet.growth += growth;
@@ -231,7 +257,7 @@ impl Inlets {
 
     fn remove(&mut self, producer: Attachment) -> Inlet {
         let inlet = self.by_producer.remove(&producer).expect("it has just been found");
-        self.by_topic.remove(&inlet.topic);
+        self.by_topic.remove(&(inlet.topic.clone(), inlet.is_for_wills));
         self.crowded.remove(&producer);
         inlet
     }
@@ -248,6 +274,18 @@ impl Inlets {
             self.remove(producer);
             client::close(producer, lane, out);
         }
+    }
+}
+
+/// Expired messages are shown to nobody, so nobody could tell which names to clear.
+fn clear_expired(store: &mut DeviceStore) {
+    let (retained, now) = (store.retained(), store.now().wall);
+    let is_expired =
+        |&(_, offset): &(_, u64)| retained.at(offset).is_some_and(|entry| has_expired(entry, now));
+    let names: Vec<_> =
+        retained.beginning_with("").filter(is_expired).map(|(name, _)| name.clone()).collect();
+    for name in names {
+        store.change(DeviceRecord::Retained(name, None));
     }
 }
 

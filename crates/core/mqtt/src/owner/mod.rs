@@ -38,6 +38,9 @@ impl Owner {
             self.client.is_open = false;
             return;
         }
+        if inbox.is_full() {
+            lane.client_drained(ClientId::DEVICES, out);
+        }
         let mut all = inbox.heard.into_iter().peekable();
         while let Some((attachment, heard)) = all.next() {
             let is_last = !matches!(all.peek(), Some((next, Heard::Stored)) if *next == attachment);
@@ -71,6 +74,8 @@ impl Owner {
     pub fn tidy(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
         self.inlets.close_idle(lane, out);
         self.outlets.end_silent(false, lane, out);
+        // Others than devices may have made room.
+        lane.retry_deliveries(out);
     }
 
     pub fn on_note(
@@ -86,7 +91,7 @@ impl Owner {
             (Ok(_), TopicAsk::As { ask: GuestAsk::Saved(..) | GuestAsk::Greet, .. }) => false,
             (Err(NoStore::Elsewhere) | Ok(true), _) => return,
             (Ok(false), TopicAsk::As { ask: GuestAsk::Publish { .. }, .. }) => {
-                !self.inlets.is_free(&topic, lane)
+                !self.inlets.is_free(&topic, &asker, lane)
             }
             (Ok(false), _) => false,
             // Only an attach makes the catalogue list a topic.

@@ -18,13 +18,14 @@ use topics::devices::{
 };
 use topics::stored::{GuestRecord, Handing};
 use topics::transactions::Letter;
-use topics::{DeviceStore, Guest};
+use topics::{DeviceStore, DropReason, Guest};
 
 use super::client::address_of;
-use super::tap::{Drawn, Tap};
+use super::tap::{Drawn, Tap, WINDOW_MAX};
 use crate::entries::body_of;
 use crate::letters::Asker;
 use crate::names::{Namer, is_shared, matches, pattern_of};
+use crate::retry::PATIENCE;
 use crate::stream::{NUMBERS, Stream};
 
 /// No more is offered while so many messages, or so many bytes, have not been taken.
@@ -50,6 +51,10 @@ pub struct Outlet {
     /// The messages that the device has yet to take, each with its size, and at level 2 its number.
     offered: BTreeMap<Place, (usize, Option<u16>)>,
     offered_bytes: usize,
+    /// What its edge may still hold. Memory does not wait for a device that is slow to answer.
+    at_edge: usize,
+    /// When its device last took anything, or it held nothing.
+    moved_at: Time,
     /// Those that an earlier run has offered at level 2, and that this one has yet to meet.
     inherited: BTreeMap<Place, u16>,
     /// An earlier run may have offered the entries before this offset, and so many of the retained messages.
@@ -85,7 +90,7 @@ impl Outlet {
         (run, levels): (u64, u8),
         lane: &mut Lane,
     ) -> Self {
-        let (shard, [_, account]) = (lane.shard_of(&topic), lane.device_accounts(topic.namespace()));
+        let (shard, account) = (lane.shard_of(&topic), lane.delivery_account(topic.namespace()));
         let mut store = lane.device_store(shard, &topic).expect("it has just been found");
         let key = store.random();
         let guest = store.guest(number).expect("it has just been found");
@@ -93,10 +98,12 @@ impl Outlet {
         let mut saves = Saves { is_needed: true, ..Saves::default() };
         let mut inherited = BTreeMap::new();
         for (&number, &handing) in &guest.handing {
-            match handing {
-                Handing::Offered(place) => _ = inherited.insert(place, number),
-                Handing::Received => saves.push(Parcel::Release(number)),
+            if let Handing::Offered(place) = handing {
+                inherited.insert(place, number);
             }
+        }
+        for &number in &guest.received {
+            saves.push(Parcel::Release(number));
         }
         Self {
             namer: Namer::new(&topic, levels),
@@ -113,6 +120,8 @@ impl Outlet {
             taps: Vec::new(),
             offered: BTreeMap::new(),
             offered_bytes: 0,
+            at_edge: 0,
+            moved_at: store.now().time,
             inherited,
             next_number: 0,
             saves,
@@ -124,6 +133,17 @@ impl Outlet {
         let is_own =
             |store: &DeviceStore| store.guest(self.guest).is_some_and(|guest| guest.epoch == self.epoch);
         lane.device_store(self.shard, &self.topic).ok().filter(is_own).ok_or(Broken)
+    }
+
+    /// Whether it has long held much memory for a device that takes nothing, while others lack it.
+    pub fn is_in_the_way(&self, now: Time) -> bool {
+        self.charge.amount() > WINDOW_MAX.1
+            && self.charge.account().room() == 0
+            && now - self.moved_at > PATIENCE
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.charge.amount()
     }
 
     pub fn on_saved(&mut self, save: u64) {
@@ -138,14 +158,21 @@ impl Outlet {
     ) -> Result<(), Broken> {
         self.heard_at = lane.now().time;
         for answer in self.stream.take(segment) {
+            self.moved_at = self.heard_at;
             match answer {
                 // If it is not on offer, it was in an earlier run, and the edge will answer its next offer too.
-                Answer::Taken(place) => {
+                Answer::Taken(place) | Answer::Dropped(place, _) => {
                     if let Some((bytes, number)) = self.offered.remove(&place) {
                         self.offered_bytes -= bytes;
+                        if let Answer::Dropped(_, reason) = answer
+                            && let Some(tap) = self.taps.iter().find(|tap| tap.source == place.source)
+                        {
+                            self.store(lane)?.note_drop(&tap.subscription, reason, 1);
+                        }
                         self.finish(place, number, lane, out)?;
                     }
                 }
+                Answer::Freed(bytes) => self.at_edge = self.at_edge.saturating_sub(bytes as usize),
                 Answer::Released(number) => {
                     let store = &mut self.store(lane)?;
                     if store.guest(self.guest).ok_or(Broken)?.handing.get(&number) == Some(&Handing::Received)
@@ -194,7 +221,20 @@ impl Outlet {
         if self.taps.iter().all(|tap| tap.source != Source::Own) {
             self.give_up_before(Place { source: Source::Own, offset: u64::MAX, index: 0 }, lane)?;
         }
-        self.charge.set(self.offered_bytes + self.taps.iter().map(|tap| tap.bytes).sum::<usize>());
+        for index in 0..self.taps.len() {
+            if let messages @ 1.. = mem::take(&mut self.taps[index].unreadable) {
+                self.store(lane)?.note_drop(
+                    &self.taps[index].subscription,
+                    DropReason::Undeliverable,
+                    messages,
+                );
+            }
+        }
+        if self.charge.amount() == 0 {
+            self.moved_at = lane.now().time;
+        }
+        self.charge
+            .set(self.offered_bytes.min(self.at_edge) + self.taps.iter().map(|tap| tap.bytes).sum::<usize>());
         for tap in &mut self.taps {
             tap.grant(self.charge.account().room() > 0, lane, out);
         }
@@ -259,6 +299,7 @@ impl Outlet {
             offer = Offer { level: 2, number, may_repeat: inherited.is_some(), ..offer };
         }
         self.offered_bytes += offer.entry.len();
+        self.at_edge += offer.entry.len();
         self.offered.insert(place, (offer.entry.len(), number));
         self.saves.push(Parcel::Offer(offer));
         Ok(true)
@@ -300,6 +341,8 @@ impl Outlet {
         let level = wanting.clone().map(|filter| filter.level).max()?;
         let stamp = body.device_stamp();
         let was_retained = stamp.is_some_and(|stamp| stamp.is_retained);
+        // What may be a repeat is not sent at level 0. But a share's other members have been promised this message.
+        let is_owed = share.is_some() && level == 0 && stamp.is_none_or(|stamp| stamp.level > 0);
         Some(Offer {
             place,
             name: name.into(),
@@ -308,7 +351,11 @@ impl Outlet {
             // It is the same whenever the message comes again, and is never zero.
             number: ((place.offset + u64::from(place.index)) % u64::from(NUMBERS - 1)) as u16 + 1,
             is_retained: !is_live || (was_retained && wanting.clone().any(|filter| filter.shows_retained)),
-            may_repeat: if is_live { place.offset < self.began_at.0 } else { self.began_at.1 > 0 },
+            may_repeat: if is_live {
+                place.offset < self.began_at.0 && !is_owed
+            } else {
+                self.began_at.1 > 0
+            },
             tag: wanting.clone().find_map(|filter| filter.tag),
         })
     }

@@ -13,7 +13,7 @@ use topics::devices::{Answer, Segment, TopicNews};
 use super::client::{self, Client, Heard};
 use super::guests::subscriptions_of;
 use super::outlet::{Broken, Outlet};
-use super::tap::Tap;
+use super::tap::{Tap, WINDOW_MAX};
 use crate::letters::Asker;
 use crate::stream::SIGN_OF_LIFE;
 
@@ -29,6 +29,8 @@ pub struct Outlets {
     /// Those that have work now, and those that may have to repeat a segment.
     awake: BTreeSet<u64>,
     unconfirmed: BTreeSet<u64>,
+    /// How much memory they have given back since waiting entries last tried for some.
+    freed: usize,
 }
 
 impl Outlets {
@@ -146,34 +148,41 @@ impl Outlets {
     pub fn end(&mut self, guest: u64, lane: &mut Lane, out: &mut impl Protocol) {
         let Some((_, outlet)) = self.by_guest.remove(&guest) else { return };
         lane.post(outlet.asker.answer(&outlet.topic, TopicNews::RunEnded(outlet.key)));
+        self.freed += outlet.held_bytes();
         for tap in outlet.taps {
             self.by_consumer.remove(&tap.consumer);
             client::close(tap.consumer, lane, out);
         }
     }
 
-    /// Ends the runs whose edges have not been heard for long, or all of them.
+    /// Ends the runs whose edges have not been heard for long and those that are in the way, or else all of them.
     pub fn end_silent(&mut self, is_all: bool, lane: &mut Lane, out: &mut impl Protocol) {
         let now = lane.now().time;
-        let silent = self
-            .by_guest
-            .iter()
-            .filter(|(_, (_, outlet))| is_all || now - outlet.heard_at > 3 * SIGN_OF_LIFE);
+        let silent = self.by_guest.iter().filter(|(_, (_, outlet))| {
+            is_all || now - outlet.heard_at > 3 * SIGN_OF_LIFE || outlet.is_in_the_way(now)
+        });
         for guest in silent.map(|(&guest, _)| guest).collect::<Vec<_>>() {
             self.end(guest, lane, out);
         }
     }
 
-    pub fn wake_unconfirmed(&mut self) {
+    pub fn tick(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
+        if self.freed > WINDOW_MAX.1 {
+            self.freed = 0;
+            lane.retry_deliveries(out);
+        }
         self.awake.append(&mut self.unconfirmed);
     }
 
     pub fn serve(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
         for guest in mem::take(&mut self.awake) {
             let Some(outlet) = self.wake(guest, lane, out) else { continue };
+            let held = outlet.held_bytes();
             let served = outlet.serve(lane, out);
+            let freed = held.saturating_sub(outlet.held_bytes());
             let (is_confirmed, waited) =
                 (outlet.stream.is_confirmed(), outlet.stream.retry.waited(lane.now().time));
+            self.freed += freed;
             if !matches!(served, Ok(true)) {
                 self.awake.remove(&guest);
             }

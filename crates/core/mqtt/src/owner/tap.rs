@@ -13,7 +13,7 @@ use topics::{
 use crate::names::is_shared;
 
 /// A tap asks for up to so many messages at a time, and for fewer if they would take more than so many bytes.
-const WINDOW_MAX: (usize, usize) = (256, 256 << 10);
+pub const WINDOW_MAX: (usize, usize) = (256, 256 << 10);
 
 pub struct Tap {
     pub consumer: Attachment,
@@ -24,17 +24,20 @@ pub struct Tap {
     arrived: VecDeque<Arrival>,
     /// The entries that are not acked, by their offsets.
     open: BTreeMap<u64, Open>,
-    /// The size of those that have arrived.
+    /// What those that have arrived take, once they are unpacked.
     pub bytes: usize,
     /// How many messages it wants at a time. It begins with one, since they may be large.
     window: usize,
     /// The permits that it has granted, less the messages that it is done with.
     granted: i64,
+    /// The messages that it has acked because they cannot be unpacked, until those are counted.
+    pub unreadable: u64,
 }
 
 struct Arrival {
     offset: u64,
     body: Body,
+    bytes: usize,
     /// What is left of it, and the index of the first of that.
     rest: Option<(Unpacked, u32)>,
 }
@@ -92,6 +95,7 @@ impl Tap {
             bytes: 0,
             window: 1,
             granted: 0,
+            unreadable: 0,
         }
     }
 
@@ -101,26 +105,30 @@ impl Tap {
             self.granted -= i64::from(messages);
             return;
         }
-        let fitting = WINDOW_MAX.1 * messages as usize / body.bytes.len().max(1);
+        let bytes = body.unpacked_size();
+        let fitting = WINDOW_MAX.1 * messages as usize / bytes.max(1);
         self.window = (2 * self.window).min(fitting).clamp(1, WINDOW_MAX.0);
-        self.bytes += body.bytes.len();
+        self.bytes += bytes;
         self.open.insert(offset, Open { id, messages, unfinished: 1 });
-        self.arrived.push_back(Arrival { offset, body, rest: None });
+        self.arrived.push_back(Arrival { offset, body, bytes, rest: None });
     }
 
     /// The next message, in the subscription's order.
     pub fn draw(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Option<Drawn> {
         loop {
-            let Arrival { offset, body, rest } = self.arrived.front_mut()?;
+            let Arrival { offset, body, bytes, rest } = self.arrived.front_mut()?;
             let (unpacked, index) = rest.get_or_insert_with(|| (body.unpacked(), 0));
             let (offset, open) =
                 (*offset, self.open.get_mut(offset).expect("an entry is open from its arrival"));
             let place = Place { source: self.source, offset, index: *index };
             let drawn = unpacked.next().map(|body| Drawn { place, body, is_alone: open.messages == 1 });
+            if drawn.is_none() {
+                self.unreadable += u64::from(open.messages.saturating_sub(*index));
+            }
             *index += 1;
             open.unfinished += u32::from(drawn.is_some());
             if drawn.is_none() || *index == open.messages {
-                self.bytes -= body.bytes.len();
+                self.bytes -= *bytes;
                 self.arrived.pop_front();
                 self.finish(offset, lane, out);
             }

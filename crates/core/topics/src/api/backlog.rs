@@ -77,12 +77,14 @@ pub enum DropReason {
     Retention,
     /// An operator gave them up, with the disks that had them.
     Lost,
+    /// A device could not be sent them, since they are too large, chunked or encrypted.
+    Undeliverable,
 }
 
 impl DropReason {
     /// In their order.
-    pub const ALL: [Self; 5] =
-        [Self::Expired, Self::BacklogLimit, Self::Skipped, Self::Retention, Self::Lost];
+    pub const ALL: [Self; 6] =
+        [Self::Expired, Self::BacklogLimit, Self::Skipped, Self::Retention, Self::Lost, Self::Undeliverable];
 
     /// As the statistics, the metrics and the log spell it.
     pub fn name(self) -> &'static str {
@@ -92,6 +94,7 @@ impl DropReason {
             Self::Skipped => "skipped",
             Self::Retention => "retention",
             Self::Lost => "lost",
+            Self::Undeliverable => "undeliverable",
         }
     }
 }

@@ -10,6 +10,7 @@ use records::TopicName;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use super::DropReason;
 pub use super::lane_id::LaneId;
 
 /// Where a [`DeviceNote`] goes.
@@ -336,4 +337,8 @@ pub enum Answer {
     Taken(Place),
     /// It has released this number.
     Released(u16),
+    /// The edge has not sent it this message, and never will.
+    Dropped(Place, DropReason),
+    /// The edge no longer holds so many bytes of the entries that this run has offered.
+    Freed(u64),
 }

@@ -53,6 +53,8 @@ pub struct ProducerOptions {
     pub reconnections: u64,
     /// Whether it may reconnect without saying so, if its client has that habit.
     pub may_hide_reconnection: bool,
+    /// Whether it publishes devices' wills. Those were admitted with their sessions, which wait for them, so they pass limits.
+    pub is_for_wills: bool,
     /// Whether it tolerates other producers.
     pub access: Access,
     /// The epoch at which it last had exclusive access. Without such access it only shows that the producer returns.

@@ -91,9 +91,11 @@ pub fn admit_producer(
     }
     let retention = cx.shared.policies.retention_of(&shard.table[ledger].name);
     shard.table[ledger].producers.check_intake(request)?;
-    shard.table[ledger].check_backlog(retention.unwrap_or_default())?;
-    if let Some(feed) = shard.table[ledger].source.as_ref().map(|source| &shard.table[source.feed]) {
-        feed.check_backlog(cx.shared.policies.retention_of(&feed.name).unwrap_or_default())?;
+    if !request.is_for_wills {
+        shard.table[ledger].check_backlog(retention.unwrap_or_default())?;
+        if let Some(feed) = shard.table[ledger].source.as_ref().map(|source| &shard.table[source.feed]) {
+            feed.check_backlog(cx.shared.policies.retention_of(&feed.name).unwrap_or_default())?;
+        }
     }
     let subject = cx.shared.connections.subject(client);
     let text = match request.name.as_deref() {

@@ -13,7 +13,7 @@ use records::TopicName;
 use super::{create, detach};
 use crate::api::devices::SessionName;
 use crate::api::transactions::Letter;
-use crate::api::{Events, MessageId, Refusal};
+use crate::api::{DropReason, Events, MessageId, Refusal};
 use crate::entries::{Offset, metadata_of};
 use crate::log::Action;
 use crate::sessions::{Devices, Guest, Retained, Session};
@@ -145,6 +145,15 @@ impl<'a> DeviceStore<'a> {
     /// The same, to one guest.
     pub fn change_guest(&mut self, number: u64, record: GuestRecord) {
         self.change(DeviceRecord::Guest(number, record));
+    }
+
+    /// Counts messages that are about to be acked for a subscription's device, which has not had them.
+    pub fn note_drop(&mut self, subscription: &str, reason: DropReason, messages: u64) {
+        let Topic { name, subscriptions, .. } = &mut self.shard.table[self.ledger];
+        if let Some(subscription) = subscriptions.iter_mut().find(|each| each.name == subscription) {
+            subscription.note_drop(reason, messages, name, self.shared, self.now.time);
+            self.shard.writer.touch(self.ledger, self.now);
+        }
     }
 
     /// Sends a letter now. It must promise nothing that a deposed owner could get wrong.

@@ -1,6 +1,6 @@
 //! A device's session, as one topic knows it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use smol_str::SmolStr;
 
@@ -32,6 +32,8 @@ pub struct Guest {
     pub owed: BTreeSet<u64>,
     /// Its deliveries at level 2, by their numbers.
     pub handing: BTreeMap<u16, Handing>,
+    /// Those that it has received, in that order. Some devices hand a message on only at its release.
+    pub received: VecDeque<u16>,
     /// Whether it has not been heard since the last review.
     pub(super) is_quiet: bool,
 }
@@ -75,8 +77,15 @@ impl Guest {
             }
             GuestRecord::Owed(offsets) => self.owed.extend(offsets),
             GuestRecord::Paid(offset) => _ = self.owed.remove(&offset),
-            GuestRecord::Handing(number, Some(handing)) => _ = self.handing.insert(number, handing),
-            GuestRecord::Handing(number, None) => _ = self.handing.remove(&number),
+            GuestRecord::Handing(number, handing) => {
+                if self.handing.remove(&number) == Some(Handing::Received) {
+                    self.received.retain(|&other| other != number);
+                }
+                self.handing.extend(handing.map(|handing| (number, handing)));
+                if handing == Some(Handing::Received) {
+                    self.received.push_back(number);
+                }
+            }
         }
     }
 
@@ -89,7 +98,10 @@ impl Guest {
             (!self.owed.is_empty()).then(|| GuestRecord::Owed(self.owed.iter().copied().collect())),
         ];
         let held = self.held.iter().map(|(&id, &since)| GuestRecord::Held(id, since));
-        let handing = self.handing.iter().map(|(&number, &step)| GuestRecord::Handing(number, Some(step)));
+        let offered = self.handing.keys().filter(|number| self.handing[number] != Handing::Received);
+        let handing = offered
+            .chain(&self.received)
+            .map(|&number| GuestRecord::Handing(number, Some(self.handing[&number])));
         whole.into_iter().flatten().chain(held).chain(handing)
     }
 }

@@ -50,7 +50,7 @@ pub struct Budgets {
     pub(crate) fixed: Budget,
     /// Counts again what readers' places take of `fixed`. They outlast their clients by hours, and may have only half.
     places: Budget,
-    /// These seven are one budget, the elastic one. A namespace has a share for each, so that its consumers'
+    /// These are one budget, the elastic one. A namespace has a share for each, so that its consumers'
     /// prefetch, which takes all that it is given, leaves room for their acks and their attaches.
     pub(crate) loans: Budget,
     pub(crate) gaps: Budget,
@@ -61,8 +61,12 @@ pub struct Budgets {
     pub(crate) transactions: Budget,
     /// Each subject's calls to coordinators that are under way.
     pub calls: Budget,
-    /// The messages that are on their way from a namespace's devices, or to them.
+    /// The messages that are on their way from a namespace's devices, and those on their way to them. The acks that free
+    /// the second may be behind a publish, so no publish waits for that.
     devices: Budget,
+    to_devices: Budget,
+    /// Whether an entry waits for room in that.
+    pub are_devices_held_back: bool,
     pub(crate) effort: Effort,
     pub(crate) limits_hit: LimitCounts,
     /// For every line that a client can cause.
@@ -81,6 +85,8 @@ impl Budgets {
             transactions: elastic.with_new_accounts(),
             calls: elastic.with_new_accounts(),
             devices: elastic.with_new_accounts(),
+            to_devices: elastic.with_new_accounts(),
+            are_devices_held_back: false,
             waiting: elastic,
             effort: Effort::new(tuning.steps_per_turn),
             limits_hit: LimitCounts::default(),
@@ -111,6 +117,23 @@ impl Budgets {
     /// A namespace's accounts for what its devices keep, and for their messages that are on the way.
     pub fn device_accounts(&mut self, namespace: &str) -> [Account; 2] {
         [self.fixed.account(namespace), self.devices.account(namespace)]
+    }
+
+    /// A namespace's account for the messages that are on their way to its devices.
+    pub fn delivery_account(&mut self, namespace: &str) -> Account {
+        self.to_devices.account(namespace)
+    }
+
+    /// Whether an entry of this size may set out for one of them. Large ones stop first.
+    pub(crate) fn admit_delivery(&mut self, namespace: &str, bytes: usize) -> bool {
+        const LARGE_BYTES: usize = 256 << 10;
+        let account = self.delivery_account(namespace);
+        let has_room = if bytes > LARGE_BYTES { account.room() > 0 } else { !account.is_overdrawn() };
+        if !has_room {
+            self.limits_hit.count(Limit::Memory);
+            self.are_devices_held_back = true;
+        }
+        has_room
     }
 
     /// Whether a namespace may keep `bytes` more.

@@ -43,11 +43,14 @@ impl Parts<'_> {
             consumer.congested = true;
             return false;
         }
-        let bytes = entry.body.bytes.len();
+        let is_for_device = consumer.address.client == crate::api::ClientId::DEVICES;
+        let bytes = if is_for_device { entry.body.unpacked_size() } else { entry.body.bytes.len() };
         if bytes <= SMALL_BYTES {
             return true;
         }
-        consumer.congested = !round.cx.events.make_room(consumer.address.client, bytes);
+        consumer.congested = (is_for_device
+            && !round.cx.shared.budgets.admit_delivery(round.name.namespace(), bytes))
+            || !round.cx.events.make_room(consumer.address.client, bytes);
         !consumer.congested
     }
 

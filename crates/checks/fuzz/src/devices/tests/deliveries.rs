@@ -1,0 +1,115 @@
+//! What devices are sent, and what that costs.
+
+use super::*;
+
+fn publish(rig: &mut Rig, publish: v5::Publish) -> Option<Code> {
+    let service = connected(rig, "service", 0);
+    farewell(&exchange(rig, service, encode(publish)))
+}
+
+fn ids(packets: &[Packet]) -> Vec<Pid> {
+    let id_of = |packet: &Packet| match packet {
+        Packet::Publish(publish) => publish.qos_pid.pid(),
+        Packet::Pubrel(pubrel) => Some(pubrel.pid),
+        _ => None,
+    };
+    packets.iter().filter_map(id_of).collect()
+}
+
+#[test]
+fn a_member_at_level_0_is_sent_its_share_s_queue() {
+    let mut rig = Rig::new(Tuning::default());
+    let helper = connected(&mut rig, "helper", 3600);
+    let wish = ("$share/billing/scans".try_into().unwrap(), v5::SubscriptionOptions::new(QoS::Level0));
+    exchange(&mut rig, helper, encode(v5::Subscribe::new(Pid::default(), vec![wish])));
+    rig.input(Input::ClientClosed(helper));
+    publish(&mut rig, message(1, "scans", 1));
+    assert_eq!(payloads(&resumed(&mut rig, "helper").1).len(), 1);
+}
+
+#[test]
+fn what_a_device_is_not_sent_is_counted() {
+    let mut rig = Rig::new(Tuning::default());
+    let mut connect = v5::Connect::new("truck".into(), 0);
+    connect.properties.max_packet_size = Some(100);
+    let truck = rig.open_device();
+    exchange(&mut rig, truck, [encode(connect), subscription("orders")].concat());
+    publish(&mut rig, message(1, "orders", 200));
+    let mut expired = message(1, "orders", 1);
+    expired.properties.message_expiry_interval = Some(0);
+    publish(&mut rig, expired);
+    let drops = rig.server.lane.stats().dropped.iter().next().unwrap().1;
+    assert_eq!((drops[topics::DropReason::Undeliverable], drops[topics::DropReason::Expired]), (1, 1));
+}
+
+#[test]
+fn a_broadcast_stays_within_its_memory_and_holds_up_no_publish() {
+    let mut tuning = Tuning::default();
+    tuning.topics.budgets.elastic_bytes = 64 << 20;
+    let mut rig = Rig::new(tuning);
+    let trucks: Vec<_> = (0..120).map(|number| connected(&mut rig, &format!("truck{number}"), 0)).collect();
+    for &truck in &trucks {
+        exchange(&mut rig, truck, subscription("map"));
+    }
+    rig.port.congested.extend(&trucks);
+    publish(&mut rig, message(1, "map", 1 << 20));
+    assert!(matches!(exchange(&mut rig, trucks[0], encode(message(1, "gps", 1)))[..], [Packet::Puback(_)]));
+    assert!(rig.server.lane.stats().budgets.elastic_bytes < 66 << 20);
+    // None of them acks it.
+    rig.port.congested.clear();
+    for _ in 0..40 {
+        rig.tick(None);
+    }
+    for truck in trucks {
+        assert_eq!(payloads(&exchange(&mut rig, truck, Vec::new())).len(), 1);
+    }
+}
+
+#[test]
+fn releases_are_repeated_in_the_order_of_their_receipts() {
+    let mut rig = Rig::new(Tuning::default());
+    let order = || v5::Publish { qos_pid: QosPid::Level2(Pid::default()), ..message(1, "orders", 1) };
+    let receive = |rig: &mut Rig, truck| {
+        publish(rig, order());
+        let id = ids(&exchange(rig, truck, Vec::new()))[0];
+        exchange(rig, truck, encode(v5::Pubrec::new_success(id)));
+        id
+    };
+    let truck = connected(&mut rig, "truck", 3600);
+    exchange(&mut rig, truck, subscription("orders"));
+    let (first, second) = (receive(&mut rig, truck), receive(&mut rig, truck));
+    exchange(&mut rig, truck, encode(v5::Pubcomp::new_success(first)));
+    let (truck, _) = resumed(&mut rig, "truck");
+    let third = receive(&mut rig, truck);
+    assert!(third < second);
+    rig.restart_broker();
+    for _ in 0..40 {
+        rig.tick(None);
+    }
+    assert_eq!(ids(&resumed(&mut rig, "truck").1), [second, third]);
+}
+
+#[test]
+fn a_property_that_a_device_may_take_for_malformed_is_left_out() {
+    let mut rig = Rig::new(Tuning::default());
+    let truck = connected(&mut rig, "truck", 0);
+    exchange(&mut rig, truck, subscription("orders"));
+    let mut order = message(1, "orders", 1);
+    let properties = ["a\nb", "\u{ffff}", "plain"]
+        .map(|value| v5::UserProperty { name: "to".into(), value: value.into() });
+    order.properties.user_properties = properties.to_vec();
+    publish(&mut rig, order);
+    let answers = exchange(&mut rig, truck, Vec::new());
+    assert!(
+        matches!(&answers[..], [Packet::Publish(order)] if order.properties.user_properties == properties[2..])
+    );
+}
+
+#[test]
+fn expired_retained_messages_make_room() {
+    let mut rig = Rig::new(Tuning::default());
+    let mut brief = v5::Publish { retain: true, ..message(1, "a", 700_000) };
+    brief.properties.message_expiry_interval = Some(1);
+    assert_eq!(publish(&mut rig, brief), None);
+    assert_eq!(publish(&mut rig, v5::Publish { retain: true, ..message(1, "b", 700_000) }), None);
+}

@@ -1,0 +1,87 @@
+//! Which connection has a session, and when its will comes.
+
+use std::time::Duration;
+
+use super::*;
+
+fn wait(rig: &mut Rig, seconds: usize) {
+    for _ in 0..4 * seconds {
+        rig.tick(None);
+    }
+}
+
+fn connect_with_will(id: &str) -> Vec<u8> {
+    let will = v5::LastWill::new(QoS::Level1, "wills".try_into().unwrap(), "lost".into());
+    encode(v5::Connect {
+        last_will: Some(v5::LastWill { retain: true, ..will }),
+        ..v5::Connect::new(id.into(), 0)
+    })
+}
+
+#[test]
+fn an_older_connection_does_not_clean_the_session_of_a_newer_one() {
+    for (waits_in_the_kernel, has_takeover) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::new(Tuning::default());
+        let mut stale = rig.open_device();
+        let opened_at = rig.now.time;
+        wait(&mut rig, 1);
+        let truck = connected(&mut rig, "truck", 3600);
+        exchange(&mut rig, truck, subscription("orders"));
+        rig.input(Input::ClientClosed(truck));
+        let service = connected(&mut rig, "service", 0);
+        exchange(&mut rig, service, encode(message(1, "orders", 1)));
+        if has_takeover {
+            rig.restart_broker();
+            wait(&mut rig, 10);
+        }
+        if waits_in_the_kernel {
+            stale = rig.open_device();
+            rig.server.second.note_age(stale, rig.now.time - opened_at, rig.now.time);
+        }
+        assert_eq!(exchange(&mut rig, stale, encode(v5::Connect::new("truck".into(), 0))), []);
+        assert!(!rig.port.open.contains(&stale));
+        assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1);
+    }
+}
+
+#[test]
+fn a_connection_that_has_waited_for_a_takeover_is_served() {
+    let mut rig = Rig::new(Tuning::default());
+    connected(&mut rig, "truck", 3600);
+    wait(&mut rig, 20);
+    rig.restart_broker();
+    wait(&mut rig, 10);
+    let truck = rig.open_device();
+    rig.server.second.note_age(truck, Duration::from_secs(25), rig.now.time);
+    let answers = exchange(&mut rig, truck, encode(v5::Connect::new("truck".into(), 0)));
+    assert!(matches!(&answers[..], [Packet::Connack(connack)] if connack.reason_code as u8 == 0));
+}
+
+#[test]
+fn a_connection_that_replaces_another_and_is_never_answered_leaves_its_will() {
+    let mut rig = Rig::new(Tuning::default());
+    let watcher = connected(&mut rig, "watcher", 0);
+    exchange(&mut rig, watcher, subscription("wills"));
+    let first = rig.open_device();
+    exchange(&mut rig, first, connect_with_will("truck"));
+    let second = rig.open_device();
+    read(&mut rig, second, &mut connect_with_will("truck"));
+    rig.flush();
+    rig.input(Input::ClientClosed(second));
+    wait(&mut rig, 2);
+    assert_eq!(payloads(&exchange(&mut rig, watcher, Vec::new())), [b"lost"]);
+}
+
+#[test]
+fn a_retained_will_comes_although_the_retained_messages_are_full() {
+    let mut rig = Rig::new(Tuning::default());
+    let watcher = connected(&mut rig, "watcher", 0);
+    exchange(&mut rig, watcher, subscription("wills"));
+    let filler = v5::Publish { retain: true, ..message(1, "a", (1 << 20) - 140) };
+    assert_eq!(farewell(&exchange(&mut rig, watcher, encode(filler))), None);
+    let truck = rig.open_device();
+    exchange(&mut rig, truck, connect_with_will("truck"));
+    rig.input(Input::ClientClosed(truck));
+    wait(&mut rig, 2);
+    assert_eq!(payloads(&exchange(&mut rig, watcher, Vec::new())), [b"lost"]);
+}

@@ -1,0 +1,88 @@
+"""Cases about which connection has a session, and how it ends."""
+
+import contextlib
+import socket
+import time
+
+from depot import Service, fleet, owner_of, port_of
+from harness import CONTROL, require, wait_until
+from trucks import PATIENCE, Truck
+
+GOODBYE = b"\xe0\0"
+
+
+def text(value):
+    return len(value).to_bytes(2, "big") + value.encode()
+
+
+def packet(kind, body):
+    return bytes([kind, len(body)]) + body
+
+
+def call(broker, name, is_clean, will=()):
+    """Sends a CONNECT of version 3.1.1."""
+    link = socket.create_connection(("127.0.0.1", port_of(broker)), PATIENCE)
+    link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    link.sendall(packet(0x10, text("MQTT") + bytes([4, 2 * is_clean + 4 * bool(will), 0, 0]) + b"".join(map(text, [name, *will]))))
+    return link
+
+
+def stale_connect(folder):
+    """Two trucks give up on a paused broker, and carry on at another. It wakes with their CONNECTs, and hears of no close."""
+    with fleet(folder, brokers=2) as (cluster, client):
+        service = Service(client)
+        cluster.pause("broker-1")
+        stale = [call("broker-1", "scanner", False), call("broker-1", "listener", True)]
+        stale[0].sendall(packet(0x34, text("scans") + b"\0\1first"))
+        time.sleep(1)  # Closer calls may count as simultaneous.
+        scanner, listener = Truck("scanner"), Truck("listener")
+        listener.subscribe("scans")
+        listener.leave()
+        scanner.publish("scans", "first", 2)
+        scanner.settle()
+        scanner.leave()
+        (cluster.kill if CONTROL else cluster.resume)("broker-1")
+        for link in stale:
+            with contextlib.suppress(ConnectionError):
+                if link.recv(4)[3:] == b"\0":
+                    return False, "an older connection has been given the session"
+        scanner, listener = Truck("scanner"), Truck("listener")
+        scanner.publish("scans", "second", 2)
+        scanner.settle()
+        stored, queued = service.read_all()["scans"], listener.until(b"second")
+        return stored == ["first", "second"] and len(queued) == 1, f"{stored} are stored, and {len(queued)} were queued"
+
+
+def cut_off_edge(folder):
+    """A broker is cut off from all other nodes. A truck that only listens there is sent on, and gets its order elsewhere."""
+    with fleet(folder, brokers=2, has_firewall=True) as (cluster, client):
+        producer, owner = client.create_producer("mqtt"), owner_of(cluster, "public/default/mqtt")
+        edge = next(name for name in cluster.names("broker") if name != owner)
+        truck = Truck("truck", port_of(edge), keep_alive=8)
+        truck.subscribe("orders")
+        if CONTROL:
+            cluster.kill(edge)
+        else:
+            cluster.firewall.cut([edge], ["broker", "storage", "meta"])
+        producer.send(b"turn back", partition_key="orders")
+        if not wait_until(lambda: not truck.ends.empty(), PATIENCE):
+            return False, "the connection has outlived its session"
+        truck.leave()
+        return Truck("truck", port_of(owner)).until(b"turn back") == [], "the truck was sent on"
+
+
+def goodbye_before_a_reset(folder):
+    """Trucks leave without reading their answers, so those reset the connections. Their goodbyes count all the same."""
+    with fleet(folder, brokers=1) as (_, client):
+        service = Service(client)
+        for number in range(10):
+            with call("broker-0", f"truck{number}", True, will=("wills", "lost")) as link:
+                require(link.recv(4)[3] == 0, "no CONNACK")
+                changes = [packet(0x82, bytes([0, 1 + each]) + text(f"orders/{each}") + b"\1") for each in range(0 if CONTROL else 3)]
+                link.sendall(b"".join([*changes, packet(0x30, text("gps") + b"last"), GOODBYE]))
+        service.read_until(lambda: len(service.by_key["gps"]) == 10 or service.by_key["wills"])
+        wills = service.read_all()["wills"]
+        return not wills, f"{len(wills)} wills"
+
+
+ALL = [stale_connect, cut_off_edge, goodbye_before_a_reset]
