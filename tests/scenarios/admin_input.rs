@@ -402,6 +402,20 @@ fn encryption_is_not_called_required_while_a_running_broker_may_not_know() {
 }
 
 #[test]
+fn a_request_that_could_mean_something_else_changes_nothing() {
+    let cluster = Cluster::up(SHAPE);
+    succeeds(&cluster, "PUT N", r#"{"message_ttl_in_seconds":9000}"#);
+    for policy in ["messageTTL?messageTTL=60", "retention", "deduplication", "mqttLevels"] {
+        is_refused(&cluster, &format!("POST N/{policy}"), "", "body");
+    }
+    assert_eq!(succeeds(&cluster, "GET N/messageTTL", ""), "9000");
+
+    succeeds(&cluster, "PUT feeds/public/east/van-*", "");
+    assert!(!cluster.operate("feeds delete non-persistent://public/east/van-*").0);
+    assert_mentions(&succeeds(&cluster, "GET feeds/public/east", ""), &["van-*"]);
+}
+
+#[test]
 fn the_commands_keep_what_they_are_not_told_to_change() {
     let cluster = Cluster::up(SHAPE);
     let says = |command: &str, succeeds: bool, words: &[&str]| {

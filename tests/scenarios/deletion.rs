@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use metadata::catalogue::deletions::{self, Start};
 use metadata::catalogue::growths;
+use metadata::key;
+use metadata::kv::{Op, Store, Txn};
 use pulsar_wire::{Command, Subscribe};
 use records::intents::IntentId;
 use serde_json::{Value, json};
@@ -39,6 +41,19 @@ fn a_name_that_java_has_escaped_is_its_own() {
     assert_eq!(expect(&cluster, "GET N/a%2Bb/subscriptions", "", 200), r#"["a+%41","billing:v2"]"#);
     expect(&cluster, "DELETE N/a+b", "", 204);
     assert_eq!(expect(&cluster, "GET N", "", 200), r#"["persistent://public/default/a+b"]"#);
+}
+
+#[test]
+fn an_earlier_builds_topic_with_a_feeds_name_is_not_deleted_as_a_feed_and_can_grow() {
+    let cluster = Cluster::up(SHAPE);
+    let records = [key::topic, key::partitioned].map(|key| Op::put(key("public/default/scans-*"), &2_u32));
+    cluster.with_etcd(async |etcd| etcd.transact(Txn::of(records)).await.unwrap());
+    expect(&cluster, "DELETE feeds/public/default/scans-*", "", 404);
+    expect(&cluster, "POST N/scans-*/partitions", "3", 204);
+    // With one for each shard, its partitions would be looked for where a feed's are.
+    expect(&cluster, "POST N/scans-*/partitions", "4", 409);
+    expect(&cluster, "DELETE N/scans-*-partition-2", "", 204);
+    assert_eq!(expect(&cluster, "GET N/scans-*/partitions", "", 200), r#"{"partitions":3}"#);
 }
 
 #[test]

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import commands
 import credentials
 import logins
+import odd_provider
 from devices import confined_truck
 from harness import CONTROL, PROGRAMS, by_name
 from secured import *
@@ -338,6 +339,7 @@ CASES = by_name(
     *commands.CASES,
     *credentials.CASES,
     *logins.CASES,
+    *odd_provider.CASES,
     crossed_id_skips,
     crossed_id_publishes,
     crossed_id_crashes,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::TopicName;
-use crate::partitions::partition_of;
+use crate::partitions::whole_of;
 
 /// What each role may do.
 pub type Roles = BTreeMap<String, BTreeSet<Action>>;
@@ -34,7 +34,7 @@ pub enum Action {
 
 /// Whether the topic with the full name `name` is `topic`, or one of its partitions.
 pub fn is_part_of(name: &str, topic: &TopicName) -> bool {
-    name == topic.as_str() || partition_of(name).is_some_and(|(whole, _)| whole == topic.as_str())
+    name == topic.as_str() || whole_of(name) == Some(topic.as_str())
 }
 
 impl Grants {

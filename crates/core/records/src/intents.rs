@@ -67,6 +67,8 @@ pub enum Call {
     BeginDeletion(IntentId, Revision, bool),
     /// Whether a deletion is recorded for the topic, or for the one that it is a partition of.
     IsBeingDeleted,
+    /// Whether it has been declared as a feed, and is not only named like one.
+    IsFeed,
     /// This deletion, if it is still recorded.
     FindDeletion(IntentId),
     /// The same, after a rewriting that shows that its author is at work.

@@ -1,7 +1,7 @@
 //! Which shard has a topic.
 //!
 //! That follows from its name, with one exception. Before there were feeds, a partitioned topic's name could end in `*`.
-//! Such a *lookalike* stays where its messages are. It is known by its number of partitions, which never changes.
+//! Such a *lookalike* stays where its messages are. It is known by its number of partitions, which never becomes a feed's.
 
 use std::collections::BTreeSet;
 

@@ -61,8 +61,7 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
             if matches!(segments[at - 3], "schemas" | "feeds") { "persistent" } else { segments[at - 3] };
         let scope = |name: &str| {
             let topic = TopicName::parse(&format!("{domain}://{tenant}/{namespace}/{name}")).ok()?;
-            // A partition's schema and policies are those of the whole topic.
-            let topic = topic.parent().filter(|_| !only_reads).unwrap_or(topic);
+            let topic = if only_reads { topic } else { changed_by(&segments, topic) };
             (topic.namespace() == format!("{tenant}/{namespace}")).then(|| topic.path().into_owned())
         };
         // Some libraries mean a space by a plus sign, so the right must hold for both readings.
@@ -117,4 +116,18 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
         }
         _ => everywhere(ADMIN),
     }
+}
+
+/// What a request changes that names `topic` in its path.
+fn changed_by(segments: &[&str], topic: TopicName) -> TopicName {
+    let other = match segments {
+        ["topics", _, _, _, _, "partitions", index] => {
+            let partition = index.parse().ok().and_then(|index| topic.partition(index).ok());
+            partition.filter(|partition| partition.whole().is_some())
+        }
+        ["topics", ..] => None,
+        // A partition's schema and policies are those of the whole topic.
+        _ => topic.whole(),
+    };
+    other.unwrap_or(topic)
 }

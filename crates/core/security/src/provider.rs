@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use jsonwebtoken::jwk::Jwk;
 use records::PARTITION_INFIX;
 use serde::Deserialize;
 use serde_json::Value;
@@ -124,8 +123,7 @@ impl PublishedKeys {
     pub fn read(set: &[u8]) -> Result<Self, &'static str> {
         let set: Value = serde_json::from_slice(set).or(Err("it is not JSON"))?;
         let usable = |json: &Value| {
-            let key = PublicKey::from_jwk(&Jwk::deserialize(json).ok()?)?;
-            (json["use"] != "enc").then(|| (json["kid"].as_str().unwrap_or_default().to_owned(), key))
+            Some((json["kid"].as_str().unwrap_or_default().to_owned(), PublicKey::from_jwk(json)?))
         };
         Ok(Self(set["keys"].as_array().ok_or("it is not a set of keys")?.iter().filter_map(usable).collect()))
     }

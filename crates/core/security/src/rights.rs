@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use records::partitions::partition_of;
+use records::partitions::{partition_of, whole_of};
 use records::{PARTITION_INFIX, Reach, TopicName};
 use serde::{Deserialize, Serialize};
 
@@ -36,12 +36,13 @@ impl Rights {
         let holds =
             |key: &str| self.0.get(key).is_some_and(|held| rights.iter().any(|right| held.contains(right)));
         let namespace = scope.match_indices('/').nth(1).map(|(end, _)| &scope[..end]);
-        let parent = namespace.and(partition_of(scope)).map(|(parent, _)| parent);
+        let parent = namespace.and(whole_of(scope));
         // A namespace is all the names that go on from it after a slash.
         let start = if namespace.is_none() && !scope.ends_with('*') { &format!("{scope}/") } else { scope };
         // A right on `orders-*` is none on `orders`, whose partitions' names begin so too.
-        let example = scope.replace('*', "0");
-        let whole = namespace.and(partition_of(&example)).map_or(start, |(whole, _)| whole);
+        let example = namespace.and(scope.strip_suffix('*')).map(|prefix| format!("{prefix}0"));
+        let whole =
+            example.as_deref().and_then(partition_of).map(|(whole, _)| whole).or(parent).unwrap_or(start);
         let begins = |prefix: &str| {
             whole.starts_with(prefix) || (prefix.contains(PARTITION_INFIX) && start.starts_with(prefix))
         };

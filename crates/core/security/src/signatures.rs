@@ -12,6 +12,8 @@ use ring::digest::{SHA256, digest};
 use ring::signature::{
     self, Ed25519KeyPair, RsaPublicKeyComponents, UnparsedPublicKey, VerificationAlgorithm,
 };
+use serde::Deserialize;
+use serde_json::Value;
 
 /// Tokens are issued only with EdDSA.
 static PROVIDER: CryptoProvider = CryptoProvider {
@@ -32,6 +34,8 @@ pub(crate) fn install() {
 #[derive(Clone, Debug)]
 pub(crate) struct PublicKey {
     key: DecodingKey,
+    /// The only one that it may be used with, if its publisher has named one.
+    algorithm: Option<Algorithm>,
     /// Tells it from a key that takes its name.
     pub fingerprint: Fingerprint,
 }
@@ -46,21 +50,34 @@ impl PublicKey {
         )
     }
 
-    pub fn from_jwk(jwk: &Jwk) -> Option<Self> {
-        Self::new(DecodingKey::from_jwk(jwk).ok()?)
+    /// `None` if it is not for signatures that we can check.
+    pub fn from_jwk(jwk: &Value) -> Option<Self> {
+        let encrypts = |algorithm: &str| algorithm.starts_with("RSA") || algorithm.starts_with("ECDH");
+        // Some providers publish the operations of the private half.
+        let signs =
+            |operations: &Vec<Value>| operations.iter().any(|name| name == "verify" || name == "sign");
+        if jwk["use"] == "enc"
+            || jwk["alg"].as_str().is_some_and(encrypts)
+            || !jwk["key_ops"].as_array().is_none_or(signs)
+        {
+            return None;
+        }
+        let key = Self::new(DecodingKey::from_jwk(&Jwk::deserialize(jwk).ok()?).ok()?)?;
+        Some(Self { algorithm: Algorithm::deserialize(&jwk["alg"]).ok(), ..key })
     }
 
     fn new(key: DecodingKey) -> Option<Self> {
         let (DecodingKeyKind::SecretOrDer(bytes) | DecodingKeyKind::RsaModulusExponent { n: bytes, .. }) =
             key.kind();
         let fingerprint = digest(&SHA256, bytes).as_ref().try_into().expect("SHA-256 gives 32 bytes");
-        (key.family() != AlgorithmFamily::Hmac).then_some(Self { key, fingerprint })
+        (key.family() != AlgorithmFamily::Hmac).then_some(Self { key, algorithm: None, fingerprint })
     }
 
     pub fn has_signed(&self, token: &str, algorithm: Algorithm) -> bool {
         install();
         let Some((signed, signature)) = token.rsplit_once('.') else { return false };
         algorithm.family() == self.key.family()
+            && self.algorithm.is_none_or(|only| only == algorithm)
             && jsonwebtoken::crypto::verify(signature, signed.as_bytes(), &self.key, algorithm)
                 .unwrap_or(false)
     }
@@ -68,7 +85,7 @@ impl PublicKey {
 
 impl PartialEq for PublicKey {
     fn eq(&self, other: &Self) -> bool {
-        self.fingerprint == other.fingerprint
+        self.fingerprint == other.fingerprint && self.algorithm == other.algorithm
     }
 }
 

@@ -56,6 +56,12 @@ fn is_for(claims: &Value, audience: &str) -> bool {
         || claims["aud"].as_array().is_some_and(|all| all.iter().any(|one| one == audience))
 }
 
+/// Whether its issuer meant it to admit whoever shows it. A logout token has `events`, and `cnf` demands a proof of its
+/// holder. `crit` lists extensions that must be understood, and we know none.
+fn admits_bearer(header: &Header, claims: &Value) -> bool {
+    header.crit.is_none() && claims["cnf"].is_null() && !claims["events"].is_object()
+}
+
 /// What a valid token says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Pass {
@@ -103,6 +109,9 @@ pub enum TokenError {
     /// It is rightly signed, and a claim is missing or of another type.
     #[error("the token lacks a subject or an expiry (`exp`), or has a claim of the wrong type")]
     Incomplete,
+    /// It is rightly signed, but for another purpose, or under a condition that cannot be checked here.
+    #[error("the token has `events`, `cnf` or `crit`; this cluster takes only plain bearer tokens")]
+    Restricted,
     /// Its time has not begun.
     #[error("the token is not valid yet (`nbf`); check the clocks")]
     Early,
@@ -142,7 +151,7 @@ impl TokenError {
             Self::Issuer => "issuer",
             Self::ProviderAway => "provider",
             Self::Audience => "audience",
-            Self::Incomplete | Self::Format(_) => "claims",
+            Self::Incomplete | Self::Restricted | Self::Format(_) => "claims",
             Self::Early => "early",
             Self::Expired => "expired",
             Self::Revoked | Self::Replaced => "revoked",
@@ -203,6 +212,7 @@ impl TokenKeys {
             named.find(|(_, key)| key.has_signed(token, header.alg)).map(|(_, key)| key.fingerprint)
         };
         let (begins, ends) = (time_in(&claims, "nbf"), time_in(&claims, "exp"));
+        let is_restricted = !admits_bearer(&header, &claims);
         let provider = self.provider.as_ref();
         let (key, subject, listed, origin) =
             if let Some(provider) = provider.filter(|it| claims["iss"] == *it.issuer) {
@@ -236,6 +246,9 @@ impl TokenKeys {
                 let Claims { sub, rights, .. } = Claims::read(claims)?;
                 (key, sub, rights, Origin::Cluster)
             };
+        if is_restricted {
+            return Err(TokenError::Restricted);
+        }
         if begins?.is_some_and(|begins| begins.0 > now.0.saturating_add(EARLY_MILLIS_MAX)) {
             return Err(TokenError::Early);
         }

@@ -135,6 +135,27 @@ fn a_right_on_a_topic_opens_only_that_topics_paths() {
 }
 
 #[test]
+fn a_topic_that_is_only_named_like_a_partition_has_its_own_rights() {
+    const DATED: &str = "a/b/orders-partition-20270109";
+    for (scope, is_opened) in [("a/b/orders", false), (DATED, true), ("a/b/orders-*", true)] {
+        let holding = rights(&format!("{scope}=produce,admin"));
+        assert_eq!(holding.allow(DATED, &[Right::Produce]), is_opened, "{scope}");
+        for route in ["/topics", "/admin/v2"] {
+            let need = need_of(false, &format!("{route}/persistent/{DATED}"));
+            assert_eq!(need.is_met_by(&holding), is_opened, "{scope} at {route}");
+        }
+    }
+}
+
+#[test]
+fn a_right_on_one_partition_publishes_to_that_one_over_http() {
+    let holding = rights("a/b/t-partition-1=produce");
+    let opens = |name| need_of(false, &format!("/topics/persistent/a/b/{name}")).is_met_by(&holding);
+    assert!(["t-partition-1", "t/partitions/1"].into_iter().all(opens));
+    assert!(!["t", "t-partition-0", "t/partitions/0", "t/partitions/x"].into_iter().any(opens));
+}
+
+#[test]
 fn a_pass_ends_when_another_key_takes_its_keys_name() {
     let (old, new) = (Issuer::new(), Issuer::new());
     let mut pass = old.keys().verify(old.token("a/b=produce", EXPIRY).as_bytes(), NOW).unwrap();

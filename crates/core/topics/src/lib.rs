@@ -71,7 +71,7 @@ pub use self::api::{
     devices, transactions,
 };
 pub use self::connections::Connections;
-pub use self::entries::{is_stand_in, position_of};
+pub use self::entries::{has_tag, is_stand_in, position_of};
 pub use self::operations::attach::validate;
 pub use self::operations::devices::DeviceStore;
 pub use self::operations::invariants::Totals;

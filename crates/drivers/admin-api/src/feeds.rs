@@ -31,5 +31,8 @@ async fn declare(api: Api, names: Names) -> Done {
 
 async fn remove(api: Api, names: Names, deletion: Query<topics::Deletion>) -> Done {
     records::feed::check_name(&names.topic).map_err(Failure::refused)?;
+    if !Author(&api).is_feed(&names.topic).await? {
+        return Err(Failure::missing(format!("there is no feed {}", names.topic)));
+    }
     topics::remove_partitioned(api, names, deletion).await
 }

@@ -147,10 +147,27 @@ impl<T: DeserializeOwned, const IS_LARGE: bool> FromRequest<Arc<dyn Broker>> for
     async fn from_request(request: Request, broker: &Arc<dyn Broker>) -> Result<Self, Failure> {
         let bytes_max = if IS_LARGE { LARGE_BODY_BYTES_MAX } else { BODY_BYTES_MAX };
         let bytes = read_body(request.into_body(), bytes_max, broker.patience()).await?;
-        let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-        let json = if json.is_empty() { b"null" } else { json };
-        from_json(&serde_json::from_slice(json).map_err(Failure::malformed)?).map(Self)
+        from_json(&json_in(&bytes)?.unwrap_or_default()).map(Self)
     }
+}
+
+/// A policy's new value. Whoever leaves the body out has put the value elsewhere, and does not mean to unset it.
+pub struct Given(pub Value);
+
+impl FromRequest<Arc<dyn Broker>> for Given {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, broker: &Arc<dyn Broker>) -> Result<Self, Failure> {
+        let bytes = read_body(request.into_body(), BODY_BYTES_MAX, broker.patience()).await?;
+        let absent =
+            || Failure::malformed("give the policy's value as the request's body, or unset it with DELETE");
+        json_in(&bytes)?.map(Self).ok_or_else(absent)
+    }
+}
+
+fn json_in(body: &[u8]) -> Result<Option<Value>, Failure> {
+    let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    (!json.is_empty()).then(|| serde_json::from_slice(json)).transpose().map_err(Failure::malformed)
 }
 
 async fn read_body(body: axum::body::Body, bytes_max: usize, patience: Duration) -> Result<Bytes, Failure> {

@@ -231,6 +231,12 @@ impl<T: DeserializeOwned, const IS_LARGE: bool> Arguments for Body<T, IS_LARGE> 
     }
 }
 
+impl Arguments for input::Given {
+    fn body() -> Option<Fields> {
+        Some(&[])
+    }
+}
+
 /// Axum describes a handler by a tuple: a marker of its own, and then the arguments.
 macro_rules! arguments {
     ($($each:ident),*) => {

@@ -31,7 +31,8 @@ static REFUSALS: LazyLock<Mutex<BTreeMap<&str, (u64, LogRate)>>> = LazyLock::new
 
 /// Notes a token that is not good. Nothing vouches for the `subject` that it names.
 pub fn refuse_token(peer: Option<SocketAddr>, subject: Option<&str>, error: TokenError) {
-    if error == TokenError::Unpublished {
+    // A provider may also give a new key the name of an old one.
+    if matches!(error, TokenError::Unpublished | TokenError::Forged) {
         credentials::want_key();
     }
     note(error.label(), peer, subject, error);

@@ -8,7 +8,7 @@ use axum::extract::Query;
 use axum::{Extension, Json};
 use ledger::{ClosedGeneration, Holder, Seat, ShardId};
 use metadata::seats;
-use records::TopicName;
+use records::{Sharding, TopicName};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -35,14 +35,24 @@ pub async fn serve(
     let shard = ShardId::of_topic(topic.as_str(), api.store.settings().shards);
     let late =
         |_| Failure::unavailable(format!("its shard, {shard}, is between owners, or etcd does not answer"));
-    timeout(PATIENCE, describe(&api, &console, &topic, shard)).await.map_err(late)?.map(Json)
+    timeout(PATIENCE, describe(&api, &console, &topic)).await.map_err(late)?.map(Json)
 }
 
-async fn describe(api: &Api, console: &Console, topic: &TopicName, shard: ShardId) -> Result<Value, Failure> {
+/// A topic from before there were feeds may be named like one, and is placed otherwise.
+async fn shard_of(api: &Api, topic: &TopicName) -> Result<ShardId, Failure> {
+    let mut sharding = Sharding::new(api.store.settings().shards);
+    if let Some(whole) = topic.parent().filter(|_| sharding.is_feeds(topic)) {
+        sharding.set_partitions(&whole.path().into(), Some(api.members(&whole).await?.len() as u32));
+    }
+    Ok(sharding.shard_of(topic))
+}
+
+async fn describe(api: &Api, console: &Console, topic: &TopicName) -> Result<Value, Failure> {
     let members = api.members(topic).await?;
     if members[0] != *topic {
         return Ok(json!({ "topic": topic, "partitions": members }));
     }
+    let shard = shard_of(api, topic).await?;
     let report = api.inspect(topic, false).await?;
     let closed = seats::history(&api.store, shard).await?;
     let records = lock(&console.records);

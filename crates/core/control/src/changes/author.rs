@@ -83,6 +83,11 @@ impl<'a> Author<'a> {
         members_of(topic, self.call(&topic.path(), Call::Partitions).await?)
     }
 
+    /// Its name does not tell, since an earlier build may have given such a name to a topic.
+    pub async fn is_feed(self, topic: &TopicName) -> Result<bool, Failure> {
+        Ok(records::feed::is_feed(topic.as_str()) && self.call(&topic.path(), Call::IsFeed).await?)
+    }
+
     /// Fails unless the topic is partitioned.
     pub async fn partitions(self, topic: &TopicName) -> Result<Vec<TopicName>, Failure> {
         let members = self.members(topic).await?;

@@ -49,7 +49,7 @@ pub async fn delete_plain(author: Author<'_>, topic: &TopicName, force: bool) ->
     if let Some(whole) = topic.parent()
         && author.members(&whole).await.is_ok_and(|partitions| partitions.contains(topic))
     {
-        if records::feed::is_feed(whole.as_str()) {
+        if author.is_feed(&whole).await? {
             return Err(Kind::Refused.because(format!("the feed {whole} can only be deleted as a whole")));
         }
         // A partition stays listed, and is only emptied. So its owner can do all of it in one step.

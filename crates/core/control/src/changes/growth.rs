@@ -27,7 +27,7 @@ const COPIES_MAX: usize = 3;
 
 /// Gives a topic so many partitions, or finishes a growth that was interrupted.
 pub async fn grow(author: Author<'_>, topic: &TopicName, partitions: u32) -> Result<(), Failure> {
-    if records::feed::is_feed(topic.as_str()) {
+    if author.is_feed(topic).await? {
         return Err(
             Kind::Refused.because(format!("{topic} is a feed, which has one partition for each shard"))
         );

@@ -3,7 +3,9 @@
 use pulsar_wire::{Ack, AckId, MessageId, Producer, Seek, ServerError, SubType};
 
 use records::Retention;
+use topics::admin::{Outcome, Verb};
 
+use super::operator::run;
 use super::rig::*;
 use super::trims::read_from;
 
@@ -179,5 +181,40 @@ fn a_consumer_that_seeks_to_a_packed_id_gets_that_message_under_it_until_its_nex
         assert_eq!(delivered, [id, ids[1]]);
         assert!(is_receipt(&rig.ask(A, ack(&delivered))));
         rig.disconnect(A);
+    }
+}
+
+/// Such as ids that were kept from Pulsar: in a generation to come, and beyond the end of a ledger.
+fn strays_beside(own: MessageId) -> [MessageId; 2] {
+    [MessageId::new(repacked(own).ledger + 6, 120), MessageId::new(repacked(own).ledger, 120)]
+}
+
+#[test]
+fn a_reader_that_starts_below_every_id_misses_nothing() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(3);
+    for stray in strays_beside(ids[0]) {
+        rig.crash();
+        assert_eq!(read_from(&mut rig, stray), (vec![0, 1, 2], ids[2]), "{stray:?}");
+    }
+}
+
+#[test]
+fn an_operator_cannot_move_a_subscription_to_an_id_that_the_topic_never_gave_out() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    let own = rig.fill(3)[0];
+    for id in strays_beside(own).into_iter().chain([MessageId::new(own.ledger + 6, 0)]) {
+        let id = topics::MessageId { ledger: id.ledger, entry: id.entry };
+        for verb in [
+            Verb::SeekId { name: "billing".into(), id, unacked: Vec::new() },
+            Verb::Subscribe { name: "new".into(), start: id, properties: Default::default() },
+        ] {
+            let outcome = run(&mut rig, verb);
+            assert!(
+                matches!(&outcome, Outcome::Refused(why) if why.contains("no message")),
+                "{id}: {outcome:?}"
+            );
+        }
     }
 }

@@ -26,7 +26,9 @@ fn a_reader_starts_at_its_id_or_at_the_next_entry() {
         (MessageId::new(1, 1), 1),
         (MessageId::new(1, 5), 2),
         (MessageId::new(1, 8), 2),
-        (MessageId::new(2, 0), 2),
+        (MessageId::new(ids[0].ledger + 1, 0), 2),
+        // No id of this topic's is packed into that, and by its number it is below them all.
+        (MessageId::new(2, 0), 0),
         (MessageId::new(3, -1), 2),
         (MessageId::LATEST, 5),
     ];

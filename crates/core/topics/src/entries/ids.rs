@@ -3,7 +3,7 @@
 use ledger::{GenerationId, ShardId};
 
 use super::chain::{Chain, Link, Offset};
-use super::numbering::has_tag;
+use super::numbering::{has_tag, packed};
 use super::page::Spot;
 use crate::api::MessageId;
 use crate::api::admin::LedgerReport;
@@ -134,10 +134,13 @@ impl Chain {
     }
 
     /// Like [`Self::find`], for a client that names a place rather than an entry. An id that may be a deleted
-    /// namesake's comes before all of ours. Any other tag is ignored, since Java's helper drops it.
+    /// namesake's comes before all of ours, and so does a [stray](Self::is_stray). Any other tag is ignored, since
+    /// Java's helper drops it.
     pub fn offset_from(&self, id: MessageId) -> Offset {
         let is_namesakes = |generation| self.numbering.may_be_namesakes(id.ledger, generation);
-        if self.numbering.is_late() {
+        if self.is_stray(id) {
+            self.start()
+        } else if self.numbering.is_late() {
             let entry = if self.names_another_topic(id) { -1 } else { id.entry };
             self.find(MessageId { entry, ..id }).unwrap_or_else(|next| next)
         } else if self.generation_of(id).is_some_and(is_namesakes) {
@@ -145,6 +148,21 @@ impl Chain {
         } else {
             self.find(id).unwrap_or_else(|next| next)
         }
+    }
+
+    /// Whether an id has no tag, and is not what Java's helper leaves of one of ours, or of the place after one. It may
+    /// have been kept from Pulsar. By its number it is below all of ours, and to read it as a generation would skip messages.
+    pub fn is_stray(&self, id: MessageId) -> bool {
+        let generation = self.generation_of(id).filter(|&generation| generation >= self.base().generation);
+        let Some(generation) = generation.filter(|_| id.ledger > 0 && packed(id) == id) else { return false };
+        let offsets = self.offsets_in(generation);
+        let (Ok(entry) | Err(entry)) = self.numbering.spacing(generation).entry_of(id.entry);
+        offsets.is_empty() || entry > offsets.end - offsets.start
+    }
+
+    /// Whether an id has a whole tag, and names a generation after that of our newest ledger.
+    pub fn is_to_come(&self, id: MessageId) -> bool {
+        has_tag(id.ledger) && self.generation_of(id) > self.links.last().map(|link| link.generation)
     }
 
     /// Whether an id is surely another topic's.

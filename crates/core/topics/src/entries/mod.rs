@@ -24,7 +24,7 @@ pub use self::chain::{Chain, LedgerStart, Link, Offset};
 pub use self::fetched::Fetched;
 pub use self::growth::reserve_sparingly;
 pub use self::late::Late;
-pub use self::numbering::{Numbering, is_stand_in, packed, position_of};
+pub use self::numbering::{Numbering, has_tag, is_stand_in, packed, position_of};
 pub use self::page::Spot;
 pub use self::recovered::Recovered;
 pub use self::timeline::{Candidates, Timeline, tolerance_millis};

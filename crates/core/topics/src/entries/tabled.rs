@@ -80,7 +80,7 @@ impl Chain {
     pub fn offset_for(&self, sees_tables: bool, id: MessageId) -> Offset {
         match self.offset_from(id) {
             offset if offset > self.start() => offset,
-            _ if self.names_another_topic(id) => self.start_for(sees_tables),
+            _ if self.names_another_topic(id) || self.is_stray(id) => self.start_for(sees_tables),
             start => self.find_for(sees_tables, id).unwrap_or_else(|next| next).min(start),
         }
     }

@@ -224,10 +224,15 @@ fn apply_verb(
     Ok(Some(Outcome::Done))
 }
 
-/// Another topic's id says nothing of this one's messages, and taking it at its word would skip some, if it has any.
+/// An id that this topic never gave out says nothing of its messages, and taking it at its word would skip some, if it has any.
 fn place_of(id: MessageId, chain: &Chain) -> Result<Offset, Outcome> {
     if chain.names_another_topic(id) && !chain.links().is_empty() {
         return Err(Outcome::Refused(format!("{id} is the id of a message in another topic or partition")));
+    }
+    if (chain.is_stray(id) || chain.is_to_come(id)) && !chain.links().is_empty() {
+        return Err(Outcome::Refused(format!(
+            "no message of this topic has the id {id}; give one that it has, the earliest, the latest or a time"
+        )));
     }
     Ok(chain.offset_from(id))
 }

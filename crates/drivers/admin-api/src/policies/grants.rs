@@ -145,7 +145,7 @@ async fn revoke(api: Api, names: Names) -> Done {
 async fn list_on_topic(api: Api, names: Names) -> Answer {
     api.members(&names.topic).await?;
     let AuthPolicies { namespace_auth: mut roles, mut destination_auth, .. } = read(&api, &names).await?;
-    for topic in names.topic.parent().iter().chain([&names.topic]) {
+    for topic in names.topic.whole().iter().chain([&names.topic]) {
         for (role, actions) in destination_auth.remove(topic.as_str()).unwrap_or_default() {
             roles.entry(role).or_default().extend(actions);
         }
@@ -155,6 +155,11 @@ async fn list_on_topic(api: Api, names: Names) -> Answer {
 
 async fn grant_on_topic(api: Api, names: Names, Body(actions): Body<BTreeSet<Action>>) -> Done {
     api.members(&names.topic).await?;
+    if records::feed::of_partition(names.topic.as_str()).is_some() {
+        return Err(Failure::refused(
+            "a feed's partition takes a right on the feed's prefix, which only a token can have",
+        ));
+    }
     edit(&api, &names, |policies, role| {
         policies.destination_auth.entry(names.topic.to_string()).or_default().insert(role, actions.clone());
     })
@@ -167,8 +172,8 @@ async fn revoke_on_topic(api: Api, names: Names) -> Done {
     let holds =
         |topic: &str| before.destination_auth.get(topic).is_some_and(|roles| roles.contains_key(&role));
     let is_here = before.destination_auth.keys().any(|topic| is_part_of(topic, &names.topic) && holds(topic));
-    let is_wider = before.namespace_auth.contains_key(&role)
-        || names.topic.parent().is_some_and(|it| holds(it.as_str()));
+    let is_wider =
+        before.namespace_auth.contains_key(&role) || names.topic.whole().is_some_and(|it| holds(it.as_str()));
     if is_wider && !is_here {
         return Err(Failure::refused(format!(
             "the grant of {role} is on the namespace or on the whole topic; revoke it there"

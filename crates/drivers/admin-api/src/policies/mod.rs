@@ -23,7 +23,7 @@ use serde_json::{Map, Value};
 use self::policy::Policy;
 use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
-use crate::input::{Body, is_empty, misspelt, refuse_if_misspelt};
+use crate::input::{Given, is_empty, misspelt, refuse_if_misspelt};
 use crate::path::{NAMESPACE, Names};
 use crate::route::{Routes, get};
 
@@ -57,7 +57,7 @@ pub fn routes() -> Routes {
         .merge(of_topic::routes());
     for policy in ENFORCED {
         let Some(path) = policy.path else { continue };
-        let set = async move |api, names, Body(value): Body<_>| policy.write(api, names, value).await;
+        let set = async move |api, names, Given(value): Given| policy.write(api, names, value).await;
         let unset = async move |api, names| policy.write(api, names, Value::Null).await;
         let methods = get(async move |api, names| policy.read(api, names).await);
         routes = routes.route(&format!("{NAMESPACE}/{path}"), methods.post(set).put(set).delete(unset));

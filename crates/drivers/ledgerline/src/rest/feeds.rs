@@ -6,7 +6,7 @@ use serde_json::Value;
 
 use super::client::Client;
 use super::output::{self, Shown};
-use super::path_of;
+use super::persistent_path_of;
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -32,11 +32,11 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
     Ok(match verb {
         Verb::List { namespace } => output::names(api.get(&format!("feeds/{namespace}"))?),
         Verb::Create { feed } => {
-            api.put(&format!("feeds/{}", path_of(&feed)), Value::Null)?;
+            api.put(&format!("feeds/{}", persistent_path_of(&feed)?), Value::Null)?;
             Shown::done(format!("Created {feed}."))
         }
         Verb::Delete { feed, force } => {
-            api.delete(&format!("feeds/{}?force={force}", path_of(&feed)))?;
+            api.delete(&format!("feeds/{}?force={force}", persistent_path_of(&feed)?))?;
             Shown::done(format!("Deleted {feed}."))
         }
     })

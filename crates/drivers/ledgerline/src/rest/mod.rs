@@ -76,6 +76,15 @@ fn path_of(topic: &TopicName) -> String {
     format!("{}/{}", topic.namespace(), admin_api::escape(topic.local_name()))
 }
 
+/// The same for the routes of schemas and feeds, where a non-persistent topic would pass for its persistent namesake.
+fn persistent_path_of(topic: &TopicName) -> Result<String> {
+    anyhow::ensure!(
+        topic.is_persistent(),
+        "this command takes only a persistent topic, which {topic} is not"
+    );
+    Ok(path_of(topic))
+}
+
 /// The path of a topic, in its own domain.
 fn route_of(topic: &TopicName) -> String {
     format!("{}/{}", topic.domain(), path_of(topic))

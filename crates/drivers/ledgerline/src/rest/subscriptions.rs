@@ -1,6 +1,6 @@
 //! `ledgerline subscriptions`.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use admin_api::escape_subscription;
 use anyhow::Result;
@@ -43,13 +43,14 @@ pub enum Verb {
         #[command(flatten)]
         subscription: Subscription,
         /// Such as 2h.
-        age: humantime::Duration,
+        #[arg(value_parser = age)]
+        age: Duration,
     },
     /// Move a subscription, backwards or forwards.
     Seek {
         #[command(flatten)]
         subscription: Subscription,
-        /// `earliest`, `latest`, a message id such as 7:120, an age such as 2h, or 2027-01-04T09:00:00Z.
+        /// `earliest`, `latest`, a message's id as LEDGER:ENTRY, an age such as 2h, or 2027-01-04T09:00:00Z.
         #[arg(value_parser = place)]
         to: Place,
     },
@@ -76,19 +77,34 @@ pub enum Place {
 const EARLIEST: i64 = -1;
 const LATEST: i64 = i64::MAX;
 
+/// A seek forwards drops messages, so whatever could be meant in two ways is refused.
 fn place(text: &str) -> Result<Place, &'static str> {
-    let id = || {
-        text.split_once(':')
-            .and_then(|(ledger, entry)| Some(Place::Id(ledger.parse().ok()?, entry.parse().ok()?)))
-    };
-    let ago = || humantime::parse_duration(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
-    match text {
-        "earliest" => Ok(Place::Id(EARLIEST, EARLIEST)),
-        "latest" => Ok(Place::Id(LATEST, LATEST)),
-        _ => id()
-            .or_else(|| humantime::parse_rfc3339(text).ok().or_else(ago).map(Place::Time))
-            .ok_or("it is neither an id, an age nor a time"),
+    let id = text.split_once(':').and_then(|(ledger, entry)| ledger.parse().ok().zip(entry.parse().ok()));
+    match (text, id, humantime::parse_rfc3339(text)) {
+        ("earliest", ..) => Ok(Place::Id(EARLIEST, EARLIEST)),
+        ("latest", ..) => Ok(Place::Id(LATEST, LATEST)),
+        (_, Some((ledger @ 1.., _)), _) if ledger != LATEST && !::topics::has_tag(ledger) => {
+            Err("no message has so low an id; write a time of day with its date, as 2027-01-04T09:00:00Z")
+        }
+        (_, Some((ledger, entry)), _) => Ok(Place::Id(ledger, entry)),
+        (.., Ok(time)) if time > SystemTime::now() => {
+            Err("that time is still to come in UTC; to drop the whole backlog, write `latest`")
+        }
+        (.., Ok(time)) => Ok(Place::Time(time)),
+        _ => {
+            let time = age(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
+            time.map(Place::Time)
+                .ok_or("write `earliest`, `latest`, a message's id, a time, or an age with its unit")
+        }
     }
+}
+
+/// The library would take a lone 0, which may as well mean the first offset, or no limit.
+fn age(text: &str) -> Result<Duration, String> {
+    if !text.contains(char::is_alphabetic) {
+        return Err("write an age with its unit, such as 2h".into());
+    }
+    humantime::parse_duration(text).map_err(|error| error.to_string())
 }
 
 fn count(text: &str) -> Result<u64, &'static str> {
@@ -117,7 +133,7 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             ("Moved", subscription)
         }
         Verb::Expire { subscription, age } => {
-            api.post(&subscription.path(&format!("/expireMessages/{}", whole_seconds(*age))), Value::Null)?;
+            api.post(&subscription.path(&format!("/expireMessages/{}", whole_seconds(age))), Value::Null)?;
             ("Moved", subscription)
         }
         Verb::Seek { subscription, to: Place::Id(ledger, entry) } => {
@@ -131,4 +147,20 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
         }
     };
     Ok(Shown::done(format!("{done} {} of {}.", subscription.name, subscription.topic)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_place_or_an_age_with_two_meanings_is_refused() {
+        for text in ["0", "120", "7:120", "09:30", "2999-01-04T09:00:00Z"] {
+            assert!(place(text).is_err(), "{text}");
+        }
+        for text in ["earliest", "latest", "-1:-1", "68719476737:120", "0s", "2h", "2020-01-04T09:00:00Z"] {
+            assert!(place(text).is_ok(), "{text}");
+        }
+        assert!(age("0").is_err() && age("0s").is_ok());
+    }
 }

@@ -6,7 +6,7 @@ use records::TopicName;
 use serde_json::{Value, json};
 
 use super::output::{self, items, limit, size, table, text};
-use super::{Client, Shown, namespaces, path_of, route_of, whole_seconds};
+use super::{Client, Shown, namespaces, persistent_path_of, route_of, whole_seconds};
 
 const COMPACTION_POLL: std::time::Duration = std::time::Duration::from_millis(100);
 
@@ -144,7 +144,7 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             compaction(api, &topic)?
         }
         Verb::Schemas { topic } => {
-            let json = api.get(&format!("schemas/{}/schemas", path_of(&topic)))?;
+            let json = api.get(&format!("schemas/{}/schemas", persistent_path_of(&topic)?))?;
             let rows = items(&json["getSchemaResponses"])
                 .map(|schema| ["version", "type", "data"].map(|name| text(&schema[name])));
             Shown { text: table(["VERSION", "TYPE", "DEFINITION"], rows), json }

@@ -33,12 +33,15 @@ pub(super) async fn is_in_use(store: &impl Store, family: &str) -> Result<bool, 
     Ok(false)
 }
 
+/// Whether a feed has so many partitions, which is one for each shard.
+pub(super) async fn is_count_of_feeds(store: &impl Store, partitions: u32) -> Result<bool, Failure> {
+    let settings = store.get::<ledger::ClusterSettings>(key::CLUSTER.into()).await?;
+    Ok(settings.is_none_or(|settings| settings.value.shards == partitions))
+}
+
 /// Refuses a topic that has a feed's name and [cannot be told from one](records::Sharding).
 pub(super) async fn check_lookalike(store: &impl Store, topic: &str, partitions: u32) -> Result<(), Failure> {
-    let settings = async { store.get::<ledger::ClusterSettings>(key::CLUSTER.into()).await };
-    if is_declared(store, topic).await?
-        || settings.await?.is_some_and(|settings| settings.value.shards != partitions)
-    {
+    if is_declared(store, topic).await? || !is_count_of_feeds(store, partitions).await? {
         return Ok(());
     }
     let reason =

@@ -2,7 +2,7 @@
 
 use records::intents::{Call, Deletion, Reply};
 
-use super::{CatalogueStore, Failure, deletions, feeds, growths, topics};
+use super::{CatalogueStore, Failure, deletions, feed_record, feeds, growths, topics};
 
 /// Makes one call about `topic`.
 pub async fn carry_out(store: &impl CatalogueStore, topic: &str, call: Call) -> Result<Reply, Failure> {
@@ -36,6 +36,7 @@ pub async fn carry_out(store: &impl CatalogueStore, topic: &str, call: Call) -> 
         Call::CallOff(id) => Reply::Done(deletions::call_off(store, topic, id).await?),
         Call::AnnounceDeletion(id) => Reply::Whether(deletions::announce(store, topic, id).await?),
         Call::Forget(id) => Reply::Done(topics::remove(store, topic, Some(id)).await?),
+        Call::IsFeed => Reply::Whether(feed_record::is_declared(store, topic).await?),
         Call::ReserveFeed => Reply::Reservation(feeds::reserve(store, topic).await?),
         Call::AdoptSchemas(from) => Reply::OlderTopics(feeds::adopt_schemas(store, topic, &from).await?),
         Call::ListFeed(shards, reserved) => {

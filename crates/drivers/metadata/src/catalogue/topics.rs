@@ -230,6 +230,11 @@ pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result
 
 /// Checks that a partitioned topic could [`grow`] now, for a caller that has work to do first.
 pub async fn check_growth(store: &impl Store, topic: &str, partitions: u32) -> Result<(), Failure> {
+    if records::feed::is_feed(topic) && super::feed_record::is_count_of_feeds(store, partitions).await? {
+        let reason =
+            format!("with {partitions} partitions, {topic} would be taken for a feed; choose another number");
+        return Err(Refusal::Conflict(reason).into());
+    }
     let before = Standing::of(store, topic).await?.record;
     let namespace = namespace_of(topic);
     let quota::Report { quota, used } = quota::report(store, namespace).await?;
