@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use pulsar_wire::{Command, Connect, Lookup, ServerError, encode};
 
-use crate::harness::{Cluster, OTHER_ADDRESS, RawClient, eventually, ledgerline, socket_from, succeed};
+use crate::harness::{Cluster, OTHER_ADDRESS, RawClient, eventually, http, ledgerline, socket_from, succeed};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 2 --doors";
+const CHART: &str = include_str!("../../deploy/helm/ledgerline/templates/nodes.yaml");
 
 fn door_of(cluster: &Cluster, broker: &str) -> u16 {
     *cluster.node(broker).ports.iter().nth_back(1).unwrap()
@@ -127,4 +128,24 @@ fn a_relay_pushes_back_and_keeps_little() {
     assert!(megabytes < 200, "the door takes whatever it is sent");
     cluster.resume("broker-1");
     producer.publish(1);
+}
+
+#[test]
+fn the_charts_probe_keeps_a_broker_without_etcd_and_drops_one_without_storage() {
+    let probe = CHART.split_once("readinessProbe:").unwrap().1;
+    let path = probe.split_whitespace().find(|word| word.starts_with('/')).unwrap();
+    let mut cluster = Cluster::up(SHAPE);
+    let port = cluster.http_port("broker-0");
+    let passes = |path: &str| http(port, &format!("GET {path}"), &["Host: pod.example"], "").status == 200;
+    cluster.kill("meta");
+    eventually("the broker misses etcd", || !passes("/ready"));
+    eventually("it passes the probe", || passes(path));
+    cluster.kill("storage");
+    eventually("it fails the probe", || !passes(path));
+}
+
+/// Kubernetes stops updating a volume once a file that it names has left the Secret, so a retired key would stay trusted.
+#[test]
+fn the_chart_mounts_its_secrets_whole() {
+    assert!(!CHART.contains("items:") && !CHART.contains("subPath"));
 }

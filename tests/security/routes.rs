@@ -25,6 +25,7 @@ const TOPIC: &str = "/admin/v2/persistent/port/yard/t";
 #[rustfmt::skip]
 const ROUTES: &[(&str, &str, Open, Open)] = &[
     ("/ready", ".", Anyone, Nobody),
+    ("/serving", ".", Anyone, Nobody),
     ("/", ". metrics caught-up", Observers, Nobody),
     ("/console/", "overview bulletin takeovers/0/1 topic", Observers, Nobody),
     ("/", "holdings/x admits-loss/x vantage audit unknown admin/v3/unknown", Nobody, Nobody),

@@ -5,10 +5,9 @@ image: ""
 zones: []
 
 credentials:
-  # The Secret with the nodes' certificate. `helm install` prints the commands that make it.
+  # The Secret with the nodes' certificate, and any other file of a host's folder, such as oidc.toml. The public token
+  # keys are in a second one, with `-token-keys` after this name. `helm install` prints the commands that make both.
   secret: ledgerline-credentials
-  # The Secret's keys that are public token keys.
-  tokenKeys: [1.pem]
   # Names by which clients outside Kubernetes call the service.
   aliases: []
 

@@ -12,14 +12,13 @@ import socket
 import ssl
 import subprocess
 import time
-from pathlib import Path
 
+import names
 from harness import CONTROL, PROCESSES, by_name, http, ledgerline, require, wait_until
 from network import CLIENTS, Stage, Traffic
 
 SECONDS = 300
 STALL_SECONDS_MAX = 10
-SHIPPED = Path(__file__).resolve().parents[3] / "deploy/haproxy.cfg"
 ADDRESSES = {"localhost": "127.0.0.1", "proxy": "127.0.0.2", "broker1": "127.0.1.1", "broker2": "127.0.1.2", "broker3": "127.0.1.3"}
 LANES, HTTP_PORT, DOOR = 7100, 7009, 6650
 URL = f"pulsar+ssl://proxy:{DOOR}"
@@ -68,7 +67,7 @@ def behind_the_proxy(folder, unresolved=None):
     require(*ledgerline("security", "init", "--dir", vault, "--hosts", "127.0.0.1,broker1,broker2,broker3", "--aliases", "proxy"))
     token = ledgerline("security", "token", "--dir", vault, "--subject", "cases", "--allow", "*=produce,consume,admin")[1]
     os.environ.update(TOKEN=token, AUTHORITY=str(vault / "client/authority.pem"), SSL_CERT_FILE=str(vault / "client/authority.pem"))
-    shipped = SHIPPED.read_text().replace("/etc/ledgerline/authority.pem", os.environ["AUTHORITY"])
+    shipped = names.SHIPPED.read_text().replace("/etc/ledgerline/authority.pem", os.environ["AUTHORITY"])
     # Here the proxy shares a machine with the doors.
     (folder / "haproxy.cfg").write_text(shipped.replace("bind :", "bind proxy:"))
 
@@ -216,5 +215,5 @@ def forwarded_standalone(folder):
 
 CASES = by_name(
     silent_broker, frozen_broker, stopped_broker, frozen_broker_after_a_reload, without_etcd, unresolved_name, one_host, flooded_port,
-    flooded_http_port, forwarded_standalone,
+    flooded_http_port, forwarded_standalone, *names.CASES,
 )

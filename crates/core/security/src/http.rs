@@ -81,7 +81,7 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
     };
     match segments[..] {
         // Load balancers carry no token, and learn only what a refused connection would tell them.
-        ["ready"] if only_reads => Need::Nothing,
+        ["ready" | "serving"] if only_reads => Need::Nothing,
         ["" | "metrics" | "caught-up"] | ["console", ..] if only_reads => {
             everywhere(&[Right::Observe, Right::Admin])
         }

@@ -121,6 +121,22 @@ impl Overview {
         self.reports().iter().any(|report| report.lane.unreported_queues > 0)
     }
 
+    /// What keeps the process from serving, or else what `judge` finds in the way of its lanes.
+    fn check(&self, judge: fn(&Aside, &[LaneStats]) -> Option<String>) -> Result<(), String> {
+        if self.state().leaving {
+            return Err("stopping".into());
+        }
+        if self.state().lanes.iter().any(|lane| lane.still_for() > self.silence + REPORT_INTERVAL) {
+            return Err("a lane hangs".into());
+        }
+        if self.state().aside.as_ref().is_some_and(Aside::is_lagging) {
+            return Err("much slower than the other brokers".into());
+        }
+        let obstacle = self.with_aside(|aside, own| judge(aside, &own.lanes));
+        let unstarted = || format!("waiting for {}", self.state().waiting_for.as_deref().unwrap_or("etcd"));
+        obstacle.ok_or_else(unstarted)?.map_or(Ok(()), Err)
+    }
+
     fn reports(&self) -> Vec<Report> {
         self.state().lanes.iter().map(LaneHandle::report).collect()
     }
@@ -134,18 +150,11 @@ impl web_console::Lanes for Overview {
 
 impl Status for Overview {
     fn ready(&self) -> Result<(), String> {
-        if self.state().leaving {
-            return Err("stopping".into());
-        }
-        if self.state().lanes.iter().any(|lane| lane.still_for() > self.silence + REPORT_INTERVAL) {
-            return Err("a lane hangs".into());
-        }
-        if self.state().aside.as_ref().is_some_and(Aside::is_lagging) {
-            return Err("much slower than the other brokers".into());
-        }
-        let obstacle = self.with_aside(|aside, own| aside.obstacle(&own.lanes));
-        let unstarted = || format!("waiting for {}", self.state().waiting_for.as_deref().unwrap_or("etcd"));
-        obstacle.ok_or_else(unstarted)?.map_or(Ok(()), Err)
+        self.check(Aside::obstacle)
+    }
+
+    fn serving(&self) -> Result<(), String> {
+        self.check(Aside::obstacle_besides_etcd)
     }
 
     fn metrics(&self, metrics: &mut Metrics) {

@@ -86,7 +86,7 @@ async fn screen(State(hosts): State<Arc<Hosts>>, request: Request, next: Next) -
     // With TLS, a rebound name fails the certificate's check, and the browser has no token for that name.
     let is_secured = crate::credentials::installed().is_some();
     // A probe may use any name, and a page learns next to nothing from its answer.
-    let is_probe = request.uri().path() == "/ready";
+    let is_probe = matches!(request.uri().path(), "/ready" | "/serving");
     let host = if is_secured || is_probe { Ok(()) } else { check_host(request.headers(), &hosts) };
     let mut response = match host.and_then(|()| check_site(request.method(), request.headers())) {
         Ok(()) => next.run(request).await,

@@ -1,4 +1,4 @@
-//! The HTTP endpoints that every node has: `/ready`, and `/metrics` for Prometheus.
+//! The HTTP endpoints that every node has: `/ready`, `/serving`, and `/metrics` for Prometheus.
 //!
 //! A node adds routes of its own to the [`Router`] before it serves it.
 
@@ -28,6 +28,11 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub trait Status: Send + Sync + 'static {
     /// The error says what the node is waiting for.
     fn ready(&self) -> Result<(), String>;
+
+    /// The same for a load balancer that has no second choice when no node is ready.
+    fn serving(&self) -> Result<(), String> {
+        self.ready()
+    }
 
     fn metrics(&self, metrics: &mut Metrics);
 
@@ -122,9 +127,13 @@ pub fn series(page: &str) -> impl Iterator<Item = (&str, f64)> {
         .filter_map(|(name, value)| Some((name, value.parse().ok()?)))
 }
 
-/// The routes `/ready` and `/metrics`.
+/// The routes `/ready`, `/serving` and `/metrics`.
 pub fn router(status: Arc<dyn Status>) -> Router {
-    Router::new().route("/ready", get(ready)).route("/metrics", get(metrics)).with_state(status)
+    Router::new()
+        .route("/ready", get(ready))
+        .route("/serving", get(serving))
+        .route("/metrics", get(metrics))
+        .with_state(status)
 }
 
 /// Serves on a socket made by [`bind`](crate::bind), until the future is dropped. Other sites' web pages are refused.
@@ -138,7 +147,15 @@ pub async fn serve(listener: TcpListener, router: Router, hosts: Hosts) -> io::R
 }
 
 async fn ready(State(status): State<Arc<dyn Status>>) -> impl IntoResponse {
-    match credentials::installed().map_or(Ok(()), |it| it.check_expiry()).and_then(|()| status.ready()) {
+    answer_probe(status.ready())
+}
+
+async fn serving(State(status): State<Arc<dyn Status>>) -> impl IntoResponse {
+    answer_probe(status.serving())
+}
+
+fn answer_probe(verdict: Result<(), String>) -> impl IntoResponse {
+    match credentials::installed().map_or(Ok(()), |it| it.check_expiry()).and(verdict) {
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }

@@ -96,9 +96,10 @@ spec:
           ports:
             - name: http
               containerPort: 8080
+          # With /ready, the Service would lose every broker when etcd loses its quorum.
           readinessProbe:
             httpGet:
-              path: /ready
+              path: /serving
               port: http
               scheme: {{ upper $scheme }}
             periodSeconds: 1
@@ -111,23 +112,22 @@ spec:
             {{- if not $.Values.insecure }}
             - name: credentials
               mountPath: /etc/ledgerline/credentials
+            - name: token-keys
+              mountPath: /etc/ledgerline/credentials/token-keys
             {{- end }}
             {{- if $values.disk }}
             - name: data
               mountPath: /var/lib/ledgerline
             {{- end }}
       {{- if not $.Values.insecure }}
+      # Each Secret is mounted whole. A volume that names its files is no longer updated once one of them is gone.
       volumes:
         - name: credentials
           secret:
             secretName: {{ $.Values.credentials.secret }}
-            items:
-              {{- range list "authority.pem" "node.pem" "node.key" }}
-              - {key: {{ . }}, path: {{ . }}}
-              {{- end }}
-              {{- range $.Values.credentials.tokenKeys }}
-              - {key: {{ . }}, path: token-keys/{{ . }}}
-              {{- end }}
+        - name: token-keys
+          secret:
+            secretName: {{ $.Values.credentials.secret }}-token-keys
       {{- end }}
   {{- if $values.disk }}
   volumeClaimTemplates:

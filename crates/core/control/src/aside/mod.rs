@@ -114,12 +114,18 @@ impl Aside {
     /// A broker is unready only for faults of its own. A shard that waits for storage nodes or for an operator
     /// would wait on any broker, and making its owner unready would take healthy brokers out of service.
     pub fn obstacle(&self, lanes: &[LaneStats]) -> Option<String> {
+        if !self.brokers.is_following && lanes.iter().all(|lane| lane.unreadable.is_none()) {
+            return Some("waiting for etcd".into());
+        }
+        self.obstacle_besides_etcd(lanes)
+    }
+
+    /// The same, but for the absence of etcd, through which topics that have an owner carry on.
+    pub fn obstacle_besides_etcd(&self, lanes: &[LaneStats]) -> Option<String> {
         let linked = lanes.iter().map(|lane| lane.storage_nodes_up).min().unwrap_or(0);
         if let Some(reason) = lanes.iter().find_map(|lane| lane.unreadable.as_ref()) {
             Some(format!("this build could not read a shard. When it tried, {reason}"))
-        } else if !self.brokers.is_following {
-            Some("waiting for etcd".into())
-        } else if !self.brokers.is_registered {
+        } else if self.brokers.is_following && !self.brokers.is_registered {
             Some("not registered in etcd".into())
         } else if linked < self.ack_quorum {
             let refusal = lanes.iter().find_map(|lane| lane.refusal.as_ref());
