@@ -24,6 +24,9 @@ For a caller that sends one request and reads one answer, as `curl` does by defa
 to redirect it would leave its request undone. That stays open (`known_issue_a_request_that_is_held_up_on_its_way_spares_what_came_since`). HAProxy passes on a
 caller's close right behind its request, and none of 160 deletions and skips that a paused one had held did harm.
 
+Two ways to close it were weighed again, and not built. To redirect every caller would make `curl` without `-L` end well with nothing done, so a limit that its caller believes to be lifted would go on dropping messages.
+To refuse only a request that equals a recent one would stop every script that deletes and makes a topic twice, and miss a held-up request that was never repeated.
+
 **Cost.** A change takes one more round trip to each owner, and a library's deletion or skip one more to its broker.
 For a second after such a pause a broker answers 503 to every change. A change to a whole
 namespace's subscriptions stops when its caller hangs up. The format `node-api` has new verbs and outcomes.

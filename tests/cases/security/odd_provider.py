@@ -8,7 +8,7 @@ import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from credentials import verdict
-from harness import require, wait_until
+from harness import CONTROL, require, wait_until
 from secured import HOST, Cluster
 
 PORT = 9080
@@ -74,4 +74,20 @@ def restricted_tokens(_):
         return verdict({f"{what} is refused": not gets_in(cluster, token) for what, token in restricted.items()})
 
 
-CASES = (restricted_tokens,)
+def restart_without_the_provider(_):
+    """The only broker is killed, and starts again while the provider is away."""
+    cluster = Cluster()
+    provider = Provider(cluster)
+    provider.keys = [provider.new_key("one")]
+    token, modulus = provider.token("one"), provider.keys[0]["n"].encode()
+    with cluster:
+        require(wait_until(lambda: gets_in(cluster, token), 60), "a plain token is refused")
+        is_saved = wait_until(lambda: any(modulus in log.read_bytes() for log in cluster.folder.rglob("*.wal")), 20)
+        provider.is_away = not CONTROL
+        cluster.kill("broker-0")
+        cluster.start("broker-0")
+        require(wait_until(lambda: cluster.is_ready("broker-0"), 60), "the broker does not come back")
+        return verdict({"etcd has the key": CONTROL or is_saved, "the token gets in": wait_until(lambda: gets_in(cluster, token), 20)})
+
+
+CASES = (restricted_tokens, restart_without_the_provider)

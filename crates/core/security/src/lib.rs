@@ -18,5 +18,6 @@ pub use certificates::{Authority, Description, KeyPair, Validity};
 pub use examined::Examined;
 pub use http::{Need, need_of};
 pub use provider::{Provider, PublishedKeys};
+pub use records::ProviderKeys;
 pub use rights::{Grant, Holding, Right, Rights};
 pub use token::{OwnKeys, Pass, TokenError, TokenKeys, bare_token, claimed_subject, issue};

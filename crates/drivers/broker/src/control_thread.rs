@@ -124,6 +124,7 @@ async fn start(
     let thread = threads::spawn("catalogue")?;
     let catalogue =
         threads::start_catalogue(&thread, config.etcd.clone(), &client, config.catalogue()).await?;
+    tokio::spawn(crate::provider_keys::exchange(client.clone()));
     crate::grants::follow(client.clone()).await;
     let connections_max = config.connections_max.min(Descriptors::of_process().clients);
     Descriptors::reserve(connections_max.min(DESCRIPTORS_RESERVED_MAX))?;

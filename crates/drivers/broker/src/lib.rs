@@ -23,6 +23,7 @@ mod neighbours;
 mod operator;
 mod ports;
 mod protocols;
+mod provider_keys;
 mod relays;
 mod seat_polls;
 mod shutdown;

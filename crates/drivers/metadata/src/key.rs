@@ -58,6 +58,8 @@ pub const GRANTS: &str = "/ledgerline/grants/";
 pub const GRANTS_CHANGED: &str = "/ledgerline/grants-changed";
 /// Each namespace's feeds. One that exists is under [`TOPICS`] as well.
 pub(crate) const FEEDS: &str = "/ledgerline/feeds/";
+/// The last keys of the OpenID provider. Brokers write them anew, so no copy is kept.
+pub(crate) const PROVIDER_KEYS: &str = "/ledgerline/provider-keys";
 const NOTES: &str = "/ledgerline/notes/";
 pub const SCHEMAS: &str = "/ledgerline/schema/";
 pub const SCHEMA_INDEXES: &str = "/ledgerline/schema-index/";
@@ -311,7 +313,7 @@ mod tests {
         assert_eq!(
             uncopied.map(|(name, _)| name).collect::<Vec<_>>().join(" "),
             "ROOT FORMATS CLOCK BARRIER TERM LIVE SHARDS BROKERS NODES PRESENCE LIMITS_CHANGED BUSY MOVES \
-             WATCHERS LOADS MARKS LIMITS_SAVED CLOSED LINEAGE SEATS VACANCIES CHECKSUMS CATALOGUE_SAVED \
+             PROVIDER_KEYS WATCHERS LOADS MARKS LIMITS_SAVED CLOSED LINEAGE SEATS VACANCIES CHECKSUMS CATALOGUE_SAVED \
              BUCKET STRANGERS SITE"
         );
     }

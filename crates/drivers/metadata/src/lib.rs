@@ -26,6 +26,7 @@ pub mod lineage;
 mod location;
 mod memory;
 mod pages;
+pub mod provider_keys;
 pub mod rebuild;
 mod record;
 pub mod roll_call;

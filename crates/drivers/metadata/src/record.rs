@@ -52,6 +52,7 @@ records! {
     "live/moves" => Vec<Move>,
     "live/busy" => Vec<ledger::meta::BusyTopics> | Vec::new(),
     "load" => Vec<ShardLoad>,
+    "provider-keys" => records::ProviderKeys,
     "tenant" => Tenant,
     "notes" => Notes,
     "grants" => records::Grants,

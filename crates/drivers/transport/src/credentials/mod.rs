@@ -22,7 +22,7 @@ use std::{io, thread};
 use rustls::pki_types::ServerName;
 use rustls::server::ClientHello;
 use rustls::{ClientConfig, ServerConfig};
-use security::{TokenKeys, Validity};
+use security::{ProviderKeys, TokenKeys, Validity};
 
 pub use self::certificates::Certificates;
 pub use self::configs::Callers;
@@ -47,6 +47,9 @@ pub struct Credentials {
     faults: Mutex<BTreeSet<String>>,
     /// Why the provider's keys could not be fetched at the last attempt.
     provider_fault: Mutex<Option<String>>,
+    /// What that attempt brought.
+    fresh_provider_keys: Mutex<Option<Arc<ProviderKeys>>>,
+    offered_provider_keys: Mutex<Option<ProviderKeys>>,
     shared_files: Mutex<Option<SharedFiles>>,
 }
 
@@ -72,6 +75,8 @@ pub fn install(dir: &Path) -> Result<&'static Credentials, CredentialsError> {
         token_keys: RwLock::default(),
         faults: Mutex::default(),
         provider_fault: Mutex::default(),
+        fresh_provider_keys: Mutex::default(),
+        offered_provider_keys: Mutex::default(),
         shared_files: Mutex::default(),
     }))
 }
@@ -124,10 +129,21 @@ impl Credentials {
     }
 
     fn fetch(&self, fetcher: &mut Fetcher) {
-        if let Some(change) = fetcher.poll(&self.token_keys()) {
+        if let Some(change) = fetcher.poll(&self.token_keys(), || lock(&self.offered_provider_keys).take()) {
             self.change_token_keys(change);
         }
         lock(&self.provider_fault).clone_from(&fetcher.fault);
+        lock(&self.fresh_provider_keys).clone_from(&fetcher.fresh);
+    }
+
+    /// The provider's keys, if it answered when it was last asked.
+    pub fn fresh_provider_keys(&self) -> Option<Arc<ProviderKeys>> {
+        lock(&self.fresh_provider_keys).clone()
+    }
+
+    /// Gives this node keys to go by, if it has none and cannot fetch any.
+    pub fn offer_provider_keys(&self, keys: ProviderKeys) {
+        *lock(&self.offered_provider_keys) = Some(keys);
     }
 
     fn reload(&self, files: &mut KeyFiles, is_provider_bad: &mut bool) {

@@ -10,15 +10,16 @@ use std::time::{Duration, Instant};
 
 use hyper::Uri;
 use hyper::body::Bytes;
+use ledger::WallTime;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
-use security::{Provider, PublishedKeys, TokenKeys};
+use security::{Provider, ProviderKeys, PublishedKeys, TokenKeys};
 use serde_json::Value;
 
 use super::certificates;
 use super::files::{CredentialsError, PROVIDER, PROVIDER_AUTHORITY, read_pem};
-use crate::outside;
+use crate::{Clock, outside};
 
 pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A key that the provider has withdrawn is trusted for this long more.
@@ -73,52 +74,86 @@ fn source(provider: &Provider) -> (&String, &Option<String>) {
     (&provider.issuer, &provider.keys_url)
 }
 
+/// Keys that were saved earlier, and for how much longer they may be kept. `None` if they are another provider's, or too old.
+fn revive(saved: &ProviderKeys, provider: &Provider, now: WallTime) -> Option<(PublishedKeys, Duration)> {
+    let left = KEEP_KEYS_FOR.checked_sub(Duration::from_millis(now.0.abs_diff(saved.fetched_at.0)))?;
+    let keys = PublishedKeys::read(saved.set.as_bytes()).ok()?;
+    ((&saved.issuer, &saved.keys_url) == source(provider)).then_some((keys, left))
+}
+
 /// Fetches the provider's keys when that is due.
 pub struct Fetcher {
     dir: PathBuf,
     tried_at: Option<Instant>,
-    fetched_at: Option<Instant>,
+    /// When the keys in use are given up, if the provider stays away.
+    kept_until: Instant,
     /// Why the last attempt failed.
     pub fault: Option<String>,
+    /// What the last attempt brought.
+    pub fresh: Option<Arc<ProviderKeys>>,
 }
 
 impl Fetcher {
     pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.into(), tried_at: None, fetched_at: None, fault: None }
+        Self { dir: dir.into(), tried_at: None, kept_until: Instant::now(), fault: None, fresh: None }
     }
 
-    /// Returns the change to make, if there is one.
-    pub fn poll(&mut self, keys: &TokenKeys) -> Option<impl FnOnce(&mut TokenKeys) + use<>> {
+    /// Returns the change to make, if there is one. A node that has no keys, and can fetch none, takes those that were `saved`.
+    pub fn poll<S: FnOnce() -> Option<ProviderKeys>>(
+        &mut self,
+        keys: &TokenKeys,
+        saved: S,
+    ) -> Option<impl FnOnce(&mut TokenKeys) + use<S>> {
         let Some(provider) = keys.provider.clone() else {
             self.fault = None;
+            self.fresh = None;
             return None;
         };
-        let is_urgent =
-            keys.published.is_none() || self.fault.is_some() || IS_KEY_WANTED.load(Ordering::Relaxed);
-        if self
-            .tried_at
-            .is_some_and(|at| at.elapsed() < if is_urgent { FETCH_AGAIN_AFTER } else { FETCH_EVERY })
-        {
+        let published = if self.is_due(keys) {
+            let fetched = self.attempt(&provider);
+            if fetched.is_none() && Instant::now() < self.kept_until {
+                return None;
+            }
+            fetched
+        } else if keys.published.is_none() && self.fault.is_some() {
+            let (revived, left) = revive(&saved()?, &provider, Clock::start().now().wall)?;
+            self.kept_until = Instant::now() + left;
+            Some(revived)
+        } else {
             return None;
-        }
-        IS_KEY_WANTED.store(false, Ordering::Relaxed);
-        let fetched = self.fetch(&provider);
-        self.tried_at = Some(Instant::now());
-        self.fault =
-            fetched.as_ref().err().map(|why| format!("cannot fetch the keys of {}: {why}", provider.issuer));
-        match fetched {
-            Ok(_) => self.fetched_at = self.tried_at,
-            Err(_) if self.fetched_at.is_some_and(|at| at.elapsed() < KEEP_KEYS_FOR) => return None,
-            Err(_) => {}
-        }
+        };
         Some(move |keys: &mut TokenKeys| {
             if keys.provider.as_deref().map(source) == Some(source(&provider)) {
-                keys.published = fetched.ok();
+                keys.published = published;
             }
         })
     }
 
-    fn fetch(&self, provider: &Provider) -> Result<PublishedKeys, String> {
+    fn is_due(&self, keys: &TokenKeys) -> bool {
+        let is_urgent =
+            keys.published.is_none() || self.fault.is_some() || IS_KEY_WANTED.load(Ordering::Relaxed);
+        self.tried_at.is_none_or(|at| at.elapsed() >= if is_urgent { FETCH_AGAIN_AFTER } else { FETCH_EVERY })
+    }
+
+    fn attempt(&mut self, provider: &Provider) -> Option<PublishedKeys> {
+        IS_KEY_WANTED.store(false, Ordering::Relaxed);
+        let fetched = self.fetch(provider);
+        self.tried_at = Some(Instant::now());
+        self.fault =
+            fetched.as_ref().err().map(|why| format!("cannot fetch the keys of {}: {why}", provider.issuer));
+        self.fresh = None;
+        let (keys, set) = fetched.ok()?;
+        self.kept_until = Instant::now() + KEEP_KEYS_FOR;
+        self.fresh = Some(Arc::new(ProviderKeys {
+            issuer: provider.issuer.clone(),
+            keys_url: provider.keys_url.clone(),
+            set: String::from_utf8_lossy(&set).into(),
+            fetched_at: Clock::start().now().wall,
+        }));
+        Some(keys)
+    }
+
+    fn fetch(&self, provider: &Provider) -> Result<(PublishedKeys, Bytes), String> {
         let tls = self.tls()?;
         let get = |url: &str| -> Result<Bytes, String> {
             outside::get(&check_url(url)?, tls.clone(), PATIENCE, ANSWER_BYTES_MAX)
@@ -143,7 +178,8 @@ impl Fetcher {
                     .to_owned()
             }
         };
-        PublishedKeys::read(&get(&url)?).map_err(|why| format!("{url}: {why}"))
+        let set = get(&url)?;
+        Ok((PublishedKeys::read(&set).map_err(|why| format!("{url}: {why}"))?, set))
     }
 
     /// The folder's authority for the provider, or else the machine's.
@@ -170,5 +206,28 @@ fn check_url(text: &str) -> Result<Uri, String> {
         Some("https") => Ok(url),
         Some("http") if is_loopback => Ok(url),
         _ => Err(format!("{text:?} must begin with https://")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn saved_keys_serve_only_their_provider_and_only_for_the_rest_of_their_day() {
+        let saved = ProviderKeys {
+            issuer: "a".into(),
+            keys_url: None,
+            set: r#"{"keys":[]}"#.into(),
+            fetched_at: WallTime(0),
+        };
+        let hours_left = |file: &str, hour: u64| {
+            let provider = toml::from_str(&format!("audience = 'ledgerline'\n{file}")).unwrap();
+            revive(&saved, &provider, WallTime(hour * 3_600_000)).map(|(_, left)| left.as_secs() / 3600)
+        };
+        assert_eq!(hours_left("issuer = 'a'", 23), Some(1));
+        assert_eq!(hours_left("issuer = 'a'", 25), None);
+        assert_eq!(hours_left("issuer = 'b'", 1), None);
+        assert_eq!(hours_left("issuer = 'a'\nkeys_url = 'c'", 1), None);
     }
 }
