@@ -13,6 +13,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, StaticCredentialProvider};
 
 use crate::address::{Address, Credentials, Place, S3};
+use crate::directory::Directory;
 use crate::error::Error;
 use crate::keys;
 
@@ -26,6 +27,7 @@ const RETRY_TIME: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug)]
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
+    directory: Option<Arc<Directory>>,
 }
 
 /// One line of a listing.
@@ -46,7 +48,11 @@ impl Bucket {
             Place::Directory(path) => Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)),
             Place::S3(s3) => Arc::new(PrefixStore::new(builder(s3)?.build()?, s3.prefix.clone())),
         };
-        Ok(Self { store })
+        let directory = match &address.place {
+            Place::Directory(path) => Some(Arc::new(Directory::new(path.clone()))),
+            Place::S3(_) => None,
+        };
+        Ok(Self { store, directory })
     }
 
     /// A whole object, or `None` if there is none of that name.
@@ -67,27 +73,45 @@ impl Bucket {
     /// Writes an object, in the place of any with that name.
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
         self.store.put(&name.into(), bytes.into()).await?;
-        Ok(())
+        self.sync_name(name, true).await
     }
 
     /// Writes an object unless there is one. After `false`, the one that is there may still be the caller's own, from
     /// an attempt whose reply was lost.
     pub async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Error> {
-        match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
-            Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
-            Err(error) => Err(error.into()),
+        let is_new = match self.store.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+            Ok(_) => true,
+            Err(object_store::Error::AlreadyExists { .. }) => false,
+            Err(error) => return Err(error.into()),
+        };
+        self.sync_name(name, is_new).await?;
+        Ok(is_new)
+    }
+
+    async fn sync_name(&self, name: &str, is_new: bool) -> Result<(), Error> {
+        match &self.directory {
+            Some(directory) => directory.sync_name(name, is_new).await,
+            None => Ok(()),
         }
     }
 
     /// Deletes an object, if it is there.
     pub async fn delete(&self, name: &str) -> Result<(), Error> {
-        if_found(self.store.delete(&name.into()).await).map(drop)
+        match &self.directory {
+            Some(directory) => directory.delete(name).await,
+            None => if_found(self.store.delete(&name.into()).await).map(drop),
+        }
     }
 
-    /// The objects in a folder, at any depth, in the order of their names.
+    /// The objects in a folder, at any depth, in the order of their names. In a directory, they include what an
+    /// unfinished write has left, under the object's name with `#` and a number, so that it can be deleted.
     pub async fn list(&self, folder: &str) -> Result<Vec<Object>, Error> {
-        sorted(self.store.list(Some(&folder.into()))).await
+        let mut objects = sorted(self.store.list(Some(&folder.into()))).await?;
+        if let Some(directory) = &self.directory {
+            objects.extend(directory.drafts(folder).await?);
+            objects.sort();
+        }
+        Ok(objects)
     }
 
     /// Those of them whose whole names come after `after`.

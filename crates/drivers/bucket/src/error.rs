@@ -15,6 +15,8 @@ pub enum Error {
     Keys { file: PathBuf, reason: String },
     #[error("the bucket's directory {} does not exist. Make it, or mount it", .0.display())]
     NoDirectory(PathBuf),
+    #[error("cannot use {}, in the bucket: {}", .0.display(), .1)]
+    File(PathBuf, std::io::Error),
     #[error("a request to the bucket failed: {0}")]
     Request(object_store::Error),
 }

@@ -7,6 +7,7 @@
 
 mod address;
 mod client;
+mod directory;
 mod error;
 mod for_packs;
 mod keys;

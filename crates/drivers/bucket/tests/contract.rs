@@ -51,6 +51,18 @@ async fn a_directory_keeps_the_contract() {
 }
 
 #[tokio::test]
+async fn what_a_killed_writer_left_in_a_directory_is_listed_and_can_be_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let bucket = open(&format!("file://{}", dir.path().display())).unwrap();
+    bucket.put("a/b/pack", "whole".into()).await.unwrap();
+    std::fs::write(dir.path().join("a/b/pack#1"), "who").unwrap();
+    for object in bucket.list("a").await.unwrap() {
+        bucket.delete(&object.name).await.unwrap();
+    }
+    assert_eq!(std::fs::read_dir(dir.path().join("a/b")).unwrap().count(), 0);
+}
+
+#[tokio::test]
 async fn an_s3_server_keeps_the_contract() {
     let dir = tempfile::tempdir().unwrap();
     let mut server = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/s3-server"));

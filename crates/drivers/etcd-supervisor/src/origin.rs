@@ -10,7 +10,7 @@ use std::os::unix::fs::DirBuilderExt;
 use ledger::ClusterId;
 
 use crate::release::Release;
-use crate::{Config, Error, stamp};
+use crate::{Config, Error};
 
 const FILE: &str = "origin";
 /// It lies among etcd's own files, so that it goes wherever they go.
@@ -39,7 +39,7 @@ pub(crate) fn establish(config: &Config, has_others: bool) -> Result<(), Error> 
         Some(origin) if has_data && !config.copy => Err(Error::OtherMember { dir: dir(), origin, here }),
         // A store of one member has nobody to call, so it may move.
         None if !has_others && !config.copy => Ok(()),
-        Some(_) | None => stamp::replace_file(config, FILE, &encode(&here)).map_err(unusable),
+        Some(_) | None => durable::write(&config.data_dir.join(FILE), encode(&here)).map_err(unusable),
     }
 }
 
@@ -52,8 +52,7 @@ pub(crate) fn note_cluster(config: &Config, id: ClusterId) -> io::Result<()> {
     if cluster(config) == Some(id.to_string()) {
         return Ok(());
     }
-    stamp::replace_file(config, CLUSTER_FILE, &encode(&id.to_string()))?;
-    fs::File::open(config.etcd_dir())?.sync_all()
+    durable::write(&config.data_dir.join(CLUSTER_FILE), encode(&id.to_string()))
 }
 
 pub(crate) fn release(config: &Config) -> Option<Release> {
@@ -66,8 +65,7 @@ pub(crate) fn note_release(config: &Config, new: Release) -> io::Result<()> {
         return Ok(());
     }
     fs::DirBuilder::new().recursive(true).mode(0o700).create(config.etcd_dir())?;
-    stamp::replace_file(config, RELEASE_FILE, &encode(&new.to_string()))?;
-    fs::File::open(config.etcd_dir())?.sync_all()
+    durable::write(&config.data_dir.join(RELEASE_FILE), encode(&new.to_string()))
 }
 
 fn encode(origin: &str) -> String {

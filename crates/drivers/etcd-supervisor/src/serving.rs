@@ -41,6 +41,10 @@ pub async fn monitor(
     while local.lift_space_alarms().await.is_err() {
         sleep(POLL).await;
     }
+    // etcd syncs its first log and its database, but not their names.
+    for folder in ["member/wal", "member/snap"].map(|name| state.config.etcd_dir().join(name)) {
+        durable::sync_names(&folder).map_err(|error| Error::DataDir(folder, error))?;
+    }
     if let Some(upgrade) = upgrade {
         let progress =
             |read| state.facts().waiting_for = Some(format!("the upgrade, which has read {read} records"));

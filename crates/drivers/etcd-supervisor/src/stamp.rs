@@ -3,8 +3,8 @@
 //! A member sets aside a directory on which etcd will not run, and refills it from the others. This check comes
 //! first, so that another build's directory is never treated in that way.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 
 use formats::MEMBER_DIRECTORY;
 
@@ -27,18 +27,9 @@ pub(super) fn establish(config: &Config) -> Result<(), Error> {
         Some(version) => {
             MEMBER_DIRECTORY.check(version).map_err(|cause| Error::Unreadable(config.data_dir.clone(), cause))
         }
-        None => replace_file(config, FILE, &MEMBER_DIRECTORY.stamp().repeat(COPIES)).map_err(unusable),
+        None => durable::write(&config.data_dir.join(FILE), MEMBER_DIRECTORY.stamp().repeat(COPIES))
+            .map_err(unusable),
     }
-}
-
-/// Writes a small file of the member's directory, whole or not at all.
-pub(crate) fn replace_file(config: &Config, name: &str, contents: &str) -> io::Result<()> {
-    let draft_path = config.data_dir.join(format!("{name}.new"));
-    let mut draft = File::create(&draft_path)?;
-    draft.write_all(contents.as_bytes())?;
-    draft.sync_all()?;
-    fs::rename(draft_path, config.data_dir.join(name))?;
-    File::open(&config.data_dir)?.sync_all()
 }
 
 #[cfg(test)]

@@ -409,7 +409,7 @@ async fn free_ports(config: &Config) -> Result<(), Error> {
 }
 
 fn lock(data_dir: &Path) -> io::Result<File> {
-    fs::create_dir_all(data_dir)?;
+    durable::create_folder(data_dir)?;
     let folder = File::open(data_dir)?;
     flock(&folder, FlockOperation::NonBlockingLockExclusive)
         .map_err(|_| io::Error::other("it is in use by another process; give each member its own"))?;
@@ -433,5 +433,5 @@ fn set_aside(config: &Config) -> io::Result<()> {
         fs::rename(dir, aside)?;
     }
     // Otherwise a power cut could bring the data back under a member that has left the cluster.
-    File::open(&config.data_dir)?.sync_all()
+    durable::sync_names(&config.data_dir)
 }

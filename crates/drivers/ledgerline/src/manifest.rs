@@ -42,10 +42,7 @@ impl Manifest {
 
     /// Replaces the file whole or not at all.
     pub fn write(&self, dir: &Path) -> Result<()> {
-        let draft = Self::path(dir).with_added_extension("new");
-        std::fs::write(&draft, serde_json::to_string_pretty(&self.versioned())? + "\n")?;
-        std::fs::File::open(&draft)?.sync_all()?;
-        Ok(std::fs::rename(draft, Self::path(dir))?)
+        Ok(durable::write(&Self::path(dir), serde_json::to_string_pretty(&self.versioned())? + "\n")?)
     }
 
     fn versioned(&self) -> Versioned<'_> {

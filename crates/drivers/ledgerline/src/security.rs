@@ -7,9 +7,9 @@
 //! ```
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -99,7 +99,8 @@ pub fn run(command: Command) -> Result<()> {
         .append(true)
         .create(true)
         .open(&log)
-        .and_then(|mut log| log.write_all(line.as_bytes()))
+        .and_then(|mut log| log.write_all(line.as_bytes()).and_then(|()| log.sync_all()))
+        .and_then(|()| durable::sync_names(folder_of(&log)))
     {
         eprintln!("warning: cannot write {}: {error}", log.display());
     }
@@ -316,28 +317,15 @@ const PRIVATE: u32 = 0o600;
 /// In one step, since running nodes read these files.
 fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
     let attempt = || {
-        let existing = path.ancestors().position(Path::exists).unwrap_or(usize::MAX);
         DirBuilder::new().recursive(true).mode(0o755).create(folder_of(path))?;
-        let draft = path.with_extension("draft");
-        // One that was left behind would keep its mode.
-        _ = fs::remove_file(&draft);
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        let new_names = path.ancestors().take(existing.max(1)).filter(|name| name.parent().is_some());
-        new_names.map(folder_of).try_for_each(|folder| File::open(folder)?.sync_all())
+        durable::write_with_mode(path, text, mode)
     };
     attempt().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// For good: a power cut must not bring a retired key back.
 fn remove(path: &Path) -> Result<()> {
-    let attempt = || match fs::remove_file(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed.and_then(|()| File::open(folder_of(path))?.sync_all()),
-    };
-    attempt().with_context(|| format!("cannot remove {}", path.display()))
+    durable::remove(path).with_context(|| format!("cannot remove {}", path.display()))
 }
 
 fn folder_of(path: &Path) -> &Path {

@@ -72,7 +72,7 @@ pub fn run(args: &Args) -> Result<()> {
     let embedded = Embedded::open_as_it_is(&metadata_file)?;
     upgrade::standalone(&embedded)?;
     let metadata = Location::Embedded(embedded.start(settings)?);
-    storage_node::sync_names(&args.dir).with_context(|| format!("cannot sync {}", args.dir.display()))?;
+    durable::sync_names(&args.dir).with_context(|| format!("cannot sync {}", args.dir.display()))?;
     if let Err(error) = accept_loss::serve_standalone(&args.dir, metadata.clone()) {
         tracing::warn!("`ledgerline cluster accept-loss` cannot reach this process: {error:#}");
     }

@@ -245,9 +245,7 @@ fn create(path: &Path, contents: &Contents, may_replace: bool) -> Result<Databas
     file.set_len(0)?;
     let database = Database::builder().create_with_backend(file)?;
     save(&database, contents.revision, &Vec::from_iter(contents.items.iter().cloned().map(Event::Put)))?;
-    std::fs::rename(draft, path)?;
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    std::fs::File::open(folder)?.sync_all()?;
+    durable::rename(&draft, path)?;
     Ok(database)
 }
 

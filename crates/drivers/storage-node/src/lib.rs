@@ -43,7 +43,7 @@ use tokio::sync::Notify;
 
 pub use crate::awaiting::{REPLAYING, SURVEY_PATH};
 pub use crate::config::Config;
-pub use crate::directory::{Directory, sync_names};
+pub use crate::directory::Directory;
 pub use crate::error::Error;
 use crate::limits_keeper::LimitsKeeper;
 pub use crate::maintenance::MaintenanceHandle;

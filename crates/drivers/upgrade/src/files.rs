@@ -1,7 +1,7 @@
 //! The files around the records. The metadata is copied before anything changes, since nothing else could rebuild it.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use formats::{MEMBER_DIRECTORY, UPGRADED_FROM};
@@ -53,12 +53,7 @@ fn restamp(dir: &Path) -> io::Result<()> {
         TryLockError::Error(error) => error,
     })?;
     back_up(dir, &[STAMP, "origin", "etcd"].map(|name| dir.join(name)))?;
-    let draft = dir.join(STAMP).with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(MEMBER_DIRECTORY.stamp().repeat(STAMP_COPIES).as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, dir.join(STAMP))?;
-    folder.sync_all()
+    durable::write(&dir.join(STAMP), MEMBER_DIRECTORY.stamp().repeat(STAMP_COPIES))
 }
 
 /// A backup gets its name once it is whole. One that is there already is from an upgrade that changed nothing, or was undone.
@@ -76,9 +71,9 @@ fn back_up(dir: &Path, sources: &[impl AsRef<Path>]) -> io::Result<()> {
     if backup.exists() {
         fs::remove_dir_all(&backup)?;
     }
-    fs::rename(draft, &backup)?;
+    durable::rename(&draft, &backup)?;
     tracing::info!("the metadata from before the upgrade is kept in {}", backup.display());
-    File::open(dir)?.sync_all()
+    Ok(())
 }
 
 fn copy_into(folder: &Path, sources: impl IntoIterator<Item = impl AsRef<Path>>) -> io::Result<()> {

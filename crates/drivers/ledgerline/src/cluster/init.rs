@@ -4,7 +4,6 @@
 //! them all the same files.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -109,9 +108,11 @@ fn write(args: &Args) -> Result<Manifest> {
     for (place, config) in layout.places.iter().zip(configs) {
         let node = args.node(&dir, place)?;
         let home = dir.join(&node.name);
-        fs::create_dir_all(node.data_dir.as_ref().unwrap_or(&home))
+        durable::create_folder(node.data_dir.as_ref().unwrap_or(&home))
             .with_context(|| format!("cannot create {}", home.display()))?;
-        fs::write(config_file(&dir, place), config.to_string())?;
+        let file = config_file(&dir, place);
+        durable::write(&file, config.to_string())
+            .with_context(|| format!("cannot write {}", file.display()))?;
         nodes.push(node);
     }
     let service_url = args.secured(layout.service_url(args.doors));
@@ -135,6 +136,10 @@ fn check_same_cluster(dir: &Path, layout: &Layout, configs: &[Table]) -> Result<
     let first_meta = config_file(dir, &layout.places[0]);
     let Ok(text) = transport::text::read(&first_meta) else { return Ok(()) };
     let before: Table = text.parse()?;
+    // An empty file says nothing about the cluster, so it is no reason to advise deleting that.
+    if before.is_empty() {
+        return Ok(());
+    }
     for key in ["members", "shards", "seats", "write_quorum", "ack_quorum"] {
         ensure!(
             before.get(key) == configs[0].get(key),
@@ -364,7 +369,7 @@ mod tests {
     fn nodes_go_round_their_hosts() {
         let dir = tempfile::tempdir().unwrap();
         let hosts = dir.path().join("hosts.json");
-        fs::write(&hosts, r#"{"meta": ["a"], "storage": ["a", "b"], "broker": ["c"]}"#).unwrap();
+        std::fs::write(&hosts, r#"{"meta": ["a"], "storage": ["a", "b"], "broker": ["c"]}"#).unwrap();
         let manifest =
             init(dir.path(), &format!("--storage 3 --insecure --hosts {}", hosts.display())).unwrap();
         let places = manifest.nodes.iter().map(|node| (node.host.as_deref().unwrap(), node.ports[0]));

@@ -1,9 +1,9 @@
 //! The file of saved contexts. It names the files that hold secrets, and holds none itself.
 
 use std::collections::BTreeMap;
-use std::io::{ErrorKind, Write};
+use std::env;
+use std::io::ErrorKind;
 use std::path::PathBuf;
-use std::{env, fs};
 
 use anyhow::{Context as _, Result};
 use serde::{Deserialize, Serialize};
@@ -64,15 +64,8 @@ impl Saved {
     /// In one step, since another command may be reading it.
     pub fn write(&self) -> Result<()> {
         let path = path().context("there is nowhere to save contexts; set HOME or XDG_CONFIG_HOME")?;
-        let (text, draft) = (toml::to_string(self)?, path.with_extension(std::process::id().to_string()));
-        let attempt = || {
-            fs::create_dir_all(path.parent().expect("a file is in a folder"))?;
-            let mut file = fs::File::create(&draft)?;
-            file.write_all(text.as_bytes())?;
-            file.sync_all()?;
-            fs::rename(&draft, &path)
-        };
-        attempt().with_context(|| format!("cannot write {}", path.display()))
+        durable::write(&path, toml::to_string(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn get(&self, name: &str) -> Result<&Context> {

@@ -131,7 +131,7 @@ fn set_aside(member: &Node) -> Result<()> {
     if fs::read_dir(data).is_ok_and(|mut files| files.next().is_some()) {
         let mut names = (1..).map(|number| data.with_added_extension(format!("before-rebuild-{number}")));
         let aside = names.find(|name| !name.exists()).expect("the numbers do not end");
-        fs::rename(data, &aside)
+        durable::rename(data, &aside)
             .with_context(|| format!("cannot set {} aside; move its files elsewhere", data.display()))?;
         println!("The data of {} is now in {}", member.name, aside.display());
     }
