@@ -382,7 +382,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let refusal = init(dir.path(), "--set storage:jornal_bytes=1").err().unwrap();
         assert!(format!("{refusal:#}").contains("`jornal_bytes`"));
-        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+        assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
     }
 
     #[test]
@@ -398,7 +398,7 @@ mod tests {
     fn roll_bytes_keeps_its_earlier_name() {
         let dir = tempfile::tempdir().unwrap();
         init(dir.path(), "--set broker:tuning.log.roll_bytes=2000").unwrap();
-        let written = fs::read_to_string(dir.path().join("broker-0/config.toml")).unwrap();
+        let written = std::fs::read_to_string(dir.path().join("broker-0/config.toml")).unwrap();
         assert_eq!(interpret::<broker::Config>(written.parse().unwrap()).unwrap().roll_bytes, 2000);
     }
 
