@@ -108,7 +108,9 @@ impl Bucket {
     pub async fn list(&self, folder: &str) -> Result<Vec<Object>, Error> {
         let mut objects = sorted(self.store.list(Some(&folder.into()))).await?;
         if let Some(directory) = &self.directory {
-            objects.extend(directory.drafts(folder).await?);
+            objects.extend(
+                directory.drafts(folder).await?.into_iter().map(|(name, bytes)| Object { name, bytes }),
+            );
             objects.sort();
         }
         Ok(objects)

@@ -8,7 +8,6 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
 
-use crate::client::Object;
 use crate::error::Error;
 
 /// When there are more, all are forgotten, which only costs syncs.
@@ -45,13 +44,13 @@ impl Directory {
         blocking(self.root.join(name), |file| durable::remove(&file)).await
     }
 
-    /// Those in a folder, at any depth.
-    pub async fn drafts(&self, folder: &str) -> Result<Vec<Object>, Error> {
+    /// The names and sizes of those in a folder, at any depth.
+    pub async fn drafts(&self, folder: &str) -> Result<Vec<(String, u64)>, Error> {
         let root = self.root.clone();
         let as_draft = move |entry: walkdir::DirEntry| {
             let name = entry.path().strip_prefix(&root).ok()?.to_str()?;
             name.rsplit_once('#')?.1.parse::<u64>().ok()?;
-            Some(Object { name: name.into(), bytes: entry.metadata().ok()?.len() })
+            Some((name.into(), entry.metadata().ok()?.len()))
         };
         let walk =
             |folder| Ok(walkdir::WalkDir::new(folder).into_iter().flatten().filter_map(as_draft).collect());
