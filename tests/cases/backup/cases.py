@@ -11,7 +11,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import damage
 import pulsar
+import stores
 from disaster import JAVA, site_lost_under_load
 from harness import by_name, require, wait_until
 from members import EARLIEST, stock_client
@@ -400,7 +402,7 @@ def open_transaction_outlives_a_hand_over(folder):
     return open_transaction(folder, "commitAfterHandOver", lambda old: require(*old.command("cluster", "hand-over", "--yes", seconds=150)))
 
 
-CASES = by_name(
+CASES = damage.CASES | stores.CASES | by_name(
     restore_brings_everything_back,
     restore_brings_a_table_back,
     earlier_point_and_a_second_restore,

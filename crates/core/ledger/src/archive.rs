@@ -4,8 +4,8 @@
 //!    where each entry is. The generation is not trimmed until then, so that a backup finds all of it.
 //! 2. Once the head has been read back, the owner marks the record as [`Archived`].
 //! 3. When a later generation's confirmed [contents](crate::contents) show that mark, the record may
-//!    [leave the disks](ClosedGeneration::leave_disks). A rebuild of the metadata then knows where it has gone. The head and
-//!    the packs' sizes are checked once more before that.
+//!    [leave the disks](ClosedGeneration::leave_disks). A rebuild of the metadata then knows where it has gone. Every byte is
+//!    read back before that, and uploaded again if it is damaged.
 //!
 //! So every entry is on its seats or under a head, throughout. Storage nodes know nothing of the bucket. See
 //! `journal/archive.md`.

@@ -31,9 +31,14 @@ pub async fn sign(
         bucket.put(&format!("{}/{own}", folder(cluster)), Default::default()).await?;
     }
     if found.iter().any(|&other| other != own && other.next(0) > own) {
-        bucket.put(&marker(cluster), Default::default()).await?;
+        notice(bucket, cluster).await?;
     }
     is_noticed(bucket, cluster).await
+}
+
+/// Stops all deleting.
+pub async fn notice(bucket: &impl Bucket, cluster: ClusterId) -> Result<()> {
+    bucket.put(&marker(cluster), Default::default()).await
 }
 
 /// Whether nothing may be deleted because of a copy.

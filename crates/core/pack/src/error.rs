@@ -21,4 +21,11 @@ pub enum Error {
     Unreadable(#[from] Unreadable),
 }
 
+impl Error {
+    /// Whether the bucket has answered, and lacks something that it should have.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing(_) | Self::Damaged(_) | Self::Lacks(..))
+    }
+}
+
 pub(crate) type Result<T> = std::result::Result<T, Error>;

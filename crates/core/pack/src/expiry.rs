@@ -28,7 +28,7 @@ pub async fn horizon(bucket: &impl Bucket, sweep: &Sweep, homes: &[ClusterId]) -
         return Ok(None);
     }
     let keep = sweep.keep.as_millis() as u64;
-    // A restore point's time is by another broker's clock.
+    // A restore point that was being written at the time of a mark may be named a little later.
     let needed_from = backups::needed_from(bucket, homes).await?.map(|time| time.0.saturating_sub(keep / 24));
     Ok(needed_from.map(|time| WallTime(time.min(sweep.now.0.saturating_sub(keep)))))
 }
@@ -37,9 +37,14 @@ pub async fn horizon(bucket: &impl Bucket, sweep: &Sweep, homes: &[ClusterId]) -
 pub(crate) async fn sweep(bucket: &impl Bucket, sweep: &Sweep) -> Result<bool> {
     let homes = [vec![sweep.home], backups::predecessors(bucket, sweep.home).await?].concat();
     let horizon = horizon(bucket, sweep, &homes).await?;
+    // A mark is later than every point so far, whatever the clocks say. So those points all go before what it marks.
+    let mut now = sweep.now;
+    for &home in &homes {
+        now = backups::written(bucket, home).await?.into_iter().fold(now, Ord::max);
+    }
     let mut has_more = false;
     for home in homes {
-        has_more |= sweep_home(bucket, &Sweep { home, ..sweep.clone() }, horizon).await?;
+        has_more |= sweep_home(bucket, &Sweep { home, now, ..sweep.clone() }, horizon).await?;
     }
     Ok(has_more)
 }

@@ -17,8 +17,20 @@ pub async fn establish(bucket: &impl Bucket, cluster: ClusterId, random: u64) ->
 
 /// Fails unless the bucket has the number that the metadata store has `recorded`.
 pub async fn confirm(bucket: &impl Bucket, cluster: ClusterId, recorded: u64) -> Result<()> {
-    let is_same = read(bucket, cluster).await? == Some(recorded);
+    let is_same = bucket.size(&label_of(cluster, recorded)).await?.is_some()
+        || read(bucket, cluster).await? == Some(recorded);
     is_same.then_some(()).ok_or_else(|| Error::OtherBucket(object(cluster), recorded))
+}
+
+/// Puts the number of a confirmed bucket into an object's name too. That is the oldest object there, and a store which has
+/// moved it to a cold class shows its name but not its contents. Returns whether the store honours conditional writes.
+pub async fn label(bucket: &impl Bucket, cluster: ClusterId, recorded: u64) -> Result<bool> {
+    let name = label_of(cluster, recorded);
+    Ok(!bucket.create(&name, Default::default()).await? || !bucket.create(&name, Default::default()).await?)
+}
+
+fn label_of(cluster: ClusterId, number: u64) -> String {
+    format!("{}-{number}", object(cluster))
 }
 
 async fn read(bucket: &impl Bucket, cluster: ClusterId) -> Result<Option<u64>> {

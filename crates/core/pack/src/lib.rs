@@ -31,4 +31,4 @@ pub use bucket::Bucket;
 pub use error::Error;
 pub use head::Head;
 pub use memory::MemoryBucket;
-pub use verify::Damage;
+pub use verify::{Damage, Depth};

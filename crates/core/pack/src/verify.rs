@@ -1,15 +1,30 @@
-//! Reading all that the bucket has of a generation, for an operator.
+//! Finding out whether the bucket has all of a generation, before anybody relies on that.
 
 use std::collections::BTreeMap;
 
-use ledger::archive::Name;
+use ledger::archive::{Block, Name};
 use ledger::{ClosedGeneration, LedgerId, Ranges};
 
 use crate::archive::Archive;
 use crate::block::Unpacked;
 use crate::bucket::Bucket;
 use crate::error::{Error, Result};
+use crate::head::Head;
 use crate::names;
+
+/// To read a pack of up to this size costs no more than to ask for its size.
+const SMALL_PACK_BYTES: u64 = 256 << 10;
+
+/// How closely packs are looked at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    /// Each must be there in its full size.
+    Sizes,
+    /// Small ones are read too.
+    SmallPacks,
+    /// Every byte is read, and held against its checksum.
+    Bytes,
+}
 
 /// What is left of a generation, some of whose objects are missing or damaged.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +36,48 @@ pub struct Damage {
 }
 
 impl<B: Bucket> Archive<B> {
+    /// Fails with the first object that the record needs, and that is missing or damaged.
+    pub async fn check(&self, name: Name, record: &ClosedGeneration, depth: Depth) -> Result<()> {
+        match unless_damaged(self.check_objects(name, record, depth).await)? {
+            Ok(()) => Ok(()),
+            // What is damaged may all have been trimmed, or given up.
+            Err(_) => self.verify(name, record).await?.map_or(Ok(()), |damage| Err(damage.example)),
+        }
+    }
+
+    async fn check_objects(&self, name: Name, record: &ClosedGeneration, depth: Depth) -> Result<()> {
+        let head = self.head(name).await?;
+        if let Some(gap) = record.unpacked(&head.packs).first().filter(|_| !name.is_index) {
+            return Err(Error::Lacks(names::head(name), gap.ledger, gap.entries.start));
+        }
+        self.check_packs(&head, depth).await?;
+        for &original in &head.originals {
+            self.check_packs(&self.head(original).await?, depth).await?;
+        }
+        Ok(())
+    }
+
+    /// It holds one pack at a time.
+    pub(crate) async fn check_packs(&self, head: &Head, depth: Depth) -> Result<()> {
+        for pack in &head.packs {
+            let (object, size) =
+                (names::pack(head.name, pack), pack.blocks.last().map_or(0, |last| last.place.end));
+            let is_read = depth == Depth::Bytes || (depth == Depth::SmallPacks && size <= SMALL_PACK_BYTES);
+            let is_intact = if is_read {
+                let bytes = self.bucket.get(&object).await?;
+                bytes.map(|bytes| pack.blocks.iter().all(|block| is_intact(block, &bytes)))
+            } else {
+                self.bucket.size(&object).await?.map(|found| found == size)
+            };
+            match is_intact {
+                Some(true) => {}
+                Some(false) => return Err(Error::Damaged(object)),
+                None => return Err(Error::Missing(object)),
+            }
+        }
+        Ok(())
+    }
+
     /// Reads every object of the record, and of what it stands for. It fails only if that proves nothing.
     pub async fn verify(&self, name: Name, record: &ClosedGeneration) -> Result<Option<Damage>> {
         let (mut unread, mut damaged) = (vec![name], BTreeMap::new());
@@ -50,7 +107,7 @@ impl<B: Bucket> Archive<B> {
             ranges.retain(|range| !range.is_empty());
             ranges.sort_by_key(|range| range.start);
         }
-        let is_lacking = record.lacking(&intact).next().is_some();
+        let is_lacking = record.lacking(&intact).any(|gap| gap.ledger != LedgerId::CONTENTS);
         Ok(is_lacking.then_some(Damage { example, intact }))
     }
 
@@ -67,8 +124,7 @@ impl<B: Bucket> Archive<B> {
                 continue;
             };
             for block in &pack.blocks {
-                let packed = bytes.get(block.place.start as usize..block.place.end as usize);
-                if packed.and_then(|packed| Unpacked::new(block, packed)).is_none() {
+                if !is_intact(block, &bytes) {
                     example = Some(Error::Damaged(object.clone()));
                     continue;
                 }
@@ -82,8 +138,13 @@ impl<B: Bucket> Archive<B> {
     }
 }
 
+fn is_intact(block: &Block, pack: &[u8]) -> bool {
+    let packed = pack.get(block.place.start as usize..block.place.end as usize);
+    packed.and_then(|packed| Unpacked::new(block, packed)).is_some()
+}
+
 /// Passes on any failure but that of an object which is missing or damaged.
-fn unless_damaged<T>(outcome: Result<T>) -> Result<Result<T>> {
+pub(crate) fn unless_damaged<T>(outcome: Result<T>) -> Result<Result<T>> {
     match outcome {
         Ok(_) | Err(Error::Missing(_) | Error::Damaged(_)) => Ok(outcome),
         Err(other) => Err(other),

@@ -1,6 +1,5 @@
 //! Writing a generation. A head is written only after its packs, and believed only once it has been read back.
 
-use futures_util::future::try_join_all;
 use ledger::archive::{Name, Pack};
 use ledger::{ClosedGeneration, Entry};
 use probe::Bug;
@@ -9,6 +8,7 @@ use crate::archive::Archive;
 use crate::bucket::Bucket;
 use crate::error::{Error, Result};
 use crate::head::Head;
+use crate::verify::{Depth, unless_damaged};
 use crate::{block, names};
 
 impl<B: Bucket> Archive<B> {
@@ -36,7 +36,9 @@ impl<B: Bucket> Archive<B> {
         self.is_whole(head.name, &head.record).await
     }
 
-    /// Whether a head lists every entry of the record, and each of its packs is there in its full size.
+    /// Whether a head lists every entry of the record, and each of its packs is there. An upload is checked by the
+    /// packs' sizes. Every byte is read of a record that is archived already, and of an index, because the disks or the
+    /// sources' records are about to be given up for them.
     pub async fn is_whole(&self, name: Name, record: &ClosedGeneration) -> Result<bool> {
         match self.head(name).await {
             Err(Error::Missing(_) | Error::Damaged(_)) => Ok(false),
@@ -45,12 +47,9 @@ impl<B: Bucket> Archive<B> {
     }
 
     async fn covers(&self, head: &Head, record: &ClosedGeneration) -> Result<bool> {
-        let are_there = try_join_all(head.packs.iter().map(|pack| self.has_pack(head.name, pack))).await?;
-        let has_packs = !are_there.contains(&false) || probe::planted(Bug::HeadBeforePacks);
+        let depth = if record.archived.is_some() || head.name.is_index { Depth::Bytes } else { Depth::Sizes };
+        let has_packs = unless_damaged(self.check_packs(head, depth).await)?.is_ok()
+            || probe::planted(Bug::HeadBeforePacks);
         Ok(has_packs && record.unpacked(&head.packs).is_empty())
-    }
-
-    async fn has_pack(&self, name: Name, pack: &Pack) -> Result<bool> {
-        Ok(self.bucket.size(&names::pack(name, pack)).await? == pack.blocks.last().map(|last| last.place.end))
     }
 }

@@ -183,3 +183,40 @@ fn a_later_roll_call_is_no_copy_until_the_earlier_one_is_seen_to_go_on() {
     assert_eq!(are_noticed([first, second, first]), [false, false, true]);
     assert_eq!(are_noticed([first, second, its_twin]), [false, false, true]);
 }
+
+#[test]
+fn the_last_look_reads_every_byte_and_a_new_upload_replaces_what_is_damaged() {
+    let bucket = MemoryBucket::default();
+    upload(&bucket, 1);
+    let archived = Box::new(ClosedGeneration { archived: Some(Archived::whole(HOME)), ..record(1) });
+    let (pack, bytes) = bucket.objects().pop_last().unwrap();
+    bucket.objects().insert(pack, [&[!bytes[0]], &bytes[1..]].concat().into());
+    assert_eq!(ask(&bucket, ArchiveRequest::Check(name(1), archived.clone())), ArchiveReply::Incomplete);
+    let other_packs = vec![write_pack(&bucket, 1, 0..ENTRIES)];
+    assert_eq!(ask(&bucket, ArchiveRequest::Seal(name(1), archived, other_packs)), ArchiveReply::Whole);
+    assert_eq!(read_all(&bucket, name(1), ENTRIES), written(1..2));
+}
+
+#[test]
+fn a_restore_point_keeps_its_generations_whatever_its_keepers_clock_said() {
+    let (bucket, point) = (MemoryBucket::default(), pack::backups::cuts(HOME, WallTime(50_000)));
+    upload(&bucket, 1);
+    let is_kept_at = |now| {
+        let (records, merged, keep) = (Vec::new(), Vec::new(), Duration::from_secs(1));
+        let sweep = Sweep {
+            home: HOME,
+            shard: SHARD,
+            open: GenerationId(2),
+            records,
+            merged,
+            now: WallTime(now),
+            keep,
+        };
+        ask(&bucket, ArchiveRequest::Sweep(sweep));
+        bucket.objects().contains_key(&names::head(name(1)))
+    };
+    bucket.objects().insert(point.clone(), Default::default());
+    assert!(is_kept_at(5_000) && is_kept_at(99_000));
+    bucket.objects().remove(&point);
+    assert!(!is_kept_at(99_000));
+}

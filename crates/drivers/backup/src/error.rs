@@ -1,7 +1,7 @@
 //! Why a backup or a restore has stopped.
 
 use formats::Unreadable;
-use ledger::{ClusterId, WallTime};
+use ledger::{ClusterId, ShardId, WallTime};
 
 /// Either can be tried again after any of these.
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +34,8 @@ pub enum Error {
          --instead-of {0}"
     )]
     PromotedAlready(ClusterId),
+    #[error("the bucket has a later history of shard {0} than etcd, which has gone backwards")]
+    BucketIsAhead(ShardId),
     #[error("message IDs have no room for another restore")]
     NoRoomToSkip,
 }

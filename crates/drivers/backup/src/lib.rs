@@ -10,15 +10,19 @@
 #![warn(missing_docs)]
 
 mod error;
+mod examine;
 mod object;
 mod point;
 mod publisher;
 mod restore;
 mod series;
+mod signature;
 pub mod succession;
 
 pub use error::Error;
+pub use examine::examine_history;
 pub use point::Point;
 pub use publisher::{Published, Publisher};
 pub use restore::{Order, Restore};
 pub use series::{Beat, Series, Spoilt};
+pub use signature::{Signature, sign};

@@ -1,15 +1,19 @@
 //! What a restore point holds.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::catalogue_copy::Write;
 use ledger::cut::Cut;
-use ledger::{ClusterId, ClusterSettings, Key, Revision, WallTime};
+use ledger::{ClosedGeneration, ClusterId, ClusterSettings, Key, Revision, ShardId, WallTime};
 use pack::{Bucket, Error, backups};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::object;
+
+pub(crate) const REQUESTS_AT_ONCE: usize = 32;
 
 /// A whole cluster at one beat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +46,19 @@ impl Point {
     /// The generation that each shard had open.
     pub fn generations(&self) -> impl Iterator<Item = Key> {
         self.cuts.iter().map(|(cut, _)| cut.key)
+    }
+
+    /// Each shard's closed generations in a cluster that is restored from it.
+    pub(crate) async fn records(
+        &self,
+        bucket: &impl Bucket,
+    ) -> Result<BTreeMap<ShardId, Vec<ClosedGeneration>>, Error> {
+        let read = |index: usize| async move {
+            let (cut, contents) = &self.cuts[index];
+            let whole = Cut { contents: contents.read(bucket).await?, ..cut.clone() };
+            Ok((cut.key.shard, whole.records(self.settings.id, self.time)?))
+        };
+        stream::iter(0..self.cuts.len()).map(read).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
     }
 
     pub(crate) async fn read(

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::cut::Cut;
 use ledger::{ClusterId, GenerationId, Revision, ShardId, WallTime};
-use pack::{Bucket, Error, backups};
+use pack::{Bucket, Error, backups, copies};
 
 use crate::point::Point;
 use crate::series::SERIES_MAX;
@@ -102,6 +102,9 @@ impl Publisher {
     /// Deletes some of what no restore to `keep_from` or later needs.
     pub async fn prune(&mut self, bucket: &impl Bucket, keep_from: WallTime) -> Result<(), Error> {
         let old: Vec<_> = self.published.range(..=keep_from).copied().take(DELETIONS_MAX).collect();
+        if old.len() > 1 && copies::is_noticed(bucket, self.cluster).await? {
+            return Ok(());
+        }
         for pair in old.windows(2) {
             bucket.delete(&backups::point(self.cluster, pair[0])).await?;
             self.published.remove(&pair[0]);

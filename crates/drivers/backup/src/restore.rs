@@ -7,18 +7,17 @@ use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::catalogue_copy::Catalogue;
-use ledger::cut::Cut;
-use ledger::{ClosedGeneration, ClusterId, GenerationId, ShardId, WallTime};
+use ledger::{ClusterId, GenerationId, WallTime};
 use metadata::backup::{Image, Vacancy};
 use metadata::kv::Store;
-use pack::{Bucket, backups, names};
+use pack::{Bucket, backups, identity};
 use probe::Bug;
 
 use crate::error::Error;
-use crate::point::{Piece, Point, Writes};
+use crate::examine::{SHARDS_AT_ONCE, examine_shard};
+use crate::point::{Point, REQUESTS_AT_ONCE, Writes};
 use crate::succession::{self, Promotion};
 
-const REQUESTS_AT_ONCE: usize = 32;
 /// The original's clocks are taken to be no further ahead than this.
 const SKEW_MILLIS_MAX: u64 = 86_400_000;
 
@@ -44,10 +43,11 @@ pub struct Restore {
     /// The promotions that have followed the original already.
     line: Vec<Promotion>,
     order: Order,
+    planned_at: WallTime,
 }
 
 impl Restore {
-    /// Reads a restore point, and checks that each shard's last generation is in the bucket.
+    /// Reads a restore point with all its pieces, but [not the generations](Self::examine) that it names.
     pub async fn plan(bucket: &impl Bucket, order: Order, now: WallTime) -> Result<Self, Error> {
         let original = match order.cluster {
             Some(cluster) => cluster,
@@ -59,9 +59,7 @@ impl Restore {
         let point = Point::read(bucket, original, *time.ok_or(Error::TooEarly(oldest))?).await?;
 
         let catalogue = read_catalogue(bucket, &point).await?;
-        let shards =
-            stream::iter(&point.cuts).map(|(cut, contents)| read_shard(bucket, &point, cut, contents));
-        let shards = shards.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await?;
+        let shards = point.records(bucket).await?;
 
         let line = succession::line_of(bucket, original).await?;
         let mut used = Used { generation: Image::first_free_in(&catalogue)?, transactions_below: 0 };
@@ -80,7 +78,13 @@ impl Restore {
             )
         });
         let image = Image { catalogue, shards, first_free: used.first_free()?, aborted_below };
-        Ok(Self { point, image, line, order })
+        Ok(Self { point, image, line, order, planned_at: now })
+    }
+
+    /// Fails if an object of any generation is missing or cut short, or if a head or a small pack is damaged.
+    pub async fn examine(&self, bucket: &impl Bucket) -> Result<(), Error> {
+        let shards = self.image.shards.iter().map(|(&shard, records)| examine_shard(bucket, shard, records));
+        stream::iter(shards).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
     }
 
     /// Whether the point is that of a hand-over, so that nothing is lost.
@@ -113,10 +117,12 @@ impl Restore {
         }
         // A sweep looks for points before it looks for holds, so it now finds one or the other.
         ensure_present(bucket, backups::point(original, self.point.time)).await?;
+        // Otherwise the cluster would adopt whichever bucket one of its brokers meets first.
+        let identity = identity::establish(bucket, own, self.planned_at.0).await?;
         if self.order.promotes {
             self.promote(bucket, own).await?;
         }
-        Ok(self.image.write(store, claim).await?)
+        Ok(self.image.write(store, claim, identity).await?)
     }
 
     async fn promote(&self, bucket: &impl Bucket, own: ClusterId) -> Result<(), Error> {
@@ -194,27 +200,14 @@ async fn only_cluster(bucket: &impl Bucket) -> Result<ClusterId, Error> {
 }
 
 async fn read_catalogue(bucket: &impl Bucket, point: &Point) -> Result<Catalogue, Error> {
-    let mut pieces =
-        stream::iter(&point.catalogue).map(|piece| piece.read::<Writes>(bucket)).buffered(REQUESTS_AT_ONCE);
+    let mut pieces = stream::iter(0..point.catalogue.len())
+        .map(|index| point.catalogue[index].read::<Writes>(bucket))
+        .buffered(REQUESTS_AT_ONCE);
     let mut catalogue = Catalogue::new();
     while let Some(writes) = pieces.try_next().await? {
         catalogue.extend(writes);
     }
     Ok(catalogue)
-}
-
-async fn read_shard(
-    bucket: &impl Bucket,
-    point: &Point,
-    cut: &Cut,
-    contents: &Piece,
-) -> Result<(ShardId, Vec<ClosedGeneration>), Error> {
-    let whole = Cut { contents: contents.read(bucket).await?, ..cut.clone() };
-    let records = whole.records(point.settings.id, point.time)?;
-    if let Some(name) = records.last().and_then(|last| last.archive_name(cut.key.shard)) {
-        ensure_present(bucket, names::head(name)).await?;
-    }
-    Ok((cut.key.shard, records))
 }
 
 async fn ensure_present(bucket: &impl Bucket, name: String) -> Result<(), pack::Error> {

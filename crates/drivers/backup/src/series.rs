@@ -24,6 +24,8 @@ use crate::point::{Piece, Point, Writes};
 /// No point needs a piece that is older than itself by more than this.
 pub(crate) const SERIES_MAX: Duration = Duration::from_secs(6 * 3600);
 const OBJECT_BYTES: usize = 16 << 20;
+/// One check reads this many objects, or fewer if they are large.
+const READS_MAX: usize = 8;
 
 /// One keeper's restore points, for some hours.
 pub struct Series {
@@ -40,6 +42,8 @@ pub struct Series {
     number: u64,
     /// A write that has failed may yet apply, so an object's bytes never change once it has been tried.
     unwritten: VecDeque<(String, Bytes)>,
+    /// The other objects with their checksums, in the order in which they are to be read back.
+    written: VecDeque<(String, u32)>,
 }
 
 /// What the keeper has learnt in one beat.
@@ -87,6 +91,7 @@ impl Series {
             gathered: Vec::new(),
             number: 0,
             unwritten: VecDeque::new(),
+            written: VecDeque::new(),
         };
         let mut snapshot = Snapshot::default();
         while let Some(page) = snapshot.next(store).await? {
@@ -146,7 +151,28 @@ impl Series {
     pub async fn write_pieces(&mut self, bucket: &impl Bucket) -> Result<(), Error> {
         while let Some((name, bytes)) = self.unwritten.front() {
             bucket.put(name, bytes.clone()).await?;
+            self.written.push_front((name.clone(), crc32c::crc32c(bytes)));
             self.unwritten.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Looks for every object of the series, and reads some back: the new ones, and the others in turn. If one is missing
+    /// or damaged, a new series must begin, since all later points would need it.
+    pub async fn check(&mut self, bucket: &impl Bucket) -> Result<(), pack::Error> {
+        let listed = bucket.list(&self.folder).await?;
+        if let Some((name, _)) = self.written.iter().find(|(name, _)| listed.binary_search(name).is_err()) {
+            return Err(pack::Error::Missing(name.clone()));
+        }
+        let mut bytes_read = 0;
+        for _ in 0..self.written.len().min(READS_MAX) {
+            let (name, checksum) = &self.written[0];
+            let intact = bucket.get(name).await?.filter(|bytes| crc32c::crc32c(bytes) == *checksum);
+            bytes_read += intact.ok_or_else(|| pack::Error::Damaged(name.clone()))?.len();
+            self.written.rotate_left(1);
+            if bytes_read >= 2 * OBJECT_BYTES {
+                break;
+            }
         }
         Ok(())
     }

@@ -1,9 +1,11 @@
 //! The threads that speak to the bucket. They also compress and decompress, which would hold up a lane for milliseconds.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bucket::Bucket;
+use ledger::RollCallId;
 use ledger::archive::{ArchiveReply, ArchiveRequest};
 use metadata::Client;
 use pack::{Archive, copies, identity};
@@ -35,6 +37,9 @@ struct Identity {
     etcd: Client,
     recorded: OnceLock<u64>,
     verdict: Mutex<Option<(Instant, Result<(), String>)>>,
+    /// The last roll call under which this broker has [signed](backup::sign).
+    signed: Mutex<Option<RollCallId>>,
+    is_labelled: AtomicBool,
 }
 
 impl BucketThread {
@@ -42,8 +47,13 @@ impl BucketThread {
     pub fn start(bucket: Bucket, etcd: &Client, config: &Config) -> Result<Vec<Self>, Error> {
         let cache_bytes = (config.lane_bytes() / CACHE_DIVISOR) as u64 * u64::from(config.threads());
         let archive = Arc::new(Archive::new(bucket, pack::Settings { cache_bytes, ..Default::default() }));
-        let identity =
-            Arc::new(Identity { etcd: etcd.clone(), recorded: OnceLock::new(), verdict: Mutex::default() });
+        let identity = Arc::new(Identity {
+            etcd: etcd.clone(),
+            recorded: OnceLock::new(),
+            verdict: Mutex::default(),
+            signed: Mutex::default(),
+            is_labelled: false.into(),
+        });
         let start = |lane| {
             let thread = threads::spawn(&format!("bucket-{lane}"))?;
             Ok(Self { archive: archive.clone(), thread, identity: identity.clone() })
@@ -59,7 +69,7 @@ impl BucketThread {
             // The uploads tell of a bucket that fails.
             if matches!(self.sign().await, Ok(true)) {
                 tracing::error!(
-                    "a copy of this cluster has used its bucket, so nothing there is deleted, and restore points may be the copy's; stop the copy, and remove the folder {}",
+                    "a copy of this cluster has used its bucket, or the cluster has gone back to old disks. So nothing there is deleted, and restore points may be of either history; once only one is needed, remove the folder {}",
                     copies::folder(self.identity.etcd.settings().id)
                 );
             }
@@ -70,21 +80,40 @@ impl BucketThread {
     async fn sign(&self) -> Result<bool, Failure> {
         let (bucket, etcd) = (&self.archive.bucket, &self.identity.etcd);
         self.identity.confirm(bucket).await?;
-        let found = copies::roll_calls(bucket, etcd.settings().id).await?;
-        let own = metadata::roll_call::read(etcd).await?.call.id;
-        Ok(copies::sign(bucket, etcd.settings().id, own, &found).await?)
+        let signature = backup::sign(bucket, etcd, etcd.settings().id).await?;
+        *self.identity.signed.lock().await = Some(signature.roll_call);
+        Ok(signature.has_noticed_copy)
+    }
+
+    async fn admit(&self, request: &ArchiveRequest) -> Result<(), Failure> {
+        // Another bucket can give a reader nothing wrong.
+        if !matches!(request, ArchiveRequest::Read(_)) {
+            self.identity.confirm(&self.archive.bucket).await?;
+        }
+        if matches!(request, ArchiveRequest::Sweep(_)) {
+            let current = metadata::roll_call::read(&self.identity.etcd).await?.call.id;
+            if *self.identity.signed.lock().await != Some(current) {
+                return Err("it is not known yet whether a copy of the cluster has used the bucket".into());
+            }
+        }
+        Ok(())
     }
 
     pub fn ask(&self, request: ArchiveRequest, reply: impl FnOnce(ArchiveReply) + Send + 'static) {
-        let (archive, identity) = (self.archive.clone(), self.identity.clone());
+        let this = self.clone();
         self.thread.spawn(async move {
-            // Another bucket can give a reader nothing wrong.
-            if !matches!(request, ArchiveRequest::Read(_))
-                && let Err(reason) = identity.confirm(&archive.bucket).await
-            {
-                return reply(ArchiveReply::Failed(reason));
+            if let Err(reason) = this.admit(&request).await {
+                return reply(ArchiveReply::Failed(reason.to_string()));
             }
-            archive.serve(request, reply).await;
+            let is_sweep = matches!(request, ArchiveRequest::Sweep(_));
+            let reply = |answer| {
+                // Uploads and reads have their alerts.
+                if let (true, ArchiveReply::Failed(cause)) = (is_sweep, &answer) {
+                    tracing::warn!(%cause, "what has expired cannot be deleted from the bucket");
+                }
+                reply(answer)
+            };
+            this.archive.serve(request, reply).await;
         });
     }
 }
@@ -112,6 +141,15 @@ impl Identity {
                 }
             },
         };
-        Ok(identity::confirm(bucket, cluster, *self.recorded.get_or_init(|| recorded)).await?)
+        identity::confirm(bucket, cluster, *self.recorded.get_or_init(|| recorded)).await?;
+        if !self.is_labelled.load(Ordering::Relaxed) {
+            if !identity::label(bucket, cluster, recorded).await? {
+                tracing::error!(
+                    "the bucket's store ignores conditional writes, so two promotions could both succeed"
+                );
+            }
+            self.is_labelled.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 }

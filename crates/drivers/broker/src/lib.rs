@@ -31,7 +31,7 @@ mod status;
 mod threads;
 mod watchdog;
 
-pub use backup::backs_up;
+pub use backup::{backs_up, examine_bucket};
 pub use config::Config;
 pub use control_thread::run;
 pub use error::Error;

@@ -1,13 +1,51 @@
 //! A file of keys, as `aws configure` writes it or as a shell would read it.
+//!
+//! Keys are rotated and tokens expire, so the file is read again while it is in use.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use object_store::CredentialProvider;
 use object_store::aws::AwsCredential;
 
 use crate::error::Error;
 
-pub(crate) fn read(file: &Path) -> Result<AwsCredential, Error> {
+const READ_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(crate) struct KeyFile {
+    path: PathBuf,
+    /// The last good keys, and when the file was last tried.
+    last: Mutex<(Arc<AwsCredential>, Instant)>,
+}
+
+impl KeyFile {
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        Ok(Self { path: path.into(), last: Mutex::new((read(path)?.into(), Instant::now())) })
+    }
+}
+
+#[async_trait::async_trait]
+impl CredentialProvider for KeyFile {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let (keys, tried_at) = &mut *self.last.lock().expect("nothing panics with this lock held");
+        if tried_at.elapsed() >= READ_EVERY {
+            *tried_at = Instant::now();
+            match read(&self.path) {
+                Ok(new) => *keys = new.into(),
+                // Somebody may be writing it.
+                Err(cause) => tracing::warn!(%cause, "the bucket's last keys stay in use"),
+            }
+        }
+        Ok(keys.clone())
+    }
+}
+
+fn read(file: &Path) -> Result<AwsCredential, Error> {
     let text = fs::read_to_string(file).map_err(|error| error.to_string());
     text.and_then(|text| parse(&text)).map_err(|reason| Error::Keys { file: file.to_owned(), reason })
 }

@@ -11,6 +11,7 @@ mod directory;
 mod error;
 mod for_packs;
 mod keys;
+mod s3;
 
 pub use address::Address;
 pub use client::{Bucket, Object};

@@ -11,7 +11,6 @@ pub use hyper::http::{Method, Request, StatusCode, header};
 use hyper::{Response, Uri};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
@@ -24,7 +23,7 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// A connection to `host:port`.
 pub async fn stream(address: &str) -> io::Result<Box<dyn Stream>> {
-    let stream = TcpStream::connect(address).await?;
+    let stream = crate::names::connect(address).await?;
     stream.set_nodelay(true)?;
     let Some(credentials) = credentials::installed() else { return Ok(Box::new(stream)) };
     let (config, name) = credentials.client(address)?;

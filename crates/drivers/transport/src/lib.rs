@@ -48,6 +48,7 @@ mod listener;
 pub mod log;
 mod logged_once;
 pub mod logins;
+mod names;
 mod network;
 mod output;
 mod outside;

@@ -11,7 +11,6 @@ use hyper::{Request, Uri, header};
 use hyper_util::rt::TokioIo;
 use rustls::ClientConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 type Failure = Box<dyn Error + Send + Sync>;
@@ -26,8 +25,11 @@ pub(crate) fn get(
     let (host, is_secure) =
         (url.host().unwrap_or_default().trim_matches(['[', ']']), url.scheme_str() == Some("https"));
     let fetch = async {
-        let stream =
-            TcpStream::connect((host, url.port_u16().unwrap_or(if is_secure { 443 } else { 80 }))).await?;
+        let stream = crate::names::connect(&format!(
+            "{host}:{}",
+            url.port_u16().unwrap_or(if is_secure { 443 } else { 80 })
+        ))
+        .await?;
         if is_secure {
             ask(TlsConnector::from(tls).connect(host.to_owned().try_into()?, stream).await?, url, bytes_max)
                 .await

@@ -1,7 +1,7 @@
 //! Each name is resolved on a thread of its own, so a slow name server holds up neither the loop nor another name.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::{io, thread};
@@ -28,7 +28,7 @@ impl Resolver {
     pub fn start(&self, name: String, waker: Arc<Waker>) -> io::Result<()> {
         let sender = self.sender.clone();
         let resolve = move || {
-            let addresses = name.to_socket_addrs().map(Iterator::collect);
+            let addresses = crate::names::resolve(&name);
             if sender.send((name, addresses)).is_ok() {
                 waker.wake().expect("a waker stays usable");
             }

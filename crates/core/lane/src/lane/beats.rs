@@ -43,6 +43,9 @@ impl Lane {
 
     pub(super) fn seal(&mut self, is_sealed: bool) {
         self.beats.is_sealed = is_sealed;
+        for open in self.shards.table.iter_mut().filter_map(|owned| owned.open_mut()).filter(|_| !is_sealed) {
+            open.log.set_handing_over(false);
+        }
         self.shards.shared.hang_up.extend(self.shards.routes.open_clients().filter(|_| is_sealed));
     }
 
@@ -51,10 +54,13 @@ impl Lane {
         for (shard, epoch) in served {
             let owned = self.shards.table.get_mut(shard).filter(|owned| owned.epoch() == epoch);
             let Some(open) = owned.and_then(|owned| owned.open_mut()) else { continue };
+            open.log.set_handing_over(self.beats.is_sealed);
             let cut = open.log.cut();
             cuts.transactions_below = cuts.transactions_below.max(open.topics.transactions_below());
             if self.beats.is_sealed && !cut.ends.is_empty() {
                 open.log.request_roll();
+            }
+            if self.beats.is_sealed {
                 self.shards.table.touch(shard);
             }
             cuts.shards.push(cut);

@@ -3,6 +3,7 @@
 //!
 //! The state ledger, and every generation after it, stay on the disks. So a takeover does not wait for the bucket.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
@@ -52,6 +53,10 @@ pub(super) struct Archiver {
     is_busy: bool,
     /// The generations on the disks that the open one's contents show as archived.
     listed: Vec<GenerationId>,
+    /// During a hand-over, which gives up all the disks: the generations on them that have been read back since it began.
+    read_back: Option<BTreeSet<GenerationId>>,
+    /// Whether the upload is a last look for the sake of a hand-over, after which the generation keeps its seats.
+    stays_on_disks: bool,
     review_at: Time,
     roll_at: Time,
     /// What the open generation had at the last tick.
@@ -97,6 +102,8 @@ impl Archiver {
             mark: None,
             is_busy: false,
             listed: Vec::new(),
+            read_back: None,
+            stays_on_disks: false,
             review_at: Time::default(),
             // Shards that were opened together should not all roll together.
             roll_at: env.now.time + tuning.period.mul_f64(env.rng.random()),
@@ -124,6 +131,20 @@ impl Archiver {
     pub fn want_sweep(&mut self, env: &mut Env) {
         let wait = (self.tuning.keep / SWEEPS_PER_KEEP).max(self.tuning.period);
         self.sweep_at = self.sweep_at.min(env.now.time + wait.mul_f64(env.rng.random_range(0.5..1.0)));
+    }
+
+    pub fn set_handing_over(&mut self, is_handing_over: bool) {
+        if !is_handing_over {
+            self.read_back = None;
+        } else if self.read_back.is_none() {
+            self.read_back = Some(BTreeSet::new());
+            self.review_at = Time::default();
+        }
+    }
+
+    pub fn awaits_read_back(&self, record: &ClosedGeneration) -> bool {
+        let is_unread = self.read_back.as_ref().is_some_and(|done| !done.contains(&record.id));
+        is_unread && record.archived.is_some() && record.is_on_disks()
     }
 
     pub fn is_quiet(&self) -> bool {
@@ -174,6 +195,11 @@ impl Archiver {
             self.unwanted_on_disks(closed, env).into_iter().partition(|record| {
                 self.listed.binary_search(&record.id).is_ok() || probe::planted(Bug::LeaveDisksUnlisted)
             });
+        if let Some(upload) = self.upload.take_if(|upload| self.stays_on_disks && upload.is_whole())
+            && let Some(done) = &mut self.read_back
+        {
+            done.insert(upload.name.key.generation);
+        }
         let is_over = |upload: &mut Upload| {
             let record = volume::place_in(closed, upload.name.key.generation).map(|index| &closed[index]);
             !record.is_some_and(|record| {
@@ -183,8 +209,10 @@ impl Archiver {
         if let Some(read) = self.upload.take_if(is_over).and_then(|upload| upload.read()) {
             self.reader.cancel(read);
         }
+        let leaving = listed.first().copied().filter(|_| writer.is_described());
+        let ordinary = leaving.or(waiting().next());
         let (open, next) =
-            (writer.key(), listed.first().copied().filter(|_| writer.is_described()).or(waiting().next()));
+            (writer.key(), ordinary.or_else(|| closed.iter().find(|record| self.awaits_read_back(record))));
         match (&self.upload, next) {
             (Some(upload), _) if upload.is_whole() && self.mark.is_none() => {
                 let mark = Archiving {
@@ -200,6 +228,7 @@ impl Archiver {
                 let weight = record.ledgers.values().copied().map(upload::weight).sum();
                 let permit = env.uploads.permit(weight, self.tuning.pack_bytes);
                 let is_new = record.archived.is_none() && record.id >= self.first.generation;
+                self.stays_on_disks = ordinary.is_none();
                 self.upload = Some(Upload::start(
                     Archived::whole(env.cluster).name(open.shard, record),
                     record,

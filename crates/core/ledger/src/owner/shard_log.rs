@@ -143,8 +143,18 @@ impl ShardLog {
 
     /// Every generation under this number is in the bucket, unless it had been trimmed before there was one.
     pub fn archived_below(&self) -> GenerationId {
-        let oldest = self.closed.iter().find(|record| record.awaits_upload());
+        let is_unread =
+            |record| self.archiver.as_ref().is_some_and(|archiver| archiver.awaits_read_back(record));
+        let oldest = self.closed.iter().find(|&record| record.awaits_upload() || is_unread(record));
         oldest.map_or(self.open().id, |record| *record.stands_for().start())
+    }
+
+    /// During a hand-over, a generation on the disks counts as [archived](Self::archived_below) only once it has been read
+    /// back. A flush must follow its beginning.
+    pub fn set_handing_over(&mut self, is_handing_over: bool) {
+        if let Some(archiver) = &mut self.archiver {
+            archiver.set_handing_over(is_handing_over);
+        }
     }
 
     /// What awaits its upload, as of the last second. `None` without a bucket.

@@ -36,7 +36,7 @@ enum Phase {
 #[derive(Debug)]
 pub(super) struct Upload {
     pub name: Name,
-    /// The generation is archived already, and about to leave the disks. Nothing is written unless the bucket has lost some.
+    /// The generation is archived already, and is read back. Nothing is written unless the bucket has lost some.
     pub is_last_look: bool,
     phase: Phase,
     /// Each entry goes from here to `asked`, to `gathered`, to one of the `writes`, and then is in one of the `packs`.

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use backup::{Beat, Published, Publisher, Series, Spoilt};
+use backup::{Beat, Order, Published, Publisher, Restore, Series, Spoilt};
 use bucket::Bucket;
 use futures_util::future::join_all;
 use lane::beat::Cuts;
@@ -47,6 +47,8 @@ enum Miss {
     Spoilt(#[from] Spoilt),
     #[error("the broker {0} does not answer on its HTTP port")]
     Unanswered(NodeName),
+    #[error("no broker has reached the bucket yet")]
+    NoBucketYet,
     #[error(transparent)]
     Failed(#[from] backup::Error),
     #[error(transparent)]
@@ -65,13 +67,19 @@ pub async fn keep_for_ever(
     let keep_millis = u64::from(config.bucket_keep_seconds) * 1000;
     station.state().backed_up_at.get_or_insert(now());
     let keeper = Keeper { name: config.name.clone(), etcd, bucket, station, interval, keep_millis };
+    let mut quiet_until = Instant::now() + RETRY;
     loop {
         keeper.until_first_is(true).await;
         tokio::select! {
-            Err(cause) = keeper.keep() => tracing::warn!(%cause, "no restore point can be made"),
+            Err(cause) = keeper.keep() => {
+                if quiet_until <= Instant::now() {
+                    tracing::warn!(%cause, "no restore point can be made");
+                    quiet_until = Instant::now() + interval.max(5 * RETRY);
+                }
+            }
             () = keeper.until_first_is(false) => {}
         }
-        sleep(interval).await;
+        sleep(interval.min(5 * RETRY)).await;
     }
 }
 
@@ -85,6 +93,9 @@ impl Keeper {
 
     async fn keep(&self) -> Result<Infallible, Miss> {
         loop {
+            self.confirm_bucket().await?;
+            // The newest point is the evidence of another history, so no point is written before that has been judged.
+            backup::sign(&self.bucket, &self.etcd, self.etcd.settings().id).await?;
             let mut publisher = Publisher::resume(&self.bucket, self.etcd.settings().id).await?;
             let followed = watch::Sender::new(Followed::default());
             let deliver = |writes, revision| {
@@ -100,6 +111,12 @@ impl Keeper {
                 ended = self.keep_series(&mut publisher, &followed) => ended?,
             }
         }
+    }
+
+    /// A point in any other bucket than the archive's would be of no use.
+    async fn confirm_bucket(&self) -> Result<(), Miss> {
+        let recorded = metadata::bucket::identity(&self.etcd).await?.ok_or(Miss::NoBucketYet)?;
+        Ok(pack::identity::confirm(&self.bucket, self.etcd.settings().id, recorded).await?)
     }
 
     async fn keep_series(
@@ -124,6 +141,13 @@ impl Keeper {
                     }
                 }
                 Err(Miss::Spoilt(Spoilt::SeriesOver)) => break,
+                Err(Miss::Bucket(cause) | Miss::Failed(backup::Error::Bucket(cause)))
+                    if cause.is_damage() =>
+                {
+                    tracing::error!(%cause, "the latest restore points cannot be used, so a new series of them begins");
+                    sleep(self.interval.min(RETRY)).await;
+                    break;
+                }
                 Err(cause) => {
                     if quiet_until <= Instant::now() {
                         tracing::warn!(%cause, "no restore point can be made");
@@ -142,6 +166,7 @@ impl Keeper {
         publisher: &mut Publisher,
         followed: &watch::Sender<Followed>,
     ) -> Result<(), Miss> {
+        self.confirm_bucket().await?;
         series.write_pieces(&self.bucket).await?;
         let beat = self.lead_beat(series, publisher).await?;
         let mut progress = followed.subscribe();
@@ -151,13 +176,21 @@ impl Keeper {
         if !series.write(&self.bucket, &point).await? {
             return Ok(());
         }
+        series.check(&self.bucket).await?;
         if let Some(Published { time, sealed_by: Some(revision) }) =
             publisher.advance(&self.bucket, &point).await?
         {
+            let order = Order { cluster: Some(point.settings.id), at: Some(time), ..Order::default() };
+            Restore::plan(&self.bucket, order, time).await?;
             site::replace(&self.etcd, revision, Some(Site::HandedOver(time))).await?;
         }
         self.call_all(&Owners::read(&self.etcd).await?, publisher).await;
-        Ok(publisher.prune(&self.bucket, WallTime(now().0.saturating_sub(self.keep_millis))).await?)
+        if let Err(cause) =
+            publisher.prune(&self.bucket, WallTime(now().0.saturating_sub(self.keep_millis))).await
+        {
+            tracing::warn!(%cause, "old restore points cannot be deleted");
+        }
+        Ok(())
     }
 
     /// Tells the brokers of the newest point. Returns a line to each of those whose lanes answer.

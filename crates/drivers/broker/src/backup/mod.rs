@@ -1,6 +1,7 @@
 //! A broker's part in the [backup](::backup): it answers beats, one broker leads them, and all look whether their site is to stop.
 
 mod calls;
+mod examination;
 mod keeper;
 mod site;
 mod station;
@@ -13,11 +14,16 @@ use metadata::Client;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-pub use self::calls::{backs_up, router};
+pub use self::calls::backs_up;
+pub use self::examination::examine_bucket;
 use self::site::Lookout;
 pub use self::site::refuse_changes_while_sealed;
 pub use self::station::Station;
 use crate::{Config, Error};
+
+pub fn router(station: Arc<Station>) -> transport::status::Router {
+    calls::router(station.clone()).merge(examination::router(station))
+}
 
 /// Call it after the broker has joined, and before its lanes run. It fails if they must not. A broker has a `thread` for
 /// the rest if it has a bucket.
@@ -38,7 +44,10 @@ pub async fn start(
         thread.spawn(async move {
             let keep = async {
                 let etcd = config.etcd.connect(Some(cluster)).await?;
-                Ok(keeper::keep_for_ever(&config, etcd, bucket, station).await)
+                Ok(tokio::select! {
+                    never = keeper::keep_for_ever(&config, etcd.clone(), bucket.clone(), station.clone()) => never,
+                    never = examination::serve(&station, &etcd, &bucket) => never,
+                })
             };
             let Err(ended) = tokio::select! {
                 ended = lookout.until_ended() => Err(ended),

@@ -14,6 +14,7 @@ use crate::handle::LaneHandle;
 pub struct Station {
     /// Empty until the broker has joined.
     pub lanes: OnceLock<Vec<LaneHandle>>,
+    pub examination_wanted: tokio::sync::Notify,
     state: Mutex<State>,
 }
 
@@ -25,6 +26,9 @@ pub struct State {
     pub seal: Option<(Revision, Instant)>,
     /// The time of the newest restore point, as the keeper last told it. Before that, it is when this broker started.
     pub backed_up_at: Option<WallTime>,
+    /// The number of the examination of the bucket that is under way, and that of the last with its outcome.
+    pub examining: Option<u64>,
+    pub examined: Option<(u64, Result<(), String>)>,
 }
 
 impl Station {

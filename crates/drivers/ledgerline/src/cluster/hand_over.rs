@@ -42,6 +42,14 @@ async fn hand_over(etcd: &Client, is_agreed: bool) -> Result<()> {
                 "{name} has no `bucket`, or does not answer on its HTTP port"
             );
         }
+        // What the disks still have is read back, and mended, once the brokers have hung up.
+        let examining = broker::examine_bucket(brokers.values().next().expect("there is one"));
+        if let Err(finding) = Waiting::during("the bucket is being examined", examining).await {
+            bail!(
+                "the bucket cannot be shown to have everything: {finding}. Nothing was changed. If objects are lost, put them \
+                 back, or see `ledgerline cluster accept-loss --bucket URL`"
+            );
+        }
         println!(
             "A hand-over hangs up on every client, uploads all to the bucket, and stops the brokers for good."
         );

@@ -1,5 +1,6 @@
 //! `ledgerline cluster restore`: fills a new cluster's etcd from a restore point in a bucket. The work is in [`backup`].
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -39,6 +40,9 @@ pub struct Args {
     /// The client URLs of the new cluster's etcd members. Start its brokers only afterwards.
     #[arg(long, value_name = "URL,...", value_delimiter = ',', conflicts_with = "dir")]
     etcd: Vec<String>,
+    /// Do not look whether the bucket has all the messages. Readers wait for those that it lacks, until `cluster accept-loss`.
+    #[arg(long)]
+    even_if_data_is_lost: bool,
     /// Do it. Without this, only say what would be restored.
     #[arg(long)]
     yes: bool,
@@ -51,6 +55,10 @@ pub fn run(args: &Args) -> Result<()> {
         Order { cluster: args.cluster, at: args.at, promotes: args.promote, instead_of: args.instead_of };
     let planning = Restore::plan(&bucket, order, wall_time(SystemTime::now()));
     let restore = runtime.block_on(Waiting::during("the bucket is being read", planning)).map_err(explain)?;
+    if !args.even_if_data_is_lost {
+        let examining = Waiting::during("the archive is being examined", restore.examine(&bucket));
+        runtime.block_on(examining).map_err(explain_hole)?;
+    }
     summarise(&restore, args);
     if runtime.block_on(pack::copies::is_noticed(&bucket, restore.point.settings.id))? {
         println!(
@@ -73,21 +81,29 @@ pub fn run(args: &Args) -> Result<()> {
     let manifest = dir.as_deref().map(Manifest::read).transpose()?;
     let local =
         dir.zip(manifest).filter(|(_, all)| all.nodes.iter().all(|node| node.host == all.nodes[0].host));
+    let mut brokers_buckets = BTreeMap::new();
     if let Some((dir, manifest)) = &local {
         for broker in manifest.nodes.iter().filter(|node| node.role == Role::Broker) {
             let settings: toml::Table =
                 transport::text::read(&dir.join(&broker.name).join("config.toml"))?.parse()?;
-            ensure!(
-                settings.contains_key("bucket") || std::env::var_os("LEDGERLINE_BUCKET").is_some(),
-                "{} has no `bucket`, so it could read nothing; give `cluster init` --set broker:bucket=URL",
-                broker.name
-            );
+            let url = std::env::var("LEDGERLINE_BUCKET")
+                .ok()
+                .or_else(|| Some(settings.get("bucket")?.as_str()?.into()));
+            let url = url.with_context(|| format!("{} has no `bucket`, so it could read nothing; give `cluster init` --set broker:bucket=URL", broker.name))?;
+            brokers_buckets.insert(url, &broker.name);
         }
         up::start(dir, &Vec::from_iter(manifest.nodes.iter().filter(|node| node.role == Role::Meta)))?;
     }
     let own = runtime.block_on(async {
         let (etcd, _) = connect(&urls, ETCD_PATIENCE).await?;
         let own = Vacancy::read(&etcd).await?.settings.id;
+        for (url, broker) in brokers_buckets.iter().filter(|(url, _)| **url != args.from) {
+            ensure_same(&bucket, url, own).await.with_context(|| {
+                format!(
+                    "the `bucket` of {broker}, {url}, must be the one that --from names; nothing was restored"
+                )
+            })?;
+        }
         Waiting::during("etcd is being filled", restore.carry_out(&bucket, &etcd)).await?;
         anyhow::Ok(own)
     })?;
@@ -106,6 +122,15 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
+/// Two URLs may lead to one bucket, with other keys or by another endpoint. So this writes by one, and reads by the other.
+async fn ensure_same(bucket: &Bucket, other_url: &str, own: ClusterId) -> Result<()> {
+    let number = pack::identity::establish(bucket, own, rand::random()).await?;
+    match pack::identity::confirm(&Bucket::open(&other_url.parse()?)?, own, number).await {
+        Err(pack::Error::OtherBucket(..)) => Err(anyhow!("it is another")),
+        outcome => Ok(outcome?),
+    }
+}
+
 fn summarise(restore: &Restore, args: &Args) {
     let ([namespaces, topics, schemas], settings) = (restore.image.counts(), restore.point.settings);
     println!(
@@ -114,7 +139,16 @@ fn summarise(restore: &Restore, args: &Args) {
         shown(restore.point.time),
         settings.shards,
     );
-    if restore.is_whole() {
+    if args.even_if_data_is_lost {
+        println!("Whether the bucket has its messages has not been checked.");
+    } else {
+        println!(
+            "All its objects are there, in their full sizes. `ledgerline cluster verify --bucket` reads every byte."
+        );
+    }
+    if restore.is_whole() && args.even_if_data_is_lost {
+        println!("It was handed over then, so nothing came later.");
+    } else if restore.is_whole() {
         println!("It was handed over then, so nothing is lost.");
     } else {
         println!(
@@ -139,6 +173,16 @@ fn explain(error: backup::Error) -> anyhow::Error {
         backup::Error::Bucket(pack::Error::Missing(_) | pack::Error::Damaged(_)) => {
             anyhow!("{error}; bring it back, or choose an earlier restore point with --at")
         }
+        _ => error.into(),
+    }
+}
+
+fn explain_hole(error: backup::Error) -> anyhow::Error {
+    match &error {
+        backup::Error::Bucket(cause) if cause.is_damage() => anyhow!(
+            "{error}, and nothing was changed. Bring it back, or choose another restore point with --at. To go on without \
+             its messages, add --even-if-data-is-lost, and then run `ledgerline cluster accept-loss --bucket URL`"
+        ),
         _ => error.into(),
     }
 }

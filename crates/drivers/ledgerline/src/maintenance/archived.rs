@@ -1,9 +1,10 @@
 //! The part of `ledgerline cluster verify` and `accept-loss` that is about the bucket.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use backup::{Order, Restore};
 use bucket::{Address, Bucket};
 use futures_util::{StreamExt, stream};
-use ledger::{ClosedGeneration, Key, ShardId, Versioned};
+use ledger::{ClosedGeneration, Key, ShardId, Versioned, WallTime};
 use metadata::{Client, seats};
 use pack::{Archive, Damage};
 
@@ -33,6 +34,20 @@ pub async fn verify(etcd: &Client, address: Option<&Address>) -> Result<()> {
         "{} archived generations are not whole; put their objects back, or see `cluster accept-loss --bucket`",
         damaged.len()
     );
+    match address {
+        Some(address) => verify_point(etcd, &Bucket::open(address)?).await,
+        None => Ok(()),
+    }
+}
+
+/// Reads the newest restore point as a restore would.
+async fn verify_point(etcd: &Client, bucket: &Bucket) -> Result<()> {
+    let order = Order { cluster: Some(etcd.settings().id), ..Order::default() };
+    match async { Restore::plan(bucket, order, WallTime(0)).await?.examine(bucket).await }.await {
+        Ok(()) => println!("The newest restore point can be restored."),
+        Err(backup::Error::NoBackupOf(_)) => println!("The bucket has no restore point of this cluster."),
+        Err(error) => bail!("the newest restore point cannot be restored: {error}"),
+    }
     Ok(())
 }
 

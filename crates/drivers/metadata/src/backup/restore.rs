@@ -99,7 +99,13 @@ impl Image {
         copy::counts(&self.catalogue)
     }
 
-    pub async fn write(&self, store: &impl Store, Claim(claimed_at): Claim) -> Result<(), Refusal> {
+    /// `bucket` is [the number](crate::bucket) of the one that has the generations.
+    pub async fn write(
+        &self,
+        store: &impl Store,
+        Claim(claimed_at): Claim,
+        bucket: u64,
+    ) -> Result<(), Refusal> {
         let filling = Filling::new(store, [(key::SITE, claimed_at)], || Refusal::Overtaken);
         let own = [key::SHARDS, key::CLOSED, key::CHECKSUMS, key::RESTORED];
         filling
@@ -107,6 +113,7 @@ impl Image {
             .await?;
         let shards = Vec::from_iter(self.shards.keys().copied());
         filling.write([vec![Op::put(key::INHERITED_SHARDS.into(), &shards)]]).await?;
+        filling.write([vec![Op::put(key::BUCKET.into(), &bucket)]]).await?;
         // A limit may have been lifted after the restore point.
         filling.write_catalogue(&self.catalogue, self.aborted_below.is_some()).await?;
         filling.write(self.shard_records()).await?;

@@ -1,0 +1,166 @@
+"""Cases in which the bucket has lost something, or is not the right one, when somebody is about to rely on it."""
+
+import os
+import shutil
+
+from harness import CONTROL, by_name, require, wait_until
+from sites import Site, directory_bucket, verdict
+
+SMALL = {"shards": 1, "brokers": 1}
+
+
+def pack_with(folder, message):
+    packs = [pack for pack in folder.glob("bucket/**/*.pack-*") if "#" not in pack.name]
+    return next((pack for pack in packs if message[1].encode() in pack.read_bytes()), None)
+
+
+def archive(site, folder, count, topic="van"):
+    """Publishes messages, each into a generation of its own. Compression leaves their texts as they are."""
+    sent = []
+    for _ in range(count):
+        sent += site.publish([(topic, "".join(sorted("ABCDEFGHIJKLMNOPQRSTUVWX", key=lambda _: os.urandom(2))))], 60)
+        require(wait_until(lambda: pack_with(folder, sent[-1]), 60), "nothing was uploaded")
+    require(len(sent) == count, "a publish failed")
+    return sent
+
+
+def flip_a_bit(folder, message):
+    pack = pack_with(folder, message)
+    data = bytearray(pack.read_bytes())
+    data[data.index(message[1].encode())] ^= not CONTROL
+    pack.write_bytes(data)
+
+
+def archive_until_the_first_has_left(site, folder):
+    sent = archive(site, folder, 6)
+    require(wait_until(lambda: site.metric("storage_generations", "storage-0") <= 5, 60), "the disks keep everything")
+    return sent
+
+
+def disks_keep_the_only_good_copy(folder):
+    with Site(folder, 0, directory_bucket(folder), "broker:generations_on_disk=3", **SMALL) as site:
+        site.up()
+        sent = archive(site, folder, 1)
+        flip_a_bit(folder, sent[0])
+        sent += archive_until_the_first_has_left(site, folder)
+        site.kill("broker")
+        site.up("broker")
+        return verdict(read=(site.read("van", 30)[0], sent))
+
+
+def hand_over_mends_the_bucket(folder):
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket, **SMALL) as old, Site(folder, 1, bucket, **SMALL) as new:
+        old.up()
+        sent = archive(old, folder, 3)
+        old.await_backup()
+        flip_a_bit(folder, sent[0])
+        if not CONTROL:
+            pack_with(folder, sent[1]).unlink()
+            max(folder.glob("bucket/*/pieces/*/0")).write_bytes(b"damaged")
+        require(*old.command("cluster", "hand-over", "--yes", seconds=120))
+        is_restored, said = new.try_restore("--promote")
+        if not is_restored:
+            return False, said
+        new.up()
+        return verdict(read=(new.read("van", 30)[0], sent))
+
+
+def points_outlive_a_lost_piece(folder):
+    with Site(folder, 0, directory_bucket(folder), **SMALL) as site:
+        site.up()
+        site.await_backup()
+        max(folder.glob("bucket/*/pieces/*/0")).unlink()
+        has_recovered = wait_until(lambda: "has a restore point" in site.plan(), 60)
+        site.kill("broker")
+        for piece in folder.glob("bucket/*/pieces/*/0"):
+            piece.unlink()
+        passes, said = site.command("cluster", "verify", "--bucket", site.bucket)
+        return verdict(recovered=(has_recovered, True), verify_notices=(not passes and "cannot be restored" in said, True))
+
+
+def hole_is_refused_until_it_is_accepted(folder):
+    """Only the bucket had the message. An earlier point is from before the loss was accepted, so it is accepted again."""
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket, "broker:generations_on_disk=0", **SMALL) as old, Site(folder, 1, bucket, **SMALL) as new:
+        old.up()
+        lost, *kept = archive_until_the_first_has_left(old, folder)
+        earlier = old.await_backup()[1]
+        pack_with(folder, lost).unlink()
+        if "is missing" not in (said := old.command("cluster", "hand-over", "--yes")[1]):
+            return False, said
+        require(*old.command("cluster", "accept-loss", "--bucket", bucket, "--yes"))
+        require(*old.command("cluster", "hand-over", "--yes", seconds=120))
+        if "is missing" not in (said := new.try_restore("--at", earlier)[1]):
+            return False, said
+        is_newest_whole = "nothing is lost" in new.plan()
+        new.restore("--at", earlier, "--even-if-data-is-lost")
+        require(*new.command("cluster", "accept-loss", "--bucket", bucket, "--yes"))
+        return verdict(read=(new.read("van", 30)[0], kept), newest_is_whole=(is_newest_whole, True))
+
+
+def restore_checks_the_brokers_bucket(folder):
+    bucket, mistyped = directory_bucket(folder), folder / "bukcet"
+    mistyped.mkdir()
+    with Site(folder, 0, bucket, **SMALL) as old, Site(folder, 1, f"file://{mistyped}", **SMALL) as new:
+        old.up()
+        old.await_backup()
+        is_restored, said = new.command("cluster", "restore", "--from", bucket, "--promote", "--yes", seconds=120)
+        if is_restored or list(folder.glob("bucket/*/promoted")):
+            return False, said
+        # With --etcd the command cannot see the brokers' settings.
+        require(*new.command("cluster", "down"))
+        new.bucket = bucket
+        new.restore("--promote")
+        require(wait_until(lambda: new.brokers_say("this is not the bucket") or list(mistyped.iterdir()), 60), "no broker looked")
+        written = list(mistyped.iterdir())
+        new.kill("broker")
+        settings = new.folder / "broker-0/config.toml"
+        settings.write_text(settings.read_text().replace("bukcet", "bucket"))
+        new.up("broker")
+        new.await_backup()
+        return verdict(in_the_wrong_bucket=(written, []))
+
+
+def copy_of_a_stopped_cluster_deletes_nothing(folder):
+    with Site(folder, 0, directory_bucket(folder), "broker:bucket_keep_seconds=1", "broker:generations_on_disk=0", **SMALL) as site:
+        disks = site.names("meta", "storage")
+        site.up()
+        sent = archive(site, folder, 1)
+        site.kill("broker")
+        for name in disks:
+            site.copy_disk(name, folder / f"copy-{name}")
+        site.up()
+        sent += archive(site, folder, 4)
+        site.await_backup()
+        site.kill()
+        for name in disks:
+            shutil.copytree(site.data(name), folder / f"original-{name}")
+            site.replace_disk(name, folder / f"copy-{name}")
+        if not CONTROL:
+            site.up()
+            site.publish([("drill", "scan")])
+            site.must("POST", "persistent/public/default/drill/retention", {"retentionTimeInMinutes": 0, "retentionSizeInMB": 0})
+            marks = set()
+            for _ in range(12):
+                site.publish([("drill", "scan")])
+                site.await_backup()
+                marks |= set(folder.glob("bucket/**/*.expired-*"))
+                site.kill("broker")
+                site.up("broker")
+            require(marks, "the copy has not swept")
+            site.kill()
+        for name in disks:
+            site.replace_disk(name, folder / f"original-{name}")
+        site.up()
+        return verdict(read=(site.read("van", 30)[0], sent))
+
+
+CASES = by_name(
+    disks_keep_the_only_good_copy,
+    hand_over_mends_the_bucket,
+    points_outlive_a_lost_piece,
+    hole_is_refused_until_it_is_accepted,
+    restore_checks_the_brokers_bucket,
+    copy_of_a_stopped_cluster_deletes_nothing,
+)

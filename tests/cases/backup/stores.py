@@ -1,0 +1,132 @@
+"""Cases about object stores that refuse, or are slow. The store is a small imitation of S3 on loopback."""
+
+import re
+import threading
+import time
+import urllib.parse
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from harness import CONTROL, by_name, require, wait_until
+from members import stock_client
+from sites import Site, point_in, seconds_of
+
+
+class Store(ThreadingHTTPServer):
+    request_queue_size = 512
+
+    def __init__(self, folder):
+        super().__init__(("127.0.0.1", 0), Request)
+        self.objects, self.lock, self.keys = {}, threading.Lock(), folder / "keys"
+        # It is given each request, and may return the status with which to refuse it.
+        self.rule = lambda request: None
+        self.write_keys("first")
+        self.url = f"s3://freight?credentials={self.keys}&endpoint=http://127.0.0.1:{self.server_port}"
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def write_keys(self, name):
+        self.keys.write_text(f"aws_access_key_id = {name}\naws_secret_access_key = dummy\n")
+
+    def act(self, request):
+        key = request.key
+        if request.command == "PUT":
+            if request.headers["If-None-Match"] and key in self.objects:
+                return 412, b"", {}
+            self.objects[key] = request.body
+            return 200, b"", {}
+        if request.command == "POST":
+            (key,) = re.findall("<Key>(.*?)</Key>", request.body.decode())
+            self.objects.pop(key, None)
+            return 200, f"<DeleteResult><Deleted><Key>{key}</Key></Deleted></DeleteResult>".encode(), {}
+        if "list-type" in request.query:
+            return 200, self.listing(request.query.get("prefix", ""), "delimiter" in request.query), {}
+        if key not in self.objects:
+            return 404, b"", {}
+        data = self.objects[key]
+        if span := re.match(r"bytes=(\d+)-(\d+)", request.headers.get("Range", "")):
+            first, last = int(span[1]), min(int(span[2]), len(data) - 1)
+            return 206, data[first : last + 1], {"Content-Range": f"bytes {first}-{last}/{len(data)}"}
+        return 200, data, {}
+
+    def listing(self, prefix, has_folders):
+        rows = set()
+        for key in (key for key in self.objects if key.startswith(prefix)):
+            folder, slash, _ = key.removeprefix(prefix).partition("/")
+            if has_folders and slash:
+                rows.add(f"<CommonPrefixes><Prefix>{prefix}{folder}/</Prefix></CommonPrefixes>")
+            else:
+                size = len(self.objects[key])
+                rows.add(f"<Contents><Key>{key}</Key><Size>{size}</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>")
+        return f"<ListBucketResult>{''.join(sorted(rows))}</ListBucketResult>".encode()
+
+
+class Request(BaseHTTPRequestHandler):
+    protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
+
+    def log_message(self, *_):
+        pass
+
+    def serve(self):
+        url = urllib.parse.urlsplit(self.path)
+        self.key, self.query = urllib.parse.unquote(url.path)[len("/freight/") :], dict(urllib.parse.parse_qsl(url.query))
+        self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        refusal = self.server.rule(self)
+        with self.server.lock:
+            status, body, headers = (refusal, b"", {}) if refusal else self.server.act(self)
+        self.send_response(status)
+        for name, value in {"Content-Length": len(body), "ETag": '"1"', "Last-Modified": self.date_time_string(), **headers}.items():
+            self.send_header(name, value)
+        self.end_headers()
+        if self.command != "HEAD":
+            self.wfile.write(body)
+
+    do_GET = do_PUT = do_HEAD = do_POST = serve
+
+
+def backs_up(site, seconds=60):
+    """The verdict on whether a new message gets into a restore point."""
+    require(site.publish([("van", "scan")], 60), "a publish failed")
+    now = time.time()
+    has_point = wait_until(lambda: (point := point_in(site.plan())) and seconds_of(point[1]) > now, seconds)
+    return bool(has_point), site.plan()
+
+
+def new_keys_need_no_restart(folder):
+    store = Store(folder)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        site.up()
+        site.await_backup()
+        store.write_keys("second")
+        store.rule = lambda request: not CONTROL and "Credential=first" in request.headers["Authorization"] and 403
+        return backs_up(site)
+
+
+def missing_objects_are_refused(folder):
+    """Some stores answer so if the keys may list only a prefix."""
+    store = Store(folder)
+    store.rule = lambda it: not CONTROL and it.command in ("GET", "HEAD") and it.key and it.key not in store.objects and 403
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        site.up()
+        return backs_up(site)
+
+
+def oldest_object_is_cold(folder):
+    store = Store(folder)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        site.up()
+        require(*backs_up(site))
+        store.rule = lambda request: not CONTROL and request.command == "GET" and "identity" in request.key and 403
+        site.kill("broker")
+        site.up("broker")
+        return backs_up(site)
+
+
+def pack_takes_over_half_a_minute(folder):
+    store = Store(folder)
+    store.rule = lambda request: not CONTROL and len(request.body) > 3_000_000 and time.sleep(35)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site, open("/dev/urandom", "rb") as noise:
+        site.up()
+        stock_client(site.url).create_producer("van").send(noise.read(4_000_000))
+        return backs_up(site, 100)
+
+
+CASES = by_name(new_keys_need_no_restart, missing_objects_are_refused, oldest_object_is_cold, pack_takes_over_half_a_minute)
