@@ -26,6 +26,8 @@ pub(crate) const SERIES_MAX: Duration = Duration::from_secs(6 * 3600);
 const OBJECT_BYTES: usize = 16 << 20;
 /// One check reads this many objects, or fewer if they are large.
 const READS_MAX: usize = 8;
+/// An object that is listed, and cannot be read in this many checks in a row, is as good as damaged.
+const FAILED_READS_MAX: u32 = 3;
 
 /// One keeper's restore points, for some hours.
 pub struct Series {
@@ -44,6 +46,7 @@ pub struct Series {
     unwritten: VecDeque<(String, Bytes)>,
     /// The other objects with their checksums, in the order in which they are to be read back.
     written: VecDeque<(String, u32)>,
+    failed_reads: u32,
 }
 
 /// What the keeper has learnt in one beat.
@@ -92,6 +95,7 @@ impl Series {
             number: 0,
             unwritten: VecDeque::new(),
             written: VecDeque::new(),
+            failed_reads: 0,
         };
         let mut snapshot = Snapshot::default();
         while let Some(page) = snapshot.next(store).await? {
@@ -167,7 +171,10 @@ impl Series {
         let mut bytes_read = 0;
         for _ in 0..self.written.len().min(READS_MAX) {
             let (name, checksum) = &self.written[0];
-            let intact = bucket.get(name).await?.filter(|bytes| crc32c::crc32c(bytes) == *checksum);
+            let read = bucket.get(name).await;
+            self.failed_reads = if read.is_ok() { 0 } else { self.failed_reads + 1 };
+            let found = if self.failed_reads < FAILED_READS_MAX { read? } else { None };
+            let intact = found.filter(|bytes| crc32c::crc32c(bytes) == *checksum);
             bytes_read += intact.ok_or_else(|| pack::Error::Damaged(name.clone()))?.len();
             self.written.rotate_left(1);
             if bytes_read >= 2 * OBJECT_BYTES {
