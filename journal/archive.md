@@ -18,7 +18,7 @@ All but the chosen ones were rejected by reasoning, and not built.
 | Question | Chosen | Rejected |
 |---|---|---|
 | How a generation is read | The gathers that feeds use, through a second reader of the owner's. Hedging, racks, stripes and given-up entries come with it. | A request that scans in file order. It is the next step if the processor time matters. |
-| When the disks let go | Once a later generation's confirmed contents show the mark, and the head has been checked again. A rebuild then needs no bucket. | At the mark, with a rebuild that lists the bucket. |
+| When the disks let go | Once a later generation's confirmed contents show the mark, and every byte has been read back. A rebuild then needs no bucket. | At the mark, with a rebuild that lists the bucket. |
 | The state ledger | It stays on the disks, with every later generation, and a snapshot moves it on. | Treating it like messages: a takeover would wait for the bucket. |
 | A merged volume | Its pages already say which generation each entry is in, so its head only lists those. A cold read takes four requests. | An index of byte ranges: one request fewer, but each merge would rewrite every block's place. |
 | A pack's name | Its first entry and a checksum, so a repeated write changes nothing. | A random one, which leaves an orphan at each failure. |
@@ -55,5 +55,5 @@ Neither 183 days nor 3 TB were built. What is left to repair follows `generation
 - **Packs are not divided by retention.** A generation's objects stay until its last ledger goes, and a merged one's until its volume does.
 - Without merging, etcd and the contents grow twenty times as fast as with hourly rolls. It is still off by default, although in a bucket it rewrites no message.
 - A feed's backlog is in the order of time, and a pack in that of ledgers. It is read well only while a generation fits in the cache. We did not time it.
-- Nothing reads the bucket's bytes unless `verify --bucket` is run. The last check before the disks let go sees only sizes.
+- Once the disks have let go, nothing reads the bucket's bytes unless `verify --bucket` is run.
 - `standalone` cannot give up archived entries. The console shows no copies for them.

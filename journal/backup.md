@@ -51,8 +51,6 @@ The simulated keeper's own requests to the bucket never fail, and its calls are 
 
 - One stuck shard holds up every point, and cannot be left out.
 - A deletion, a growth or a feed's creation that takes a step within a beat spoils it. Hundreds a second would starve the backup.
-- A restore checks only that each shard's newest generation is in the bucket. `cluster verify --bucket` reads the rest.
-- Expiry trusts clocks to a twenty-fourth of `bucket_keep_seconds`. Beyond that, the oldest points can lose entries.
-- Entries that an operator gives up after a point are still listed in it, and their readers would wait.
+- A restore reads no pack of over 256 KiB. `cluster verify --bucket` does.
 - If etcd is lost when only some restored shards have been opened, the operator must choose between those shards' history and what the others have taken since.
 - Each restore uses one and a quarter of about 240 skips of the generations' numbers.

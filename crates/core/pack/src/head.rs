@@ -1,5 +1,6 @@
 //! A head's bytes: the format's version, the fields, and a CRC32C of both.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use formats::PACK;
@@ -18,7 +19,7 @@ pub struct Head {
     pub name: Name,
     /// The generation's record at the upload. That of an index lists no other ledger.
     pub record: ClosedGeneration,
-    /// Together they hold each of that record's entries once.
+    /// Together they hold each of that record's entries. If an entry is in several, the first counts.
     pub packs: Vec<Pack>,
     /// For an index: the generations whose packs hold the volume's entries, oldest first.
     pub originals: Vec<Name>,
@@ -38,7 +39,7 @@ pub(crate) type BlockNumber = (u32, u32);
 /// Consecutive entries of one ledger, in one block.
 #[derive(Clone, Debug)]
 pub(crate) struct Run {
-    ledger: LedgerId,
+    pub ledger: LedgerId,
     pub entries: Range<EntryId>,
     pub block: BlockNumber,
     /// How many entries that block has before them.
@@ -46,6 +47,47 @@ pub(crate) struct Run {
 }
 
 impl Head {
+    /// Where each entry is read from, in the order of the entries.
+    pub(crate) fn runs(&self) -> Vec<Run> {
+        let mut runs = BTreeMap::<_, Run>::new();
+        for (pack_number, pack) in (0..).zip(&self.packs) {
+            for (number, block) in (0..).zip(&pack.blocks) {
+                let mut before = 0;
+                for (ledger, entries) in block.entries.iter().cloned() {
+                    let count = (entries.end - entries.start) as u32;
+                    let nearest = runs.range((ledger, 0)..(ledger, entries.end)).next_back();
+                    if nearest.is_none_or(|(_, earlier)| earlier.entries.end <= entries.start) {
+                        runs.insert(
+                            (ledger, entries.start),
+                            Run { ledger, entries, block: (pack_number, number), before },
+                        );
+                    }
+                    before += count;
+                }
+            }
+        }
+        runs.into_values().collect()
+    }
+
+    /// Those that this record's ledgers are read from.
+    pub(crate) fn packs_for(&self, record: &ClosedGeneration) -> Vec<&Pack> {
+        let is_wanted = |run: &Run| run.ledger == LedgerId::INDEX || record.ledgers.contains_key(&run.ledger);
+        let numbers: BTreeSet<_> = self.runs().into_iter().filter(is_wanted).map(|run| run.block.0).collect();
+        numbers.into_iter().map(|number| &self.packs[number as usize]).collect()
+    }
+
+    /// This head as it must be to take another's place. Restore points may need ledgers that have been trimmed since that one
+    /// was written, and only its packs have them.
+    pub(crate) fn replacing(&self, earlier: Self) -> Self {
+        let has_more = |pack: &Pack| {
+            let mut runs = pack.blocks.iter().flat_map(|block| &block.entries);
+            runs.any(|(ledger, _)| !self.record.ledgers.contains_key(ledger))
+        };
+        let mut head = self.clone();
+        head.packs.extend(earlier.packs.into_iter().filter(has_more));
+        head
+    }
+
     pub(crate) fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![PACK.version];
         put(self, &mut bytes);
@@ -65,22 +107,7 @@ impl Head {
 
 impl SortedHead {
     pub fn new(head: Head) -> Self {
-        let mut runs = Vec::new();
-        for (pack_number, pack) in (0..).zip(&head.packs) {
-            for (number, block) in (0..).zip(&pack.blocks) {
-                let mut before = 0;
-                for (ledger, entries) in &block.entries {
-                    runs.push(Run {
-                        ledger: *ledger,
-                        entries: entries.clone(),
-                        block: (pack_number, number),
-                        before,
-                    });
-                    before += (entries.end - entries.start) as u32;
-                }
-            }
-        }
-        runs.sort_by_key(|run| (run.ledger, run.entries.start));
+        let runs = head.runs();
         let pack_names = head.packs.iter().map(|pack| names::pack(head.name, pack)).collect();
         Self { head, pack_names, runs }
     }

@@ -1,6 +1,6 @@
 //! Finding out whether the bucket has all of a generation, before anybody relies on that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::archive::{Block, Name};
 use ledger::{ClosedGeneration, LedgerId, Ranges};
@@ -50,16 +50,21 @@ impl<B: Bucket> Archive<B> {
         if let Some(gap) = record.unpacked(&head.packs).first().filter(|_| !name.is_index) {
             return Err(Error::Lacks(names::head(name), gap.ledger, gap.entries.start));
         }
-        self.check_packs(&head, depth).await?;
+        self.check_packs(&head, record, depth).await?;
         for &original in &head.originals {
-            self.check_packs(&self.head(original).await?, depth).await?;
+            self.check_packs(&self.head(original).await?, record, depth).await?;
         }
         Ok(())
     }
 
     /// It holds one pack at a time.
-    pub(crate) async fn check_packs(&self, head: &Head, depth: Depth) -> Result<()> {
-        for pack in &head.packs {
+    pub(crate) async fn check_packs(
+        &self,
+        head: &Head,
+        record: &ClosedGeneration,
+        depth: Depth,
+    ) -> Result<()> {
+        for pack in head.packs_for(record) {
             let (object, size) =
                 (names::pack(head.name, pack), pack.blocks.last().map_or(0, |last| last.place.end));
             let is_read = depth == Depth::Bytes || (depth == Depth::SmallPacks && size <= SMALL_PACK_BYTES);
@@ -117,21 +122,23 @@ impl<B: Bucket> Archive<B> {
             Ok(head) => head,
             Err(example) => return Ok(Some(Damage { example, intact })),
         };
-        for pack in &head.packs {
+        let mut intact_blocks = BTreeSet::new();
+        for (pack_number, pack) in (0..).zip(&head.packs) {
             let object = names::pack(name, pack);
             let Some(bytes) = self.bucket.get(&object).await? else {
                 example = Some(Error::Missing(object));
                 continue;
             };
-            for block in &pack.blocks {
+            for (number, block) in (0..).zip(&pack.blocks) {
                 if !is_intact(block, &bytes) {
                     example = Some(Error::Damaged(object.clone()));
                     continue;
                 }
-                for (ledger, entries) in &block.entries {
-                    intact.entry(*ledger).or_default().push(entries.clone());
-                }
+                intact_blocks.insert((pack_number, number));
             }
+        }
+        for run in head.runs().into_iter().filter(|run| intact_blocks.contains(&run.block)) {
+            intact.entry(run.ledger).or_default().push(run.entries);
         }
         originals.extend(head.originals);
         Ok(example.map(|example| Damage { example, intact }))

@@ -29,7 +29,8 @@ impl<B: Bucket> Archive<B> {
             probe::reached("archive: a head is there already");
             match self.head(head.name).await {
                 Ok(rival) if self.covers(&rival, &head.record).await? => return Ok(true),
-                Ok(_) | Err(Error::Damaged(_)) => self.bucket.put(&object, head.encode().into()).await?,
+                Ok(rival) => self.bucket.put(&object, head.replacing(rival).encode().into()).await?,
+                Err(Error::Damaged(_)) => self.bucket.put(&object, head.encode().into()).await?,
                 Err(error) => return Err(error),
             }
         }
@@ -48,7 +49,7 @@ impl<B: Bucket> Archive<B> {
 
     async fn covers(&self, head: &Head, record: &ClosedGeneration) -> Result<bool> {
         let depth = if record.archived.is_some() || head.name.is_index { Depth::Bytes } else { Depth::Sizes };
-        let has_packs = unless_damaged(self.check_packs(head, depth).await)?.is_ok()
+        let has_packs = unless_damaged(self.check_packs(head, record, depth).await)?.is_ok()
             || probe::planted(Bug::HeadBeforePacks);
         Ok(has_packs && record.unpacked(&head.packs).is_empty())
     }

@@ -220,3 +220,19 @@ fn a_restore_point_keeps_its_generations_whatever_its_keepers_clock_said() {
     bucket.objects().remove(&point);
     assert!(!is_kept_at(99_000));
 }
+
+#[test]
+fn a_second_upload_keeps_the_ledgers_that_have_been_trimmed_since_the_first() {
+    let bucket = MemoryBucket::default();
+    upload(&bucket, 1);
+    let (mislaid, bytes) = bucket.objects().pop_last().unwrap();
+    let mut trimmed = Box::new(record(1));
+    trimmed.ledgers.remove(&LedgerId(1));
+    let rest = (0..ENTRIES).map(|id| Entry { ledger: LedgerId(3), id, payload: payload(1, 3, id) }).collect();
+    let ArchiveReply::Packed(pack) = ask(&bucket, ArchiveRequest::Pack(name(1), vec![rest])) else {
+        panic!()
+    };
+    assert_eq!(ask(&bucket, ArchiveRequest::Seal(name(1), trimmed, vec![pack])), ArchiveReply::Whole);
+    bucket.objects().insert(mislaid, bytes);
+    assert_eq!(read_all(&bucket, name(1), ENTRIES), written(1..2));
+}
