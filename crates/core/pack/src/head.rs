@@ -6,7 +6,8 @@ use std::ops::Range;
 use formats::PACK;
 use ledger::archive::{Block, Name, Pack};
 use ledger::protocol::put;
-use ledger::{ClosedGeneration, EntryId, LedgerId};
+use ledger::reconcile::Gap;
+use ledger::{ClosedGeneration, EntryId, LedgerId, Ranges};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
@@ -55,18 +56,24 @@ impl Head {
                 let mut before = 0;
                 for (ledger, entries) in block.entries.iter().cloned() {
                     let count = (entries.end - entries.start) as u32;
-                    let nearest = runs.range((ledger, 0)..(ledger, entries.end)).next_back();
-                    if nearest.is_none_or(|(_, earlier)| earlier.entries.end <= entries.start) {
-                        runs.insert(
-                            (ledger, entries.start),
-                            Run { ledger, entries, block: (pack_number, number), before },
-                        );
-                    }
+                    add_unless_present(
+                        &mut runs,
+                        Run { ledger, entries, block: (pack_number, number), before },
+                    );
                     before += count;
                 }
             }
         }
         runs.into_values().collect()
+    }
+
+    /// The first of the record's entries that must be uploaded, and that no pack has.
+    pub(crate) fn first_gap(&self, record: &ClosedGeneration) -> Option<Gap> {
+        let mut listed = Ranges::new();
+        for run in self.runs() {
+            listed.entry(run.ledger).or_default().push(run.entries);
+        }
+        record.lacking(&listed).find(|gap| gap.ledger != LedgerId::CONTENTS)
     }
 
     /// Those that this record's ledgers are read from.
@@ -102,6 +109,21 @@ impl Head {
         let (&version, fields) = intact.and_then(|(body, _)| body.split_first()).ok_or_else(damaged)?;
         PACK.check(version)?;
         Some(PACK.decode::<Self>(fields)?).filter(|head| head.name == name).ok_or_else(damaged)
+    }
+}
+
+/// Adds those parts of a run that no other has.
+fn add_unless_present(runs: &mut BTreeMap<(LedgerId, EntryId), Run>, new: Run) {
+    let (ledger, first, mut end) = (new.ledger, new.entries.start, new.entries.end);
+    while first < end {
+        let below = runs.range((ledger, 0)..(ledger, end)).next_back();
+        let taken = below.map_or(0..0, |(_, run)| run.entries.clone());
+        let start = taken.end.max(first);
+        if start < end {
+            let before = new.before + (start - first) as u32;
+            runs.insert((ledger, start), Run { entries: start..end, before, ..new });
+        }
+        end = taken.start;
     }
 }
 

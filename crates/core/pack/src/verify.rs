@@ -47,7 +47,7 @@ impl<B: Bucket> Archive<B> {
 
     async fn check_objects(&self, name: Name, record: &ClosedGeneration, depth: Depth) -> Result<()> {
         let head = self.head(name).await?;
-        if let Some(gap) = record.unpacked(&head.packs).first().filter(|_| !name.is_index) {
+        if let Some(gap) = head.first_gap(record).filter(|_| !name.is_index) {
             return Err(Error::Lacks(names::head(name), gap.ledger, gap.entries.start));
         }
         self.check_packs(&head, record, depth).await?;

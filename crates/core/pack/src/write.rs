@@ -51,6 +51,6 @@ impl<B: Bucket> Archive<B> {
         let depth = if record.archived.is_some() || head.name.is_index { Depth::Bytes } else { Depth::Sizes };
         let has_packs = unless_damaged(self.check_packs(head, record, depth).await)?.is_ok()
             || probe::planted(Bug::HeadBeforePacks);
-        Ok(has_packs && record.unpacked(&head.packs).is_empty())
+        Ok(has_packs && head.first_gap(record).is_none())
     }
 }
