@@ -1,7 +1,8 @@
 """Cases in which the bucket has lost something, or is not the right one, when somebody is about to rely on it."""
 
-import os
+import random
 import shutil
+import string
 
 from harness import CONTROL, by_name, require, wait_until
 from sites import Site, directory_bucket, verdict
@@ -18,7 +19,7 @@ def archive(site, folder, count, topic="van"):
     """Publishes messages, each into a generation of its own. Compression leaves their texts as they are."""
     sent = []
     for _ in range(count):
-        sent += site.publish([(topic, "".join(sorted("ABCDEFGHIJKLMNOPQRSTUVWX", key=lambda _: os.urandom(2))))], 60)
+        sent.extend(site.publish([(topic, "".join(random.sample(string.ascii_letters, 24)))], 60))
         require(wait_until(lambda: pack_with(folder, sent[-1]), 60), "nothing was uploaded")
     require(len(sent) == count, "a publish failed")
     return sent
