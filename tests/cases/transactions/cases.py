@@ -58,6 +58,10 @@ def go_mixed_batch(folder):
     return scripted(folder, GO, "mixed-batch")
 
 
+def go_aborted_joins_a_plain_batch(folder):
+    return scripted(folder, GO, "joins-plain-batch")
+
+
 def go_mixed_acks(folder):
     return scripted(folder, GO, "mixed-acks")
 
@@ -214,6 +218,7 @@ CASES = by_name(
     go_aborted_is_not_delivered,
     go_plain_after_commit,
     go_mixed_batch,
+    go_aborted_joins_a_plain_batch,
     go_batch_acks,
     go_mixed_acks,
     go_conflict_holds_nothing_back,

@@ -288,6 +288,8 @@ pub enum Recount {
     Possible,
     /// It may have done so, and so no number is used up.
     UnderWay,
+    /// It may have numbered messages while its first attach was on its way. If so, it will send a 0.
+    IfItSendsZero,
 }
 
 /// One entry's fingerprint.

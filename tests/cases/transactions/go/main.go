@@ -25,7 +25,7 @@ func main() {
 	}))
 	map[string]func(){
 		"work": work, "aborted": aborted, "plain-after-commit": plainAfterCommit, "mixed-batch": mixedBatch, "batch-acks": batchAcks,
-		"conflict": conflict, "mixed-acks": mixedAcks,
+		"conflict": conflict, "mixed-acks": mixedAcks, "joins-plain-batch": joinsPlainBatch,
 	}[os.Args[1]]()
 }
 
@@ -139,6 +139,18 @@ func plainAfterCommit() {
 	succeed(transaction.Commit(ever))
 	must(producer.Send(ever, message("plain", nil)))
 	verdict(invoices(), "committed", "plain", "end")
+}
+
+// The client names a transaction only for a batch's first message.
+func joinsPlainBatch() {
+	options := pulsar.ProducerOptions{Topic: "invoices", BatchingMaxPublishDelay: time.Hour, DisableBatching: os.Getenv("CONTROL") != ""}
+	producer, transaction := must(client.CreateProducer(options)), begin()
+	for _, each := range []*pulsar.ProducerMessage{message("plain", nil), message("aborted", transaction)} {
+		producer.SendAsync(ever, each, func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
+	}
+	succeed(producer.FlushWithCtx(ever))
+	succeed(transaction.Abort(ever))
+	verdict(invoices(), "plain", "end")
 }
 
 // Two transactions in one batch, and then a plain message after an abort. Each must fail, since it would be lost.

@@ -908,3 +908,54 @@ fn a_repeat_that_begins_inside_a_compressed_batch_of_go_s_is_dropped() {
 fn known_issue_a_repeat_in_an_encrypted_batch_is_dropped() {
     assert_eq!(repeat_from_inside_a_batch(ENCRYPTED), [false], "the repeat is dropped");
 }
+
+#[test]
+fn python_loses_nothing_when_it_counts_twice_on_an_added_partition_and_chosen_ids_are_still_dropped() {
+    for (numbers, stored) in [(&[0, 1, 2, 0, 1, 2][..], 6), (&[2, 3, 0, 1], 4), (&[1, 1, 2, 2], 2)] {
+        let mut rig = by_number();
+        rig.connect(A, PYTHON);
+        rig.produce(A, Producer { topic: format!("{TOPIC}-partition-1"), ..producer("p") });
+        for (nth, &number) in numbers.iter().enumerate() {
+            rig.tell(A, numbered(nth, number));
+        }
+        rig.settle();
+        assert_eq!(rig.shared.stats().published_messages, stored, "{numbers:?}");
+    }
+}
+
+#[test]
+fn a_batch_of_python_s_that_was_overtaken_before_the_rule_was_turned_on_is_stored() {
+    let mut rig = Rig::new();
+    rig.connect(A, PYTHON);
+    rig.produce(A, producer("p"));
+    rig.ask(A, send_with(&Metadata { deliver_at: Some(1), ..metadata("p", 2) }, 2));
+    rig.shared.policies.set_deduplication("public/default".into(), true);
+    rig.wait(HOUSEKEEPING);
+    assert_eq!(rig.send_frames(A, [batch([0, 1], 0, 1), batch([0, 1], 0, 2)]), [true, false]);
+}
+
+/// A run that chooses no IDs, after one that batched by key, can send new messages under the same numbers.
+#[test]
+#[should_panic(expected = "the repeat is stored")]
+fn known_issue_a_repeat_from_inside_a_sparse_batch_of_go_s_is_dropped() {
+    let mut rig = attached(GO);
+    rig.send_frames(A, [batch([4, 8, 12], 0, 1)]);
+    rig.disconnect(A);
+    rig.connect(A, GO);
+    rig.produce(A, producer("p"));
+    assert_eq!(rig.send_frames(A, [batch([8, 12], 0, 2)]), [false], "the repeat is stored");
+}
+
+#[test]
+fn delayed_messages_that_overtake_python_s_old_batch_do_not_end_the_recount() {
+    let mut rig = attached(PYTHON);
+    fail_over(&mut rig, 0);
+    for number in 0..6 {
+        rig.tell(A, send_with(&Metadata { deliver_at: Some(1), ..metadata("p", number) }, number));
+        rig.settle();
+        answer_pings(&mut rig);
+    }
+    rig.heard(A);
+    rig.send_frames(A, [batch([90, 6], 0, 1)]);
+    assert_eq!(rig.send_frames(A, [batch([7, 8], 0, 2)]), [true]);
+}

@@ -97,11 +97,14 @@ impl Names {
     ///
     /// A new one that `may_have_begun` to count is taken to reconnect, unless the name has numbers that it might repeat.
     pub fn begin_count(&mut self, id: NameId, at_attach: CountAtAttach, rule: Rule) {
-        let CountAtAttach { counting, reconnections, may_have_begun } = at_attach;
+        let CountAtAttach { counting, reconnections, may_have_begun, may_be_added } = at_attach;
         let counting = if rule == Rule::BytesOrNumber { counting } else { Counting::Rising };
         let name = &self.all[&id];
         let reconnections = reconnections.max((may_have_begun && name.numbers.complete_end == 0).into());
-        if let Some(count) =
+        let is_first = reconnections == 0 && name.numbers.complete_end == 0;
+        if may_be_added && is_first && counting == Counting::Recounting {
+            self.set_count(id, Count::of_added_partition());
+        } else if let Some(count) =
             Count::begin(name.count.as_deref(), counting, reconnections, name.numbers.complete_end)
         {
             self.set_count(id, count);
@@ -118,10 +121,17 @@ impl Names {
     }
 
     /// Call it before a send is judged by Pulsar's rule, which may have been turned on since its producer attached.
-    pub fn keep_count(&mut self, id: NameId, counting: impl FnOnce() -> Counting) {
+    pub fn keep_count(&mut self, id: NameId, metadata: &Metadata, counting: impl FnOnce() -> Counting) {
         let counting = self.all[&id].count().is_none().then(counting);
         if let Some(counting) = counting.filter(|&counting| counting != Counting::Rising) {
-            self.set_count(id, Count::midway(counting, self.all[&id].numbers.complete_end));
+            self.set_count(
+                id,
+                Count::midway(
+                    counting,
+                    self.all[&id].numbers.complete_end,
+                    metadata.batch_size.is_some() || metadata.deliver_at.is_some(),
+                ),
+            );
         }
     }
 

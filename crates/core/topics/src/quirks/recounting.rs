@@ -1,6 +1,7 @@
 //! A producer may number its messages anew at an attach, for which see `deduplication/quirks/own_count.rs`.
 //!
-//! - Client: C++, and so Python and Node.js. Before 3.4.1 it numbers before it attaches, and before 2.6.2 it hides its reconnections.
+//! - Client: C++, and so Python and Node.js. It numbers before it attaches to an added partition, and before 3.4.1 to a lazy one.
+//!   Before 2.6.2 it hides its reconnections.
 //! - Timers: none.
 //! - Bug: `journal/bugs/old-python-counted-again.md`, `journal/bugs/python-ignored-every-receipt.md`.
 
@@ -17,6 +18,8 @@ pub struct CountAtAttach {
     pub reconnections: u64,
     /// Whether it may have numbered messages already, although it is new.
     pub may_have_begun: bool,
+    /// Whether its partition may have been added while its client was sending.
+    pub may_be_added: bool,
 }
 
 impl Client {
@@ -30,6 +33,7 @@ impl Client {
             counting: self.counting(),
             reconnections: request.reconnections.max(may_hide_one.into()),
             may_have_begun: self.habits.numbers_before_attaching && topic.partition_index().is_some(),
+            may_be_added: topic.partition_index() > Some(0),
         }
     }
 }

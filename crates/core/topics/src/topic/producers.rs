@@ -69,7 +69,7 @@ impl Producers {
             self.rule_edition = shared.policies.edition();
         }
         if self.rule == Rule::BytesOrNumber {
-            self.names.keep_count(name, || shared.connections.client(client).counting());
+            self.names.keep_count(name, metadata, || shared.connections.client(client).counting());
         }
         if let Some(stamp) = self.names.accept_flat(name, metadata, body, &shared.tuning) {
             shared.stats.flat_publishes += u64::from(metadata.message_count());

@@ -7,7 +7,8 @@ use records::catalogue::Refusal;
 use records::feed::Feeds;
 use records::namespace_of;
 
-use super::Failure;
+use super::listing::Pages;
+use super::{CatalogueStore, Failure};
 use crate::key;
 use crate::kv::{Store, revision_of};
 
@@ -37,6 +38,21 @@ pub(super) async fn is_in_use(store: &impl Store, family: &str) -> Result<bool, 
 pub(super) async fn is_count_of_feeds(store: &impl Store, partitions: u32) -> Result<bool, Failure> {
     let settings = store.get::<ledger::ClusterSettings>(key::CLUSTER.into()).await?;
     Ok(settings.is_none_or(|settings| settings.value.shards == partitions))
+}
+
+/// A topic that shares the schemas of this feed, if it is one and has any. It may have been deleted.
+pub(super) async fn any_source(store: &impl CatalogueStore, feed: &str) -> Result<Option<String>, Failure> {
+    if !is_declared(store, feed).await? {
+        return Ok(None);
+    }
+    let mut pages = Pages::under(key::topic(records::feed::prefix(feed)));
+    while let Some(page) = pages.next(store).await? {
+        let mut paths = page.iter().map(|item| &item.key[key::TOPICS.len()..]);
+        if let Some(source) = paths.find(|path| records::feed::covers(feed, path)) {
+            return Ok(Some(source.into()));
+        }
+    }
+    Ok(None)
 }
 
 /// Refuses a topic that has a feed's name and [cannot be told from one](records::Sharding).

@@ -57,9 +57,10 @@ pub async fn reserve(store: &impl CatalogueStore, new: &str) -> Result<Option<Re
             if !feed::includes(other, new) && feed::includes(new, other) {
                 let reason =
                     format!("some topics of {new} still share the schemas of the deleted feed {other}");
-                return Err(
-                    Refusal::Conflict(reason + "; use that name, or delete its schemas by force").into()
-                );
+                return Err(Refusal::Conflict(
+                    reason + "; use that name, or delete those topics, and then its schemas by force",
+                )
+                .into());
             }
             after.0.push(other.clone());
         }

@@ -99,6 +99,12 @@ pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
         if records::feed::is_feed(&kept.name) && feed_record::is_in_use(store, &kept.name).await? {
             return retire(store, topic).await;
         }
+        if let Some(source) = feed_record::any_source(store, &kept.name).await? {
+            let reason = format!(
+                "the messages of {source} may name these versions; delete the topics of {topic} first"
+            );
+            return Err(Refusal::Conflict(reason).into());
+        }
         let mut change = kept.clear(0);
         if kept.name == topic
             && partition_of(topic).is_some()

@@ -100,6 +100,19 @@ impl Gaps {
             || self.given_up.is_some_and(|it| sequence_id >= it.from && publish_time <= it.publish_time)
     }
 
+    /// Whether this send shows that its producer may be counting its first numbers twice.
+    fn begins_recount(&self, metadata: &Metadata, body: &Body) -> bool {
+        self.recount == Recount::IfItSendsZero
+            && (metadata.sequence_id == 0
+                || (metadata.message_count() > 1 && body.batched_sequence_ids(metadata).contains(&0)))
+    }
+
+    fn note_zero(&mut self, metadata: &Metadata, body: &Body) {
+        if self.begins_recount(metadata, body) {
+            *self = Self::from(0, Recount::UnderWay);
+        }
+    }
+
     fn touch(&mut self, from: u64) {
         self.unsaved_from = Some(self.unsaved_from.map_or(from, |earlier| earlier.min(from)));
     }
@@ -192,7 +205,7 @@ impl Count {
             let lowest = known.and_then(|gaps| gaps.ranges.first());
             Gaps::from(lowest.map_or(end, |gap| gap.start.min(end)), Recount::UnderWay)
         } else {
-            return known.is_none().then(|| Self::midway(counting, end));
+            return known.is_none().then(|| Self::midway(counting, end, true));
         };
         // Batches by key leave numbers inside them for other batches, which may never have been stored.
         let earlier = before.map(|count| &count.confirmed).filter(|gaps| !gaps.is_disordered);
@@ -201,10 +214,20 @@ impl Count {
         Some(Self::new(counting, Gaps { earlier_end, possible_zero, ..gaps }))
     }
 
-    /// For a producer that began before its numbers were followed. Any send of Go's may have been overtaken by then.
-    pub fn midway(counting: Counting, end: u64) -> Self {
-        let start = if counting == Counting::Overtaking { 0 } else { end };
+    /// For a producer that began before its numbers were followed. Any send of Go's may have been overtaken by then, and
+    /// so may a batch of C++'s.
+    pub fn midway(counting: Counting, end: u64, may_have_open_batch: bool) -> Self {
+        let start = match counting {
+            Counting::Overtaking => 0,
+            Counting::Recounting if may_have_open_batch => 0,
+            _ => end,
+        };
         Self::new(counting, Gaps { is_vague: true, ..Gaps::from(start, Recount::Over) })
+    }
+
+    /// For a name's first producer, on a partition that may have been added while its client was sending.
+    pub fn of_added_partition() -> Self {
+        Self::new(Counting::Recounting, Gaps::from(0, Recount::IfItSendsZero))
     }
 
     /// Whether a send may be new, whatever Pulsar's rule says. A batch that hides its numbers may hold any.
@@ -215,6 +238,7 @@ impl Count {
             |numbers: Vec<u64>| numbers.len() < messages || numbers.iter().any(|&it| it >= end);
         self.counting == Counting::FromZero
             || self.accepted.may_be_unused(metadata)
+            || self.accepted.begins_recount(metadata, body)
             || (messages > 1 && may_hold_new(body.batched_sequence_ids(metadata)))
     }
 
@@ -266,8 +290,13 @@ impl Count {
 
     /// Counts a send that is to be stored, and that makes `unconfirmed` such sends.
     pub fn accept(&mut self, metadata: &Metadata, body: &Body, receipts: Tally, unconfirmed: u32) {
-        // A pong follows all the resends. But a batch that was begun before the recount may be written later than that.
-        if self.wants_ping() && receipts.read > 0 {
+        self.accepted.note_zero(metadata, body);
+        // A pong follows all the resends. But a batch that was begun before the recount may be written later than that,
+        // and a delayed message does not flush it.
+        let may_overtake = metadata.deliver_at.is_some()
+            && self.flushed_by.is_none()
+            && self.accepted.recount == Recount::UnderWay;
+        if self.wants_ping() && receipts.read > 0 && !may_overtake {
             let flushed_by = *self.flushed_by.get_or_insert(receipts.sent + u64::from(unconfirmed));
             if receipts.read >= flushed_by || (metadata.batch_size.is_none() && metadata.deliver_at.is_none())
             {
@@ -299,6 +328,9 @@ impl Count {
 
     /// Counts an entry that is confirmed, or that a takeover has found. It is `None` if its number is another's.
     pub fn confirm(&mut self, entry: Option<(Metadata, &Body)>) {
+        if let Some((metadata, body)) = &entry {
+            self.confirmed.note_zero(metadata, body);
+        }
         self.zero_ends_in = self.zero_ends_in.map(|entries| entries - 1);
         self.recount_ends_in = self.recount_ends_in.map(|entries| entries - 1);
         if self.recount_ends_in.take_if(|entries| *entries == 0).is_some() {

@@ -94,6 +94,12 @@ async fn a_number_keeps_its_meaning_when_its_source_or_its_feeds_schemas_are_del
 
     remove(&store, FEED).await.unwrap();
     assert_eq!(write(&store, THREE, "x").await, Some(2));
+    topics::remove(&store, FEED, None).await.unwrap();
+    assert!(remove(&store, FEED).await.is_err());
+    for topic in [ONE, THREE] {
+        topics::remove(&store, topic, None).await.unwrap();
+    }
+    remove(&store, FEED).await.unwrap();
 }
 
 #[tokio::test]
