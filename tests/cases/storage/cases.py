@@ -5,10 +5,13 @@ import json
 import os
 import shutil
 import subprocess
+import threading
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import CONTROL, PROCESSES, Cluster, by_name, ledgerline, require, wait_until
+import wire
+from harness import CONTROL, HTTP, PROCESSES, Cluster, by_name, ledgerline, require, wait_until
 
 SECONDS = 600
 PORT = 21000
@@ -20,6 +23,8 @@ EIGHTH = (
     f"storage:journal_bytes={32 * MIB}",
     f"storage:memory_bytes={64 * MIB}",
 )
+TINY = f"storage:reserve_bytes={4 * MIB}", f"storage:journal_bytes={4 * MIB}", f"storage:memory_bytes={8 * MIB}"
+TOPIC = "persistent://public/default/scans"
 
 
 @contextlib.contextmanager
@@ -143,6 +148,102 @@ def full_rewrite(folder):
             is_trimmed = cluster.read("public/short/a-0", 10) == ([], True)
             require(is_trimmed, "retention did not let the messages go")
         return resumes, f"free MiB {free_mib(cluster)}; retention made room: {resumes}"
+
+
+def owner_of(cluster, topic):
+    with wire.Connection(cluster.nodes["broker-0"]["ports"][0]) as connection:
+        return wire.Connection(connection.lookup(topic))
+
+
+def store(cluster, topic, count, size, keys):
+    """Publishes messages with so many different keys, until there are `count` or one is refused."""
+    with owner_of(cluster, topic) as producer, contextlib.suppress(OSError):
+        producer.attach(topic, "p")
+        for first in range(0, count, 50):
+            producer.write(*[wire.message("p", n, os.urandom(size), (6, f"k{n % keys}")) for n in range(first, first + 50)])
+            if any(producer.read().kind != wire.SEND_RECEIPT for _ in range(50)):
+                return
+
+
+def compaction(cluster, topic, method):
+    url = cluster.nodes["broker-0"]["ready_url"].replace("/ready", f"/admin/v2/{topic.replace('://', '/')}/compaction")
+    with HTTP.open(urllib.request.Request(url, method=method), timeout=30) as answer:
+        return answer.read().decode()
+
+
+def has_logged(cluster, role, words):
+    return sum(words in (cluster.folder / f"{name}.log").read_text() for name in cluster.names(role))
+
+
+def table_too_large(folder):
+    """A topic with half of each disk is compacted, and no key repeats. That must stop nothing, and end on larger disks."""
+    with on_small_disks(folder, "size=40m", *TINY, meta=1, shards=4) as cluster:
+        store(cluster, TOPIC, 100 if CONTROL else 2000, 10_000, keys=2000)
+        require(cluster.metric("storage_full", "storage") == 0, "full too early")
+        compaction(cluster, TOPIC, "PUT")
+        has_ended = lambda: CONTROL or has_logged(cluster, "broker", "a compaction waits")
+        wait_until(lambda: has_ended() or has_logged(cluster, "storage", "refusing appends") >= 2, 60)
+        if not has_ended() or not publishing_resumes(cluster):
+            return False, f"the compaction has stopped the cluster; free MiB {free_mib(cluster)}"
+        for name in cluster.names("storage"):
+            require(*PROCESSES.run(["mount", "-o", "remount,size=200m", cluster.data(name)], 10))
+        is_done = wait_until(lambda: "SUCCESS" in compaction(cluster, TOPIC, "GET"), 90)
+        return is_done, f"on larger disks the compaction ended: {is_done}"
+
+
+def full_until_compacted(folder):
+    """A topic with few keys fills the disks. Only a compaction lets its retention make room."""
+    with on_small_disks(folder, "size=24m", *TINY, meta=1, shards=4) as cluster:
+        store(cluster, TOPIC, 20_000, 2000, keys=3)
+        require(wait_until(lambda: cluster.metric("storage_full", "storage") >= 2, 30), "never full")
+        compaction(cluster, TOPIC, "PUT")
+        shorten_retention(cluster, "public/default")
+        resumes = publishing_resumes(cluster)
+        return resumes, f"free MiB {free_mib(cluster)}; retention made room: {resumes}"
+
+
+def acks_on_full_disks(folder):
+    """The disks are full, and consumers ack one message at a time, until that has written more than the reserve holds."""
+    with on_small_disks(folder, "size=12m", *TINY, f"storage:reserve_bytes={2 * MIB}", meta=1, shards=4) as cluster:
+        store(cluster, TOPIC, 200_000, 100, keys=1)
+        require(wait_until(lambda: cluster.metric("storage_full", "storage") >= 2, 30), "never full")
+        stop = threading.Event()
+
+        def consume(name):
+            permit = wire.frame(wire.FLOW, (1, 1), (2, 1))
+            with contextlib.suppress(OSError), owner_of(cluster, TOPIC) as consumer:
+                consumer.expect(wire.SUCCESS, wire.subscription(TOPIC, name))
+                consumer.write(permit)
+                while not stop.is_set():
+                    answer = consumer.read()
+                    is_message = answer.kind == wire.MESSAGE
+                    consumer.write(wire.frame(wire.ACK, (1, 1), (2, 0), (3, answer.fields[2]), (8, 9)) if is_message else permit)
+
+        written = lambda: cluster.metric("storage_appended_bytes_total", "storage") / 3
+        refusing = lambda: has_logged(cluster, "storage", "refusing appends")
+        goal = written() + (10_000 if CONTROL else 2 * MIB)
+        with ThreadPoolExecutor(8) as pool:
+            pool.map(consume, [f"billing-{number}" for number in range(8)])
+            wait_until(lambda: written() > goal or refusing(), 400, every=1)
+            stop.set()
+        if written() <= goal or refusing():
+            return False, f"the acks have stopped, and {refusing()} nodes have refused appends"
+        require(*ledgerline("retention", "set", "public/default", "--age", "1s", "--ttl", "1s", "--dir", cluster.folder))
+        resumes = publishing_resumes(cluster)
+        return resumes, f"retention made room: {resumes}"
+
+
+def third_disk_fills(folder):
+    """One disk is smaller, and publishes go on after it is full. Then another node is lost, and the two must serve readers."""
+    with Cluster(folder, PORT, brokers=1, meta=1, shards=2, racks=3) as cluster:
+        cluster.nodes["storage-2"]["command"] += ["--set", f"capacity_bytes={16 * MIB}"]
+        cluster.up()
+        require(cluster.publish([("kept", "first")], 60), "the first publish failed")
+        store(cluster, TOPIC, 100 if CONTROL else 8000, 2000, keys=1)
+        require(CONTROL or wait_until(lambda: cluster.metric("storage_full", "storage-2"), 30), "never full")
+        cluster.kill("storage-0")
+        is_read = bool(wait_until(lambda: cluster.read("kept", 10)[0], 45))
+        return is_read, f"reads: {is_read}; the full node has {cluster.metric('storage_free_bytes', 'storage-2'):.0f} bytes free"
 
 
 def unread_journal(folder):
@@ -314,5 +415,5 @@ def slow_disks_and_small_generations(folder):
 
 CASES = by_name(
     dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow,
-    slow_disks_and_small_generations,
+    slow_disks_and_small_generations, table_too_large, full_until_compacted, acks_on_full_disks, third_disk_fills,
 )

@@ -439,6 +439,16 @@ fn a_node_without_spare_room_takes_only_the_seats_that_were_due_to_it() {
 }
 
 #[test]
+fn the_first_of_a_rack_to_return_gives_only_its_spare_room() {
+    let mut roster = roster(&["a1", "b1", "c1", "c2"]);
+    set_free_bytes(&mut roster, "c1", 1);
+    silence(&mut roster, "c2");
+    assert_eq!(plan_by("a1", &with_an_empty_seat(&["a1", "b1"]), &roster, 0), None);
+    roster.tick(START + 30 * PATIENCE);
+    assert_eq!(sorted_racks(with_an_empty_seat(&["a1", "b1"]), &roster), ("abc".into(), 1));
+}
+
+#[test]
 fn a_node_that_names_no_rack_is_no_target_and_one_that_is_relabelled_hands_a_seat_on() {
     let mut roster = roster(&["a1", "b1", "b2", "c1", "c2", "u1"]);
     let relabel = |roster: &mut Roster, node: &str, rack: Option<&str>| {

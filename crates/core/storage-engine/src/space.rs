@@ -1,15 +1,22 @@
 //! Whether the node is full.
 //!
-//! It reports itself full while a reserve is still free. Half of that is for appends, which by then are mostly
-//! acks, and half for flushes and copies. If a write fails for lack of room all the same, the node refuses appends
-//! at once, and tries the write again later.
+//! It reports itself full while a reserve is still free. Each class of writer stops at its own level, so that none can
+//! take the room of those that free the disk:
 //!
-//! Long before that it stops taking over other nodes' seats, so that repair never fills it for publishes.
+//! | Writer | It stops with less free than |
+//! |---|---|
+//! | Repair of other nodes' seats, and merges | The reserve and a tenth of the disk |
+//! | Repair of the node's own seats | The reserve |
+//! | Topics' entries: messages, feeds' pointers and tables | The reserve. What is under way by then, a quarter of it. |
+//! | Shards' records: acks, deletions, snapshots, contents and trims | An eighth of the reserve. Owners aim to leave half. |
+//! | Recoveries' copies, flushes and tidying | Nothing |
+//!
+//! If a write fails for lack of room all the same, the node refuses appends at once, and tries the write again later.
 
 use std::time::Duration;
 
-use ledger::Time;
 use ledger::protocol::{Room, Status};
+use ledger::{EntryRef, Time};
 
 use crate::error::{DIRECTORY, DiskResult};
 use crate::{Disk, Files, Result, Settings};
@@ -22,6 +29,10 @@ const RESERVE_FILES: u64 = 8192;
 
 /// Beyond its reserve, a node keeps this part of all its room from the seats of other nodes.
 const PUBLISHES_PART: u64 = 10;
+
+/// Topics' entries leave this part of the reserve, and shards' records that part.
+const ENTRIES_LEAVE: u64 = 4;
+const RECORDS_LEAVE: u64 = 8;
 
 /// What the file system has left.
 #[derive(Clone, Copy, Debug)]
@@ -70,8 +81,27 @@ impl Space {
         Self { capacity, reserve: settings.reserve_bytes, ..Self::default() }
     }
 
+    /// What owners are told. A full node offers them only half of its reserve.
     pub fn status(&self) -> Status {
-        self.status
+        let kept = if self.status.room == Room::Ample { 0 } else { self.reserve / 2 };
+        Status { free_bytes: self.status.free_bytes.saturating_sub(kept), ..self.status }
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.status.free_bytes
+    }
+
+    /// Whether there is room for an append of these entries.
+    #[inline]
+    pub fn admits(&self, entries: &[EntryRef]) -> bool {
+        match self.status.room {
+            Room::Ample => true,
+            Room::Reserve => {
+                self.status.free_bytes >= self.reserve / ENTRIES_LEAVE
+                    || !entries.iter().any(|entry| entry.ledger.is_topic())
+            }
+            Room::None => entries.is_empty(),
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -116,10 +146,10 @@ impl Space {
 
     fn room_in(&self, free_bytes: u64) -> Room {
         // A margin keeps a node at the edge from making its shards roll again and again.
-        let margin = |room| if self.status.room < room { self.reserve / 4 } else { 0 };
-        if free_bytes >= self.reserve + margin(Room::Ample) {
+        let needed = |room, level: u64| level + if self.status.room < room { level / 4 } else { 0 };
+        if free_bytes >= needed(Room::Ample, self.reserve) {
             Room::Ample
-        } else if free_bytes >= self.reserve / 2 + margin(Room::Reserve) {
+        } else if free_bytes >= needed(Room::Reserve, self.reserve / RECORDS_LEAVE) {
             Room::Reserve
         } else {
             Room::None

@@ -407,7 +407,7 @@ impl Lane {
         }
         seats::spread(&mut self.shards.table, &mut self.cluster.env);
         seats::gather(&mut self.shards.table, &mut self.cluster.env);
-        self.shards.room.review(&self.cluster.env);
+        self.shards.review_room(&self.cluster.env);
         self.shards.alerts.review(&self.shards.table, &self.cluster.env);
         self.unreadable.hand_over(&self.shards.table, &mut self.cluster);
         self.attaching(out).tick();

@@ -30,8 +30,23 @@ struct Candidate {
 impl Env {
     /// The health of the best write set to be had, or `None` if it would make no ack quorum.
     pub(super) fn best_health(&self) -> Option<usize> {
-        let best = self.best_seats(self.replication.write_quorum(), |node| self.health_for_seats(node));
+        let best = self.best_write_set();
         (best.len() >= self.replication.ack_quorum()).then(|| best.iter().map(|&it| it as usize).sum())
+    }
+
+    /// While an ack quorum has room, producers are let in. A full node then gets no seat, or they would use up its reserve.
+    fn best_write_set(&self) -> SmallVec<[Health; 8]> {
+        let mut best = self.best_seats(self.replication.write_quorum(), |node| self.health_for_seats(node));
+        let with_room = best.partition_point(|&health| health > Health::Full);
+        if with_room >= self.replication.ack_quorum() {
+            best.truncate(with_room);
+        }
+        best
+    }
+
+    /// Whether a new generation would have a full node among its seats.
+    pub(super) fn seats_full_nodes(&self) -> bool {
+        self.best_write_set().contains(&Health::Full)
     }
 
     /// The healths of the best nodes that may share a write set, best first. Every shard asks at every tick, so it stops
@@ -99,6 +114,20 @@ impl Env {
     /// How much this lane may have unconfirmed without risk to the reserves. When the last nodes fill, what
     /// is on its way must still fit, or it would stop the acks and trims that make room.
     pub fn room_for_unconfirmed(&self) -> usize {
+        (self.ample_bytes() as usize / self.rank.lanes / UNCONFIRMED_PART).max(UNCONFIRMED_BYTES_MIN)
+    }
+
+    /// About how much more the cluster can store. Once it is out of room, any full node may be sent all of that.
+    pub fn free_bytes(&self) -> u64 {
+        if !self.is_out_of_room() {
+            return self.ample_bytes();
+        }
+        let full = self.nodes.iter().filter(|(_, node)| node.health(self.now.time) == Health::Full);
+        full.map(|(_, node)| node.status().free_bytes).min().unwrap_or(0)
+    }
+
+    /// For how much, in all its copies, the nodes that are not full have room.
+    fn ample_bytes(&self) -> u64 {
         let has_room = |node: &&Node| {
             node.record.state == StorageState::Active
                 && node.status().room == Room::Ample
@@ -106,14 +135,17 @@ impl Env {
         };
         let nodes = self.nodes.iter().map(|(_, node)| node).filter(has_room);
         let free = nodes.map(|node| node.status().free_bytes).fold(0, u64::saturating_add);
-        let share = free as usize / self.replication.write_quorum() / self.rank.lanes / UNCONFIRMED_PART;
-        share.max(UNCONFIRMED_BYTES_MIN)
+        free / self.replication.write_quorum() as u64
     }
 
-    /// Up to E good seats, as many as the racks allow. Poor, full and then empty ones serve only to make up a write set.
+    /// Up to E good seats, as many as the racks allow. Poor and then empty ones serve only to make up a write set, and
+    /// full ones only if there is no ack quorum without them.
     pub(super) fn choose_seats(&mut self) -> Option<Vec<Option<Seat>>> {
         self.best_health()?;
-        let candidates = self.candidates();
+        let mut candidates = self.candidates();
+        if !self.seats_full_nodes() {
+            candidates.retain(|candidate| candidate.health > Health::Full);
+        }
         let traits: Vec<_> = candidates.iter().map(|it| (it.health, it.rack.as_ref())).collect();
         let seat = |count| seating::seat(&traits, count, self.nodes.racks(), self.replication);
         let write_quorum = self.replication.write_quorum();

@@ -147,7 +147,7 @@ impl Roller {
         let since = self.absent_since.unwrap_or(env.now.time);
         self.absent_since = writer.has_absent_seat(env).then_some(since);
         let is_deserted = self.absent_since.is_some_and(|since| env.now.time - since >= env.timeouts.dead());
-        if best > writer.health(env) {
+        if best > writer.health(env) || writer.spends_a_reserve(env) {
             let stuck = !writer.has_quorums_of(Health::Good, env);
             self.next_attempt = self.last_attempt + if stuck { RETRY_SWAP } else { env.timeouts.slow() };
         } else if is_old || is_deserted || self.requested || env.could_spread(&writer.generation().seats) {

@@ -392,6 +392,12 @@ impl Writer {
         self.generation.seats.iter().flatten().any(is_absent)
     }
 
+    /// Whether it spends the reserve of a node that a new generation would do without.
+    pub fn spends_a_reserve(&self, env: &Env) -> bool {
+        (0..self.replication.seats()).any(|seat| self.seat_health(seat, env) == Health::Full)
+            && !env.seats_full_nodes()
+    }
+
     /// Whether every write set has an ack quorum of seats at least this healthy.
     pub fn has_quorums_of(&self, health: Health, env: &Env) -> bool {
         let seats =

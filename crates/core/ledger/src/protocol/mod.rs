@@ -148,7 +148,8 @@ pub struct Welcome {
 /// A storage node's space, by which owners choose seats.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// What is left on the disk or under the configured capacity, whichever is less.
+    /// What is left on the disk or under the configured capacity, whichever is less. A full node counts only the part of
+    /// its reserve that owners may plan with.
     pub free_bytes: u64,
     /// What it will still accept.
     pub room: Room,
@@ -160,7 +161,8 @@ pub enum Room {
     /// It refuses appends that carry entries, and still serves reads, fences and copies.
     None,
     /// It takes appends, so that consumers can go on acking and thereby free some space. Owners
-    /// publish nothing while they would need such a node for a quorum.
+    /// publish nothing while they would need such a node for a quorum, and otherwise give it no seat. The last of its
+    /// reserve it keeps from topics' entries.
     Reserve,
     /// More than the reserve is free, so it takes everything.
     #[default]

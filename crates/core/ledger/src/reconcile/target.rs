@@ -106,8 +106,22 @@ impl<'a> Outlook<'a> {
     pub fn takes_spare_room(&self, repair: &Repair) -> bool {
         match &self.closed.seats[repair.seat] {
             Some(holder) => holder.node != repair.target.node,
-            None => self.crowds(repair),
+            None => self.crowds(repair) || self.could_go_to_a_neighbour(repair),
         }
+    }
+
+    /// Whether another node of the target's rack has room for the seat, or is absent and may have when it returns.
+    fn could_go_to_a_neighbour(&self, Repair { seat, target }: &Repair) -> bool {
+        let is_neighbour = |node: &str| {
+            node != target.node
+                && self.roster.rack(node) == self.roster.rack(&target.node)
+                && !self.has_other_seat(*seat, node)
+        };
+        self.roster.awaited().any(|node| is_neighbour(node))
+            || self
+                .roster
+                .targets()
+                .any(|(other, presence)| presence.has_spare_room() && is_neighbour(&other.node))
     }
 
     /// Whether the move could bring all of some entry's copies into one rack.

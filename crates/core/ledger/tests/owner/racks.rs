@@ -157,6 +157,19 @@ fn a_cluster_is_out_of_room_when_only_one_rack_has_any() {
     assert!(env.is_out_of_room());
 }
 
+#[test]
+fn a_full_node_has_a_seat_only_while_producers_are_refused() {
+    let mut cluster = claimed(3, &["x/1", "y/1", "z/1"]);
+    let mut seats_after = |node: &str, room| {
+        cluster.broker("old").env.nodes.set_status(node, Status { free_bytes: 1, room });
+        cluster.wait(1_500);
+        BTreeSet::from_iter(cluster.seats())
+    };
+    assert!(seats_after("z/1", Room::Reserve).iter().eq(["-", "x/1", "y/1"]));
+    assert!(seats_after("y/1", Room::Reserve).iter().eq(["x/1", "y/1", "z/1"]));
+    assert!(seats_after("z/1", Room::Ample).iter().eq(["-", "x/1", "z/1"]));
+}
+
 /// The extra holders of an entry that a recovery finds on x/1 alone, while `absent` takes no copy.
 fn substitutes(absent: &[Name]) -> Vec<String> {
     let mut cluster = claimed(3, &["x/1", "y/1", "z/1"]);

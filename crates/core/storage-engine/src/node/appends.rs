@@ -1,6 +1,6 @@
 //! Taking a frame of appends, which is nearly all that a busy node does.
 
-use ledger::protocol::{AppendRef, Appended, Frame, FrameError, Listing, Refusal, Reply, Room};
+use ledger::protocol::{AppendRef, Appended, Frame, FrameError, Listing, Refusal, Reply};
 use ledger::{EntryId, EntryRef, Incarnation};
 use probe::Bug;
 use smallvec::SmallVec;
@@ -47,7 +47,7 @@ impl Node {
     }
 
     fn check(&self, entries: &[EntryRef]) -> Result<(), Refusal> {
-        if !entries.is_empty() && self.status().room == Room::None {
+        if !self.space.admits(entries) {
             probe::reached("store: append refused by a full node");
             return Err(Refusal::Full);
         }

@@ -294,7 +294,7 @@ impl Node {
         let mut stats = Stats {
             stored_bytes: self.journal.file_bytes() + self.watermarks.file_bytes(),
             journal_backlog_bytes: self.journal.backlog_bytes(),
-            free_bytes: self.status().free_bytes,
+            free_bytes: self.space.free_bytes(),
             full: self.status().room < Room::Ample,
             ..self.stats
         };
@@ -453,13 +453,14 @@ impl Node {
         if std::mem::replace(&mut self.announced_room, status.room) == status.room {
             return;
         }
+        let free_bytes = self.space.free_bytes();
         match status.room {
-            Room::Ample => tracing::info!(status.free_bytes, "the disk has room again"),
+            Room::Ample => tracing::info!(free_bytes, "the disk has room again"),
             Room::Reserve => tracing::warn!(
-                status.free_bytes,
+                free_bytes,
                 "the disk is nearly full; only acks and recoveries may use what is left"
             ),
-            Room::None => tracing::warn!(status.free_bytes, "the disk is full; refusing appends"),
+            Room::None => tracing::warn!(free_bytes, "the disk is full; refusing appends"),
         }
         self.outputs.extend(self.connections.keys().map(|&to| Output::Reply(to, Reply::Status(status))));
     }

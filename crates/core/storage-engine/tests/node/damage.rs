@@ -57,6 +57,20 @@ fn a_read_that_meets_damage_tells_the_next_survey() {
 }
 
 #[test]
+fn damage_that_spreads_is_reported_again_and_known_damage_is_not() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..20);
+    rig.churn();
+    for id in 0..20 {
+        rig.disk.rot("chunk-", &entry(KEY, 1, id).payload.bytes);
+        for news in [vec![KEY], vec![]] {
+            assert_eq!(rig.unreadable(KEY, 1, 0..20), Vec::from_iter(0..=id));
+            assert_eq!(rig.task(Maintenance::ListDamaged), MaintenanceResult::Damaged(news), "entry {id}");
+        }
+    }
+}
+
+#[test]
 fn a_lost_or_damaged_index_is_rebuilt_from_the_chunks() {
     let harms: [fn(&mut Vec<u8>); 3] = [
         Vec::clear,

@@ -226,6 +226,7 @@ impl Disk for FaultyDisk {
     }
 
     fn discard(&self, name: &str, bytes: Range<u64>) -> io::Result<()> {
+        self.change(format!("discard {name}"))?;
         self.tamper(name, |file| file[bytes.start as usize..bytes.end as usize].fill(0));
         self.files.borrow_mut()[self.find(name)?].discarded += bytes.end - bytes.start;
         Ok(())

@@ -40,6 +40,15 @@ fn a_node_at_its_capacity_resumes_once_a_generation_is_dropped() {
     let settings = Settings { capacity_bytes: Some(200 << 10), ..Settings::tiny() };
     let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
     let taken = fill_up(&mut rig);
+    assert_eq!(
+        announcements(&mut rig).pop(),
+        Some(Room::Reserve),
+        "messages leave room for what frees the disk"
+    );
+    let shard = key(4, 1);
+    assert_eq!(rig.append(shard, entries(shard, LedgerId::CONTENTS.0, 0..1), vec![]), Ok(()));
+    let is_taken = |&id: &u64| rig.append(shard, vec![entry(shard, LedgerId::STATE.0, id)], vec![]).is_ok();
+    assert!((3..1000).contains(&(0..1000).take_while(is_taken).count()));
     assert!(rig.disk.used_bytes() <= 200 << 10, "{} bytes", rig.disk.used_bytes());
     assert_serves_all_but_appends(&mut rig, taken);
     assert_eq!(announcements(&mut rig).pop(), Some(Room::None));
@@ -137,6 +146,29 @@ fn a_file_that_is_too_large_to_rewrite_still_gives_back_its_dead_ledgers() {
         assert_eq!(rig.node.stats().damaged_runs, 0);
         assert_eq!(rig.after_power_cut(dead).unreadable(KEY, 2, 0..1000), []);
     }
+}
+
+#[test]
+fn a_crash_while_holes_are_made_leaves_no_damage() {
+    let mut had_holes = false;
+    for changes in 0..60 {
+        let mut rig = Rig::new();
+        for id in (0..60).step_by(10) {
+            rig.fill(KEY, 1, id / 10..id / 10 + 1);
+            rig.fill(KEY, 2, id..id + 10);
+        }
+        rig.churn();
+        rig.disk.capacity.set(Some(rig.disk.used_bytes() + 2000));
+        rig.pass_seconds(1);
+        rig.disk.changes_left.set(Some(changes));
+        rig.start_task(Maintenance::Reclaim(KEY, vec![LedgerId(2)]));
+        while !rig.jobs.is_empty() && rig.run_job(0).is_ok() {}
+        had_holes |= rig.disk.log.borrow().iter().any(|change| change.starts_with("discard"));
+        let mut rig = rig.after_power_cut(changes);
+        assert_eq!(rig.held(Maintenance::Scrub(KEY), 2), [(0, 60)]);
+        assert_eq!(rig.node.stats().damaged_runs, 0, "after {changes} changes");
+    }
+    assert!(had_holes);
 }
 
 #[test]

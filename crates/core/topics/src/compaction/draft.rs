@@ -25,6 +25,11 @@ impl Draft {
         !self.rows.is_empty() && self.rows.len() + bytes > block_bytes
     }
 
+    /// The size of the present block.
+    pub fn block_bytes(&self) -> usize {
+        self.rows.len()
+    }
+
     /// Ends the present block, unless it is empty.
     pub fn take_block(&mut self) -> Option<Payload> {
         if self.rows.is_empty() {

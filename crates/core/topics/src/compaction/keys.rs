@@ -22,12 +22,20 @@ pub struct Keys {
     /// A bit for each message, which is set unless it has no key, or a later one has the same.
     is_newest: Vec<u64>,
     messages: u32,
+    survivors: u32,
 }
 
 impl Keys {
     pub fn new(secret: &[u8; 16], keys_max: usize) -> Self {
         let parts = vec![HashMap::default(); keys_max.div_ceil(KEYS_PER_PART).next_power_of_two()];
-        Self { hasher: SipHasher13::new_with_key(secret), parts, len: 0, is_newest: Vec::new(), messages: 0 }
+        Self {
+            hasher: SipHasher13::new_with_key(secret),
+            parts,
+            len: 0,
+            is_newest: Vec::new(),
+            messages: 0,
+            survivors: 0,
+        }
     }
 
     /// How many different keys there are.
@@ -45,7 +53,10 @@ impl Keys {
         let number = self.push_unkeyed(key.is_some());
         let Some((part, hash)) = key.map(|key| self.hash(key)) else { return };
         match self.parts[part].insert(hash, number) {
-            Some(older) => self.is_newest[older as usize / 64] &= !(1 << (older % 64)),
+            Some(older) => {
+                self.is_newest[older as usize / 64] &= !(1 << (older % 64));
+                self.survivors -= 1;
+            }
             None => self.len += 1,
         }
     }
@@ -54,11 +65,17 @@ impl Keys {
     pub fn push_unkeyed(&mut self, survives: bool) -> u32 {
         let number = self.messages;
         self.messages += 1;
+        self.survivors += u32::from(survives);
         if number.is_multiple_of(64) {
             self.is_newest.push(0);
         }
         self.is_newest[number as usize / 64] |= u64::from(survives) << (number % 64);
         number
+    }
+
+    /// How many messages nothing has replaced.
+    pub fn survivors(&self) -> u32 {
+        self.survivors
     }
 
     pub fn is_newest(&self, number: u32) -> bool {

@@ -41,6 +41,8 @@ pub struct Work {
     pub wanted_end: Offset,
     /// Set until the state ledger has confirmed whose shelf it is. No block may be appended before.
     pub awaits_shelf: bool,
+    /// The size of the table for which the last pass found no room on the disks. No other begins until there is.
+    pub lacked_bytes: u64,
     pass: Option<Box<Pass>>,
 }
 
@@ -77,6 +79,7 @@ impl Work {
         let start = uncompacted_from(round.shelf?.tables, round.chain);
         if self.pass.is_none()
             && !self.awaits_shelf
+            && self.lacked_bytes <= round.cx.shared.disk_room.for_tables()
             && start < self.wanted_end.min(round.chain.readable_end())
         {
             let (messages, first_upload) = plan(start);
@@ -85,9 +88,24 @@ impl Work {
                 None => round.wake_after(ROOM_POLL),
             }
         }
-        let table = self.pass.as_mut()?.advance(round)?;
+        let pass = self.pass.as_mut()?;
+        let table = pass.advance(round);
+        if let Some(bytes) = pass.lacked_bytes() {
+            tracing::warn!(topic = %round.name, bytes, "a compaction waits until the storage nodes have room for its table");
+            // Each attempt may fill the disks, so each must find more room than the last.
+            self.lacked_bytes = bytes.max(self.lacked_bytes + self.lacked_bytes / 2);
+        } else if table.is_some() {
+            self.lacked_bytes = 0;
+        } else {
+            return None;
+        }
         self.stop(round.reads, round.cx);
-        Some(table)
+        table
+    }
+
+    /// Where on the shelf the table begins that is being made.
+    pub fn first_block(&self) -> Option<Offset> {
+        self.pass.as_ref().map(|pass| pass.first_block())
     }
 
     /// Gives up the pass, if there is one.

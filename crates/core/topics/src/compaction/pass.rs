@@ -3,17 +3,21 @@
 //! It surveys the log from the old horizon on, for as long as it has room for the keys. Then it copies the old table's rows
 //! whose keys it has not met, and then the stretch's own survivors. It works in its topic's rounds, a little at a time, and
 //! reads as a subscription with a backlog does. Nothing of it is durable, so a takeover only leaves some unused blocks.
+//!
+//! A table that would not fit on the disks is not begun, and a pass stops if they fill up all the same.
 
 use ledger::log::Log;
 use probe::Bug;
 use rand::RngExt;
 
+use super::ROOM_POLL;
 use super::draft::Draft;
 use super::survey::Survey;
 use crate::api::{Events, MessageId};
 use crate::entries::{CachedEntry, Offset};
 use crate::log::Action;
 use crate::settings::TIMER_RESOLUTION;
+use crate::shared::Shared;
 use crate::shelf::{Row, Shelf};
 use crate::stored::{RowForm, SavedTable, SubscriptionId};
 use crate::subscription::{Fetcher, Round, Step, Walk};
@@ -40,6 +44,8 @@ enum Stage {
         chunks: usize,
     },
     Confirming,
+    /// The table would take about so many bytes, for which the disks have no room.
+    TooLarge(u64),
 }
 
 #[derive(Debug)]
@@ -86,6 +92,16 @@ impl Pass {
         self.survey.keys_max
     }
 
+    /// The room that it would have needed, if it has ended for lack of that.
+    pub fn lacked_bytes(&self) -> Option<u64> {
+        if let Stage::TooLarge(bytes) = self.stage { Some(bytes) } else { None }
+    }
+
+    /// Where on the shelf its table begins.
+    pub fn first_block(&self) -> Offset {
+        self.draft.table.first_block
+    }
+
     pub fn fetchers(&self) -> [&Fetcher; 2] {
         [&self.log, &self.old_table.fetcher]
     }
@@ -124,7 +140,7 @@ impl Pass {
                 Some(0)
             }
             Stage::CopyingLog { next, chunks } => self.copy_entry(next, chunks, round),
-            Stage::Confirming => None,
+            Stage::Confirming | Stage::TooLarge(_) => None,
         }
     }
 
@@ -137,7 +153,9 @@ impl Pass {
             self.draft.table.horizon = offset;
             self.draft.table.chunks_from =
                 if offset == stored_end { unfinished.max(first_upload).min(offset) } else { unfinished };
-            self.stage = Stage::CopyingTable { from: 0 };
+            let bytes = self.expected_bytes(round);
+            let fits = bytes <= round.cx.shared.disk_room.for_tables();
+            self.stage = if fits { Stage::CopyingTable { from: 0 } } else { Stage::TooLarge(bytes) };
             return Some(0);
         }
         let is_void =
@@ -234,6 +252,14 @@ impl Pass {
 
     fn append_block(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<()> {
         (self.unconfirmed_blocks(round) < UNCONFIRMED_BLOCKS_MAX).then_some(())?;
+        if !self.has_room_on_disks(round) {
+            // A shelf is trimmed from its start, so blocks behind a table are better finished later than left.
+            if shelf_of(round).tables.is_empty() {
+                self.stage = Stage::TooLarge(2 * self.expected_bytes(round).max(self.draft.table.bytes));
+            }
+            round.wake_after(ROOM_POLL);
+            return None;
+        }
         if let Some(block) = self.draft.take_block() {
             let shelf = shelf_of(round).ledger;
             round
@@ -241,6 +267,18 @@ impl Pass {
                 .push(round.cx.log.append(shelf, block), Action::Shelved { shelf, topic: round.ledger });
         }
         Some(())
+    }
+
+    fn expected_bytes(&self, round: &Round<impl Log, impl Events>) -> u64 {
+        shelf_of(round).tables.last().map_or(0, |table| table.bytes) + self.survey.surviving_bytes()
+    }
+
+    /// On full disks a pass goes on only if it can end, since only then can it free anything.
+    fn has_room_on_disks(&self, round: &Round<impl Log, impl Events>) -> bool {
+        let Shared { disk_room, passes, .. } = &*round.cx.shared;
+        let rest = self.expected_bytes(round).saturating_sub(self.draft.table.bytes);
+        let share = disk_room.for_tables() / passes.reserved_keys().div_ceil(self.keys_max()) as u64;
+        !disk_room.is_full() || rest.max(self.draft.block_bytes() as u64) <= share
     }
 
     fn unconfirmed_blocks(&self, round: &Round<impl Log, impl Events>) -> u64 {

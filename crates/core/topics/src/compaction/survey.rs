@@ -30,6 +30,8 @@ pub struct Survey {
     /// Where the early chunks of each whole message are, by its last.
     chunked: BTreeMap<Offset, Vec<Offset>>,
     chunked_weight: usize,
+    /// The size of the entries that it has taken in.
+    bytes: u64,
 }
 
 impl Survey {
@@ -42,6 +44,7 @@ impl Survey {
             unfinished: Vec::new(),
             chunked: BTreeMap::new(),
             chunked_weight: 0,
+            bytes: 0,
         }
     }
 
@@ -59,11 +62,17 @@ impl Survey {
     /// Takes in the next entry, which is `None` if nobody may see it. One from before the start counts only as a chunk.
     pub fn take(&mut self, offset: Offset, entry: Option<&CachedEntry>) {
         if let Some(entry) = entry {
+            self.bytes += entry.body.bytes.len() as u64;
             self.count(offset, entry);
         }
         if offset >= self.start {
             self.ends.push(self.keys.messages());
         }
+    }
+
+    /// About how many of its bytes survive.
+    pub fn surviving_bytes(&self) -> u64 {
+        self.bytes.div_ceil(self.keys.messages().max(1).into()) * u64::from(self.keys.survivors())
     }
 
     /// The numbers of an entry's messages.

@@ -48,6 +48,7 @@ fn begin(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Ev
         shard.table[ledger].compaction.take().unwrap_or_else(|| add_shelf(shard, ledger, cx));
     let end = shard.table[ledger].entries.chain.readable_end();
     compaction.work.wanted_end = end;
+    compaction.work.lacked_bytes = 0;
     record(shard, ledger, CompactionRecord::Wanted { shelf: compaction.shelf, end }, cx.now);
     shard.table[ledger].compaction = Some(compaction);
     shard.agenda.wake(ledger);
@@ -153,13 +154,16 @@ pub fn review(
     }
     super::views::review(shard, ledger, cx.now);
     retire_unread(shard, ledger, cx.now);
-    shard.table[ledger].tables().first().map(|oldest| oldest.first_block).map_or(0, |start| {
-        for fetcher in shard.table[ledger].fetchers_mut() {
-            fetcher.cancel_before(shelf, start, &mut shard.reads, cx);
-        }
-        let retired_bytes = retention::trim_before(shard, shelf, start, cx);
-        if retired_bytes > RETIRED_BYTES_MAX { retired_bytes } else { 0 }
-    })
+    let topic = &shard.table[ledger];
+    // Without a table, the shelf may still have the blocks of a pass that a takeover cut short.
+    let start = (topic.tables().first().map(|oldest| oldest.first_block))
+        .or_else(|| topic.compaction.as_ref()?.work.first_block())
+        .unwrap_or(shard.table[shelf].entries.chain.stored_end());
+    for fetcher in shard.table[ledger].fetchers_mut() {
+        fetcher.cancel_before(shelf, start, &mut shard.reads, cx);
+    }
+    let retired_bytes = retention::trim_before(shard, shelf, start, cx);
+    if retired_bytes > RETIRED_BYTES_MAX || cx.shared.disk_room.is_full() { retired_bytes } else { 0 }
 }
 
 fn retire_unread(shard: &mut Shard, ledger: LedgerId, now: Now) {

@@ -7,6 +7,7 @@ mod budgets;
 mod censuses;
 mod commit_buffers;
 mod context;
+mod disk_room;
 mod dropped;
 mod effort;
 mod latencies;
@@ -33,6 +34,7 @@ pub use self::budgets::{BudgetStats, Budgets, Demand};
 pub use self::censuses::Censuses;
 use self::commit_buffers::CommitBuffers;
 pub use self::context::Context;
+pub use self::disk_room::DiskRoom;
 pub use self::dropped::{DropCounts, Service};
 use self::effort::Effort;
 pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
@@ -79,6 +81,8 @@ pub struct Shared {
     pub dropped: DropCounts,
     /// What each namespace holds.
     pub budgets: Budgets,
+    /// What the storage nodes have left.
+    pub disk_room: DiskRoom,
     /// What operators have set.
     pub policies: Policies,
     /// What is known of each client.
@@ -130,6 +134,7 @@ impl Shared {
             censuses: Censuses::default(),
             dropped: DropCounts::default(),
             budgets: Budgets::new(&tuning.budgets),
+            disk_room: DiskRoom::default(),
             policies: Policies::default(),
             connections: Connections::new(secrets.random()),
             secrets,

@@ -7,6 +7,8 @@
 //!
 //! A commit can be as large as the shard's state. So its entries are appended only as the lane's window for them has
 //! room, and a snapshot is made only as fast as it is appended.
+//!
+//! On full disks no message brings a roll about, so the writer itself has its ledger replaced whenever most of it is dead.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -35,6 +37,11 @@ const EARLY_SNAPSHOT_BYTES_PER_SECOND: usize = 64 << 10;
 /// After a snapshot, small commits have the state ledger to themselves for this many times as long as it took. An attach
 /// that timed out behind one then gets through when it is repeated, however slow the disks or small the window.
 const RESPITE: u32 = 3;
+
+/// On full disks the ledger is replaced only once it is this many times as large as its snapshot.
+const REPLACED_AT_SNAPSHOTS: u64 = 3;
+/// While it is twice as large as it should be there, commits are this far apart.
+const OVERGROWN_REST: Duration = Duration::from_secs(1);
 
 /// An attach that finds this many commits in flight waits for the oldest.
 const IN_FLIGHT_MAX: usize = 16;
@@ -79,6 +86,8 @@ pub struct Writer {
     snapshot_time: Option<Time>,
     /// When the [`RESPITE`] after it ends.
     respite_until: Time,
+    /// When the [`OVERGROWN_REST`] after the last commit ends.
+    rests_until: Time,
 
     records: Vec<u8>,
     /// Topics whose cursors or deduplication state have changed since the last commit.
@@ -227,7 +236,7 @@ impl Writer {
     }
 
     pub fn deadline(&self) -> Time {
-        self.commit_at.filter(|_| self.in_flight == 0).unwrap_or(Time::NEVER)
+        self.commit_at.filter(|_| self.in_flight == 0).map_or(Time::NEVER, |time| time.max(self.rests_until))
     }
 
     /// Whether a change has waited long enough, somebody waits for a commit, or one is being appended.
@@ -248,7 +257,10 @@ impl Writer {
             self.waiting.append(&mut self.patient);
         }
         let confirmation = pending.next();
-        if self.commit_at.is_some() && (self.in_flight == 0 || self.may_follow()) {
+        if self.commit_at.is_some()
+            && self.rests_until <= cx.now.time
+            && (self.in_flight == 0 || self.may_follow())
+        {
             self.begin_commit(table, cx);
         }
         let mut answers = 0;
@@ -299,15 +311,19 @@ impl Writer {
         let rest = Duration::from_secs((self.snapshot_bytes / EARLY_SNAPSHOT_BYTES_PER_SECOND) as u64);
         let has_rested = self.snapshot_time.is_none_or(|time| time + rest <= cx.now.time);
         let is_worth_it = (self.snapshot_wanted && has_rested) || gap > gap_max;
+        let is_replaced = self.keep_within_room(cx);
         let is_snapshot = self.snapshot_at.is_none()
             || self.snapshot_needed
             || self.gap_bytes > gap_max
-            || (is_worth_it && self.respite_until <= cx.now.time);
+            || ((is_worth_it || is_replaced)
+                && self.respite_until <= cx.now.time
+                && cx.shared.disk_room.admit_snapshot(self.snapshot_bytes, cx.now.time));
         if is_snapshot {
             bytes.clear();
             self.snapshot_time = Some(cx.now.time);
             self.snapshot_bytes = 0;
             self.gap_bytes = 0;
+            self.rests_until = Time::default();
             self.snapshot_wanted = false;
             self.snapshot_needed = false;
             cx.shared.stats.snapshots += 1;
@@ -320,6 +336,26 @@ impl Writer {
             Some(Commit { first, next: first, bytes, appended: 0, is_snapshot, unfinished, answers });
         self.in_flight += 1;
         self.is_snapshot_in_flight = is_snapshot;
+    }
+
+    /// Has a ledger that is too large for full disks closed. Returns whether it has been, so that a snapshot would free it.
+    fn keep_within_room(&mut self, cx: &mut Context<impl Log, impl Events>) -> bool {
+        let Some(room) = cx.shared.disk_room.for_state() else { return false };
+        let room = room.max(REPLACED_AT_SNAPSHOTS * self.snapshot_bytes as u64);
+        let cost_from =
+            |offset| self.chain.bytes_from(offset) + (self.chain.stored_end() - offset) * ENTRY_COST as u64;
+        let (all, open) = (cost_from(self.chain.base().offset), cost_from(self.chain.closed_end(cx.log)));
+        if all <= room {
+            return false;
+        }
+        if all > 2 * room {
+            self.rests_until = cx.now.time + OVERGROWN_REST;
+        }
+        let is_mostly_closed = open <= all / 2;
+        if !is_mostly_closed {
+            cx.log.request_roll();
+        }
+        is_mostly_closed
     }
 
     /// Adds what has changed in the topics that were touched.

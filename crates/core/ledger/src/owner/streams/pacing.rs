@@ -4,6 +4,8 @@
 //! behind an ack quorum must not slow the clients down. It holds nobody back, and if its queue grows long it is left out
 //! of frames. It fetches what it has missed once the generation is closed. While most nodes are slow, queues differ widely by
 //! chance, and only a seat that has stopped answering lags.
+//!
+//! A full seat is left out too, while an ack quorum has room. The roll that spares its reserve may be long in coming.
 
 use std::time::Duration;
 
@@ -12,6 +14,7 @@ use smallvec::SmallVec;
 
 use super::stream::Stream;
 use crate::owner::Nodes;
+use crate::protocol::Room;
 use crate::{SeatSet, Time};
 
 /// A seat lags if its oldest frame has waited this many times as long as the quorum's, and [`LAG_MIN`] more.
@@ -35,6 +38,7 @@ struct Link {
     room: u64,
     is_overdue: bool,
     is_stuck: bool,
+    is_full: bool,
     stalled_for: Duration,
 }
 
@@ -60,7 +64,10 @@ impl Pacing {
         let Some(age_max) = self.age_max(&links, nodes) else { return SeatSet::EMPTY };
         let is_hopeless =
             |link: &&Link| (link.age > age_max || link.is_stuck) && link.is_overdue && link.room == 0;
-        links.iter().filter(is_hopeless).map(|link| link.seat).collect()
+        let with_room =
+            || links.iter().filter(|link| !link.is_full && !link.is_stuck && !is_hopeless(link)).count();
+        let is_spared = |link: &Link| link.is_full && with_room() >= self.ack_quorum;
+        links.iter().filter(|link| is_hopeless(link) || is_spared(link)).map(|link| link.seat).collect()
     }
 
     /// The age beyond which a seat lags, if the stream has an ack quorum that answers.
@@ -79,6 +86,7 @@ impl Pacing {
         for seat in (0..stream.seats.len()).filter(|&seat| stream.connections[seat].is_some()) {
             let Some(node) = nodes.get_mut(&stream.seats[seat].node) else { continue };
             let is_stuck = node.has_stopped(self.now);
+            let is_full = node.status().room < Room::Ample;
             let window = &mut node.window;
             let (age, patience) = (window.age(self.now), window.horizon() + PATIENCE);
             let room = window.room(self.slack_min, self.now);
@@ -88,6 +96,7 @@ impl Pacing {
                 room,
                 is_overdue: age > patience,
                 is_stuck,
+                is_full,
                 stalled_for: window.stalled_for(self.now),
             });
         }

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::{Notice, Parcel, Stream, StreamId};
 use crate::log::Ticket;
 use crate::owner::Nodes;
-use crate::protocol::{Appends, Frame, FrameId, Refusal};
+use crate::protocol::{Appends, Frame, FrameId, Refusal, Room};
 use crate::{Key, SeatSet, Time};
 
 /// Consecutive tickets of one shard, which travel as one append.
@@ -81,7 +81,7 @@ impl Sent {
             let name = &stream.seats[seat].node;
             if !self.resting.contains(seat) {
                 self.queue(seat, self.appends.clone(), payload_bytes, stream, nodes);
-            } else if let Some(node) = nodes.get_mut(name) {
+            } else if let Some(node) = nodes.get_mut(name).filter(|node| node.status().room == Room::Ample) {
                 probe::reached("stream: left a lagging seat out");
                 if !node.is_left_out(now) {
                     tracing::warn!(node = %name, "a storage node cannot keep up, so new entries lack its copy until it can");

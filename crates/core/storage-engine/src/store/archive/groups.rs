@@ -225,6 +225,17 @@ impl Groups {
         }
     }
 
+    /// Whether one of the group's chunks is still being written.
+    pub fn has_draft_in(&self, group: u64) -> bool {
+        self.drafts.iter().any(|&chunk| split(chunk).0 == group)
+    }
+
+    /// An index would disown a chunk that is still being written, or an unreadable one, which the next start may be able to read.
+    pub fn may_be_indexed(&self, group: u64) -> bool {
+        (!self.has_draft_in(group) || probe::planted(probe::Bug::IndexOvertakesChunk))
+            && self.unreadable.iter().all(|&(chunk, _)| split(chunk).0 != group)
+    }
+
     /// Lets the ledgers of one part die, but for those in `keep`. Without that, the part itself goes. `slice` is the
     /// part's, and stands in for it if it is not in memory.
     pub fn forget(&mut self, number: u64, key: Key, slice: &Slice, keep: Option<&[LedgerId]>) {

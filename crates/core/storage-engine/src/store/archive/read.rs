@@ -212,9 +212,10 @@ impl Archive {
         }
         let chunk = groups.chunk_mut(number).expect("a part names only chunks that exist");
         let intact: RangeSet<_> = entries.iter().map(|entry| entry.id..entry.id + 1).collect();
+        let has_grown = |before: Vec<_>| before.iter().any(|ids| intact.gaps(ids).next().is_some());
         if is_intact {
             chunk.damaged.remove(&run.offset);
-        } else if chunk.damaged.insert(run.offset, intact.into_iter().collect()).is_none() {
+        } else if chunk.damaged.insert(run.offset, intact.iter().cloned().collect()).is_none_or(has_grown) {
             drop(groups);
             probe::reached("store: damaged run");
             tracing::warn!(

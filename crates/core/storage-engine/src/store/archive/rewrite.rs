@@ -16,7 +16,7 @@ use super::file::{File, own_name};
 use super::groups::{Groups, View, split};
 use super::shared::{Archive, lock};
 use super::slice::{Slice, raise};
-use crate::error::{DiskResult, WriteError};
+use crate::error::{DiskResult, WriteError, fitted};
 use crate::{Access, Disk, Result};
 
 /// What has been read from the sources, and not written yet.
@@ -24,6 +24,12 @@ use crate::{Access, Disk, Result};
 struct Gathered {
     generations: BTreeMap<Key, (Vec<Entry>, BTreeMap<LedgerId, Extent>)>,
     bytes: u64,
+}
+
+/// What is dead in a chunk, and how much is not.
+struct Holes {
+    dead: RangeSet<u64>,
+    live_bytes: u64,
 }
 
 impl Archive {
@@ -126,12 +132,40 @@ impl Archive {
         self.add(disk, contents.collect(), &|_| access, admit)
     }
 
-    /// Gives the blocks of a chunk's dead runs back where they lie. The index is then written again, so that no later
-    /// start takes the holes for damage.
-    pub(super) fn hollow_out(&self, disk: &dyn Disk, number: u64) -> Result<()> {
-        probe::reached("store: a chunk is hollowed out");
-        let views = self.views_in(number);
+    /// Gives the blocks of some chunks' dead runs back where they lie. They are of one group, whose index is written first, so
+    /// that no later start takes the holes for damage. Only if there is no room for that does it follow them.
+    pub(super) fn hollow_out(&self, disk: &dyn Disk, chunks: &[u64]) -> Result<()> {
+        let group = split(chunks[0]).0;
+        let holes: Vec<_> =
+            chunks.iter().map(|&number| self.holes_for(disk, number)).collect::<Result<_>>()?;
+        let mut groups = lock(&self.groups);
+        if groups.has_draft_in(group) {
+            return Ok(());
+        }
+        let is_shared = groups.groups[&group].owner.is_none();
+        if is_shared {
+            groups.close(group);
+        }
+        let may_be_indexed = is_shared && groups.may_be_indexed(group);
+        drop(groups);
+        if may_be_indexed {
+            fitted(self.write_index(disk, group))?;
+        }
+        for (&number, Holes { dead, live_bytes }) in chunks.iter().zip(holes) {
+            probe::reached("store: a chunk is hollowed out");
+            let name = self.name_of(number);
+            for bytes in dead {
+                disk.discard(&name, bytes).or_fatal(&name)?;
+            }
+            lock(&self.groups).chunk_mut(number).expect("only tidying removes chunks").hollowed_at =
+                Some(live_bytes);
+        }
+        Ok(())
+    }
+
+    fn holes_for(&self, disk: &dyn Disk, number: u64) -> Result<Holes> {
         let chunk = lock(&self.groups).chunk_mut(number).expect("only tidying removes chunks").clone();
+        let views = self.views_in(number);
         let owner = lock(&self.groups).groups[&split(number).0].owner;
         let header = match &views[..] {
             [view] if owner.is_some() => vec![(view.key, Slice::clone(&*self.slice(disk, view)?))],
@@ -146,16 +180,7 @@ impl Archive {
                 dead.extend((!bytes.is_empty() && bytes.end <= chunk.length).then_some(bytes));
             }
         }
-        let name = self.name_of(number);
-        for bytes in dead {
-            disk.discard(&name, bytes).or_fatal(&name)?;
-        }
-        let mut groups = lock(&self.groups);
-        groups.chunk_mut(number).expect("only tidying removes chunks").hollowed_at = Some(chunk.live_bytes);
-        if owner.is_none() {
-            groups.close(split(number).0);
-        }
-        Ok(())
+        Ok(Holes { dead, live_bytes: chunk.live_bytes })
     }
 
     /// The parts that have anything in this chunk, by generation.

@@ -85,13 +85,15 @@ impl Archive {
         self.counters.dead_bytes.store(dead_bytes, Relaxed);
         let is_pressed = dead_bytes > step.spare_bytes;
         let sources = self.chunks_to_rewrite(&groups, step, dead_bytes, free_bytes);
-        let can_be_hollowed = |chunk: &Chunk| {
-            is_pressed && dead_share(chunk) > 0.0 && chunk.hollowed_at != Some(chunk.live_bytes)
+        let can_be_hollowed = |&(number, chunk): &(u64, &Chunk)| {
+            is_pressed
+                && dead_share(chunk) > 0.0
+                && chunk.hollowed_at != Some(chunk.live_bytes)
+                && !groups.has_draft_in(split(number).0)
         };
-        let to_hollow = first_few(movable(&groups).filter(|(_, chunk)| can_be_hollowed(chunk)), |chunk| {
-            -dead_share(chunk)
-        });
-        let to_hollow: Vec<_> = to_hollow.into_iter().map(|(number, _)| number).collect();
+        let to_hollow = first_few(movable(&groups).filter(can_be_hollowed), |chunk| -dead_share(chunk));
+        let mut to_hollow: Vec<_> = to_hollow.into_iter().map(|(number, _)| number).collect();
+        to_hollow.sort_unstable();
         groups.may_be_wasteful = !sources.is_empty() || !to_hollow.is_empty();
         drop(groups);
 
@@ -102,7 +104,10 @@ impl Archive {
                 outcome => return outcome,
             }
         }
-        Ok(to_hollow.into_iter().try_for_each(|number| self.hollow_out(disk, number))?)
+        for chunks in to_hollow.chunk_by(|&first, &second| split(first).0 == split(second).0) {
+            self.hollow_out(disk, chunks)?;
+        }
+        Ok(())
     }
 
     fn chunks_to_rewrite(&self, groups: &Groups, step: Tidy, dead_bytes: u64, free_bytes: u64) -> Vec<u64> {
@@ -203,9 +208,6 @@ fn dead_share(chunk: &Chunk) -> f64 {
     1.0 - chunk.live_bytes as f64 / chunk.body_bytes.max(1) as f64
 }
 
-/// An index would disown a chunk that is still being written, or an unreadable one, which the next start may be able to read.
 fn group_to_index(groups: &Groups) -> Option<u64> {
-    let drafts = groups.drafts.iter().filter(|_| !probe::planted(probe::Bug::IndexOvertakesChunk));
-    let pending = groups.unreadable.iter().map(|(chunk, _)| chunk).chain(drafts);
-    groups.unindexed.iter().copied().find(|&number| pending.clone().all(|&chunk| split(chunk).0 != number))
+    groups.unindexed.iter().copied().find(|&number| groups.may_be_indexed(number))
 }

@@ -1,0 +1,71 @@
+//! The room that the storage nodes have left for what topics write of their own accord: their state, and their tables.
+//!
+//! Tickets are confirmed in order, so an entry that the nodes refuse holds up the trims behind it. So nothing may be
+//! appended until it is refused. While the disks are full each writer keeps to a share of what is left, which never runs out.
+
+use std::time::Duration;
+
+use ledger::Time;
+
+/// On full disks, dead state and new tables may each take one part in so many of what is left.
+const PART_WHEN_FULL: u64 = 4;
+/// Less dead state than this is not worth a roll, since a disk frees whole blocks.
+const STATE_BYTES_MIN: u64 = 32 << 10;
+/// About how long it takes from a snapshot until the nodes have freed what it replaces.
+const FREED_AFTER: Duration = Duration::from_secs(5);
+const SNAPSHOT_BYTES_MIN: u64 = 256 << 10;
+
+/// What the lane last heard of the disks.
+#[derive(Debug)]
+pub struct DiskRoom {
+    is_full: bool,
+    /// What the whole cluster can still store. While it is full, the lane's share of that for each kind of writer.
+    bytes: u64,
+    shards: u64,
+    next_snapshot_at: Time,
+}
+
+impl Default for DiskRoom {
+    fn default() -> Self {
+        Self { is_full: false, bytes: u64::MAX, shards: 1, next_snapshot_at: Time::default() }
+    }
+}
+
+impl DiskRoom {
+    /// The cluster can store `free_bytes` more. It has so many `lanes`, of which this one owns so many `shards`.
+    pub fn follow(&mut self, is_full: bool, free_bytes: u64, lanes: usize, shards: usize) {
+        self.is_full = is_full;
+        self.bytes = if is_full { free_bytes / PART_WHEN_FULL / lanes as u64 } else { free_bytes };
+        self.shards = shards.max(1) as u64;
+    }
+
+    /// Whether producers are refused.
+    pub(crate) fn is_full(&self) -> bool {
+        self.is_full
+    }
+
+    /// How large a table may be. A quarter of the room stays for publishes. Even full disks have some, because a small table may
+    /// be all that keeps retention from a long log.
+    pub(crate) fn for_tables(&self) -> u64 {
+        if self.is_full { self.bytes } else { self.bytes / 4 * 3 }
+    }
+
+    /// How large a shard's state ledger may grow before it must be replaced, if there is a limit.
+    #[inline]
+    pub(crate) fn for_state(&self) -> Option<u64> {
+        self.is_full.then(|| (self.bytes / self.shards).max(STATE_BYTES_MIN))
+    }
+
+    /// Whether a snapshot that could wait may be written now. Each takes room before it frees any, so they take turns.
+    pub(crate) fn admit_snapshot(&mut self, bytes: usize, now: Time) -> bool {
+        if !self.is_full {
+            return true;
+        }
+        let is_admitted = self.next_snapshot_at <= now;
+        if is_admitted {
+            let share = bytes as f64 / self.bytes.max(SNAPSHOT_BYTES_MIN) as f64;
+            self.next_snapshot_at = now + FREED_AFTER.mul_f64(share.min(1.0));
+        }
+        is_admitted
+    }
+}
