@@ -8,12 +8,10 @@ mod keys;
 mod pass;
 mod survey;
 
-use std::time::Duration;
-
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use self::pass::Pass;
+use self::pass::{Pass, ROOM_POLL};
 use crate::api::Events;
 use crate::entries::{Chain, Offset};
 use crate::log::Reads;
@@ -21,9 +19,6 @@ use crate::shared::{Context, Shared};
 use crate::shelf::Shelf;
 use crate::stored::{CompactionRecord, SavedTable};
 use crate::subscription::{Fetcher, Round};
-
-/// How soon a pass looks again whether its lane has room for it.
-const ROOM_POLL: Duration = Duration::from_millis(100);
 
 /// What a topic has once it is compacted.
 #[derive(Debug)]

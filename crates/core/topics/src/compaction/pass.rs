@@ -6,11 +6,12 @@
 //!
 //! A table that would not fit on the disks is not begun, and a pass stops if they fill up all the same.
 
+use std::time::Duration;
+
 use ledger::log::Log;
 use probe::Bug;
 use rand::RngExt;
 
-use super::ROOM_POLL;
 use super::draft::Draft;
 use super::survey::Survey;
 use crate::api::{Events, MessageId};
@@ -22,6 +23,8 @@ use crate::shelf::{Row, Shelf};
 use crate::stored::{RowForm, SavedTable, SubscriptionId};
 use crate::subscription::{Fetcher, Round, Step, Walk};
 
+/// How soon a pass looks again whether its lane, or the disks, have room for it.
+pub const ROOM_POLL: Duration = Duration::from_millis(100);
 /// Publishes are confirmed in order with the blocks, so they never wait behind more than this many.
 const UNCONFIRMED_BLOCKS_MAX: u64 = 1;
 /// Copying so many bytes takes about as long as looking up a key.
