@@ -27,6 +27,8 @@ pub struct Audit {
     pub scans: Scan,
     /// Those before this one have had receipts.
     pub scans_stored: Scan,
+    /// The scans that were acked in a transaction whose commit has been asked for.
+    may_be_acked: BTreeSet<Scan>,
     books: [Book; 2],
     readings: Vec<Reading>,
 }
@@ -82,6 +84,7 @@ impl Audit {
             transactions: BTreeMap::new(),
             scans: 0,
             scans_stored: 0,
+            may_be_acked: BTreeSet::new(),
             books: Default::default(),
             readings: vec![reading(0), reading(1)],
         }
@@ -91,6 +94,7 @@ impl Audit {
     pub fn after_restore(&self, [before, after]: [Self; 2]) -> Self {
         let mut audit =
             Self { is_winding_down: true, scans: before.scans_stored, readings: Vec::new(), ..before };
+        audit.may_be_acked.clone_from(&self.may_be_acked);
         for (&id, transaction) in &self.transactions {
             let known = audit.transactions.get(&id).and_then(|earlier| earlier.known);
             let wishes = [&transaction.wishes[..], &[Abort]].concat();
@@ -131,6 +135,20 @@ impl Audit {
 
     pub fn on_wish(&mut self, id: TransactionId, ending: Ending) {
         self.transactions.get_mut(&id).expect("it has begun").wishes.push(ending);
+    }
+
+    /// A worker asks for the commit of a transaction that has acked these.
+    pub fn on_committing(&mut self, scans: impl Iterator<Item = Scan>) {
+        self.may_be_acked.extend(scans);
+    }
+
+    /// A delivery of a batch leaves a scan out. Java takes that for acked, and its ack of the rest covers it.
+    pub fn on_hidden(&self, scan: Scan) {
+        ensure!(
+            self.may_be_acked.contains(&scan),
+            Transactions,
+            "scan {scan} is unacked, and hidden from a worker"
+        );
     }
 
     /// Somebody has learnt how a transaction has ended.

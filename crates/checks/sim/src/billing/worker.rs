@@ -192,6 +192,9 @@ impl Worker {
         job.stage = Stage::Ending(ending);
         job.calls.clear();
         audit.on_wish(job.id, ending);
+        if ending == Commit {
+            audit.on_committing(job.items.iter().map(|item| item.0));
+        }
         self.call(env);
     }
 
@@ -213,7 +216,7 @@ impl Worker {
         let mut has_committed = false;
         for news in self.endpoints.on_arrival(env, socket) {
             match news {
-                News::Delivered(_, message, body) => self.on_delivery(&message, &body),
+                News::Delivered(_, message, body) => self.on_delivery(&message, &body, audit),
                 News::Sent(book, paper, place) => {
                     place
                         .filter(|_| audit.fed_book != Some(book))
@@ -248,12 +251,14 @@ impl Worker {
         has_committed
     }
 
-    fn on_delivery(&mut self, message: &Message, body: &Body) {
+    fn on_delivery(&mut self, message: &Message, body: &Body, audit: &Audit) {
         let (papers, place) = (Paper::all_in(body), (message.message_id.ledger, message.message_id.entry));
         for (index, &paper) in (0..).zip(&papers) {
             let Paper::Scan(scan) = paper else { unreachable!("only scans are published there") };
             let is_wanted = message.ack_set.first().is_none_or(|unacked| unacked >> index & 1 == 1);
-            if is_wanted && !self.inbox.iter().any(|item| item.0 == scan) {
+            if !is_wanted {
+                audit.on_hidden(scan);
+            } else if !self.inbox.iter().any(|item| item.0 == scan) {
                 self.inbox.push_back(Item(scan, place, Some((index, papers.len() as u32))));
             }
         }

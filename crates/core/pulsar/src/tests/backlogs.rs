@@ -364,3 +364,32 @@ fn a_delayed_message_makes_nobody_late_before_its_time() {
     books.rig.wait(LOOK);
     assert_eq!(books.report().waiting_since, Some(stored));
 }
+
+#[test]
+fn a_limit_drops_nothing_on_guessed_sizes() {
+    let mut books = Books::new(Retention::ALL_LIFTED);
+    let mut large = Vec::new();
+    for _ in 0..4 {
+        books.plain(0);
+        large.push(books.plain(100_000));
+        books.rig.roll();
+    }
+    let mut rig = books.rig;
+    rig.wait(LOOK);
+    // A salvage forgets the sizes, as format 2 did.
+    let state = rig.log.ledgers.iter_mut().rfind(|((_, ledger), _)| *ledger == ledger::LedgerId::STATE);
+    *state.unwrap().1.last_mut().unwrap() = ledger::Payload::lost();
+    super::loss::salvage(&mut rig);
+    rig.consume(A, subscribe(SubType::Shared), 0);
+    rig.ask(A, ack(&large));
+    rig.disconnect(A);
+    assert_eq!(rig.inspect().subscriptions[0].backlog, 4);
+    let limit = Retention {
+        backlog_bytes: Some(10_000),
+        backlog_policy: BacklogPolicy::Skip,
+        ..Retention::ALL_LIFTED
+    };
+    rig.shared.policies.set_retention("public/default".into(), Some(limit));
+    (0..3).for_each(|_| rig.wait(LOOK));
+    assert_eq!(rig.unacked(), [0, 2, 4, 6]);
+}

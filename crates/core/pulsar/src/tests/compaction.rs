@@ -15,9 +15,11 @@ use rand::{RngExt, SeedableRng};
 use records::{Caps, Retention};
 use topics::ClientId;
 use topics::admin::{Outcome, Verb};
+use topics::transactions::Ending;
 
 use super::operator::run;
 use super::rig::*;
+use super::transactions::ack_in;
 
 const SHELF: LedgerId = LedgerId(2);
 const AT_ONCE: Retention = Retention { age_seconds: Some(0), ..Retention::ALL_LIFTED };
@@ -575,5 +577,56 @@ fn do_anything(rig: &mut Rig, ids: &[MessageId], dice: &mut SmallRng) {
     }
     if dice.random_bool(0.7) {
         rig.settle();
+    }
+}
+
+/// A consumer of Go's that has been sent a table of these entries, whose log has gone.
+fn go_reads_a_table_of(entries: &str) -> (Rig, Vec<MessageId>) {
+    let mut rig = Rig::new();
+    let ids = write(&mut rig, entries);
+    compact(&mut rig);
+    retain(&mut rig, AT_ONCE);
+    rig.greet(A, &super::mixed_acks::go());
+    rig.consume(A, compacted(subscribe(SubType::Exclusive)), 100);
+    rig.heard(A);
+    (rig, ids)
+}
+
+#[test]
+fn go_can_ack_a_tables_message_in_a_transaction() {
+    let (mut rig, ids) = go_reads_a_table_of("a1 b1");
+    let id = rig.begin();
+    assert!(is_receipt(&rig.ask_all(A, ack_in(id, ack(&ids[..1])))));
+    rig.end(id, Ending::Commit).unwrap();
+    rig.disconnect(A);
+    assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive))), ["b1"]);
+}
+
+#[test]
+fn gos_plain_ack_spares_an_aborted_message_of_a_tables_batch() {
+    let (mut rig, ids) = go_reads_a_table_of("a1,b1");
+    let (id, mut first) = (rig.begin(), ack(&ids));
+    first.ids[0].ack_set = vec![0b10];
+    rig.ask_all(A, ack_in(id, first));
+    rig.end(id, Ending::Abort).unwrap();
+    rig.ask(A, ack(&ids));
+    rig.disconnect(A);
+    assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive))), ["a1"]);
+}
+
+#[test]
+fn acks_of_a_table_of_format_2_count_after_its_ledgers_have_gone() {
+    for (is_cumulative, left) in [(false, &["a1", "b1", "d1"][..]), (true, &["d1"])] {
+        let mut rig = Rig::new();
+        write(&mut rig, "a1 b1 c1 d1");
+        rig.upgrade();
+        compact(&mut rig);
+        retain(&mut rig, AT_ONCE);
+        rig.crash();
+        rig.consume(A, compacted(subscribe(SubType::Exclusive)), 100);
+        let third = deliveries(&mut rig, A)[2].1;
+        assert!(is_receipt(&rig.ask(A, if is_cumulative { cumulative(third) } else { ack(&[third]) })));
+        rig.disconnect(A);
+        assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive))), left);
     }
 }

@@ -32,7 +32,7 @@ const PLANS: [[Step; 2]; 7] = [
     [Step::Cut, Step::Commit],
 ];
 
-fn go() -> Connect {
+pub(super) fn go() -> Connect {
     Connect { client_version: "Pulsar-Go-v0.21.0".into(), protocol_version: 20, ..Connect::default() }
 }
 

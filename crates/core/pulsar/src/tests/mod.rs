@@ -22,6 +22,7 @@ mod failures;
 mod feeds;
 mod flat_path;
 mod forged;
+mod held_acks;
 mod holds;
 mod hostile;
 mod ids;

@@ -227,7 +227,7 @@ fn limits_drop_nothing_from_the_stable_end_on() {
 fn a_held_message_is_not_sent_again_until_its_transaction_is_aborted() {
     for (kind, again) in [
         (SubType::Shared, &[0][..]),
-        (SubType::KeyShared, &[0]),
+        (SubType::KeyShared, &[0, 1]),
         (SubType::Exclusive, &[0, 1]),
         (SubType::Failover, &[0, 1]),
     ] {
@@ -237,7 +237,7 @@ fn a_held_message_is_not_sent_again_until_its_transaction_is_aborted() {
         rig.ask_all(A, ack_in(id, ack(&scans[..1])));
         rig.crash();
         rig.consume(B, subscribe(kind), 10);
-        assert_eq!(rig.received(B), if kind == SubType::Failover { &[][..] } else { &[1] });
+        assert_eq!(rig.received(B), if kind == SubType::Shared { &[1][..] } else { &[] });
         rig.end(id, Ending::Abort).unwrap();
         assert_eq!(rig.received(B), again);
     }

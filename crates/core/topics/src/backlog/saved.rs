@@ -40,7 +40,7 @@ impl Sizes {
         let counts = |Weight { entries, messages, bytes }| [entries, messages, bytes];
         let spans = self.spans.iter().map(|span| match &span.detail {
             Detail::Each(sizes) => SavedSizeSpan::Each(save_each(sizes)),
-            Detail::Summed(Sum { total, error, gaps }) => SavedSizeSpan::Summed {
+            Detail::Summed(Sum { total, error, gaps, .. }) => SavedSizeSpan::Summed {
                 total: counts(*total),
                 error: *error,
                 gaps: gaps.as_deref().copied().map(counts),
@@ -67,7 +67,7 @@ impl Sizes {
                 }
                 SavedSizeSpan::Summed { total, error, gaps } => {
                     let gaps = gaps.map(|gaps| weight(gaps).into());
-                    (total[0], Detail::Summed(Sum { total: weight(total), error, gaps }))
+                    (total[0], Detail::Summed(Sum { total: weight(total), error, gaps, are_single: false }))
                 }
             };
             end = end.checked_add(entries).filter(|_| entries > 0)?;

@@ -54,11 +54,12 @@ impl Sizes {
         self.fresh.push(size);
     }
 
-    /// How many messages an entry has, unless that is known only as part of a sum. An early chunk has none.
+    /// How many messages an entry has, if that is certain. An early chunk has none.
     pub fn messages_at(&self, offset: Offset) -> Option<u32> {
         let only = offset..offset + 1;
-        let is_vague = |span: &Span| matches!(&span.detail, Detail::Summed(sum) if sum.total.messages != sum.total.entries);
-        let is_known = !self.spans[self.indices_of(&only)].iter().any(is_vague);
+        let is_vague = |span: &Span| matches!(&span.detail, Detail::Summed(sum) if !sum.are_single);
+        let is_known = (self.start()..self.end()).contains(&offset)
+            && !self.spans[self.indices_of(&only)].iter().any(is_vague);
         is_known.then(|| self.unacked_in(&Cursor::default(), &only).messages as u32)
     }
 
@@ -85,6 +86,20 @@ impl Sizes {
         }
         let spans = self.spans[self.indices_of(offsets)].iter().map(|span| span.weigh(cursor, offsets));
         spans.sum::<Weight>() + weigh_each(self.fresh_from, &self.fresh, cursor, offsets)
+    }
+
+    /// How many of those entries' bytes are a guess. What a ledger weighs as a whole is known, but not what acks leave of it.
+    pub fn guessed_bytes(&self, cursor: &Cursor, offsets: &Range<Offset>, chain: &Chain) -> u64 {
+        let mut bytes = 0;
+        for span in &self.spans[self.indices_of(offsets)] {
+            if matches!(&span.detail, Detail::Summed(sum) if sum.is_guess()) {
+                let ledgers = chain.ledgers_around(&span.offsets());
+                if cursor.unacked_in(&ledgers) < ledgers.end - ledgers.start {
+                    bytes += span.weigh(cursor, offsets).bytes;
+                }
+            }
+        }
+        bytes
     }
 
     /// Takes the sizes of entries that have been read for a subscription, and that it may soon ack in any order.
@@ -114,13 +129,13 @@ impl Sizes {
             };
             let middle = Span { end: known.end, detail: Detail::Each(sizes), is_news };
             let mut rest = sum.total.less(middle.total());
-            if sum.error >= sum.total.bytes && rest.messages < rest.entries {
+            if sum.is_guess() && rest.messages < rest.entries {
                 // Its entries were taken for single messages, and those that have been read are batches.
                 rest.messages = middle.total().share(rest.entries).messages.max(rest.entries);
             }
             let before = rest.share(known.start - whole.start);
             let part = |end, total: Weight| {
-                let sum = Sum { total, error: sum.error.min(total.bytes), gaps: sum.gaps.clone() };
+                let sum = Sum { total, error: sum.error.min(total.bytes), ..sum.clone() };
                 (total.entries > 0).then_some(Span::new(end, Detail::Summed(sum)))
             };
             let parts = [part(known.start, before), Some(middle), part(whole.end, rest.less(before))];
@@ -142,7 +157,7 @@ impl Sizes {
             let (entries, end) = (link.end - start, link.end.min(checkpoint));
             if start < end {
                 let total = Weight { entries, messages: entries, bytes: link.bytes }.share(end - start);
-                let sum = Sum { total, error: total.bytes, gaps: None };
+                let sum = Sum { total, error: total.bytes, gaps: None, are_single: false };
                 self.spans.push(Span::new(end, Detail::Summed(sum)));
             }
             start = link.end;
@@ -171,5 +186,47 @@ impl Sizes {
     fn indices_of(&self, offsets: &Range<Offset>) -> Range<usize> {
         let first = self.spans.partition_point(|span| span.end <= offsets.start);
         first..first + self.spans[first..].partition_point(|span| span.offsets().start < offsets.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{GenerationId, Position, WallTime};
+
+    use super::*;
+    use crate::entries::Entries;
+
+    /// Two ledgers of ten entries and 1,000 bytes each, of which nothing else is known.
+    fn guessed() -> (Sizes, Entries) {
+        let (mut sizes, mut entries) = (Sizes::default(), Entries::default());
+        for offset in 0..20 {
+            let position = Position { generation: GenerationId(1 + offset / 10), entry: offset % 10 };
+            entries.chain.push(position, 100, WallTime(0));
+        }
+        sizes.fit_to(&entries.chain, 20);
+        (sizes, entries)
+    }
+
+    #[test]
+    fn no_count_of_messages_is_guessed() {
+        let (mut sizes, entries) = guessed();
+        assert_eq!([5, 99].map(|offset| sizes.messages_at(offset)), [None, None]);
+        // An early chunk and a batch of two.
+        sizes.push(Size { messages: 0, bytes: 0 });
+        sizes.push(Size { messages: 2, bytes: 10 });
+        sizes.save_all();
+        sizes.tidy(&entries, &[]);
+        assert_eq!(sizes.messages_at(21), None);
+    }
+
+    #[test]
+    fn what_acks_leave_of_an_unread_ledger_is_a_guess_even_after_tidying() {
+        let (mut sizes, entries) = guessed();
+        sizes.push(Size { messages: 1, bytes: 100 });
+        sizes.save_all();
+        sizes.tidy(&entries, &[]);
+        let mut cursor = Cursor::default();
+        cursor.ack(3, &[]);
+        assert_eq!(sizes.guessed_bytes(&cursor, &(0..20), &entries.chain), 900);
     }
 }

@@ -66,6 +66,9 @@ pub struct Sum {
     pub error: u64,
     /// Those among them that acks had passed by. Delayed messages, say, need not resemble their neighbours.
     pub gaps: Option<Box<Weight>>,
+    /// Whether each is known to have one message. The totals cannot tell: they may be a guess, and early chunks make up for
+    /// batches. It is not saved.
+    pub are_single: bool,
 }
 
 impl Span {
@@ -99,6 +102,11 @@ impl Span {
 }
 
 impl Sum {
+    /// Whether nobody has seen its entries, so that all of its bytes may be in any one of them.
+    pub fn is_guess(&self) -> bool {
+        self.error >= self.total.bytes.max(1)
+    }
+
     fn weigh(&self, cursor: &Cursor, offsets: &Range<Offset>) -> Weight {
         let unacked = cursor.unacked_in(offsets);
         if unacked == self.total.entries {

@@ -166,7 +166,8 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
             self.sum_up(start + half as u64, &sizes[half..], gaps >> half);
         } else {
             let gaps = (gaps != 0).then(|| total_where(sizes, gaps).into());
-            self.append(start, Sum { total, error, gaps });
+            let are_single = sizes.iter().all(|size| size.messages == 1);
+            self.append(start, Sum { total, error, gaps, are_single });
         }
     }
 
@@ -183,6 +184,7 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
         self.left = self.left.saturating_sub(later.total.bytes);
         if let Some(Span { end: last_end, detail: Detail::Summed(earlier), .. }) = self.spans.last_mut()
             && self.needs.frontiers.binary_search(&start).is_err()
+            && !(earlier.is_guess() || later.is_guess())
         {
             let total = earlier.total + later.total;
             let (judged, truth) = (total.share(earlier.total.entries), earlier.total);
@@ -191,6 +193,7 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
             let error = earlier.error.max(later.error).saturating_add(at_joint).min(total.bytes);
             if error <= tolerance(self.left) {
                 (*last_end, earlier.total, earlier.error) = (end, total, error);
+                earlier.are_single &= later.are_single;
                 if let Some(gaps) = later.gaps {
                     **earlier.gaps.get_or_insert_default() += *gaps;
                 }

@@ -262,6 +262,13 @@ impl Chain {
         self.links[index].bytes / (self.links[index].end - self.first_of(index)) + 1
     }
 
+    /// The offsets of all the ledgers that have any of these.
+    pub fn ledgers_around(&self, offsets: &Range<Offset>) -> Range<Offset> {
+        let first = self.links.partition_point(|link| link.end <= offsets.start);
+        let last = self.links.partition_point(|link| link.end < offsets.end);
+        self.first_of(first)..self.links.get(last).map_or(offsets.end, |link| link.end)
+    }
+
     /// The size of the entries from `offset` on, taking those of one ledger to be alike.
     pub fn bytes_from(&self, offset: Offset) -> u64 {
         let index = self.links.partition_point(|link| link.end <= offset);

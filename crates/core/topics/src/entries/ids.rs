@@ -35,8 +35,7 @@ impl Chain {
         if Spacing::Spaced.entry_of(id.entry).is_ok() {
             return Some(id);
         }
-        let spacing =
-            self.generation_of(id).map_or(Spacing::Dense, |generation| self.numbering.spacing(generation));
+        let spacing = self.generation_of(id).map_or(Spacing::Dense, |generation| self.spacing_of(generation));
         match spacing.entry_of(id.entry) {
             Err(_) if spacing.is_stand_in(id.entry) => None,
             Err(next @ 1..) if is_cumulative => Some(MessageId { entry: spacing.number_of(next - 1), ..id }),

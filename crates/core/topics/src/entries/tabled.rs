@@ -5,9 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use ledger::GenerationId;
+
 use super::chain::{Chain, Offset};
 use crate::api::MessageId;
-use crate::stored::{SavedLedger, SavedTable};
+use crate::stored::{SavedLedger, SavedTable, Spacing};
 
 impl SavedLedger {
     pub(super) fn id_of(&self, offset: Offset) -> MessageId {
@@ -40,6 +42,15 @@ impl Chain {
     pub fn start_for(&self, sees_tables: bool) -> Offset {
         let first = self.tabled.first().filter(|_| sees_tables);
         first.map_or(self.start(), |first| first.offsets.start.min(self.start()))
+    }
+
+    /// How a generation's ledger numbers its entries. Once that ledger has gone, only a table remembers.
+    pub(super) fn spacing_of(&self, generation: GenerationId) -> Spacing {
+        let number = self.numbering.ledger_number(generation);
+        match self.tabled.binary_search_by_key(&number, |ledger| ledger.number) {
+            Ok(index) => self.tabled[index].spacing,
+            Err(_) => self.numbering.spacing(generation),
+        }
     }
 
     /// The id of a table's row.

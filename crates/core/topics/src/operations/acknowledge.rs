@@ -132,7 +132,8 @@ pub fn redeliver(
 ) {
     let Some(key) = cx.shared.attachments.subscription_of(handle) else { return };
     let (subscription, chain) = shard.table.subscription(key);
-    let offsets = request.ids.iter().filter_map(|id| chain.find(*id).ok());
+    let sees_tables = subscription.durable && subscription.view().is_some();
+    let offsets = request.ids.iter().filter_map(|id| chain.find_for(sees_tables, *id).ok());
     let offsets: Vec<_> = offsets.collect();
     let oldest = offsets.iter().min().copied();
     let offsets = (!request.ids.is_empty()).then_some(offsets);

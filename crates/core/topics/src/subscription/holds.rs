@@ -18,20 +18,13 @@ const HOLD_BYTES: usize = 256;
 
 #[derive(Debug, Default)]
 pub struct Holds {
-    entries: BTreeMap<Offset, HeldEntry>,
+    entries: BTreeMap<Offset, SmallVec<[(TransactionId, Hold); 1]>>,
     by_transaction: BTreeMap<TransactionId, SmallVec<[Offset; 2]>>,
     /// The transaction that holds every entry before an offset. No other can have a hold there.
     cumulative: Option<(TransactionId, Offset)>,
     bytes: usize,
     /// What its namespace pays. It has none while the state ledger is being loaded.
     pub charge: Option<Charge>,
-}
-
-#[derive(Debug, Default)]
-struct HeldEntry {
-    holds: SmallVec<[(TransactionId, Hold); 1]>,
-    /// Whether the dispatcher has left it out, and so must be given it back after an abort.
-    is_passed: bool,
 }
 
 /// Why an ack cannot be held.
@@ -67,7 +60,7 @@ impl Holds {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &(TransactionId, Hold)> {
-        self.entries.values().flat_map(|entry| &entry.holds)
+        self.entries.values().flatten()
     }
 
     /// No entry from here on is held.
@@ -76,7 +69,7 @@ impl Holds {
     }
 
     fn at(&self, offset: Offset) -> &[(TransactionId, Hold)] {
-        self.entries.get(&offset).map_or(&[], |entry| &entry.holds)
+        self.entries.get(&offset).map_or(&[], |holds| holds)
     }
 
     /// Whether a transaction may have this hold. A cumulative one may cover what is acked, or is held by the same
@@ -107,7 +100,7 @@ impl Holds {
             };
         }
         let from = self.cumulative.filter(|&(holder, _)| holder == id).map_or(0, |(_, end)| end);
-        let mut earlier = self.entries.range(from..hold.offset).flat_map(|(_, entry)| &entry.holds);
+        let mut earlier = self.entries.range(from..hold.offset).flat_map(|(_, holds)| holds);
         if let Some(&(holder, _)) = earlier.find(|(holder, _)| *holder != id) {
             return Err(Conflict::HeldBy(holder));
         }
@@ -144,37 +137,26 @@ impl Holds {
         self.cumulative.is_some_and(|(_, last)| offset <= last)
     }
 
-    /// Whether all that is unacked of an entry is held. If so, it is noted as left out.
-    pub fn pass(&mut self, offset: Offset, messages: u32, cursor: &Cursor) -> bool {
-        let is_all_held =
-            self.touches(offset) && self.free(offset, messages, cursor).iter().all(|&word| word == 0);
-        if let Some(entry) = self.entries.get_mut(&offset) {
-            entry.is_passed = is_all_held;
-        }
-        is_all_held
-    }
-
     pub fn add(&mut self, id: TransactionId, hold: Hold) {
         if hold.is_cumulative {
             self.cumulative = Some((id, hold.offset));
         }
         self.bytes += bytes_of(&hold);
         self.by_transaction.entry(id).or_default().push(hold.offset);
-        self.entries.entry(hold.offset).or_default().holds.push((id, hold));
+        self.entries.entry(hold.offset).or_default().push((id, hold));
     }
 
-    /// Takes out a transaction's holds, each with whether its entry was left out.
-    pub fn release(&mut self, id: TransactionId) -> Vec<(Hold, bool)> {
+    /// Takes out a transaction's holds.
+    pub fn release(&mut self, id: TransactionId) -> Vec<Hold> {
         self.cumulative.take_if(|(holder, _)| *holder == id);
         let mut released = Vec::new();
         for offset in self.by_transaction.remove(&id).unwrap_or_default() {
-            let entry = self.entries.get_mut(&offset).expect("each hold is listed once");
-            let index =
-                entry.holds.iter().position(|(holder, _)| *holder == id).expect("each hold is listed once");
-            let (_, hold) = entry.holds.remove(index);
+            let holds = self.entries.get_mut(&offset).expect("each hold is listed once");
+            let index = holds.iter().position(|(holder, _)| *holder == id).expect("each hold is listed once");
+            let (_, hold) = holds.remove(index);
             self.bytes -= bytes_of(&hold);
-            released.push((hold, entry.is_passed));
-            if entry.holds.is_empty() {
+            released.push(hold);
+            if holds.is_empty() {
                 self.entries.remove(&offset);
             }
         }

@@ -1,9 +1,15 @@
 //! What a subscription has while it reads compacted.
 
+use std::collections::BTreeMap;
+
 use super::walk::Walk;
 use crate::api::MessageId;
+use crate::cursor::Cursor;
 use crate::entries::Offset;
 use crate::stored::View;
+
+/// So many unacked rows have their messages counted.
+const COUNTED_ROWS_MAX: usize = 1 << 15;
 
 #[derive(Debug)]
 pub struct Reading {
@@ -18,6 +24,8 @@ pub struct Reading {
     pub walk: Walk,
     /// The offset of the message whose first chunks have been sent, and the uuid of that delivery if it has its own.
     pub under_way: Option<(Offset, Option<String>)>,
+    /// How many messages each row has that was sent and is unacked, for a client whose acks do not say.
+    counts: BTreeMap<Offset, u32>,
 }
 
 impl Reading {
@@ -29,6 +37,7 @@ impl Reading {
             is_in_order: false,
             walk: Walk::default(),
             under_way: None,
+            counts: BTreeMap::new(),
         }
     }
 
@@ -36,6 +45,34 @@ impl Reading {
     #[inline]
     pub fn is_in_log(&self, next: Offset) -> bool {
         self.view != View::Undecided && next >= self.view.horizon()
+    }
+
+    /// Notes how many messages a row has. The oldest rows stay, so that each is known in its turn.
+    pub fn count_row(&mut self, offset: Offset, messages: u32) {
+        self.counts.insert(offset, messages);
+        if self.counts.len() > COUNTED_ROWS_MAX {
+            self.counts.pop_last();
+        }
+    }
+
+    pub fn messages_at(&self, offset: Offset) -> Option<u32> {
+        self.counts.get(&offset).copied()
+    }
+
+    pub fn counted_rows(&self) -> usize {
+        self.counts.len()
+    }
+
+    /// Forgets the count of a row that is acked.
+    pub fn settle(&mut self, offset: Offset) {
+        self.counts.remove(&offset);
+    }
+
+    /// The same for all rows below the floor.
+    pub fn settle_oldest(&mut self, cursor: &Cursor) {
+        while let Some(oldest) = self.counts.first_entry().filter(|oldest| *oldest.key() < cursor.floor()) {
+            oldest.remove();
+        }
     }
 
     /// Forgets where it is in its table.

@@ -1,8 +1,8 @@
 //! Where each unacked entry of a Shared or Key_Shared subscription is.
 //!
 //! Every unacked entry behind the read position is in exactly one place: *lent* to a consumer,
-//! *parked* until one can take it, or *delayed* until its time (`delays.rs`). The first two are kept here. They are
-//! not durable: a new owner reads those entries again.
+//! *parked* until one can take it, *set aside* while a transaction holds any of it, or *delayed* until its time (`delays.rs`).
+//! The first three are kept here. They are not durable: a new owner reads those entries again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,6 +37,8 @@ pub struct Sharing {
 #[derive(Debug, Default)]
 struct Waiting {
     parked: BTreeMap<Offset, Slot>,
+    /// They are apart from the parked ones, which are limited, so that a large transaction holds nobody up.
+    aside: BTreeSet<Offset>,
     keys: FxHashMap<u16, Key>,
     redeliveries: BTreeMap<Offset, u32>,
     /// The entries that were lent when the consumers last changed lie before this.
@@ -46,6 +48,7 @@ struct Waiting {
 impl Waiting {
     const NONE: &Self = &Self {
         parked: BTreeMap::new(),
+        aside: BTreeSet::new(),
         keys: FxHashMap::with_hasher(FxBuildHasher),
         redeliveries: BTreeMap::new(),
         regrouped_end: 0,
@@ -107,6 +110,7 @@ impl Sharing {
         self.waiting.take_if(|waiting| {
             waiting.keys.shrink_to(waiting.keys.len() * 2);
             waiting.parked.is_empty()
+                && waiting.aside.is_empty()
                 && waiting.redeliveries.is_empty()
                 && waiting.regrouped_end <= oldest_lent
         });
@@ -126,9 +130,11 @@ impl Sharing {
         self.lent.len() + self.waiting().parked.len()
     }
 
-    /// Whether an entry is lent or parked.
+    /// Whether an entry is lent, parked or set aside.
     pub fn is_pending(&self, offset: Offset) -> bool {
-        self.lent.get(offset).is_some() || self.waiting().parked.contains_key(&offset)
+        self.lent.get(offset).is_some()
+            || self.waiting().parked.contains_key(&offset)
+            || self.waiting().aside.contains(&offset)
     }
 
     pub fn is_lent_to(&self, offset: Offset, consumer: Handle) -> bool {
@@ -146,9 +152,10 @@ impl Sharing {
         self.waiting().parked.len()
     }
 
-    /// The entries that are lent or parked.
+    /// The entries that are lent, parked or set aside.
     pub fn pending_offsets(&self) -> impl Iterator<Item = Offset> {
-        self.lent.iter().map(|(offset, _)| offset).chain(self.waiting().parked.keys()).copied()
+        let Waiting { parked, aside, .. } = self.waiting();
+        self.lent.iter().map(|(offset, _)| offset).chain(parked.keys()).chain(aside).copied()
     }
 
     pub fn next_parked(&self, from: Offset) -> Option<(Offset, Slot)> {
@@ -197,6 +204,17 @@ impl Sharing {
             && let Some(slot) = waiting.parked.remove(&offset)
         {
             waiting.update_key(slot, |key| key.parked -= 1);
+        }
+    }
+
+    pub fn set_aside(&mut self, offset: Offset) {
+        self.waiting_mut().aside.insert(offset);
+    }
+
+    /// Parks an entry, if it has been set aside.
+    pub fn bring_back(&mut self, offset: Offset) {
+        if self.waiting.as_mut().is_some_and(|waiting| waiting.aside.remove(&offset)) {
+            self.park(offset, None);
         }
     }
 
@@ -259,6 +277,7 @@ impl Sharing {
     pub fn settle(&mut self, offset: Offset) -> Option<Handle> {
         if let Some(waiting) = &mut self.waiting {
             waiting.redeliveries.remove(&offset);
+            waiting.aside.remove(&offset);
             self.unpark(offset);
         }
         self.unlend(offset)
@@ -269,6 +288,7 @@ impl Sharing {
         [
             self.lent.iter().next().map(|(offset, _)| offset),
             self.waiting().parked.keys().next(),
+            self.waiting().aside.first(),
             self.waiting().redeliveries.keys().next(),
         ]
         .into_iter()

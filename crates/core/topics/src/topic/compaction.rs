@@ -135,7 +135,10 @@ impl Topic {
     pub fn forget_tables(&mut self) {
         self.retire_tables(|_| true);
         self.compaction.iter_mut().for_each(|compaction| compaction.work.wanted_end = 0);
-        self.subscriptions.iter_mut().for_each(|subscription| subscription.dispatcher.reading = None);
+        for subscription in self.subscriptions.iter_mut() {
+            subscription.dispatcher.reading = None;
+            subscription.dispatcher.update_charges(&subscription.cursor);
+        }
     }
 
     /// Its records for a snapshot, but for those of its readers. Its subscriptions must have been written.

@@ -4,6 +4,7 @@
 //! new ones. Neither deletes anything. An entry goes only when no subscription needs it and the retention does not.
 //! An age limit moves the topic's start entry by entry, and the bytes follow when a whole ledger is behind it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ledger::WallTime;
@@ -42,6 +43,16 @@ impl Topic {
         beyond.last().map_or(0, |link| link.end)
     }
 
+    /// The bytes that are unacked at these offsets, less any guess. A limit drops and refuses nothing on a guess.
+    fn surely_unacked(&self, cursor: &Cursor, offsets: &Range<Offset>) -> u64 {
+        let guessed = self.sizes.guessed_bytes(cursor, offsets, &self.entries.chain);
+        self.sizes.unacked_in(cursor, offsets).bytes.saturating_sub(guessed)
+    }
+
+    fn sure_backlog(&self, cursor: &Cursor) -> u64 {
+        self.surely_unacked(cursor, &(cursor.floor()..self.sizes.end()))
+    }
+
     /// Whether the backlog limit lets producers attach. A reader's backlog does not count.
     pub fn check_backlog(&self, retention: Retention) -> Result<(), Refusal> {
         let (error, limit) = match (retention.backlog_policy, retention.backlog_bytes) {
@@ -50,7 +61,7 @@ impl Topic {
             (BacklogPolicy::Skip, _) | (_, None) => return Ok(()),
         };
         let mut durable = self.subscriptions.iter().filter(|subscription| subscription.durable);
-        match durable.find(|subscription| self.sizes.backlog(&subscription.cursor).bytes > limit) {
+        match durable.find(|subscription| self.sure_backlog(&subscription.cursor) > limit) {
             Some(slow) => {
                 Err(error
                     .because(format!("{} has a backlog of over {limit} bytes; let it catch up", slow.name)))
@@ -64,7 +75,7 @@ impl Topic {
         if self.feed.is_some() {
             return self.end_leaving(cursor, limit);
         }
-        let mut left = self.sizes.backlog(cursor).bytes;
+        let mut left = self.sure_backlog(cursor);
         let mut end = cursor.floor();
         let links = self.entries.chain.links();
         let links = &links[links.partition_point(|link| link.end <= end)..];
@@ -72,7 +83,7 @@ impl Topic {
         let mut stored: u64 = links.iter().map(|link| link.bytes).sum();
         for link in links {
             stored -= link.bytes;
-            left = left.saturating_sub(self.sizes.unacked_in(cursor, &(end..link.end)).bytes);
+            left = left.saturating_sub(self.surely_unacked(cursor, &(end..link.end)));
             let unacked = if link.end >= cursor.acked_end() { stored } else { left.min(stored) };
             if unacked < limit || link.end > closed_end {
                 break;

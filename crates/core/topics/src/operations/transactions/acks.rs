@@ -7,7 +7,7 @@ use super::queries::{self, WAITING_BYTES};
 use super::summed_acks;
 use crate::api::transactions::{Fault, Status};
 use crate::api::{Ack, Address, EntryPart, Event, Events, Handle, Refusal, RefusalKind};
-use crate::cursor::{ACK_SET_WORDS_MAX, Cursor, all_but};
+use crate::cursor::{ACK_SET_WORDS_MAX, all_but};
 use crate::log::Action;
 use crate::participant::WaitingAck;
 use crate::quirks::Client;
@@ -152,7 +152,7 @@ fn holds_of(
     let sizes = &ack.transaction.as_ref().expect("only such acks come here").batch_sizes;
     let (mut holds, mut words) = (Vec::<Hold>::new(), 0);
     for (part, &size) in ack.entries.as_ref().map_err(Refusal::clone)?.iter().zip(sizes) {
-        let Some(mut hold) = hold_of(part, size, ack, (topic, &subscription.cursor), client)? else {
+        let Some(mut hold) = hold_of(part, size, ack, (topic, subscription), client)? else {
             continue;
         };
         words += hold.taken.len();
@@ -187,7 +187,7 @@ fn hold_of(
     part: &EntryPart,
     size: Option<u32>,
     ack: &Ack,
-    (topic, cursor): (&Topic, &Cursor),
+    (topic, subscription): (&Topic, &Subscription),
     client: &Client,
 ) -> Result<Option<Hold>, Obstacle> {
     let chain = &topic.entries.chain;
@@ -200,14 +200,16 @@ fn hold_of(
         }
         Err(_) => return Err(not_allowed("this topic has no message with that id")),
     };
-    let messages = size.or_else(|| topic.sizes.messages_at(offset).filter(|_| offset >= chain.start()));
+    let messages = size.or_else(|| summed_acks::messages_at(topic, subscription, offset));
     let taken = match (messages, ack.index) {
         (Some(0), _) => return Ok(None),
         (Some(messages), _) if messages.div_ceil(64) as usize > ACK_SET_WORDS_MAX => {
             return Err(not_allowed("that batch is too large to be acked in parts"));
         }
         // The sizes of acked entries are soon summed, and a consumer's queue may still hold a second copy of one.
-        (None, _) if cursor.is_acked(offset) && !ack.is_cumulative => return Err(acked_already()),
+        (None, _) if subscription.cursor.is_acked(offset) && !ack.is_cumulative => {
+            return Err(acked_already());
+        }
         (None, _) if !part.unacked.is_empty() || client.repeats_acks_of_a_batch() => {
             return Err(
                 conflict("that message was delivered too long ago, and will come again".into()).into()

@@ -8,6 +8,8 @@ use crate::cursor::{ACK_SET_WORDS_MAX, Cursor, all_but};
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
+use crate::subscription::Subscription;
+use crate::topic::Topic;
 
 /// Notes what an ack in a transaction names, whether or not that will be held.
 pub fn note(
@@ -81,11 +83,22 @@ fn spare(shard: &mut Shard, key: SubscriptionKey, part: &mut EntryPart, account:
 }
 
 /// The entry that an ack names, and its messages if they are known. Too many to be acked in parts count as one.
-fn find_unacked(shard: &mut Shard, key: SubscriptionKey, part: &EntryPart) -> Option<(Offset, Option<u32>)> {
-    let (subscription, chain) = shard.table.subscription(key);
+fn find_unacked(shard: &Shard, key: SubscriptionKey, part: &EntryPart) -> Option<(Offset, Option<u32>)> {
+    let topic = &shard.table[key.ledger];
+    let subscription = topic.subscriptions.iter().find(|each| each.id == key.id)?;
+    let chain = &topic.entries.chain;
     let id = chain.meant_by_ack(part.id, false).filter(|&id| !chain.is_foreign(id))?;
-    let offset = chain.find(id).ok().filter(|&offset| !subscription.cursor.is_acked(offset))?;
+    let offset = chain
+        .find_for(subscription.view().is_some(), id)
+        .ok()
+        .filter(|&offset| !subscription.cursor.is_acked(offset))?;
     let counted =
         |messages: u32| if messages.div_ceil(64) as usize > ACK_SET_WORDS_MAX { 1 } else { messages };
-    Some((offset, shard.table[key.ledger].sizes.messages_at(offset).map(counted)))
+    Some((offset, messages_at(topic, subscription, offset).map(counted)))
+}
+
+/// How many messages an entry has, if that is certain. It becomes so when the subscription is sent that entry.
+pub(super) fn messages_at(topic: &Topic, subscription: &Subscription, offset: Offset) -> Option<u32> {
+    let of_row = subscription.dispatcher.reading.as_ref().and_then(|reading| reading.messages_at(offset));
+    of_row.or_else(|| topic.sizes.messages_at(offset))
 }

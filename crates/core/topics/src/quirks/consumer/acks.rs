@@ -13,6 +13,11 @@ impl ConsumerQuirks {
         batches::index_meant(&self.habits, ack)
     }
 
+    /// Whether its acks of a batch can be understood only by one who knows that batch's size.
+    pub fn sums_batch_acks(&self) -> bool {
+        self.habits.sums_batch_acks
+    }
+
     /// Whether this acks a sound message, which its client has discarded for a limit that another broker has told it.
     #[inline]
     pub fn is_wrongly_discarded(&self, ack: &Ack) -> bool {

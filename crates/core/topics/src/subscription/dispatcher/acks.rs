@@ -40,6 +40,9 @@ impl Dispatcher {
             delays.remove_before(end);
         }
         parts.cursor.ack_before(end);
+        if let Some(reading) = &mut self.reading {
+            reading.settle_oldest(parts.cursor);
+        }
         while let Some(offset) = self.sharing.oldest().filter(|&offset| offset < end) {
             self.settle(parts, offset);
         }
@@ -49,6 +52,9 @@ impl Dispatcher {
     fn settle(&mut self, parts: &mut Parts, offset: Offset) {
         if let Some(delays) = &mut self.delays {
             delays.settle(offset);
+        }
+        if let Some(reading) = &mut self.reading {
+            reading.settle(offset);
         }
         let Some(borrower) = self.sharing.settle(offset) else { return };
         if let Some(index) = parts.consumers.position(borrower) {

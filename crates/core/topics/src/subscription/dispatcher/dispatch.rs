@@ -122,6 +122,7 @@ impl Dispatcher {
         let mut from = 0;
         let mut passed_over = 0;
         let mut in_doubt = BTreeSet::new();
+        let mut held_slots = BTreeSet::new();
         while self.sharing.may_unpark
             && passed_over * (parts.consumers.len() + PARKED_ENTRY_STEPS) < PARKED_SEARCH_STEPS_MAX
             && let Some((offset, slot)) = self.sharing.next_parked(from)
@@ -129,6 +130,11 @@ impl Dispatcher {
             from = offset + 1;
             if parts.is_in_doubt(offset, round) || (slot.is_some() && in_doubt.contains(&slot)) {
                 in_doubt.insert(slot);
+                round.steps += 1;
+                continue;
+            }
+            if slot.is_some() && (self.is_held(offset) || held_slots.contains(&slot)) {
+                held_slots.insert(slot);
                 round.steps += 1;
                 continue;
             }

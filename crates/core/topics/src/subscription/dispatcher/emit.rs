@@ -30,10 +30,7 @@ impl Dispatcher {
         {
             round.cx.events.emit(consumer.address, Event::Padding(padding));
         }
-        let holds =
-            self.holds.as_ref().filter(|holds| holds.touches(offset) && entry.summary.batch_size.is_some());
-        let free = holds.map(|holds| holds.free(offset, entry.summary.messages(), parts.cursor));
-        let unacked = free.as_ref().or(parts.cursor.ack_set(offset)).map_or(&[][..], Vec::as_slice);
+        let unacked = parts.cursor.ack_set(offset).map_or(&[][..], Vec::as_slice);
         let messages = unacked_messages(entry, unacked);
         let (cost, batch_size) = consumer.quirks.batch_terms(entry.summary.messages(), messages);
         consumer.permits.spend(offset, cost, parts.cursor.floor(), self.loans_account());

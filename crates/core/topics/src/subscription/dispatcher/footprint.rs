@@ -95,7 +95,8 @@ impl Dispatcher {
     fn loan_bytes(&self) -> usize {
         let chunks = self.chunks.as_ref().map_or(0, |chunks| chunks.bytes());
         let stall = self.stall.as_ref().map_or(0, |stall| stall.bytes());
-        ((self.sharing.pending() + self.sharing.redelivered()) * PENDING_ENTRY_BYTES + chunks + stall)
+        let rows = self.reading.as_ref().map_or(0, |reading| reading.counted_rows());
+        ((self.sharing.pending() + self.sharing.redelivered() + rows) * PENDING_ENTRY_BYTES + chunks + stall)
             .next_multiple_of(STEP_BYTES)
     }
 

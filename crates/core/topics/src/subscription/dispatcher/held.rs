@@ -1,10 +1,13 @@
 //! The entries that transactions hold: they are not sent, and an abort gives them back.
+//!
+//! Nothing that is unacked is ever hidden from a consumer whose ack could cover it. So no part of a batch is sent while
+//! another is held, and where there is an order, no later entry passes a held one. A client takes what a delivery leaves
+//! out for acked, and its acks do not say which delivery they are for. So no rule for acks could make up for that.
 
 use message::TransactionId;
 
 use super::Dispatcher;
 use super::parts::Parts;
-use crate::api::SubscriptionKind;
 use crate::api::transactions::Ending;
 use crate::cursor::all_but;
 use crate::entries::Offset;
@@ -20,13 +23,17 @@ impl Dispatcher {
         self.holds.get_or_insert_default()
     }
 
-    /// Whether nothing may be sent from this entry on, until a transaction is decided. A Failover consumer that takes over
-    /// from a dead one would otherwise get that one's last messages after later ones.
+    /// Whether a transaction holds any message of this entry.
+    #[inline]
+    pub(super) fn is_held(&self, offset: Offset) -> bool {
+        self.holds.as_ref().is_some_and(|holds| holds.touches(offset))
+    }
+
+    /// Whether nothing may be sent from this entry on, until a transaction is decided.
     #[inline]
     pub(super) fn waits_at(&self, parts: &Parts, offset: Offset) -> bool {
         self.holds.as_ref().is_some_and(|holds| {
-            holds.bars(offset)
-                || (parts.consumers.kind() == SubscriptionKind::Failover && holds.touches(offset))
+            holds.bars(offset) || (!parts.consumers.are_shared() && holds.touches(offset))
         })
     }
 
@@ -42,7 +49,11 @@ impl Dispatcher {
     /// if its consumer asks.
     pub fn end_holds(&mut self, parts: &mut Parts, id: TransactionId, ending: Ending) {
         let Some(holds) = &mut self.holds else { return };
-        for (hold, is_passed) in holds.release(id) {
+        for hold in holds.release(id) {
+            if !self.is_held(hold.offset) {
+                self.sharing.bring_back(hold.offset);
+                self.sharing.may_unpark = true;
+            }
             match ending {
                 Ending::Commit => {
                     if hold.is_cumulative {
@@ -53,15 +64,15 @@ impl Dispatcher {
                     self.ack(parts, hold.offset, &unacked);
                 }
                 Ending::Abort if hold.is_cumulative || parts.cursor.is_acked(hold.offset) => {}
-                Ending::Abort => self.give_back(parts, hold.offset, is_passed),
+                Ending::Abort => self.give_back(parts, hold.offset),
             }
         }
         self.holds.take_if(|holds| holds.is_empty());
         self.update_charges(parts.cursor);
     }
 
-    /// Has an entry sent again. It `is_passed` if it was left out for being held.
-    pub fn give_back(&mut self, parts: &mut Parts, offset: Offset, is_passed: bool) {
+    /// Has an entry sent again.
+    pub fn give_back(&mut self, parts: &mut Parts, offset: Offset) {
         let borrower =
             parts.consumers.iter().position(|consumer| self.sharing.is_lent_to(offset, consumer.handle));
         if offset >= self.next {
@@ -71,9 +82,6 @@ impl Dispatcher {
         } else if let Some(index) = borrower {
             self.sharing.take_back(offset, parts.consumers[index].handle, true);
             parts.consumers[index].unacked -= 1;
-        } else if is_passed && !self.sharing.is_pending(offset) {
-            self.sharing.park(offset, None);
-            self.sharing.may_unpark = true;
         }
     }
 }

@@ -44,7 +44,7 @@ impl Dispatcher {
     ) {
         let mut taker = match slot {
             None => Some(anyone),
-            Some(_) if self.sharing.has_parked(slot) => None,
+            Some(_) if self.sharing.has_parked(slot) || self.is_held(offset) => None,
             Some(_) => self.pick_consumer(parts, slot, round),
         };
         taker = taker.and_then(|taker| self.keeper(parts, taker, offset, round));
@@ -68,6 +68,10 @@ impl Dispatcher {
         entry: &CachedEntry,
         round: &mut Round<impl Log, impl Events>,
     ) {
+        if self.is_held(offset) {
+            // Where there is an order, it has waited before it came here.
+            return self.sharing.set_aside(offset);
+        }
         // It never acks what it discards at its start, and that would keep the key from every other consumer.
         if slot.is_some() && parts.consumers[taker].quirks.taken_of(offset, entry).is_some() {
             if entry.summary.batch_size.is_none() {
@@ -109,7 +113,7 @@ impl Dispatcher {
     }
 
     /// Acks an entry instead of sending it, if an operator has given it up as lost, or it goes with a later chunk.
-    /// Leaves it out if it is void, or transactions hold it. Returns whether it is not to be sent.
+    /// Does the same if it is void. Returns whether it is not to be sent.
     pub(super) fn pass_over(
         &mut self,
         parts: &mut Parts,
@@ -119,12 +123,6 @@ impl Dispatcher {
     ) -> bool {
         if round.void.is_some_and(|void| void.contains(offset)) {
             self.ack(parts, offset, &[]);
-            return true;
-        } else if self
-            .holds
-            .as_mut()
-            .is_some_and(|holds| holds.pass(offset, entry.summary.messages(), parts.cursor))
-        {
             return true;
         }
         if entry.is_lost() {

@@ -117,12 +117,7 @@ impl Dispatcher {
         {
             self.ack(parts, offset, &survivors);
         }
-        !(parts.cursor.is_acked(offset)
-            || parts.is_filtered_out(entry)
-            || self
-                .holds
-                .as_mut()
-                .is_some_and(|holds| holds.pass(offset, entry.summary.messages(), parts.cursor)))
+        !(parts.cursor.is_acked(offset) || parts.is_filtered_out(entry))
     }
 
     fn emit_row(
@@ -152,6 +147,9 @@ impl Dispatcher {
         if !entry.is_early_chunk() {
             reading.under_way = None;
             self.next = row.offset + 1;
+            if parts.durable && parts.consumers[taker].quirks.sums_batch_acks() {
+                reading.count_row(row.offset, entry.summary.messages());
+            }
         }
         if reading.is_in_order {
             // Some clients never ack a batch of which a part is hidden, and a large table's would fill the memory.

@@ -116,7 +116,10 @@ impl Dispatcher {
         slot: Slot,
         round: &mut Round<impl Log, impl Events>,
     ) -> Option<usize> {
-        if self.sharing.has_parked(slot) || !self.has_room_for_gap(parts, offset, round) {
+        if self.sharing.has_parked(slot)
+            || self.is_held(offset)
+            || !self.has_room_for_gap(parts, offset, round)
+        {
             return None;
         }
         self.pick_consumer(parts, slot, round)

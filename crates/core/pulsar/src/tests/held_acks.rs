@@ -1,0 +1,136 @@
+//! A message that a transaction holds is hidden from no ack, and keeps its place and its time.
+
+use pulsar_wire::{Ack, AckId, MessageId, SubType};
+use topics::transactions::Ending;
+
+use super::rig::*;
+use super::transactions::ack_in;
+
+pub(super) const KINDS: [SubType; 4] =
+    [SubType::Shared, SubType::KeyShared, SubType::Exclusive, SubType::Failover];
+const HOUR: u64 = 3_600_000;
+
+/// Java's ack of some `messages` of a batch of three.
+pub(super) fn ack_of(batch: MessageId, messages: i64) -> Ack {
+    let whole = ack(&[batch]);
+    let id = AckId { ack_set: vec![0b111 & !messages], batch_size: Some(3), ..whole.ids[0].clone() };
+    Ack { ids: vec![id], ..whole }
+}
+
+pub(super) fn fill_batch(rig: &mut Rig) -> MessageId {
+    rig.fill_with(1, |_, metadata| metadata.batch_size = Some(3))[0]
+}
+
+#[test]
+fn a_successor_that_acks_all_it_is_sent_takes_no_held_message_of_a_batch() {
+    for kind in KINDS {
+        for has_takeover in [false, true] {
+            let mut rig = Rig::new();
+            let (batch, id) = (fill_batch(&mut rig), rig.begin());
+            rig.consume(A, subscribe(kind), 10);
+            rig.ask_all(A, ack_in(id, ack_of(batch, 0b001)));
+            if has_takeover {
+                rig.crash()
+            } else {
+                rig.disconnect(A)
+            }
+            rig.consume(B, subscribe(kind), 10);
+            for (_, delivery) in rig.messages(B) {
+                rig.ask(B, ack(&[delivery.message_id]));
+            }
+            rig.end(id, Ending::Abort).unwrap();
+            let again: Vec<_> = rig.messages(B).into_iter().map(|(_, delivery)| delivery.ack_set).collect();
+            assert_eq!(again, [[0; 0]], "{kind:?}");
+        }
+    }
+}
+
+#[test]
+fn the_rest_of_a_batch_comes_once_its_last_hold_has_ended() {
+    for kind in KINDS {
+        let mut rig = Rig::new();
+        let (batch, first, second) = (fill_batch(&mut rig), rig.begin(), rig.begin());
+        rig.consume(A, subscribe(kind), 10);
+        rig.ask_all(A, ack_in(first, ack_of(batch, 0b001)));
+        rig.ask_all(A, ack_in(second, ack_of(batch, 0b010)));
+        rig.disconnect(A);
+        rig.consume(B, subscribe(kind), 10);
+        rig.end(first, Ending::Abort).unwrap();
+        assert_eq!(rig.received(B), [0; 0], "{kind:?}");
+        rig.end(second, Ending::Commit).unwrap();
+        let again: Vec<_> = rig.messages(B).into_iter().map(|(_, delivery)| delivery.ack_set).collect();
+        assert_eq!(again, [[0b101]], "{kind:?}");
+    }
+}
+
+#[test]
+fn a_successors_cumulative_ack_takes_no_held_message() {
+    let mut rig = Rig::new();
+    let (scans, id) = (rig.fill(3), rig.begin());
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    rig.ask_all(A, ack_in(id, ack(&scans[..1])));
+    rig.disconnect(A);
+    rig.consume(B, subscribe(SubType::Exclusive), 10);
+    for (_, delivery) in rig.messages(B) {
+        rig.ask(B, cumulative(delivery.message_id));
+    }
+    rig.end(id, Ending::Abort).unwrap();
+    assert_eq!(rig.received(B), [0, 1, 2]);
+}
+
+#[test]
+fn only_its_own_key_waits_behind_a_held_message() {
+    for (ending, later) in [(Ending::Abort, &[0, 2][..]), (Ending::Commit, &[2])] {
+        let mut rig = Rig::new();
+        let keys: [&[u8]; 2] = [b"east", b"west"];
+        let scans =
+            rig.fill_with(4, |number, metadata| metadata.partition_key = Some(keys[number as usize % 2]));
+        let id = rig.begin();
+        rig.consume(A, subscribe(SubType::KeyShared), 10);
+        rig.ask_all(A, ack_in(id, ack(&scans[..1])));
+        rig.consume(B, subscribe(SubType::KeyShared), 10);
+        rig.disconnect(A);
+        rig.exchange();
+        assert_eq!(rig.received(B), [1, 3]);
+        rig.end(id, ending).unwrap();
+        assert_eq!(rig.received(B), later);
+    }
+}
+
+#[test]
+fn an_abort_delivers_no_delayed_message_early() {
+    for kind in [SubType::Shared, SubType::KeyShared] {
+        let mut rig = Rig::new();
+        let due = (rig.now.wall.0 + HOUR).cast_signed();
+        let (scans, id) = (rig.fill_with(1, |_, metadata| metadata.deliver_at = Some(due)), rig.begin());
+        rig.consume(A, subscribe(SubType::Failover), 10);
+        rig.ask_all(A, ack_in(id, ack(&scans)));
+        rig.disconnect(A);
+        rig.consume(B, subscribe(kind), 10);
+        rig.end(id, Ending::Abort).unwrap();
+        assert_eq!(rig.received(B), [0; 0]);
+        rig.pass(HOUR + 1);
+        assert_eq!(rig.received(B), [0]);
+    }
+}
+
+#[test]
+fn a_held_message_is_not_taken_for_one_of_its_delayed_neighbours() {
+    for kind in [SubType::Shared, SubType::KeyShared] {
+        let mut rig = Rig::new();
+        let due = (rig.now.wall.0 + HOUR).cast_signed();
+        let scans = rig
+            .fill_with(2_000, |number, metadata| metadata.deliver_at = (number % 300 != 150).then_some(due));
+        let id = rig.begin();
+        rig.consume(A, subscribe(kind), 10);
+        let plain: Vec<_> = scans.into_iter().skip(150).step_by(300).collect();
+        rig.ask_all(A, ack_in(id, ack(&plain)));
+        rig.disconnect(A);
+        rig.consume(B, subscribe(kind), 10);
+        rig.pass(6_000);
+        rig.disconnect(B);
+        rig.end(id, Ending::Abort).unwrap();
+        rig.consume(C, subscribe(kind), 10);
+        assert_eq!(rig.received(C), [150, 450, 750, 1050, 1350, 1650, 1950]);
+    }
+}

@@ -1,0 +1,17 @@
+# A held message lost its place or its time
+
+**Found** by independent tests of billing and of a record of requests, with Java's stock client.
+
+**How it showed.** After an abort:
+
+- A key's messages were billed as 2, 3, 1 by the successor of a worker that had left with 1 held.
+- A delayed message that a Failover worker had held came to a Shared one a day early.
+- 18 of 20 plain messages among 2,000 delayed ones did not come until those were due.
+
+**Cause.** A held entry was passed before its time or its key was looked at, and was then in none of the dispatcher's places. So nothing queued behind it, and the saved stretches of delayed entries took it in.
+
+**Fix.** A held entry is placed like any other, and is only kept from being sent. In Key_Shared it stays parked under its key. In Shared it is *set aside*, which all that asks where entries are can see.
+
+**What is left.** A consumer that stays attached has later messages in its own queue, as after any nack. To keep their order it must ask for all that is unacked again.
+
+**Tests.** In `pulsar/src/tests/held_acks.rs`: `only_its_own_key_waits_behind_a_held_message`, `an_abort_delivers_no_delayed_message_early` and `a_held_message_is_not_taken_for_one_of_its_delayed_neighbours`.
