@@ -255,6 +255,20 @@ def schema_memory(_):
         return judge_memory(cluster, f"12 reads of one topic's schemas, answered {set(pool.map(read, range(12)))}")
 
 
+def decoded_memory(_):
+    """The console shows one JSON value of many small objects."""
+    value = b'"%s"' % (b"x" * 4_000_000) if CONTROL else b"[%s0]" % (b'{"h":0},' * 500_000)
+    schema = {"type": "JSON", "schema": '{"type": "record", "name": "Map", "fields": []}'}
+    with Cluster() as cluster, ThreadPoolExecutor(3) as pool:
+        token = cluster.token("guest", "guest/own=produce,admin")
+        with cluster.connect(token, "guest/own/t") as connection:
+            connection.attach("guest/own/t", "maps")
+            cluster.http("POST", "/admin/v2/schemas/guest/own/t/schema", token, schema)
+            connection.publish([message("maps", 0, value, (16, bytes(8)))])
+        look = lambda _: cluster.http("GET", "/admin/v2/persistent/guest/own/t/decoded", token, seconds=90)[0]
+        return judge_memory(cluster, f"3 looks at one message, answered {set(pool.map(look, range(3)))}")
+
+
 def oversized_message(_):
     """Stock consumers drop their connection at a frame that is over 10 KiB larger than the size that the broker names."""
     seen = []
@@ -347,6 +361,7 @@ CASES = by_name(
     alike_ids,
     pattern_memory,
     schema_memory,
+    decoded_memory,
     oversized_message,
     key_updates,
     empty_blocks,

@@ -36,7 +36,7 @@ fn decode_as(kind: &str, definition: &[u8], payload: &[u8]) -> Result<Value, Str
     let input = &mut Input::new(payload);
     let value = match kind {
         "STRING" => return str::from_utf8(payload).map(Value::from).map_err(|_| "it is not UTF-8".into()),
-        "JSON" => return serde_json::from_slice(payload).map(exact).map_err(|error| error.to_string()),
+        "JSON" => return read_json(input),
         "AVRO" => avro::read(definition, input)?,
         "PROTOBUF_NATIVE" => reading::read_native(definition, input)?,
         "BOOLEAN" => (input.array()? != [0]).into(),
@@ -57,6 +57,15 @@ fn decode_as(kind: &str, definition: &[u8], payload: &[u8]) -> Result<Value, Str
         _ => return Ok(hex(payload).into()),
     };
     if input.rest.is_empty() { Ok(value) } else { Err(format!("{} bytes are left over", input.rest.len())) }
+}
+
+/// The values are counted before their tree is built, which takes over a hundred times the text's size.
+fn read_json(input: &mut Input) -> Result<Value, String> {
+    let text = input.rest;
+    for _ in text.iter().filter(|byte| b",[{".contains(byte)) {
+        input.enter(0)?;
+    }
+    serde_json::from_slice(text).map(exact).map_err(|error| error.to_string())
 }
 
 /// The parser bounds the depth.
@@ -94,6 +103,8 @@ mod tests {
     fn a_payload_that_does_not_fit_is_refused_however_it_is_made() {
         let endless = schema("AVRO", r#"{"type":"record","name":"R","fields":[{"name":"r","type":"R"}]}"#);
         assert!(decode(&endless, &[]).unwrap_err().contains("too deeply"));
+        let cells = format!("[{}0]", r#"{"h":0},"#.repeat(100_000));
+        assert!(decode(&schema("JSON", ""), cells.as_bytes()).is_err_and(|error| error.contains("too many")));
         let nulls = schema("AVRO", r#"{"type":"array","items":"null"}"#);
         assert!(decode(&nulls, &[0xfe, 0xff, 0xff, 0xff, 0xff, 0x7f]).unwrap_err().contains("too many"));
         assert_eq!(decode(&schema("AVRO", r#""int""#), &[2, 2]), Err("1 bytes are left over".into()));

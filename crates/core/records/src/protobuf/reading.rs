@@ -39,16 +39,24 @@ pub fn read_listed(list: &str, input: &mut Input) -> Result<Value, String> {
     Types::default().read(&listed.into_iter().map(field).collect::<Vec<_>>(), input, 0)
 }
 
+/// Passing over so many fields in search of one counts as a value.
+const FIELDS_PER_VALUE: usize = 256;
+
 impl Types {
     fn read(&self, fields: &[Field], input: &mut Input, depth: usize) -> Result<Value, String> {
         let (mut message, unknown) = (Map::new(), Field::default());
         while !input.rest.is_empty() {
             let key = input.varint()?;
-            let known = fields.iter().find(|field| u64::try_from(field.number) == Ok(key >> 3));
+            let place = fields.iter().position(|field| u64::try_from(field.number) == Ok(key >> 3));
+            let known = place.map(|place| &fields[place]);
+            for _ in 0..place.unwrap_or(fields.len()) / FIELDS_PER_VALUE {
+                input.enter(depth)?;
+            }
             let name = known.map_or_else(|| (key >> 3).to_string(), |field| format!("{:.64}", field.name));
             let field = known.unwrap_or(&unknown);
             let mut values = Vec::new();
             if key & 7 == DELIMITED && known.is_some() && wire_type_of(field) != DELIMITED {
+                input.enter(depth)?;
                 within(input, |input| {
                     while !input.rest.is_empty() {
                         values.push(self.read_one(field, wire_type_of(field), input, depth)?);
