@@ -259,14 +259,14 @@ def decoded_memory(_):
     """The console shows one JSON value of many small objects."""
     value = b'"%s"' % (b"x" * 4_000_000) if CONTROL else b"[%s0]" % (b'{"h":0},' * 500_000)
     schema = {"type": "JSON", "schema": '{"type": "record", "name": "Map", "fields": []}'}
-    with Cluster() as cluster, ThreadPoolExecutor(3) as pool:
+    with Cluster() as cluster, ThreadPoolExecutor(5) as pool:
         token = cluster.token("guest", "guest/own=produce,admin")
         with cluster.connect(token, "guest/own/t") as connection:
             connection.attach("guest/own/t", "maps")
             cluster.http("POST", "/admin/v2/schemas/guest/own/t/schema", token, schema)
             connection.publish([message("maps", 0, value, (16, bytes(8)))])
         look = lambda _: cluster.http("GET", "/admin/v2/persistent/guest/own/t/decoded", token, seconds=90)[0]
-        return judge_memory(cluster, f"3 looks at one message, answered {set(pool.map(look, range(3)))}")
+        return judge_memory(cluster, f"5 looks at one message, answered {set(pool.map(look, range(5)))}")
 
 
 def oversized_message(_):
