@@ -3,7 +3,7 @@
 import pulsar
 from fleet import EARLIEST, FEED, ROUTE, TOPICS, begin, producer, take, verdict
 from harness import CONTROL
-from members import small_cluster
+from members import small_cluster, stock_client
 from pulsar.schema import AvroSchema
 from subscribers import drive
 
@@ -103,6 +103,19 @@ def too_many_schemas(folder):
         return "longer prefix" in text, f"the creation answers {status} {text}"
 
 
+def schema_without_etcd(folder):
+    """A topic has an owner, which has admitted this schema before. Its client returns while etcd is down."""
+    with small_cluster(folder) as cluster:
+        schema = pulsar.schema.BytesSchema() if CONTROL else pulsar.schema.StringSchema()
+        producer(begin(cluster), "vehicle-1", schema=schema).close()
+        cluster.kill("meta")
+        try:
+            producer(stock_client(cluster.url, operation_timeout_seconds=30), "vehicle-1", schema=schema)
+        except pulsar.PulsarException as error:
+            return False, f"the producer cannot attach: {error}"
+        return True, "the producer has attached"
+
+
 CASES = [
     older_schemas,
     source_keeps_its_latest_schema,
@@ -111,4 +124,5 @@ CASES = [
     version_outlives_a_plain_topics_deletion,
     source_keeps_its_consumer,
     too_many_schemas,
+    schema_without_etcd,
 ]
