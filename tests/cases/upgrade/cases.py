@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -101,6 +102,27 @@ def separate_machines(folder):
     return check_twice(site, record)
 
 
+def member_is_down(folder):
+    """One member's machine is dead. The other two must serve once they are told to, and finish when it returns."""
+    site, record = unpack(folder, "dafac1f/cluster")
+    *two, absent = site.nodes("meta")
+    start = lambda node, *flags: subprocess.Popen([site.binary, *node["command"][1:], "--upgrade", *flags])
+    advice = lambda node: re.search(r"--recover ([^`]+)`", call("GET", node["ready_url"])[1])
+    for node in two:
+        member = start(node)
+        eventually(lambda node=node: advice(node), f"{node['name']} says how to go on")
+        word = advice(node)[1]
+        member.terminate()
+        member.wait()
+        start(node, "--recover", word)
+    site.start("storage", "broker", "--binary", "this")
+    history.check(site, record)
+    start(absent)
+    reports = [node["ready_url"].replace("/ready", "/member") for node in site.nodes("meta")]
+    eventually(lambda: all('"is_upgraded":true' in call("GET", url)[1] for url in reports), "every member is upgraded")
+    return "two members served, and all three were then upgraded"
+
+
 def undone_and_done_again(folder):
     """The operator puts the backup back, as the manual says. The next upgrade must make another."""
     site, record = unpack(folder, "dafac1f/losses")
@@ -139,7 +161,7 @@ def judged(case, *arguments):
     return run
 
 
-OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again, separate_machines, undone_and_done_again, what_is_refused]
+OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again, separate_machines, member_is_down, undone_and_done_again, what_is_refused]
 CASES = {
     **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
     "dbfafe4d-transactions": judged(opens, "dbfafe4d/transactions"),

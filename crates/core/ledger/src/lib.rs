@@ -22,6 +22,7 @@ pub mod owner;
 pub mod prefetch;
 pub mod protocol;
 pub mod racks;
+pub mod read_time;
 pub mod rebuild;
 pub mod reconcile;
 mod record;

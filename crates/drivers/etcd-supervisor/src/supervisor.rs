@@ -113,7 +113,7 @@ impl Supervisor {
             exit = self.etcd.as_mut().expect("started above").wait() => Err(Error::Exited(exit?.status)),
             Err(error) = monitor(state, local, self.new_cluster, may_share, self.upgrade) => Err(error),
             () = damage::await_proof(local, &self.others), if self.others.len() > 1 => Ok(Ending::Damaged),
-            next = await_next_release(state, release), if self.upgrade.is_some() => next,
+            next = await_next_release(state, &self.others, release), if self.upgrade.is_some() => next,
             never = defragment::keep_small(state, local, &self.others) => match never {},
         }
     }
@@ -380,11 +380,23 @@ async fn catch_up(state: &Arc<State>, others: &BTreeMap<String, String>, local: 
 }
 
 /// Returns once the data is of the release that is `running`, if a later one is installed.
-async fn await_next_release(state: &State, running: Release) -> Result<Ending, Error> {
+async fn await_next_release(
+    state: &State,
+    others: &BTreeMap<String, String>,
+    running: Release,
+) -> Result<Ending, Error> {
     while state.facts().waiting_for.is_some() || Release::of_data(&state.config.etcd_dir()) != Some(running) {
         sleep(POLL).await;
     }
     if Installed::find(&state.config, true).await?.has_next(running) {
+        // The step is a cold start, after which etcd would wait for a member that is absent.
+        let mut is_told = false;
+        while peers::reports(others).await.len() < others.len() {
+            if !std::mem::replace(&mut is_told, true) {
+                tracing::warn!("etcd {running} serves until every member answers; the upgrade then goes on");
+            }
+            sleep(CHECK_EVERY).await;
+        }
         tracing::info!("every member runs etcd {running}; going on to {}", running.next());
         return Ok(Ending::NextRelease);
     }

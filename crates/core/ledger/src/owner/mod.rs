@@ -16,6 +16,7 @@ mod delays;
 mod env;
 mod gathering;
 mod merge;
+mod moved_seats;
 mod nodes;
 mod placement;
 mod reader;

@@ -13,6 +13,7 @@ use super::delays::{self, Delays, Peers};
 use super::window::Window;
 use crate::protocol::{Class, Copy, Frame, Gather, Hold, Room, Status, TailRead, Welcome};
 use crate::racks::{Rack, Racks};
+use crate::read_time::ReadTime;
 use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time};
 
 /// A lane that is held back goes on in bursts, which are less far apart than this.
@@ -79,6 +80,7 @@ pub struct Node {
     reads_out: [VecDeque<Time>; 3],
     /// By class: when a read last ended.
     read_ended_at: [Option<Time>; 3],
+    read_times: [ReadTime; 3],
     /// The size of the part of a copy that each shard has on its way here, and when that stops counting.
     copies_out: Vec<(ShardId, usize, Time)>,
 }
@@ -95,6 +97,7 @@ pub struct Nodes {
     /// When the windows last held the lane back.
     pub(super) throttled_at: Option<Time>,
     link_changes: u64,
+    record_changes: u64,
     changed: bool,
     peers: Peers,
     reviewed_at: Option<Time>,
@@ -232,7 +235,9 @@ impl Node {
     pub fn reads_ended(&mut self, class: Class, count: usize, now: Time) {
         self.read_ended_at[class as usize] = Some(now);
         let out = &mut self.reads_out[class as usize];
-        out.drain(..count.min(out.len()));
+        for asked in out.drain(..count.min(out.len())) {
+            self.read_times[class as usize].note(now - asked, now);
+        }
     }
 
     /// Whether any read of any class awaits its answer.
@@ -243,6 +248,11 @@ impl Node {
     /// For how long its oldest unanswered read of the class has waited.
     pub(super) fn read_delay(&self, class: Class, now: Time) -> Duration {
         self.reads_out[class as usize].front().map_or(Duration::ZERO, |&asked| now - asked)
+    }
+
+    /// How long a read of the class is likely to take.
+    pub(super) fn read_time(&self, class: Class, now: Time) -> Duration {
+        self.read_times[class as usize].expected(now).max(self.read_delay(class, now) / 4)
     }
 
     /// Whether it has answered a read of the class `within` this time.
@@ -336,6 +346,11 @@ impl Nodes {
         self.link_changes
     }
 
+    /// Rises with each of those, and whenever a node's record changes.
+    pub(super) fn comings_and_goings(&self) -> u64 {
+        self.link_changes + self.record_changes
+    }
+
     /// The [connection](Node::connection) to the very process that got `seat`, if there is one.
     pub(super) fn connection_to(&self, seat: &Seat) -> Option<u64> {
         self.get(&seat.node).filter(|node| node.occupies(seat)).map(Node::connection)
@@ -349,6 +364,7 @@ impl Nodes {
     /// Takes a node's record from the watch. `None` forgets the node.
     pub fn set_record(&mut self, name: NodeName, record: Option<StorageRecord>) {
         self.changed = true;
+        self.record_changes += 1;
         match (record, self.by_name.get_mut(&name)) {
             (Some(record), Some(node)) => {
                 if node.record.incarnation != record.incarnation {
@@ -371,6 +387,7 @@ impl Nodes {
                     behind_at: None,
                     reads_out: Default::default(),
                     read_ended_at: Default::default(),
+                    read_times: Default::default(),
                     copies_out: Vec::new(),
                 };
                 self.by_name.insert_sorted(name, node);

@@ -17,7 +17,7 @@ use crate::meta::MetaId;
 use crate::protocol::{Class, Gather, MoreEntries, Read, ReadId, ReadResult, Span};
 use crate::{
     ClosedGeneration, Entry, Epoch, GenerationId, Holder, NodeName, OpenGeneration, Payload, Replication,
-    Seat, ShardId, Tenure, Time,
+    Seat, ShardId, Tenure, Time, read_time,
 };
 
 /// Stand-ins for lost entries weigh no bytes, so their number needs a bound of its own.
@@ -41,6 +41,16 @@ struct Outstanding {
     /// Since when every holder that may have the entry has been out of reach, and who they are.
     stranded: Option<(Time, Names)>,
     in_bucket: BucketRead,
+    records: Records,
+}
+
+/// Repair may have moved an entry, so only records that were read after it was missed show that nobody has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Records {
+    Unquestioned,
+    InDoubt,
+    Rereading,
+    Fresh,
 }
 
 impl Outstanding {
@@ -144,6 +154,7 @@ impl Reader {
             due,
             stranded: None,
             in_bucket: BucketRead::default(),
+            records: Records::Unquestioned,
         };
         self.reads.insert(id, read);
         self.schedule.insert((due, id));
@@ -200,7 +211,22 @@ impl Reader {
     }
 
     pub fn take_wants_fresh_holders(&mut self) -> bool {
-        std::mem::take(&mut self.wants_fresh_holders)
+        let is_wanted = std::mem::take(&mut self.wants_fresh_holders);
+        if is_wanted {
+            self.advance_records(Records::InDoubt, Records::Rereading);
+        }
+        is_wanted
+    }
+
+    /// The records have been read again.
+    pub fn on_fresh_holders(&mut self) {
+        self.advance_records(Records::Rereading, Records::Fresh);
+    }
+
+    fn advance_records(&mut self, from: Records, to: Records) {
+        for read in self.reads.values_mut().filter(|read| read.records == from) {
+            read.records = to;
+        }
     }
 
     pub fn on_result(&mut self, node: &NodeName, result: ReadResult, events: &mut Vec<LogEvent>) {
@@ -287,10 +313,17 @@ impl Reader {
         let is_lost = |holder: &Holder| {
             env.nodes.get(&holder.node).is_some_and(|node| node.record.has_lost(holder.disk))
         };
-        // The record may go on naming a lost disk long after repair, since it is read again only when no holder is left.
+        // The record may go on naming a lost disk for minutes after repair.
         let has_lost_it = |name: &NodeName| holders.iter().any(|it| it.node == *name && is_lost(it));
-        let best =
-            unasked.min_by_key(|name| (Reverse(read_health(name, env)), has_lost_it(name), env.is_far(name)));
+        let time_of = |name: &NodeName| {
+            let node = env.nodes.get(name).filter(|node| node.occupant().is_some() && !has_lost_it(name))?;
+            Some(node.read_time(read.class, env.now.time))
+        };
+        let quickest = unasked.clone().filter_map(time_of).min().unwrap_or_default();
+        let is_slow = |name| time_of(name).is_some_and(|time| read_time::is_slow(time, quickest));
+        let best = unasked.min_by_key(|name| {
+            (Reverse(read_health(name, env)), has_lost_it(name), is_slow(name), env.is_far(name))
+        });
         if let Some(name) = best.filter(|name| read_health(name, env) != Health::Down) {
             let now = env.now.time;
             let is_backlog = read.class == Class::Backlog;
@@ -331,7 +364,12 @@ impl Reader {
         let hopes = holders.iter().filter(|holder| !read.denied.contains(&holder.node) && !is_lost(holder));
         let hopes: Names = hopes.map(|holder| holder.node.clone()).collect();
         let since = read.stranded.take().map_or(env.now.time, |(since, _)| since);
-        if hopes.is_empty() {
+        if hopes.is_empty() && closed.is_some() && read.records != Records::Fresh {
+            if read.records == Records::Unquestioned {
+                read.records = Records::InDoubt;
+            }
+            read.denied.clear();
+        } else if hopes.is_empty() {
             probe::reached("reader: no holder has the entry");
             let names: Vec<_> = holders.iter().map(|holder| holder.node.as_str()).collect();
             let Span { generation, entries, .. } = &read.span;

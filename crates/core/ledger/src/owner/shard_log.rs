@@ -7,6 +7,7 @@ use probe::Bug;
 use super::archiver::{Archiver, Unarchived};
 use super::consent::ConsentRequest;
 use super::merge::Merger;
+use super::moved_seats::MovedSeats;
 use super::reader::{Generations, Reader};
 use super::roll::{Rolled, Roller};
 use super::trim::Trimmer;
@@ -43,6 +44,7 @@ pub struct ShardLog {
     closed: Vec<ClosedGeneration>,
     /// A read of the closed generations, to learn where repair has moved their seats.
     refresh: Option<MetaId>,
+    moved_seats: MovedSeats,
     /// The oldest unconfirmed ticket at the last tick, and since when it has been.
     waiting: Option<(Ticket, Time)>,
 }
@@ -75,6 +77,7 @@ impl ShardLog {
             resumes_at: None,
             closed,
             refresh: None,
+            moved_seats: MovedSeats::new(),
             waiting: None,
         };
         log.trimmer.leftovers = leftovers;
@@ -280,6 +283,7 @@ impl ShardLog {
             self.merger.draft(),
             env,
         );
+        wants_fresh_holders |= self.moved_seats.are_suspected(self.shard, &self.closed, env);
         if self.refresh.is_none() && (self.reader.take_wants_fresh_holders() || wants_fresh_holders) {
             self.refresh = Some(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
         }
@@ -389,6 +393,10 @@ impl ShardLog {
         } else if self.refresh.take_if(|awaited| *awaited == id).is_some() {
             if let MetaReply::Closed(fresh) = reply {
                 self.adopt_holders(fresh, events);
+                self.reader.on_fresh_holders();
+                if let Some(archiver) = &mut self.archiver {
+                    archiver.reader.on_fresh_holders();
+                }
             }
         } else {
             if let Some((_, consent)) = &mut self.impasse {

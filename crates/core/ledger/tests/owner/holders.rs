@@ -221,7 +221,18 @@ fn an_entry_is_called_unreadable_once_each_holder_has_either_denied_it_or_been_d
     cluster.kill("c");
     cluster.set_state("c", StorageState::Lost);
     cluster.read("old", 1, 0);
+    cluster.wait(500);
     assert!(cluster.broker("old").events.iter().any(|event| matches!(event, LogEvent::Unreadable { .. })));
+}
+
+#[test]
+fn an_owner_learns_where_a_drained_seat_has_gone_although_no_read_fails() {
+    let mut cluster = with_three_entries_closed();
+    cluster.set_state("a", StorageState::Draining);
+    cluster.wait(5_000);
+    rewrite(&mut cluster, |record| record.seats[0].as_mut().unwrap().node = "d".into());
+    cluster.wait(10_000);
+    assert_eq!(cluster.log("old").closed()[0].seats[0].as_ref().unwrap().node, "d");
 }
 
 #[test]

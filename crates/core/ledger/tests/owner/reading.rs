@@ -63,6 +63,25 @@ fn a_read_does_not_wait_long_for_a_silent_holder_and_is_answered_once() {
     }
 }
 
+#[test]
+fn a_holder_that_has_read_slowly_is_asked_last_for_a_while() {
+    let mut cluster = with_x_closed();
+    let first_asked = |cluster: &mut Cluster, millis| {
+        cluster.hold_only(READS, "old", &NODES);
+        cluster.read("old", 1, 0);
+        let first = cluster.held(READS)[0];
+        cluster.release("old", &Vec::from_iter(NODES.into_iter().filter(|&node| node != first)));
+        cluster.wait(millis);
+        cluster.release("old", &[first]);
+        assert_eq!(cluster.take_read("old"), ["x"]);
+        first
+    };
+    let slow = first_asked(&mut cluster, 600);
+    assert_ne!(first_asked(&mut cluster, 0), slow);
+    cluster.wait(20_000);
+    assert_eq!(first_asked(&mut cluster, 0), slow);
+}
+
 /// See `journal/bugs/hedged-reads-collapse.md`.
 #[test]
 fn holders_that_are_all_behind_are_not_asked_over_and_over() {
@@ -113,6 +132,8 @@ fn failure_22_a_listed_entry_that_nobody_has_is_an_error_and_not_a_gap() {
     let backup = cluster.disk("a").clone();
     NODES.into_iter().for_each(|node| cluster.restart_on(node, MemoryDisk::default()));
     cluster.read("old", 1, 0);
+    assert_eq!(complaint(&mut cluster), None, "repair may have moved it");
+    cluster.wait(500);
     assert!(complaint(&mut cluster).unwrap().contains("entry 1:0"));
     assert!(cluster.take_read("old").is_empty());
 

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledger::read_time::ReadTime;
 use ledger::reconcile::Roster;
-use ledger::{Key, Replication, Revision, Seat, Time};
+use ledger::{Key, NodeName, Replication, Revision, Seat, Time};
 use rand::rngs::SmallRng;
 
 use super::generation::GenerationState;
@@ -18,6 +19,8 @@ pub(super) struct Context {
     pub tuning: Tuning,
     pub rng: SmallRng,
     pub roster: Roster,
+    /// How promptly each node has answered pulls.
+    pub read_times: BTreeMap<NodeName, ReadTime>,
     pub generations: BTreeMap<Key, GenerationState>,
     /// Generations on the disk that are not in that table, and whose turn to be read has yet to come.
     pub unread: BTreeSet<Key>,

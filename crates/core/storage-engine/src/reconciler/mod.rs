@@ -56,6 +56,7 @@ impl Reconciler {
             replication,
             tuning,
             roster: Roster::new(Duration::from_secs(tuning.repair_after_seconds)),
+            read_times: Default::default(),
             generations: Default::default(),
             unread: Default::default(),
             to_ask: Default::default(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledger::protocol::{Read, ReadId, ReadResult, Span};
 use ledger::reconcile::Gap;
-use ledger::{ClosedGeneration, Entry, EntryId, Holder, Key, LedgerId, NodeName, Time};
+use ledger::{ClosedGeneration, Entry, EntryId, Holder, Key, LedgerId, NodeName, Time, read_time};
 
 use super::context::Context;
 use super::pace::{Pace, ROUND_BYTES_MIN};
@@ -36,7 +36,7 @@ pub(super) struct Pull {
     gathering_since: Time,
     pub awaits_disk: bool,
     /// Sources that have failed to answer. This pull asks them no more.
-    unresponsive: BTreeSet<NodeName>,
+    pub unresponsive: BTreeSet<NodeName>,
     rounds: usize,
     pub was_answered: bool,
     /// The first entry that nobody gave.
@@ -204,6 +204,11 @@ impl Pull {
             if sources.iter().any(|holder| cx.roster.is_readable(holder)) {
                 sources.retain(|holder| cx.roster.is_readable(holder));
             }
+            let time_of = |holder: &&Holder| {
+                cx.read_times.get(&holder.node).copied().unwrap_or_default().expected(cx.now)
+            };
+            let quickest = sources.iter().map(time_of).min().unwrap_or_default();
+            sources.retain(|holder| !read_time::is_slow(time_of(holder), quickest));
             if !sources.iter().all(|holder| cx.is_far(&holder.node)) {
                 sources.retain(|holder| !cx.is_far(&holder.node));
             }
@@ -281,6 +286,9 @@ impl Pull {
     pub fn on_read(&mut self, result: ReadResult, cx: &mut Context) {
         let Some((source, mut want)) = self.asked.remove(&result.id) else { return };
         self.was_answered = true;
+        if let Some(asked_at) = self.asked_at {
+            cx.read_times.entry(source.clone()).or_default().note(cx.now - asked_at, cx.now);
+        }
         let Gap { ledger, entries } = want.gap.clone();
         let intact = result.payloads.into_iter().take_while(|payload| payload.is_intact());
         let before = self.gathered.len();

@@ -16,7 +16,7 @@ use super::pace::{Pace, ROUND_BYTES_MIN};
 use super::pull::{Pull, Step};
 use super::scrub::Scrubber;
 use super::sweep::Sweeper;
-use super::tuning::time_for;
+use super::tuning::{PULL_TIMEOUT, time_for};
 use crate::{Maintenance, MaintenanceResult};
 
 const TASKS_MAX: usize = 4;
@@ -224,6 +224,9 @@ impl Scheduler {
     /// Whether the pull got everything is for the next survey to say.
     fn end_pull(&mut self, key: Key, cx: &mut Context) {
         let pull = self.pulls.remove(&key).expect("the work is a pull");
+        for source in &pull.unresponsive {
+            cx.read_times.entry(source.clone()).or_default().note(PULL_TIMEOUT, cx.now);
+        }
         let state = cx.generations.get_mut(&key).expect("a generation is remembered while it has work");
         state.work = None;
         state.surveyed = None;
