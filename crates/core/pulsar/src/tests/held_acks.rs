@@ -134,3 +134,15 @@ fn a_held_message_is_not_taken_for_one_of_its_delayed_neighbours() {
         assert_eq!(rig.received(C), [150, 450, 750, 1050, 1350, 1650, 1950]);
     }
 }
+
+#[test]
+fn an_ack_that_claims_huge_batches_is_refused_before_their_bits_are_made() {
+    let mut rig = Rig::new();
+    rig.greet(A, &super::mixed_acks::go());
+    let (scans, id) = (rig.fill(1), rig.begin());
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    rig.ask(A, ack(&scans));
+    let huge = AckId { batch_size: Some(1 << 20), ..ack(&scans).ids[0].clone() };
+    let answer = rig.ask_all(A, ack_in(id, Ack { ids: vec![huge; 100], ..ack(&scans) }));
+    assert!(format!("{answer:?}").contains("too many parts"), "{answer:?}");
+}

@@ -41,6 +41,7 @@ mod random;
 mod readers;
 mod receipts;
 mod retention;
+mod retries;
 mod rig;
 mod seekers;
 mod sharing;

@@ -197,6 +197,11 @@ impl MixedAcks {
         self.unwatched.contains(&offset) || self.batches.contains_key(&offset)
     }
 
+    /// Whether a plain ack of this entry has been cut down. Only further deliveries can settle that.
+    pub fn has_spared(&self, offset: Offset) -> bool {
+        self.batches.get(&offset).is_some_and(|batch| count(&batch.spared) + count(&batch.resent) > 0)
+    }
+
     pub fn messages_at(&self, offset: Offset) -> Option<u32> {
         self.batches.get(&offset).map(|batch| batch.messages)
     }

@@ -174,6 +174,11 @@ impl SubscriptionQuirks {
         }
     }
 
+    /// Whether a workaround counts on the redelivery of any of these entries.
+    pub fn needs_redelivery(&self, offsets: &[Offset]) -> bool {
+        self.mixed_acks.as_ref().is_some_and(|mixed| offsets.iter().any(|&offset| mixed.has_spared(offset)))
+    }
+
     /// Forgets what it has kept of entries that are acked.
     pub fn shrink(&mut self, cursor: &Cursor) {
         if let Some(mixed) = &mut self.mixed_acks {

@@ -23,6 +23,8 @@ enum Obstacle {
     Unheard,
     /// This other transaction holds one of its messages, unless it has ended meanwhile.
     Rival(TransactionId),
+    /// One of its messages is acked, or its own transaction holds it.
+    Repeated(&'static str),
     Refused(Refusal),
 }
 
@@ -50,7 +52,12 @@ pub fn hold(
         None => Err(Refusal::not_attached()),
         Some((_, Ok(()))) => Ok(()),
         Some((_, Err(Obstacle::Refused(refusal)))) => Err(refusal),
-        Some((_, Err(Obstacle::Rival(rival)))) if proven == Some(rival) => {
+        Some((key, Err(Obstacle::Repeated(reason)))) => {
+            shard.table.subscription(key).0.dispatcher.note_conflict();
+            Err(conflict(reason.into()))
+        }
+        Some((key, Err(Obstacle::Rival(rival)))) if proven == Some(rival) => {
+            shard.table.subscription(key).0.dispatcher.note_conflict();
             Err(conflict(format!("the open transaction {rival} has acknowledged that message")))
         }
         Some((key, Err(obstacle))) => {
@@ -116,7 +123,10 @@ fn try_hold(
         match subscription.dispatcher.holds().check(id, hold, &subscription.cursor) {
             Ok(()) => {}
             Err(Conflict::HeldBy(rival)) if rival != id => return Err(Obstacle::Rival(rival)),
-            Err(_) => return Err(acked_already()),
+            Err(Conflict::HeldBy(_)) => {
+                return Err(Obstacle::Repeated("this transaction has already acknowledged that message"));
+            }
+            Err(Conflict::Acked) => return Err(acked_already()),
         }
         if !(hold.is_cumulative
             || subscription.dispatcher.has_room_for_ack(&subscription.cursor, hold.offset, hold.taken.len()))
@@ -155,11 +165,12 @@ fn holds_of(
         let Some(mut hold) = hold_of(part, size, ack, (topic, subscription), client)? else {
             continue;
         };
-        words += hold.taken.len();
+        let is_summed = client.repeats_acks_of_a_batch() && hold.messages > 1;
+        words += if is_summed { hold.messages.div_ceil(64) as usize } else { hold.taken.len() };
         if words > 16 * ACK_SET_WORDS_MAX {
             return Err(not_allowed("that ack names too many parts of large batches; send several"));
         }
-        if client.repeats_acks_of_a_batch() && hold.messages > 1 {
+        if is_summed {
             let free = subscription.dispatcher.holds().free(hold.offset, hold.messages, &subscription.cursor);
             let named = if hold.taken.is_empty() { all_but(&[], hold.messages) } else { hold.taken };
             let is_open = !subscription.cursor.is_acked(hold.offset);
@@ -217,10 +228,9 @@ fn hold_of(
         }
         (Some(messages), _) if !part.unacked.is_empty() => all_but(&part.unacked, messages),
         (Some(2..), Some(index)) => {
-            let mut taken = vec![0; index.words()];
-            for message in index.acked(ack.is_cumulative) {
-                taken[message as usize / 64] |= 1 << (message % 64);
-            }
+            let acked = index.acked(ack.is_cumulative);
+            let mut taken = all_but(&all_but(&[], acked.start), acked.end);
+            taken.resize(index.words(), 0);
             taken
         }
         _ => Vec::new(),
@@ -229,7 +239,7 @@ fn hold_of(
 }
 
 fn acked_already() -> Obstacle {
-    conflict("that message has been acknowledged already".into()).into()
+    Obstacle::Repeated("that message has been acknowledged already")
 }
 
 fn not_allowed(reason: &'static str) -> Obstacle {

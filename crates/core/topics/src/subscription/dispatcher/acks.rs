@@ -26,6 +26,8 @@ impl Dispatcher {
     fn note_ack(&mut self, parts: &mut Parts, offset: Offset, is_complete: bool) {
         if is_complete {
             self.settle(parts, offset);
+        } else {
+            self.review_retry(parts, offset);
         }
         if !parts.durable {
             parts.cursor.discard_changes();
@@ -43,6 +45,10 @@ impl Dispatcher {
         if let Some(reading) = &mut self.reading {
             reading.settle_oldest(parts.cursor);
         }
+        self.retries.take_if(|retries| {
+            retries.settle_before(end);
+            retries.len() == 0
+        });
         while let Some(offset) = self.sharing.oldest().filter(|&offset| offset < end) {
             self.settle(parts, offset);
         }
@@ -56,6 +62,10 @@ impl Dispatcher {
         if let Some(reading) = &mut self.reading {
             reading.settle(offset);
         }
+        self.retries.take_if(|retries| {
+            retries.settle(offset);
+            retries.len() == 0
+        });
         let Some(borrower) = self.sharing.settle(offset) else { return };
         if let Some(index) = parts.consumers.position(borrower) {
             let consumer = &mut parts.consumers[index];
@@ -65,12 +75,28 @@ impl Dispatcher {
     }
 
     /// Takes back the entries at `offsets` from the consumer at `index`, or all that it has.
-    pub fn redeliver(&mut self, parts: &mut Parts, index: usize, offsets: Option<Vec<Offset>>) {
+    pub fn redeliver(&mut self, parts: &mut Parts, index: usize, mut offsets: Option<Vec<Offset>>) {
         let consumer = &mut parts.consumers[index];
         consumer.quirks.on_redelivery();
         let handle = consumer.handle;
+        if let Some(offsets) = offsets.as_mut().filter(|offsets| parts.durable && !offsets.is_empty()) {
+            // A nack of a second copy, whose first is acked, must not bring second copies of all later entries.
+            offsets.retain(|&offset| !parts.cursor.is_acked(offset));
+            if let Some(retries) = self.retries.as_mut().filter(|_| !parts.quirks.needs_redelivery(offsets)) {
+                // One that has yet to be offered comes anyway.
+                offsets.retain(|&offset| offset < self.next);
+                retries.put_off(offsets, !parts.consumers.are_shared());
+                self.update_charges(parts.cursor);
+            }
+            if offsets.is_empty() {
+                return;
+            }
+        }
         if parts.consumers.active() == Some(handle) {
             self.rewind(parts);
+            if let Some(retries) = self.retries.as_mut().filter(|_| offsets.is_none()) {
+                retries.on_rewind();
+            }
         }
         let Some(offsets) = offsets else {
             // Finding a consumer's entries takes a walk over every consumer's, so all who ask in one turn share a walk.
@@ -84,6 +110,34 @@ impl Dispatcher {
             offsets.into_iter().filter(|&offset| self.sharing.take_back(offset, handle, true)).count();
         parts.consumers[index].unacked -= taken as u32;
         self.update_charges(parts.cursor);
+    }
+
+    /// Has an entry sent again.
+    pub fn give_back(&mut self, parts: &mut Parts, offset: Offset) {
+        if let Some(retries) = &mut self.retries {
+            retries.on_resend(offset);
+        }
+        let borrower =
+            parts.consumers.iter().position(|consumer| self.sharing.is_lent_to(offset, consumer.handle));
+        if offset >= self.next {
+            // It has yet to be offered.
+        } else if !parts.consumers.are_shared() {
+            self.rewind(parts);
+        } else if let Some(index) = borrower {
+            self.sharing.take_back(offset, parts.consumers[index].handle, true);
+            parts.consumers[index].unacked -= 1;
+        }
+    }
+
+    /// Gives an entry back if aborts have returned all that is left of it.
+    pub(super) fn review_retry(&mut self, parts: &mut Parts, offset: Offset) {
+        if self
+            .retries
+            .as_mut()
+            .is_some_and(|retries| retries.on_progress(offset, parts.cursor.ack_set(offset)))
+        {
+            self.give_back(parts, offset);
+        }
     }
 
     /// Has an entry from before the subscription's beginning sent again, since a consumer has had it from an earlier one

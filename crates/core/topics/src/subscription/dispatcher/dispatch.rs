@@ -42,7 +42,9 @@ impl Dispatcher {
         if parts.consumers.iter().any(|consumer| consumer.has_refused_all) {
             round.steps += self.take_back_refused(parts) / VISITS_PER_STEP;
         }
-        let may_send = !is_quiet(parts, round) && !is_any_leaving && !self.waits_for_renewal(parts, round);
+        let is_paused = self.waits_for_retries(parts, round);
+        let may_send =
+            !is_paused && !is_quiet(parts, round) && !is_any_leaving && !self.waits_for_renewal(parts, round);
         if !(may_send && self.send_flat(parts, round)) {
             self.dispatch_in_full(may_send, parts, round);
         }

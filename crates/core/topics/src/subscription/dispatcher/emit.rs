@@ -24,6 +24,9 @@ impl Dispatcher {
         let redeliveries = parts.consumers.are_shared().then(|| self.sharing.redeliveries(offset));
         let consumer = &mut parts.consumers[taker];
         parts.quirks.on_send(offset, now);
+        if let Some(retries) = &mut self.retries {
+            retries.on_resend(offset);
+        }
         if consumer.quirks.is_watched()
             && let Some(padding) =
                 consumer.quirks.on_send(offset, entry, redeliveries.map(|it| it > 0), parts.cursor, now)

@@ -96,7 +96,10 @@ impl Dispatcher {
         let chunks = self.chunks.as_ref().map_or(0, |chunks| chunks.bytes());
         let stall = self.stall.as_ref().map_or(0, |stall| stall.bytes());
         let rows = self.reading.as_ref().map_or(0, |reading| reading.counted_rows());
-        ((self.sharing.pending() + self.sharing.redelivered() + rows) * PENDING_ENTRY_BYTES + chunks + stall)
+        let retries = self.retries.as_ref().map_or(0, |retries| retries.len());
+        ((self.sharing.pending() + self.sharing.redelivered() + rows + retries) * PENDING_ENTRY_BYTES
+            + chunks
+            + stall)
             .next_multiple_of(STEP_BYTES)
     }
 

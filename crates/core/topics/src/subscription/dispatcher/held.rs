@@ -4,14 +4,19 @@
 //! another is held, and where there is an order, no later entry passes a held one. A client takes what a delivery leaves
 //! out for acked, and its acks do not say which delivery they are for. So no rule for acks could make up for that.
 
+use ledger::Time;
+use ledger::log::Log;
 use message::TransactionId;
 
 use super::Dispatcher;
 use super::parts::Parts;
+use crate::api::Events;
 use crate::api::transactions::Ending;
 use crate::cursor::all_but;
 use crate::entries::Offset;
+use crate::stored::SavedHold as Hold;
 use crate::subscription::holds::Holds;
+use crate::subscription::round::Round;
 
 impl Dispatcher {
     #[inline]
@@ -64,24 +69,49 @@ impl Dispatcher {
                     self.ack(parts, hold.offset, &unacked);
                 }
                 Ending::Abort if hold.is_cumulative || parts.cursor.is_acked(hold.offset) => {}
-                Ending::Abort => self.give_back(parts, hold.offset),
+                Ending::Abort => self.retry(parts, &hold),
             }
         }
         self.holds.take_if(|holds| holds.is_empty());
         self.update_charges(parts.cursor);
     }
 
-    /// Has an entry sent again.
-    pub fn give_back(&mut self, parts: &mut Parts, offset: Offset) {
-        let borrower =
-            parts.consumers.iter().position(|consumer| self.sharing.is_lent_to(offset, consumer.handle));
-        if offset >= self.next {
-            // It has yet to be offered.
-        } else if !parts.consumers.are_shared() {
-            self.rewind(parts);
-        } else if let Some(index) = borrower {
-            self.sharing.take_back(offset, parts.consumers[index].handle, true);
-            parts.consumers[index].unacked -= 1;
+    /// Has what an aborted transaction held sent again, as soon as that brings no second copy of the rest of its batch.
+    fn retry(&mut self, parts: &mut Parts, hold: &Hold) {
+        let count = match &hold.taken[..] {
+            [] => u32::MAX,
+            taken => taken.iter().map(|word| word.count_ones()).sum(),
+        };
+        self.retries.get_or_insert_default().on_abort(hold.offset, count, hold.messages);
+        // A client that sums its acks can commit no more of that delivery, so there is nothing to wait for.
+        if parts.consumers.are_shared() && !parts.quirks.may_mix_acks() {
+            self.review_retry(parts, hold.offset);
+        } else {
+            self.give_back(parts, hold.offset);
         }
+    }
+
+    /// An ack in a transaction has been refused, because its message is acked or held.
+    pub fn note_conflict(&mut self) {
+        if let Some(retries) = &mut self.retries {
+            retries.on_conflict();
+        }
+    }
+
+    /// Gives back the entries that have waited in vain for their consumers. Returns whether nothing may be sent yet.
+    #[inline]
+    pub(super) fn waits_for_retries(
+        &mut self,
+        parts: &mut Parts,
+        round: &mut Round<impl Log, impl Events>,
+    ) -> bool {
+        let Some(retries) = &mut self.retries else { return false };
+        let (due, next_sweep) = retries.sweep(round.cx.now.time);
+        let is_paused = retries.is_paused();
+        round.alarm = round.alarm.min(next_sweep.unwrap_or(Time::NEVER));
+        for offset in due {
+            self.give_back(parts, offset);
+        }
+        is_paused
     }
 }

@@ -39,6 +39,7 @@ use super::fetch::Fetcher;
 use super::holds::Holds;
 use super::postponed::Postponed;
 use super::reading::Reading;
+use super::retries::Retries;
 use super::sharing::Sharing;
 use super::stall::Stall;
 use crate::cursor::Cursor;
@@ -64,6 +65,8 @@ pub struct Dispatcher {
     chunks: Option<Box<Chunks>>,
     /// Only while transactions hold acks.
     holds: Option<Box<Holds>>,
+    /// Only while any entry is unacked that an abort has given back.
+    retries: Option<Box<Retries>>,
     /// Only while its subscription reads compacted.
     pub reading: Option<Box<Reading>>,
     /// Where a subscription that is not durable began, if earlier entries may still be owed to a consumer that is away.
@@ -81,6 +84,7 @@ impl Dispatcher {
         self.sharing = Sharing::default();
         self.postponed = Postponed::default();
         self.holds = None;
+        self.retries = None;
         self.start_over();
         self.began_at = 0;
         self.delayed_end = 0;
