@@ -2,7 +2,7 @@
 
 import pulsar
 from depot import fleet
-from fencing import call
+from fencing import call, packet, text
 from harness import CONTROL, require
 from trucks import Truck
 
@@ -21,18 +21,72 @@ def well_compressed(folder):
         return blocks == [padding] * 2, f"{len(blocks)} of 2 blocks came"
 
 
+def breaks_within_a_batch(folder):
+    """A truck's link breaks after every 70 messages of a batch of 200. It gets past that all the same, and misses none."""
+    with fleet(folder, brokers=1) as (_, client):
+        truck = Truck("truck", version=3)
+        truck.subscribe("o", 1)
+        truck.leave()
+        producer = client.create_producer("mqtt", batching_enabled=not CONTROL, batching_max_publish_delay_ms=60_000)
+        for number in range(200):
+            producer.send_async(bytes([number]), lambda *_: None, partition_key="o")
+        producer.flush()
+        taken = []
+        for count in (70, 70, 60):
+            with call("broker-0", "truck", False, will=("wills", "lost")) as link, link.makefile("rb") as stream:
+                stream.read(4)
+                for _ in range(count):
+                    order = stream.read(8)
+                    taken.append(order[7])
+                    link.sendall(packet(0x40, order[5:7]))
+                reader = client.create_reader("mqtt", pulsar.MessageId.latest)
+            reader.read_next(60_000)  # The will follows the acks.
+        return taken == list(range(200)), f"it took {len(set(taken))} of 200"
+
+
+def fill_the_queue(cluster, client, policy):
+    truck = Truck("truck", version=3)
+    truck.subscribe("#", 1)
+    truck.leave()
+    producer = client.create_producer("mqtt")
+    producer.send(b"x" * 20_000)
+    producer.close()
+    if not CONTROL:
+        cluster.must("POST", "namespaces/public/default/backlogQuota", {"limitSize": 10_000, "policy": policy})
+    cluster.kill("broker")
+    cluster.up()
+
+
+def resend_to_its_own_full_queue(folder):
+    """A truck returns with a message for the topic that its own queue has filled. It gets the time to empty that."""
+    with fleet(folder, brokers=1) as (cluster, client):
+        fill_the_queue(cluster, client, "producer_exception")
+        with call("broker-0", "truck", False) as link, link.makefile("rb") as stream:
+            link.sendall(packet(0x32, text("gps") + b"\0\1here"))
+            stream.read(4)
+            while (kind := stream.read(1)) and kind != b"\x40":
+                order = stream.read(3 + len(text("mqtt")) + 2 + 20_000)
+                link.sendall(packet(0x40, order[9:11]))
+        return kind == b"\x40", "its publish is acknowledged" if kind else "it is sent away"
+
+
+def returns_to_a_deleted_topic(folder):
+    """A truck's topic is deleted while it is away. It must be told, so that it subscribes again."""
+    with fleet(folder, brokers=1) as (cluster, client):
+        truck = Truck("truck")
+        truck.subscribe("orders")
+        truck.leave()
+        if not CONTROL:
+            cluster.must("DELETE", "persistent/public/default/mqtt?force=true")
+        client.create_producer("mqtt")
+        is_present = Truck("truck").had_session
+        is_subscribed = "mqtt:truck" in cluster.must("GET", "persistent/public/default/mqtt/subscriptions")
+        return is_present == is_subscribed, f"its session is present: {is_present}; its subscription is: {is_subscribed}"
+
+
 def will_at_a_full_backlog(folder, policy):
     with fleet(folder, brokers=1) as (cluster, client):
-        truck = Truck("truck", version=3)
-        truck.subscribe("#")
-        truck.leave()
-        producer = client.create_producer("mqtt")
-        producer.send(b"x" * 20_000)
-        producer.close()
-        if not CONTROL:
-            cluster.must("POST", "namespaces/public/default/backlogQuota", {"limitSize": 10_000, "policy": policy})
-        cluster.kill("broker")
-        cluster.up()
+        fill_the_queue(cluster, client, policy)
         with call("broker-0", "truck", False, will=("state", "lost")) as link:
             require(link.recv(4)[3] == 0, "no CONNACK")
         reader = client.create_reader("mqtt", pulsar.MessageId.earliest)
@@ -53,4 +107,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, resend_to_its_own_full_queue, returns_to_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]

@@ -109,6 +109,28 @@ def repeated_request(folder):
         return verdict({"the statuses": (statuses, {200}), "the topic": (payloads(stock_client(cluster.url), "scans"), list("12345"))})
 
 
+def repeated_after_growth(folder):
+    """One partition has stored its part of a request. That is repeated after each of two growths, and all of it is stored once."""
+    with small_cluster(folder, "broker:wait_seconds=100") as cluster:
+        cluster.up()
+        cluster.must("POST", "namespaces/public/default/deduplication", True)
+        cluster.kill("broker")
+        cluster.up()
+        cluster.must("PUT", "persistent/public/default/scans/partitions", 2)
+        keys = "acegikmoqsbdfhjlnprt"
+        messages = [{"key": key, "payload": key, "sequenceId": number} for number, key in enumerate(keys, 1)]
+        statuses = {post(cluster, "scans", messages[10:], producerName="gate")[0]}
+        for count in (2, 2) if CONTROL else (3, 5):
+            if not CONTROL:
+                cluster.must("POST", "persistent/public/default/scans/partitions", count)
+            statuses.add(post(cluster, "scans", messages, producerName="gate")[0])
+        _, later = post(cluster, "scans", [{"key": "z", "payload": "z", "sequenceId": 21}], producerName="gate")
+        client = stock_client(cluster.url)
+        stored = sorted(payload for index in range(count) for payload in payloads(client, f"scans-partition-{index}"))
+        partition = int(ids_in(later)[0].rpartition(":")[2])
+        return verdict({"the statuses": (statuses, {200}), "the topic": (stored, sorted(keys + "z")), "a new key's partition": (partition, ord("z") % count)})
+
+
 def stored_once_as_owners_fail(folder, trucks_per_topic=1):
     """The broker that takes the requests stays. One other is killed, and one frozen."""
     with small_cluster(folder, "broker:wait_seconds=100", brokers=3, shards=16) as cluster, ThreadPoolExecutor(64) as pool:
@@ -150,4 +172,4 @@ def stored_once_among_namesakes(folder):
     return stored_once_as_owners_fail(folder, trucks_per_topic=3)
 
 
-CASES = by_name(what_is_stored, repeated_request, stored_once_as_owners_fail, stored_once_among_namesakes)
+CASES = by_name(what_is_stored, repeated_request, repeated_after_growth, stored_once_as_owners_fail, stored_once_among_namesakes)

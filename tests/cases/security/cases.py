@@ -13,7 +13,7 @@ import commands
 import credentials
 import logins
 import odd_provider
-from devices import confined_truck
+from devices import confined_truck, will_after_revocation
 from harness import CONTROL, PROGRAMS, by_name
 from secured import *
 from wire import CLOSE_PRODUCER, FLOW, PRODUCER, PRODUCER_SUCCESS, SEND_RECEIPT, SUCCESS, encode, frame, message, subscription
@@ -368,6 +368,7 @@ CASES = by_name(
     swelling_batches,
     relayed_question,
     confined_truck,
+    will_after_revocation,
     publishes_over_http,
     one_source_sets_no_feeds_schema,
 )

@@ -1,9 +1,10 @@
 """Cases about what a device's token allows."""
 
 from secured import Cluster, wait_until
-from trucks import MQTT_PORT, PATIENCE, Truck
+from trucks import MQTT_PORT, PATIENCE, Truck, paho
 
 FORBIDDEN, BAD_TOKEN = 0x87, 0x86
+WITH_WILL = 4
 
 
 def confined_truck(_folder):
@@ -40,3 +41,40 @@ def confined_truck(_folder):
         brief.ends.get(timeout=PATIENCE)
         wrong = {what: found for what, (found, expected) in codes.items() if found != expected}
         return not wrong, f"wrong answers: {wrong}"
+
+
+def will_after_revocation(_folder):
+    """Two trucks lose their grants: one while it is connected, and one while its will is delayed. Only a third truck's will is published."""
+    with Cluster(f"broker:mqtt=127.0.0.1:{MQTT_PORT}") as cluster:
+        grants = "/admin/v2/namespaces/public/default/permissions/"
+
+        def truck(name, delay=None):
+            will = None if delay is None else ("wills", name)
+            token = cluster.token(name, "public/default=consume")
+            return Truck(name, user="any", token=token, authority=cluster.authority, will=will, will_delay=delay)
+
+        def vanish(device):
+            device.client.disconnect(paho.ReasonCode(paho.PacketTypes.DISCONNECT, identifier=WITH_WILL))
+            device.client.loop_stop()
+
+        def is_let_in(name):
+            device = truck(name, 0)
+            device.leave()
+            return device.code == 0
+
+        for name in ("connected", "away", "rightful"):
+            cluster.http("POST", grants + name, cluster.operator, ["produce"])
+        wait_until(lambda: is_let_in("rightful"), PATIENCE, "the grants to arrive")
+        watcher, connected = truck("watcher"), truck("connected", 0)
+        watcher.subscribe("wills")
+        vanish(truck("away", 3000))
+        for name in ("away", "connected"):
+            cluster.http("DELETE", grants + name, cluster.operator)
+        connected.ends.get(timeout=PATIENCE)
+        connected.leave()
+        # A clean start makes a will due, and is answered only once that is done with.
+        for name in ("away", "connected"):
+            Truck(name, user="any", token=cluster.token(name, "public/default=consume"), authority=cluster.authority, is_clean=True)
+        vanish(truck("rightful", 0))
+        wills = [message.payload for message in watcher.until(b"rightful")]
+        return not wills, f"published without the right: {wills}"

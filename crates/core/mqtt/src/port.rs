@@ -6,7 +6,7 @@ use lane::ClientId;
 use security::{TokenError, TokenKeys};
 
 /// Gives the keys that sign valid tokens. An operator may change them while the broker runs.
-pub type KeySource = Box<dyn Fn() -> Arc<TokenKeys> + Send>;
+pub type KeySource = Box<dyn Fn() -> Arc<TokenKeys> + Send + Sync>;
 
 /// What a driver does for MQTT. Anything that is sent to a closed connection is dropped.
 pub trait Devices {

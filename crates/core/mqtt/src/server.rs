@@ -72,6 +72,7 @@ impl Mqtt {
     ) -> bool {
         self.edges.speak(&mut Cx { lane: lent.lane, driver: lent.driver });
         let inbox = mem::take(&mut self.inbox);
+        let keys = self.edges.key_source.clone();
         let (lane, wires) = &mut lent.with(self);
         owner.take_inbox(inbox, lane, wires);
         owner.release_notes(lane, wires);
@@ -80,7 +81,9 @@ impl Mqtt {
         let (has_notes, mut news) = (!notes.is_empty(), Vec::new());
         for note in notes {
             match *note {
-                DeviceNote::ToHome(session, ask) => homes.on_note(&session, ask, lane, wires),
+                DeviceNote::ToHome(session, ask) => {
+                    homes.on_note(&session, ask, keys.as_deref(), lane, wires)
+                }
                 DeviceNote::ToTopic(topic, sender, ask) => {
                     owner.on_note(topic, Asker::new(sender, lane), ask, lane, wires)
                 }
@@ -191,7 +194,7 @@ impl<D: Devices + Peers> Speaks<D> for Mqtt {
         if self.tick_at <= now {
             self.tick_at = now + TICK;
             self.edges.stir_restless(now);
-            shards.0.tick(lent.lane);
+            shards.0.tick(self.edges.key_source.as_deref(), lent.lane);
             let (lane, wires) = &mut lent.with(self);
             shards.1.outlets.tick(lane, wires);
         }

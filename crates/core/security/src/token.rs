@@ -3,6 +3,8 @@
 //! Nodes hold only public keys, so no node can make a token. Several keys may be trusted at once, which
 //! is how one is replaced without a moment in which clients are refused.
 
+mod warrant;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 

@@ -16,12 +16,9 @@ pub type Input = pulsar::Input;
 pub const FRAME_BYTES_MAX: usize = pulsar_wire::DEFAULT_MAX_FRAME;
 
 pub fn server(config: LaneConfig, now: Now) -> Server {
-    let token_keys = || {
-        transport::credentials::installed()
-            .map(|credentials| Box::new(move || credentials.token_keys()) as KeySource)
-    };
-    let mqtt = Mqtt::new(&config, token_keys());
-    Pulsar::alone(config, token_keys(), now).and(mqtt)
+    let token_keys = transport::credentials::installed().map(|credentials| move || credentials.token_keys());
+    let mqtt = Mqtt::new(&config, token_keys.map(|keys| Box::new(keys) as mqtt::KeySource));
+    Pulsar::alone(config, token_keys.map(|keys| Box::new(keys) as KeySource), now).and(mqtt)
 }
 
 /// A lane's answer as the admin API gives it, which is with a URL for an address.

@@ -32,6 +32,9 @@ pub struct Connection {
     /// For what it asks of its home.
     retry: Retry,
     hold: Hold,
+    /// The right to publish its will, if that needs one, and whether that has been lost.
+    warrant: Option<SmolStr>,
+    is_will_revoked: bool,
     keep_alive: Duration,
     /// Whether its session was to outlast it.
     is_kept: bool,
@@ -81,7 +84,10 @@ impl Connection {
         deliveries: Deliveries,
         now: Time,
     ) -> Self {
+        let will = links.pass.as_ref().zip(application.terms.will.as_ref());
         Self {
+            warrant: will.map(|(pass, will)| pass.warrant_for(&will.topic).into()),
+            is_will_revoked: false,
             keep_alive: Duration::from_secs(application.terms.keep_alive_seconds.into()),
             hold: Hold::new(keep_alive_of(&application.terms), now),
             is_kept: application.terms.expiry_seconds > 0,
@@ -158,7 +164,7 @@ impl Connection {
     pub fn end(&mut self, end: &End) {
         self.links.socket.mute();
         // Even without a CONNACK it may have the session, and its will has then replaced an earlier one.
-        let unclean = Farewell { wants_will: true, expiry_seconds: None };
+        let unclean = Farewell { wants_will: !self.is_will_revoked, expiry_seconds: None };
         self.phase = match (&self.phase, end) {
             (Phase::Applying(application), _) if application.ticket.is_none() => Phase::Over,
             (Phase::Closing(_) | Phase::Over, _) => return,
@@ -225,6 +231,7 @@ impl Connection {
             (TopicNews::Stored(stored), _) => self.publishing.on_stored(index, stored, links, cx),
             (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
             (TopicNews::Released(releases), _) => self.publishing.on_released(number, releases, links, cx),
+            (TopicNews::Refused(Objection::OverLimit(_)), _) if link.may_make_room(cx.lane.now().time) => {}
             (TopicNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
             (TopicNews::Absent, Stage::Resuming) => link.enter(Stage::Absent),
             (TopicNews::Joined { guest, held, filters, must_listen }, Stage::Resuming) => {
@@ -306,6 +313,11 @@ impl Connection {
         if let Some((keys, pass)) = keys.zip(self.links.pass.as_mut())
             && let Err(error) = keys.recheck(pass, now.wall)
         {
+            // The home judges the will too, but its broker may hear of a revocation later than this one.
+            self.is_will_revoked = self
+                .warrant
+                .as_ref()
+                .is_some_and(|warrant| keys.honour(warrant).is_err_and(|error| !error.may_pass()));
             cx.driver.report_bad_token(self.links.socket.client, Some(&pass.subject), error);
             return Err(Refusal::new(Code::NotAuthorized, error.to_string()).into());
         }
@@ -403,6 +415,7 @@ impl Connection {
                 age_millis: age.as_millis() as u64,
                 is_clean: application.is_clean,
                 terms: application.terms.clone(),
+                warrant: self.warrant.clone(),
             },
             None => HomeAsk::Knock(edge),
         };

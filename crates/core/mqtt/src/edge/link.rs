@@ -108,6 +108,8 @@ impl Run {
 
 /// A run that has failed is begun again after this long, since the next may fail at once too.
 const RESTART_AFTER: Duration = Duration::from_millis(50);
+/// See [`Link::may_make_room`].
+const MAKING_ROOM_MAX: Duration = Duration::from_secs(10);
 
 impl Link {
     pub fn new(topic: TopicName, levels: u8, stage: Stage, lane: &Lane) -> Self {
@@ -234,6 +236,14 @@ impl Link {
         let retries =
             [self.joining, self.publishing, self.releasing].into_iter().chain(changing).chain(running);
         retries.map(|retry| retry.waited(now)).max().unwrap_or_default()
+    }
+
+    /// Whether a publish that has met a limit is tried again. The backlog that is over it may be the device's own queue,
+    /// and one that is sent away at each resend could never empty that.
+    pub fn may_make_room(&self, now: Time) -> bool {
+        self.current_run().is_some()
+            && !self.queue.is_empty()
+            && self.publishing.waited(now) < MAKING_ROOM_MAX
     }
 
     /// Gives back the memory of a burst.

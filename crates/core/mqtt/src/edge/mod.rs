@@ -55,7 +55,7 @@ pub struct Edges {
     swept_at: Time,
     doubt: Doubt,
     /// Present if clients must show tokens, and then also the keys by which the present sweep checks those.
-    key_source: Option<KeySource>,
+    pub key_source: Option<Arc<KeySource>>,
     keys: Option<Arc<TokenKeys>>,
     message_bytes_max: usize,
     log_rate: LogRate,
@@ -90,7 +90,7 @@ impl Edges {
             sweeps: 0,
             swept_at: Time::default(),
             doubt: Doubt::default(),
-            key_source,
+            key_source: key_source.map(Arc::new),
             keys: None,
             message_bytes_max,
             log_rate: LogRate::default(),

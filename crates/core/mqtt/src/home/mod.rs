@@ -1,27 +1,25 @@
 //! A session's home: it decides which connection has the session, when its will is due, and when it ends.
 //!
 //! Every answer that promises something waits until the state ledger has all changes so far, so a deposed home gives
-//! none. A will is published under an epoch of its own, as the session's only message of that epoch, so that its topic
-//! knows a repeat. The session takes no connection until that is stored, and the device's next messages follow it.
+//! none.
 
 mod seniority;
+mod wills;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lane::{Lane, NoStore, Protocol};
 use ledger::{Epoch, Incarnation, ShardId, Time};
-use probe::Bug;
 use records::{HOMES, Sharding, TopicName};
-use topics::devices::{
-    Edge, EdgeNews, GuestAsk, HomeAsk, Objection, Sender, SessionName, Terms, TopicAsk, TopicNews,
-};
+use smol_str::SmolStr;
+use topics::devices::{Edge, EdgeNews, HomeAsk, Objection, Sender, SessionName, Terms, TopicAsk, TopicNews};
 use topics::stored::{DeviceRecord, Presence, SavedSession};
 use topics::{DeviceStore, Session};
 
 use self::seniority::{HomeClock, Standing, must_remember, standing_of};
-use crate::entries::body_of;
 use crate::letters::{home_of, to_edge, to_topic};
+use crate::port::KeySource;
 
 /// How many topics a session may use. Its packet IDs have six bits for them.
 pub const TOPICS_MAX: usize = 64;
@@ -58,6 +56,7 @@ struct Visit<'a, 'b> {
     store: &'a mut DeviceStore<'b>,
     sharding: &'a Sharding,
     name: &'a SessionName,
+    keys: Option<&'a KeySource>,
     /// What the home's clock shows.
     clock: u64,
 }
@@ -76,7 +75,14 @@ impl Homes {
         }
     }
 
-    pub fn on_note(&mut self, name: &SessionName, ask: HomeAsk, lane: &mut Lane, out: &mut impl Protocol) {
+    pub fn on_note(
+        &mut self,
+        name: &SessionName,
+        ask: HomeAsk,
+        keys: Option<&KeySource>,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
         let topic = home_of(name);
         let shard = lane.shard_of(&topic);
         if let (HomeAsk::Knock(edge), Err(NoStore::NoTopic)) = (&ask, lane.device_store(shard, &topic))
@@ -94,19 +100,25 @@ impl Homes {
             return;
         };
         let clock = self.clocks.entry(topic).or_default().read(epoch, store.saved_clock(), driver_time);
-        let mut visit = Visit { store, sharding: &self.sharding, name, clock };
+        let mut visit = Visit { store, sharding: &self.sharding, name, keys, clock };
         let invited =
             |edge| self.invitations.get(edge).filter(|known| known.epoch == epoch).map(|known| known.ticket);
         match ask {
             HomeAsk::Connect { edge, .. } if visit.of_connection(edge).is_some() => visit.welcome(edge),
-            HomeAsk::Connect { edge, ticket, age_millis, is_clean, terms }
+            HomeAsk::Connect { edge, ticket, age_millis, is_clean, terms, warrant }
                 if invited(&edge) == Some(ticket) =>
             {
                 let last_called_at = visit.store.session(name).map_or(0, |session| session.called_at);
                 let invitation = self.invitations.get_mut(&edge).expect("it has a ticket");
                 match standing_of(age_millis, (invitation.invited_at, clock), last_called_at) {
                     Standing::Newest => {
-                        if visit.connect(edge, last_called_at.max(clock - age_millis), is_clean, terms) {
+                        if visit.connect(
+                            edge,
+                            last_called_at.max(clock - age_millis),
+                            is_clean,
+                            terms,
+                            warrant,
+                        ) {
                             self.invitations.remove(&edge);
                         }
                     }
@@ -151,7 +163,7 @@ impl Homes {
     }
 
     /// Looks over the homes whose turn has come.
-    pub fn tick(&mut self, lane: &mut Lane) {
+    pub fn tick(&mut self, keys: Option<&KeySource>, lane: &mut Lane) {
         let now = lane.now().time;
         if now - self.next.1 > ROUND {
             self.next.1 = now;
@@ -171,13 +183,19 @@ impl Homes {
                     store.saved_clock(),
                     driver_time,
                 );
-                look_over(store, &self.sharding, running.as_deref(), clock);
+                look_over(store, &self.sharding, running.as_deref(), keys, clock);
             }
         }
     }
 }
 
-fn look_over(store: &mut DeviceStore, sharding: &Sharding, running: Option<&[Incarnation]>, clock: u64) {
+fn look_over(
+    store: &mut DeviceStore,
+    sharding: &Sharding,
+    running: Option<&[Incarnation]>,
+    keys: Option<&KeySource>,
+    clock: u64,
+) {
     let now = store.now().time;
     let mut due = Vec::new();
     let mut last_called_at = 0;
@@ -198,7 +216,7 @@ fn look_over(store: &mut DeviceStore, sharding: &Sharding, running: Option<&[Inc
         }
     }
     for name in &due {
-        Visit { store, sharding, name, clock }.on_timer(running);
+        Visit { store, sharding, name, keys, clock }.on_timer(running);
     }
     // This tells a successor that those connections are older than any which has waited for it.
     if last_called_at > 0 && must_remember(last_called_at, store.saved_clock()) {
@@ -294,7 +312,14 @@ impl Visit<'_, '_> {
     }
 
     /// Returns false if the connection must ask again.
-    fn connect(&mut self, edge: Edge, called_at: u64, is_clean: bool, terms: Terms) -> bool {
+    fn connect(
+        &mut self,
+        edge: Edge,
+        called_at: u64,
+        is_clean: bool,
+        terms: Terms,
+        warrant: Option<SmolStr>,
+    ) -> bool {
         self.count_absence(is_clean);
         let earlier = self.load();
         let epoch = self.store.next_epoch();
@@ -324,6 +349,9 @@ impl Visit<'_, '_> {
         }
         self.store.change(DeviceRecord::Clock(self.clock));
         self.store.change(DeviceRecord::Called(self.name.clone(), called_at));
+        if self.store.session(self.name).is_some_and(|session| session.warrant != warrant) {
+            self.store.change(DeviceRecord::Warrant(self.name.clone(), warrant));
+        }
         if let Some(Presence::Connected(replaced)) = presence {
             probe::reached("devices: a connection replaces another");
             self.store.post_when_durable(to_edge(replaced, EdgeNews::Refused(Objection::Superseded)));
@@ -417,45 +445,6 @@ impl Visit<'_, '_> {
             self.save(SavedSession { presence: Presence::Ended, ..saved });
             self.ask_to_forget();
         }
-    }
-
-    fn begin_will(&mut self) {
-        let Some(saved @ SavedSession { birth, epoch, .. }) = &self.load() else { return };
-        let name = self.name.name.clone();
-        self.ask_for_will(saved, TopicAsk::Join { name, birth: *birth, epoch: *epoch, may_create: true });
-    }
-
-    fn ask_for_will(&mut self, saved: &SavedSession, ask: TopicAsk) {
-        let Some(will) = &saved.terms.will else { return };
-        let sender = Sender::Home(self.name.clone(), saved.epoch);
-        let letter = to_topic(self.sharding.shard_of(&will.topic), &will.topic, sender, ask);
-        if probe::planted(Bug::WillBeforeDecision) {
-            self.store.post(letter);
-        } else {
-            self.store.post_when_durable(letter);
-        }
-    }
-
-    fn carry_out_will(&mut self, epoch: u64, news: TopicNews) {
-        let Some(mut saved) = self.load().filter(|saved| saved.epoch == epoch) else { return };
-        let (Presence::Mourned(away), Some(will)) = (saved.presence, &saved.terms.will) else { return };
-        match news {
-            TopicNews::Joined { guest, .. } => {
-                let mut publication = will.publication.clone();
-                publication.entry =
-                    body_of(publication.entry).with_publish_time(self.store.now().wall.0).bytes;
-                let ask = GuestAsk::Publish { settled: 0, first: 0, publications: vec![publication] };
-                return self.ask_for_will(&saved, TopicAsk::As { guest, epoch, ask });
-            }
-            TopicNews::Stored(1..) => probe::reached("devices: a will is published"),
-            TopicNews::Refused(objection) => {
-                tracing::warn!(session = %self.name.name, topic = %will.topic, ?objection, "a will was refused");
-            }
-            _ => return,
-        }
-        saved.terms.will = None;
-        self.save(SavedSession { presence: Presence::Away(away), ..saved });
-        self.count_absence(false);
     }
 
     fn ask_to_forget(&mut self) {

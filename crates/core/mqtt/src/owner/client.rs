@@ -16,7 +16,8 @@ pub enum Heard {
     Attached,
     /// Its oldest unanswered send is stored.
     Stored,
-    Delivery(MessageId, Body),
+    /// With [the bits of its batch](topics::Delivery::unacked).
+    Delivery(MessageId, Body, Vec<i64>),
     /// It is not attached. With an objection, trying again is of no use.
     Detached(Option<Objection>),
 }
@@ -53,7 +54,9 @@ impl Inbox {
         let heard = match event {
             Event::ProducerAttached(..) | Event::Done(_) | Event::Marked(..) => Heard::Attached,
             Event::Stored(..) => Heard::Stored,
-            Event::Delivery(delivery) => Heard::Delivery(delivery.id, delivery.body.clone()),
+            Event::Delivery(delivery) => {
+                Heard::Delivery(delivery.id, delivery.body.clone(), delivery.unacked.into())
+            }
             Event::SendRefused(_, refusal) | Event::Refused(_, refusal) => {
                 Heard::Detached(objection_to(refusal))
             }

@@ -196,7 +196,7 @@ impl Outlet {
         if place.source == Source::Retained {
             self.store(lane)?.change_guest(self.guest, GuestRecord::Paid(place.offset));
         } else if let Some(tap) = self.taps.iter_mut().find(|tap| tap.source == place.source) {
-            tap.finish(place.offset, lane, out);
+            tap.finish(place, lane, out);
             // The ack has not counted if the consumer had gone, or has been sent away for it.
             if !lane.has_route(address_of(tap.consumer)) {
                 return Err(Broken);
@@ -283,7 +283,7 @@ impl Outlet {
             };
             self.give_up_before(place, lane)?;
             let offer = self.offer_of(place, &body, self.store(lane)?.guest(self.guest).ok_or(Broken)?);
-            // A batch is acked as a whole, so a part of it may come again.
+            // The parts of a batch are acked only at its end or the run's, so they may come again.
             (
                 place,
                 offer.map(|offer| Offer { level: offer.level.min(if is_alone { 2 } else { 1 }), ..offer }),

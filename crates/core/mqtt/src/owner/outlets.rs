@@ -128,9 +128,9 @@ impl Outlets {
             .expect("it is listed for this outlet");
         match heard {
             Heard::Attached => outlet.taps[index].is_attached = true,
-            Heard::Delivery(id, body) => {
+            Heard::Delivery(id, body, unacked) => {
                 match outlet.store(lane).ok().and_then(|store| store.offset_of(id)) {
-                    Some(offset) => outlet.taps[index].arrive(id, offset, body),
+                    Some(offset) => outlet.taps[index].arrive(id, offset, body, unacked),
                     None => self.end(guest, lane, out),
                 }
             }
@@ -150,6 +150,7 @@ impl Outlets {
         lane.post(outlet.asker.answer(&outlet.topic, TopicNews::RunEnded(outlet.key)));
         self.freed += outlet.held_bytes();
         for tap in outlet.taps {
+            tap.save_progress(lane, out);
             self.by_consumer.remove(&tap.consumer);
             client::close(tap.consumer, lane, out);
         }

@@ -15,6 +15,9 @@ use crate::names::is_shared;
 /// A tap asks for up to so many messages at a time, and for fewer if they would take more than so many bytes.
 pub const WINDOW_MAX: (usize, usize) = (256, 256 << 10);
 
+/// A batch that claims more messages than this is acked only as a whole.
+const BATCH_BITS_MAX: u32 = 1 << 20;
+
 pub struct Tap {
     pub consumer: Attachment,
     pub subscription: SmolStr,
@@ -47,6 +50,25 @@ struct Open {
     messages: u32,
     /// How many of those have been handed out and not finished, and one more until all have been handed out.
     unfinished: u32,
+    /// One bit for each that is still needed. It is empty while all are.
+    unacked: Vec<i64>,
+}
+
+impl Open {
+    fn needs(&self, index: u32) -> bool {
+        self.unacked.is_empty()
+            || self.unacked.get(index as usize / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
+    }
+
+    fn strike(&mut self, index: u32) {
+        if self.unacked.is_empty() && (2..=BATCH_BITS_MAX).contains(&self.messages) {
+            let word = |first: u32| (u64::MAX >> (first + 64).saturating_sub(self.messages)).cast_signed();
+            self.unacked = (0..self.messages).step_by(64).map(word).collect();
+        }
+        if let Some(word) = self.unacked.get_mut(index as usize / 64) {
+            *word &= !(1 << (index % 64));
+        }
+    }
 }
 
 /// One message out of a tap. It must be [finished](Tap::finish).
@@ -99,7 +121,7 @@ impl Tap {
         }
     }
 
-    pub fn arrive(&mut self, id: MessageId, offset: u64, body: Body) {
+    pub fn arrive(&mut self, id: MessageId, offset: u64, body: Body, unacked: Vec<i64>) {
         let messages = body.metadata().map_or(1, |metadata| metadata.message_count());
         if self.open.contains_key(&offset) {
             self.granted -= i64::from(messages);
@@ -109,7 +131,7 @@ impl Tap {
         let fitting = WINDOW_MAX.1 * messages as usize / bytes.max(1);
         self.window = (2 * self.window).min(fitting).clamp(1, WINDOW_MAX.0);
         self.bytes += bytes;
-        self.open.insert(offset, Open { id, messages, unfinished: 1 });
+        self.open.insert(offset, Open { id, messages, unfinished: 1, unacked });
         self.arrived.push_back(Arrival { offset, body, bytes, rest: None });
     }
 
@@ -126,11 +148,13 @@ impl Tap {
                 self.unreadable += u64::from(open.messages.saturating_sub(*index));
             }
             *index += 1;
+            let is_last = drawn.is_none() || *index == open.messages;
+            let drawn = drawn.filter(|_| open.needs(place.index));
             open.unfinished += u32::from(drawn.is_some());
-            if drawn.is_none() || *index == open.messages {
+            if is_last {
                 self.bytes -= *bytes;
                 self.arrived.pop_front();
-                self.finish(offset, lane, out);
+                self.let_go(offset, lane, out);
             }
             if drawn.is_some() {
                 return drawn;
@@ -139,23 +163,41 @@ impl Tap {
     }
 
     /// One message of this entry is needed no more. With the last, the entry is acked.
-    pub fn finish(&mut self, offset: u64, lane: &mut Lane, out: &mut impl Protocol) {
+    pub fn finish(&mut self, place: Place, lane: &mut Lane, out: &mut impl Protocol) {
+        if let Some(open) = self.open.get_mut(&place.offset) {
+            open.strike(place.index);
+        }
+        self.let_go(place.offset, lane, out);
+    }
+
+    fn let_go(&mut self, offset: u64, lane: &mut Lane, out: &mut impl Protocol) {
         let Some(open) = self.open.get_mut(&offset) else { return };
         open.unfinished -= 1;
-        if let Open { id, messages, unfinished: 0 } = *open {
+        if let Open { id, messages, unfinished: 0, .. } = *open {
             self.open.remove(&offset);
             self.granted -= i64::from(messages);
-            let ack = Ack {
-                entries: Ok([EntryPart { id, unacked: Vec::new() }].into()),
-                index: None,
-                is_cumulative: false,
-                is_unreadable: false,
-                is_too_large: false,
-                request_id: None,
-                transaction: None,
-            };
-            lane.request_for_devices(self.consumer, Request::Ack(ack), out);
+            self.ack(EntryPart { id, unacked: Vec::new() }, lane, out);
         }
+    }
+
+    /// Acks the finished parts of batches. A device whose link always breaks within a large one would never get past it.
+    pub fn save_progress(&self, lane: &mut Lane, out: &mut impl Protocol) {
+        for open in self.open.values().filter(|open| !open.unacked.is_empty()) {
+            self.ack(EntryPart { id: open.id, unacked: open.unacked.clone() }, lane, out);
+        }
+    }
+
+    fn ack(&self, part: EntryPart, lane: &mut Lane, out: &mut impl Protocol) {
+        let ack = Ack {
+            entries: Ok([part].into()),
+            index: None,
+            is_cumulative: false,
+            is_unreadable: false,
+            is_too_large: false,
+            request_id: None,
+            transaction: None,
+        };
+        lane.request_for_devices(self.consumer, Request::Ack(ack), out);
     }
 
     /// Asks for more once half of its window is used up. While memory is short, that is one message.

@@ -39,8 +39,8 @@ impl DeviceNote {
         /// No name or filter is longer.
         const NAME: usize = 1024;
         let lists = match self {
-            Self::ToHome(_, HomeAsk::Connect { terms: Terms { will: Some(will), .. }, .. }) => {
-                will.publication.entry.len()
+            Self::ToHome(_, HomeAsk::Connect { terms: Terms { will: Some(will), .. }, warrant, .. }) => {
+                will.publication.entry.len() + warrant.as_ref().map_or(0, SmolStr::len)
             }
             Self::ToTopic(_, _, TopicAsk::As { ask: GuestAsk::Publish { publications, .. }, .. }) => {
                 publications.iter().map(|publication| publication.entry.len()).sum()
@@ -135,8 +135,15 @@ pub enum HomeAsk {
     /// A topic's answer to [`Sender::Home`].
     FromTopic(TopicName, u64, TopicNews),
     /// Makes this the session's connection, and begins the session anew if it `is_clean`. The connection had been
-    /// open for `age_millis` when it got the ticket.
-    Connect { edge: Edge, ticket: u64, age_millis: u64, is_clean: bool, terms: Terms },
+    /// open for `age_millis` when it got the ticket. The `warrant` is the right to publish its will, if that needs one.
+    Connect {
+        edge: Edge,
+        ticket: u64,
+        age_millis: u64,
+        is_clean: bool,
+        terms: Terms,
+        warrant: Option<SmolStr>,
+    },
     /// The connection is alive, and asks whether it still has the session.
     Stay(Edge),
 }

@@ -126,7 +126,11 @@ impl<'a> DeviceStore<'a> {
 
     /// Makes a change, which the next commit saves.
     pub fn change(&mut self, record: DeviceRecord) {
-        let session = if let DeviceRecord::Session(name, _) = &record { Some(name.clone()) } else { None };
+        let session = if let DeviceRecord::Session(name, _) | DeviceRecord::Warrant(name, _) = &record {
+            Some(name.clone())
+        } else {
+            None
+        };
         let record = Record::Devices(record);
         self.shard.writer.record(self.ledger, &record, self.now);
         let Record::Devices(record) = record else { unreachable!("it has just been wrapped") };
@@ -168,7 +172,8 @@ impl<'a> DeviceStore<'a> {
 }
 
 fn charge(name: &SessionName, session: &mut Session, budgets: &mut Budgets) {
-    let bytes = Session::cost_of(name, session.saved());
+    let bytes =
+        Session::cost_of(name, session.saved()) + session.warrant.as_ref().map_or(0, |warrant| warrant.len());
     session.charge = Some(budgets.fixed.account(name.namespace.as_str()).charge(bytes));
 }
 

@@ -49,6 +49,8 @@ pub struct Session {
     pub missed_since: Option<Time>,
     /// See [`DeviceRecord::Called`].
     pub called_at: u64,
+    /// See [`DeviceRecord::Warrant`].
+    pub warrant: Option<SmolStr>,
     pub(crate) charge: Option<Charge>,
 }
 
@@ -109,9 +111,13 @@ impl Devices {
         match record {
             DeviceRecord::Session(name, Some(saved)) => {
                 self.last_epoch = self.last_epoch.max(saved.epoch);
-                let called_at = self.sessions.get(&name).map_or(0, |session| session.called_at);
-                self.sessions.insert(name, Session { saved, missed_since: None, called_at, charge: None });
+                let earlier = self.sessions.remove(&name).map(|session| (session.called_at, session.warrant));
+                let (called_at, warrant) = earlier.unwrap_or_default();
+                let warrant = warrant.filter(|_| saved.terms.will.is_some());
+                self.sessions
+                    .insert(name, Session { saved, missed_since: None, called_at, warrant, charge: None });
             }
+            DeviceRecord::Warrant(name, warrant) => self.sessions.get_mut(&name)?.warrant = warrant,
             DeviceRecord::Session(name, None) => _ = self.sessions.remove(&name)?,
             DeviceRecord::LastEpoch(epoch) => self.last_epoch = epoch,
             DeviceRecord::Clock(millis) => self.clock = millis,
@@ -148,10 +154,10 @@ impl Devices {
     /// All of it, for a snapshot.
     pub fn save(&self) -> impl Iterator<Item = DeviceRecord> {
         let sessions = self.sessions.iter().flat_map(|(name, session)| {
-            [
-                DeviceRecord::Session(name.clone(), Some(session.saved.clone())),
-                DeviceRecord::Called(name.clone(), session.called_at),
-            ]
+            let saved = DeviceRecord::Session(name.clone(), Some(session.saved.clone()));
+            let warrant =
+                session.warrant.clone().map(|warrant| DeviceRecord::Warrant(name.clone(), Some(warrant)));
+            [saved, DeviceRecord::Called(name.clone(), session.called_at)].into_iter().chain(warrant)
         });
         let clock = (self.clock > 0).then_some(DeviceRecord::Clock(self.clock));
         let guests = self.guests.iter().flat_map(|(&number, guest)| {

@@ -35,6 +35,8 @@ pub enum DeviceRecord {
     Clock(u64),
     /// By that clock, none of the connections that this session has had was opened later than this.
     Called(SessionName, u64),
+    /// What shows the right to publish this session's will, if that needs one.
+    Warrant(SessionName, Option<SmolStr>),
 }
 
 /// A change to one guest. A bare `u16` is a packet ID.

@@ -7,8 +7,7 @@
 mod link;
 mod messages;
 mod producer;
-
-use std::collections::BTreeMap;
+mod routes;
 
 use axum::Json;
 use axum::http::StatusCode;
@@ -21,7 +20,7 @@ use tokio::time::Instant;
 
 pub use self::link::close_idle_links;
 use self::messages::Messages;
-use self::producer::Producer;
+use self::routes::Router;
 use crate::api::Api;
 use crate::failure::Failure;
 use crate::input::Body;
@@ -63,19 +62,10 @@ async fn publish(api: &Api, topic: &TopicName, chosen: Option<u32>, request: &Me
             "{topic} has {partitions} partitions, and none is number {index}"
         )));
     }
-    // A repeated request must meet its first attempt, or deduplication would not know it.
-    let keyless = request.producer_name().map_or_else(rand::random, java_hash);
-    let mut places = BTreeMap::<Option<u32>, Vec<usize>>::new();
-    for (place, message) in messages.iter().enumerate() {
-        let hash = message.key.as_deref().map_or(keyless, java_hash);
-        places.entry(chosen.or(hash.checked_rem(partitions))).or_default().push(place);
-    }
-    let (messages, schema) = (&messages, &schema);
-    let outcomes = for_each(places, |(partition, places)| async move {
-        let member =
-            partition.map_or(Ok(topic.clone()), |index| topic.partition(index)).map_err(Failure::refused)?;
-        let own = places.iter().map(|&place| &messages[place]).collect();
-        let mut producer = Producer::new(api, member, request.producer_name(), schema.clone(), own);
+    let router = &Router { api, topic, partitions, chosen, name: request.producer_name(), schema };
+    let messages = &messages;
+    let outcomes = for_each(router.sort(messages, deadline).await?, |(route, places)| async move {
+        let mut producer = router.producer(&route, places.iter().map(|&place| &messages[place]).collect())?;
         let failure = producer.publish(deadline).await.err();
         Ok((places, producer, failure))
     });
@@ -105,9 +95,4 @@ fn result(receipt: Option<&MessageId>, topic: &TopicName, failure: Option<&Failu
     };
     let partition = topic.partition_index().map_or(-1, i64::from);
     json!({ "messageId": format!("{ledger}:{entry}:{partition}"), "errorCode": 0, "errorMsg": null })
-}
-
-/// The hash by which Java's and Go's clients choose a key's partition.
-fn java_hash(key: &str) -> u32 {
-    key.encode_utf16().fold(0_u32, |hash, unit| hash.wrapping_mul(31).wrapping_add(unit.into())) & 0x7fff_ffff
 }

@@ -30,6 +30,8 @@ pub struct Producer<'a> {
     /// Those of its first messages.
     pub receipts: Vec<MessageId>,
     pub schema_version: Option<SchemaVersion>,
+    /// The highest sequence ID that deduplication had for its name when it attached.
+    pub highest_id: Option<u64>,
 }
 
 /// Why an attempt has ended early.
@@ -76,7 +78,16 @@ impl<'a> Producer<'a> {
             schema,
             ..Default::default()
         };
-        Self { api, topic, attach, messages, entries: Vec::new(), receipts: Vec::new(), schema_version: None }
+        Self {
+            api,
+            topic,
+            attach,
+            messages,
+            entries: Vec::new(),
+            receipts: Vec::new(),
+            schema_version: None,
+            highest_id: None,
+        }
     }
 
     /// Succeeds once every message has its receipt.
@@ -112,12 +123,14 @@ impl<'a> Producer<'a> {
         let attach = pulsar_wire::Producer { producer_id, request_id, ..self.attach.clone() };
         self.attach.epoch += 1;
         link.send(attach.into()).await?;
-        while self.receipts.len() < self.messages.len() {
+        let mut is_attached = false;
+        while !is_attached || self.receipts.len() < self.messages.len() {
             match link.receive().await? {
                 Command::ProducerSuccess(success) if success.request_id == request_id => {
                     // A caller that has given up may have sent later messages elsewhere.
                     self.api.check_caller().await.map_err(Setback::Final)?;
                     self.on_attached(&success, link.message_bytes_max).map_err(Setback::Final)?;
+                    is_attached = true;
                     link.write(&self.unanswered_sends(producer_id)).await?;
                 }
                 Command::SendReceipt(receipt) if receipt.producer_id == producer_id => {
@@ -155,7 +168,8 @@ impl<'a> Producer<'a> {
         if !self.entries.is_empty() {
             return Ok(());
         }
-        let first_free = u64::try_from(success.last_sequence_id).map_or(0, |last| last + 1);
+        self.highest_id = success.last_sequence_id.try_into().ok();
+        let first_free = self.highest_id.map_or(0, |last| last + 1);
         self.attach.producer_name = Some(success.producer_name.clone());
         self.schema_version = success.schema_version[..].try_into().ok().map(SchemaVersion::from_be_bytes);
         let stamped = Metadata {

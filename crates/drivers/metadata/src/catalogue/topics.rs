@@ -266,14 +266,39 @@ pub async fn grow(
             .into());
         }
         let is_more = partitions > before.value;
-        let mut change = write(topic, Some(before), partitions);
+        let mut change = write(topic, Some(before.clone()), partitions);
         if is_more {
+            let mut earlier = properties(store, &growths_of(topic)).await?;
+            earlier.insert(before.value.to_string(), partitions.to_string());
+            change.txn.then.push(Op::put(key::notes(&growths_of(topic)), &earlier));
             change.txn.then.push(limits::announcement(store).await?);
         }
         if store.commit(namespace_of(topic), change).await? {
             return Ok(());
         }
     }
+}
+
+/// The scope of the notes that say from which numbers of partitions a topic has grown, and to which. No tenant's begins so.
+fn growths_of(topic: &str) -> String {
+    format!("/growths/{topic}")
+}
+
+/// The numbers of partitions that a topic has had before its present one, in order.
+pub async fn earlier_partitions(store: &impl Store, topic: &str) -> Result<Vec<u32>, Failure> {
+    let growths = properties(store, &growths_of(topic)).await?;
+    let mut counts: Vec<u32> = growths.keys().filter_map(|count| count.parse().ok()).collect();
+    counts.sort_unstable();
+    Ok(counts)
+}
+
+/// Whether a topic or its namespace has asked for Pulsar's deduplication.
+pub async fn is_deduplicated(store: &impl Store, topic: &str) -> Result<bool, Failure> {
+    let keys = [key::retention(topic), key::namespace(namespace_of(topic))];
+    let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
+    let own = read.record::<Retention>(0)?.and_then(|own| own.value.deduplication);
+    let inherited = read.record::<Policies>(1)?.and_then(|policies| policies.value.deduplication);
+    Ok(own.or(inherited) == Some(true))
 }
 
 /// Changes the limits that a whole topic has of its own. Their record counts against the quota.
@@ -328,6 +353,7 @@ pub async fn remove(
         txn.then.extend([key::topic(topic), key::partitioned(topic), key::retention(topic)].map(Op::Delete));
         txn = txn.guarded(key::topic(topic), revision_of(&record)).guarded(key::retention(topic), retention);
         txn.then.extend([key::deletion(topic), key::growth(topic), key::growing(topic)].map(Op::Delete));
+        txn.then.push(Op::Delete(key::notes(&growths_of(topic))));
         charge = charge - cost_of(topic, &record);
         if retention != Revision::ABSENT {
             charge = charge - Amounts::of_policy(topic);

@@ -1,0 +1,73 @@
+//! Publishing a will that is due.
+//!
+//! It is the session's only message under an epoch of its own, so that its topic knows a repeat. The session takes no
+//! connection until it is stored, and the device's next messages follow it.
+
+use probe::Bug;
+use security::TokenError;
+use topics::devices::{GuestAsk, Objection, Sender, TopicAsk, TopicNews};
+use topics::stored::{Presence, SavedSession};
+
+use super::{Visit, limit_of};
+use crate::entries::body_of;
+use crate::letters::to_topic;
+
+impl Visit<'_, '_> {
+    pub(super) fn begin_will(&mut self) {
+        let Some(saved @ SavedSession { birth, epoch, .. }) = &self.load() else { return };
+        match self.check_warrant(saved) {
+            Ok(()) => {}
+            Err(error) if error.may_pass() => return,
+            Err(error) => {
+                return self.carry_out_will(*epoch, TopicNews::Refused(Objection::Unfit(error.to_string())));
+            }
+        }
+        let name = self.name.name.clone();
+        self.ask_for_will(saved, TopicAsk::Join { name, birth: *birth, epoch: *epoch, may_create: true });
+    }
+
+    fn check_warrant(&mut self, saved: &SavedSession) -> Result<(), TokenError> {
+        let warrant = self.store.session(self.name).and_then(|session| session.warrant.as_ref());
+        let Some((keys, warrant)) = self.keys.zip(warrant) else { return Ok(()) };
+        let expires = keys().honour(warrant)?;
+        // A connection ends with its token, and a will without a delay is part of that end.
+        if limit_of(&saved.terms) > 0 && expires <= self.store.now().wall {
+            Err(TokenError::Expired)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn ask_for_will(&mut self, saved: &SavedSession, ask: TopicAsk) {
+        let Some(will) = &saved.terms.will else { return };
+        let sender = Sender::Home(self.name.clone(), saved.epoch);
+        let letter = to_topic(self.sharding.shard_of(&will.topic), &will.topic, sender, ask);
+        if probe::planted(Bug::WillBeforeDecision) {
+            self.store.post(letter);
+        } else {
+            self.store.post_when_durable(letter);
+        }
+    }
+
+    pub(super) fn carry_out_will(&mut self, epoch: u64, news: TopicNews) {
+        let Some(mut saved) = self.load().filter(|saved| saved.epoch == epoch) else { return };
+        let (Presence::Mourned(away), Some(will)) = (saved.presence, &saved.terms.will) else { return };
+        match news {
+            TopicNews::Joined { guest, .. } => {
+                let mut publication = will.publication.clone();
+                publication.entry =
+                    body_of(publication.entry).with_publish_time(self.store.now().wall.0).bytes;
+                let ask = GuestAsk::Publish { settled: 0, first: 0, publications: vec![publication] };
+                return self.ask_for_will(&saved, TopicAsk::As { guest, epoch, ask });
+            }
+            TopicNews::Stored(1..) => probe::reached("devices: a will is published"),
+            TopicNews::Refused(objection) => {
+                tracing::warn!(session = %self.name.name, topic = %will.topic, ?objection, "a will was refused");
+            }
+            _ => return,
+        }
+        saved.terms.will = None;
+        self.save(SavedSession { presence: Presence::Away(away), ..saved });
+        self.count_absence(false);
+    }
+}

@@ -1,0 +1,11 @@
+# An HTTP repeat missed its first attempt after a growth
+
+**Symptom.** Of 20 numbered messages that were repeated after a partition was added, 14 were stored twice. If the first attempt had failed in part, 3 of 20 were never stored, under status 200.
+
+**Found by** an independent test of devices.
+
+**Cause.** Keys were hashed by the present number of partitions, and each partition keeps its own highest number.
+
+**Fix.** The catalogue notes each growth. Under deduplication, numbered messages have a producer name for each number of partitions, such as `gate#3`. A request first asks the earlier names what they have stored, and sends those messages the same way again. That costs an attach for each of the last eight growths. Asking all partitions under one name cannot work: a higher number there does not show which messages it has.
+
+**Test.** The case `rest/repeated-after-growth`.
