@@ -12,7 +12,7 @@ The rejected ones were not built.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Whole transactions | One rule: a lane opens no letter from its *hold* to its *cut*, and none cuts before all hold. Only transactions wait, for one round trip. | The first design's three rules: coordinators pause, a number rises in etcd, and every letter carries it. That changes the mail's format, and covers only what is taught to carry the number. Pausing confirmations would also cover workers without transactions, but lets one slow broker stall every publish. Cuts by time need true clocks. |
+| Whole transactions | One rule: a lane opens no letter, and saves no ack, from its *hold* to its *cut*, and none cuts before all hold. Only transactions, attaches and ack receipts wait, for one round trip. | The first design's three rules: coordinators pause, a number rises in etcd, and every letter carries it. That changes the mail's format, and covers only what is taught to carry the number. Pausing confirmations would let one slow broker stall every publish. Cuts by time need true clocks. |
 | A shard that changes hands | The beat is spoilt, and repeated after a second. etcd is read after the cuts, which shows any owner that was deposed. | Letting a successor cut: its predecessor may have opened letters after its own cut. |
 | A shard's records | The owner keeps the bytes of its generation's contents, and the keeper uploads them once. | Reading them from a head: an idle shard's open generation is never uploaded, and its last one may have expired. Listing etcd: 460 MB a beat with 2 million topics. |
 | The catalogue | The keeper follows etcd, as storage nodes do, and cuts at the revision of that read. | A copy in shard 0, which the rebuild had already rejected. |
@@ -49,7 +49,7 @@ The simulated keeper's own requests to the bucket never fail, and its calls are 
 
 ## What is left
 
-- One stuck shard holds up every point, and cannot be left out.
+- A shard whose takeover waits [holds up every point](bugs/a-stuck-shard-stopped-the-backup.md).
 - A deletion, a growth or a feed's creation that takes a step within a beat spoils it. Hundreds a second would starve the backup.
 - A restore reads no pack of over 256 KiB. `cluster verify --bucket` does.
 - If etcd is lost when only some restored shards have been opened, the operator must choose between those shards' history and what the others have taken since.

@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import beats
 import damage
 import pulsar
 import stores
@@ -402,7 +403,7 @@ def open_transaction_outlives_a_hand_over(folder):
     return open_transaction(folder, "commitAfterHandOver", lambda old: require(*old.command("cluster", "hand-over", "--yes", seconds=150)))
 
 
-CASES = damage.CASES | stores.CASES | by_name(
+CASES = beats.CASES | damage.CASES | stores.CASES | by_name(
     restore_brings_everything_back,
     restore_brings_a_table_back,
     earlier_point_and_a_second_restore,

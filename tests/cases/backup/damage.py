@@ -60,6 +60,8 @@ def hand_over_mends_the_bucket(folder):
             pack_with(folder, sent[1]).unlink()
             max(folder.glob("bucket/*/pieces/*/0")).write_bytes(b"damaged")
         require(*old.command("cluster", "hand-over", "--yes", seconds=120))
+        if old.command("retention", "set", "public/default", "--ttl", "none")[0]:
+            return False, "a limit was changed at a site that is handed over"
         is_restored, said = new.try_restore("--promote")
         if not is_restored:
             return False, said

@@ -1,8 +1,10 @@
 //! A *beat*: the two steps by which all lanes [cut](ledger::cut) their shards for one restore point.
 //!
-//! Every lane first *holds*: it puts off opening the letters to its shards. Once all hold, each cuts and at once goes on.
-//! So whatever a cut has learnt from a letter, or from a client's commit, was confirmed before any shard was cut, and is
-//! in the sender's cut too. That keeps transactions whole without a clock, and delays no plain message. See
+//! Every lane first *holds*: it puts off opening the letters to its shards, and saving their acks. Once all hold, each cuts
+//! and at once goes on.
+//!
+//! So whatever a cut has learnt from a letter, or from a client's commit or ack, was confirmed before any shard was cut,
+//! and is in the sender's cut too. That keeps transactions whole without a clock, and delays no plain message. See
 //! `journal/backup.md`.
 
 use ledger::cut::Cut;

@@ -65,6 +65,12 @@ pub async fn predecessors(bucket: &impl Bucket, cluster: ClusterId) -> Result<Ve
     Ok(names.iter().filter_map(|name| parse_cluster(name.rsplit_once('/')?.1)).collect())
 }
 
+/// Whether it reads another's generations, and has taken nobody's place.
+pub async fn is_rehearsal(bucket: &impl Bucket, cluster: ClusterId) -> Result<bool> {
+    let holds = bucket.list(&format!("{cluster}/holds")).await?;
+    Ok(!holds.is_empty() && predecessors(bucket, cluster).await?.is_empty())
+}
+
 /// The times of a cluster's restore points.
 pub async fn written(bucket: &impl Bucket, cluster: ClusterId) -> Result<BTreeSet<WallTime>> {
     times_in(bucket, format!("{cluster}/cuts")).await

@@ -32,6 +32,7 @@ pub struct Topics {
     shard: Shard,
     phase: Phase,
     housekeeper: Housekeeper,
+    holds_commits: bool,
 }
 
 /// The shard's life.
@@ -40,7 +41,7 @@ impl Topics {
     pub fn open(id: ShardId, cx: &mut Context<impl Log, impl Events>) -> Self {
         let mut shard = Shard::new(id, &cx.shared.tuning);
         let phase = Phase::start(&mut shard, cx);
-        Self { shard, phase, housekeeper: Housekeeper::new(cx.now.time) }
+        Self { shard, phase, housekeeper: Housekeeper::new(cx.now.time), holds_commits: false }
     }
 
     /// Whether its state is loaded. Until then it takes only the log's events.
@@ -109,7 +110,7 @@ impl Topics {
         if shard.agenda.is_sweep_due(cx.now.time) {
             dispatch::sweep(shard, cx);
         }
-        if shard.writer.is_due(cx.now.time) {
+        if shard.writer.is_due(cx.now.time) && !self.holds_commits {
             shard.writer.flush(shard.id, &mut shard.table, &mut shard.pending, cx);
         }
     }
@@ -138,8 +139,20 @@ impl Topics {
             .agenda
             .deadline()
             .min(tick)
-            .min(self.shard.writer.deadline())
+            .min(if self.holds_commits { Time::NEVER } else { self.shard.writer.deadline() })
             .min(self.housekeeper.deadline())
+    }
+
+    /// Writes nothing to the state ledger for now, so that no later ack becomes durable.
+    pub fn hold_commits(&mut self) {
+        self.holds_commits = true;
+    }
+
+    /// Ends that. Returns whether a flush must follow.
+    pub fn resume_commits(&mut self) -> bool {
+        let writer = &self.shard.writer;
+        std::mem::take(&mut self.holds_commits)
+            && (writer.deadline() < Time::NEVER || writer.is_due(Time::default()))
     }
 
     /// Says whether another broker is about to take the shard. Meanwhile some consumers are sent nothing, so that their

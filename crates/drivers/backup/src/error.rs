@@ -19,9 +19,9 @@ pub enum Error {
     NoBackup,
     #[error("the bucket has no restore point of cluster {0}")]
     NoBackupOf(ClusterId),
-    /// Each with the time of its newest point.
+    /// Each with the time of its newest point, and whether it is a rehearsal.
     #[error("the bucket has the backups of several clusters; choose one with --cluster")]
-    SeveralClusters(Vec<(ClusterId, WallTime)>),
+    SeveralClusters(Vec<(ClusterId, WallTime, bool)>),
     /// With the time of the oldest.
     #[error("no restore point is that old")]
     TooEarly(WallTime),

@@ -128,13 +128,13 @@ impl Restore {
     async fn promote(&self, bucket: &impl Bucket, own: ClusterId) -> Result<(), Error> {
         let original = self.point.settings.id;
         let last = self.line.last().map_or(original, |promotion| promotion.successor);
-        if last != own {
-            succession::promote(
-                bucket,
-                last,
-                Promotion { successor: own, first_free: self.image.first_free },
-            )
-            .await?;
+        let promotion = Promotion { successor: own, first_free: self.image.first_free };
+        if last == own {
+            // An interrupted attempt has won already, but this one skips further.
+            let ended = self.line.iter().rev().nth(1).map_or(original, |earlier| earlier.successor);
+            succession::renew(bucket, ended, promotion).await?;
+        } else {
+            succession::promote(bucket, last, promotion).await?;
         }
         let later = self.line.iter().map(|promotion| promotion.successor).filter(|&ended| ended != own);
         for ended in backups::predecessors(bucket, original).await?.into_iter().chain([original]).chain(later)
@@ -189,12 +189,12 @@ async fn only_cluster(bucket: &impl Bucket) -> Result<ClusterId, Error> {
     for &(cluster, newest) in &all {
         let line = succession::line_of(bucket, cluster).await?;
         if !line.iter().any(|promotion| all.iter().any(|(other, _)| *other == promotion.successor)) {
-            current.push((cluster, newest));
+            current.push((cluster, newest, backups::is_rehearsal(bucket, cluster).await?));
         }
     }
     match current[..] {
         [] => Err(Error::NoBackup),
-        [(only, _)] => Ok(only),
+        [(only, ..)] => Ok(only),
         _ => Err(Error::SeveralClusters(current)),
     }
 }

@@ -46,6 +46,12 @@ pub(crate) async fn promote(bucket: &impl Bucket, cluster: ClusterId, own: Promo
     if winner == own.successor { Ok(()) } else { Err(Error::PromotedAlready(winner)) }
 }
 
+/// Replaces the marker of a promotion that the same successor has won.
+pub(crate) async fn renew(bucket: &impl Bucket, cluster: ClusterId, own: Promotion) -> Result<(), Error> {
+    let name = backups::promoted(cluster);
+    Ok(bucket.put(&name, object::encode(&name, &own)).await?)
+}
+
 /// Says that the cluster will never serve again, and that its points from `last` on have everything.
 pub async fn mark_hand_over(bucket: &impl Bucket, cluster: ClusterId, last: WallTime) -> Result<(), Error> {
     let name = backups::handed_over(cluster);

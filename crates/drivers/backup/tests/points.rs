@@ -193,3 +193,15 @@ fn only_one_of_two_promotions_wins() {
     assert_eq!(done(succession::promotion(&original.bucket, ClusterId(2))).unwrap().successor, ClusterId(4));
     assert!(third.image.first_free.skips() > first_free.skips(), "it uses none of the second's IDs");
 }
+
+#[test]
+fn a_promotion_that_was_made_again_leaves_its_ids_to_no_successor() {
+    let (original, order) = (backed_up(), Order { promotes: true, ..Order::default() });
+    let [_, first_free] = [(); 2].map(|()| {
+        let attempt = original.plan(order).unwrap();
+        done(attempt.carry_out(&original.bucket, &MemoryStore::new(settings(2))));
+        attempt.image.first_free
+    });
+    let next = original.plan(Order { instead_of: Some(ClusterId(2)), ..order }).unwrap();
+    assert!(next.image.first_free.skips() > first_free.skips());
+}

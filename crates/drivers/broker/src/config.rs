@@ -122,9 +122,8 @@ pub struct Config {
     /// A shard also closes a generation that holds anything when it is about this old.
     #[serde_inline_default(Tuning::default().log.roll_age_seconds)]
     roll_age_seconds: u64,
-    /// A shard with more closed generations than this has old ones merged, so that history costs etcd and brokers nothing. 16 suits most clusters, 2 merges all the time, and 0 never.
-    #[serde_inline_default(Tuning::default().log.merge_above_generations as u16)]
-    merge_above_generations: u16,
+    /// A shard with more closed generations than this has old ones merged, so that history costs etcd and brokers nothing. 16 suits most clusters, 2 merges all the time, and 0 never. It is 256 with a `bucket`, and otherwise 0.
+    merge_above_generations: Option<u16>,
     // It makes long retention cheap, repair short and backups possible. It is unset by default because only the operator
     // can provide one. Set it wherever messages are kept for days, or must outlast the site. See journal/archive.md.
     /// The object store that closed generations go to, as `s3://BUCKET/PREFIX?credentials=FILE` or `file:///DIRECTORY`.
@@ -182,7 +181,9 @@ impl Config {
             Timeouts { failover_millis: self.failover_millis, slow_storage_millis: self.slow_storage_millis };
         tuning.log.roll_bytes = self.roll_bytes;
         tuning.log.roll_age_seconds = self.roll_age_seconds;
-        tuning.log.merge_above_generations = self.merge_above_generations.into();
+        // With a bucket a shard rolls twenty times as often, and a merge rewrites no message.
+        let merge_above = if self.bucket.is_some() { 256 } else { tuning.log.merge_above_generations };
+        tuning.log.merge_above_generations = self.merge_above_generations.map_or(merge_above, usize::from);
         tuning.log.archive = self.bucket.as_ref().map(|_| ArchiveTuning {
             period: Duration::from_secs(self.bucket_seconds.get().into()),
             generations_on_disk: self.generations_on_disk,
@@ -208,5 +209,21 @@ impl Config {
         // More than the usual would only put more on etcd at once.
         let work_bytes = usual.work_bytes.min(self.lane_bytes() / 16);
         catalogue::Limits { work_bytes, store_bytes: self.metadata_bytes_max, ..usual }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buckets_history_is_merged_unless_that_is_turned_off() {
+        let merges = |more: &str| {
+            let settings = format!(
+                r#"{{"name": "broker", "etcd": ["http://meta:1"], "bucket": "file:///bucket" {more}}}"#
+            );
+            serde_json::from_str::<Config>(&settings).unwrap().lane().0.log.merge_above_generations > 0
+        };
+        assert!(merges("") && !merges(r#", "merge_above_generations": 0"#));
     }
 }

@@ -25,8 +25,14 @@ impl Lane {
             Step::Prepare => {}
             Step::Hold(beat) => {
                 self.end_hold(out);
-                let ready = self.shards.table.iter().filter(|owned| owned.is_ready());
-                let served = ready.map(|owned| (owned.id, owned.epoch())).collect();
+                let mut served = Vec::new();
+                // A shard that cannot load its state has a log all the same, and must not hold up the others' backup.
+                for owned in self.shards.table.iter_mut() {
+                    if let Some(open) = owned.open_mut() {
+                        open.topics.hold_commits();
+                        served.push((owned.id, owned.epoch()));
+                    }
+                }
                 let until = self.cluster.env.now.time + HOLD_MAX;
                 self.beats.hold = Some(Hold { beat, until, served, letters: Vec::new() });
             }
@@ -76,6 +82,15 @@ impl Lane {
     }
 
     fn end_hold(&mut self, out: &mut impl Protocol) {
+        let waiting: Vec<_> = self
+            .shards
+            .table
+            .iter_mut()
+            .filter_map(|owned| owned.open_mut()?.topics.resume_commits().then_some(owned.id))
+            .collect();
+        for shard in waiting {
+            self.shards.table.touch(shard);
+        }
         for letter in self.beats.hold.take().map(|hold| hold.letters).unwrap_or_default() {
             self.open_letter(letter, out);
         }

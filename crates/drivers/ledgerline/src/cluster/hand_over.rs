@@ -58,12 +58,20 @@ async fn hand_over(etcd: &Client, is_agreed: bool) -> Result<()> {
     }
     let mut waiting = Waiting::begin();
     loop {
-        match site::read(etcd).await?.map(|site| site.value) {
+        // The hand-over goes on through a restart of etcd, and so does this.
+        let site = match site::read(etcd).await {
+            Err(fatal @ metadata::Error::Fatal(_)) => bail!(fatal),
+            Err(_) => Some(Site::HandingOver),
+            Ok(site) => site.map(|site| site.value),
+        };
+        match site {
             None => bail!("the hand-over has been cancelled"),
             Some(Site::HandingOver) => {
                 waiting.report(|| "the brokers are uploading; --cancel would serve clients again")
             }
-            Some(Site::HandedOver(last)) if metadata::cluster::brokers(etcd).await?.is_empty() => {
+            Some(Site::HandedOver(last))
+                if metadata::cluster::brokers(etcd).await.is_ok_and(|all| all.is_empty()) =>
+            {
                 println!(
                     "Cluster {} is handed over. Its restore point of {} has everything.",
                     etcd.settings().id,

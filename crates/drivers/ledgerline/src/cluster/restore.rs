@@ -165,9 +165,10 @@ fn explain(error: backup::Error) -> anyhow::Error {
     match &error {
         backup::Error::TooEarly(oldest) => anyhow!("{error}; the oldest is of {}", shown(*oldest)),
         backup::Error::SeveralClusters(all) => {
-            let lines = all
-                .iter()
-                .map(|(cluster, newest)| format!("\n  {cluster}, last backed up at {}", shown(*newest)));
+            let lines = all.iter().map(|&(cluster, newest, is_rehearsal)| {
+                let kind = if is_rehearsal { ", a rehearsal" } else { "" };
+                format!("\n  {cluster}{kind}, last backed up at {}", shown(newest))
+            });
             anyhow!("{error}:{}", String::from_iter(lines))
         }
         backup::Error::Bucket(pack::Error::Missing(_) | pack::Error::Damaged(_)) => {

@@ -155,7 +155,9 @@ pub fn run(command: &Command) -> Result<()> {
         if let Command::Set(limits) = command {
             let before = cluster::retention(&etcd, name).await?.unwrap_or_default();
             limits.check(before)?;
+            ensure_site_serves(&etcd).await?;
             settings::change_retention(&etcd, name, |retention| limits.apply(retention)).await?;
+            ensure_site_serves(&etcd).await?;
             if !limits.only_add_to(before) {
                 // By then a broker has either heard of the change, or stopped dropping messages.
                 tokio::time::sleep(LIMITS_LEASE + LIMITS_LEASE / 10).await;
@@ -223,6 +225,11 @@ fn describe(retention: Retention, kinds: LimitKinds) -> [(&'static str, Option<S
         ),
         ("ttl", retention.ttl_seconds.map(age), kinds.ttl),
     ]
+}
+
+/// Call it before a change and after it: one that is made during a hand-over may be missing at the other site.
+async fn ensure_site_serves(etcd: &metadata::Client) -> Result<()> {
+    metadata::backup::site::read(etcd).await?.map_or(Ok(()), |site| Err(site.value.into()))
 }
 
 fn confirm(args: &Confirmation) -> Result<()> {
