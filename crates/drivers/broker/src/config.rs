@@ -220,7 +220,8 @@ mod tests {
     fn a_buckets_history_is_merged_unless_that_is_turned_off() {
         let merges = |more: &str| {
             let settings = format!(
-                r#"{{"name": "broker", "etcd": ["http://meta:1"], "bucket": "file:///bucket" {more}}}"#
+                r#"{{"name": "broker", "listen": "127.0.0.1:1", "advertise": "broker", "http": "127.0.0.1:2",
+                "etcd": ["http://meta:1"], "bucket": "file:///bucket" {more}}}"#
             );
             serde_json::from_str::<Config>(&settings).unwrap().lane().0.log.merge_above_generations > 0
         };
