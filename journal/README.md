@@ -14,7 +14,7 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 |---|---|
 | The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md), [sick machines](gauge.md), [false verdicts](false-verdicts.md), [silent zones](silent-zones.md) |
 | Disks | [storage layout](storage-layout.md), [shared chunks](shared-chunks.md), [one sync for each beat](one-sync-a-beat.md), [a node's memory](storage-memory.md), [stored formats](stored-formats.md), [an entry's kind](entry-kinds.md), [the upgrade to format 3](upgrade-to-format-3.md), [repair](repair.md), [racks](racks.md), [retention](retention.md), [one backlog](one-backlog.md), [lag by name](lag-by-name.md), [caps](caps.md) |
-| Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the roll call](roll-call.md), [the rebuild](rebuild.md), [merges](merges.md), [the archive](archive.md), [backups](backup.md) |
+| Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the roll call](roll-call.md), [the rebuild](rebuild.md), [one catalogue](one-catalogue.md), [merges](merges.md), [the archive](archive.md), [backups](backup.md) |
 | The catalogue | [isolation](catalogue-isolation.md), [quotas](quotas.md), [one gate for control work](control-work.md), [the topic watcher](topic-watcher.md), [overlapping growths](bugs/overlapping-growths.md), [schema stopped the control thread](bugs/schema-stopped-the-control-thread.md), [schema names copied their namespace](bugs/schema-names-copied-their-namespace.md), [schema read fetched every version](bugs/schema-read-fetched-every-version.md), [namespace could fill etcd](bugs/namespace-could-fill-etcd.md), [listing spelled out every partition](bugs/listing-spelled-out-every-partition.md), [slow questions delayed failover](bugs/slow-questions-delayed-failover.md), [pattern missed a new topic](bugs/pattern-missed-a-new-topic.md) |
 | Clients | [feeds](feeds.md), [transactions](transactions.md), [compaction](compaction.md), [MQTT](mqtt.md), [publishing over HTTP](http-publishing.md), [workarounds behind hooks](workarounds.md), [a hung Key_Shared consumer](stalled-keys.md), [Pulsar's protocol](pulsar-protocol.md), [codec](client-codec.md), [the schema check](schema-check.md), [deduplication](deduplication.md), [what producers' names may cost](producer-names.md), [stored time](stored-time.md), [the broker's time in each entry](append-time.md), [spaced IDs](spaced-ids.md), [delayed delivery](delayed-delivery.md), [a reader after a seek](reader-after-a-seek.md), [a first subscribe](first-subscribe.md), [their own test suites](clients-own-suites.md) |
 | Under stress | [a takeover's cost](takeover-cost.md), [balancer](balancer.md), [overload](overload.md), [a window on each link](link-windows.md), [one rule for memory](one-rule.md), [the first budgets](budgets.md), [slow links](slow-links.md), [a hostile tenant](hostile-tenant.md), [the background window](background-window.md), [the pace before it](backlog-pace.md) |
@@ -51,4 +51,5 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 | Syncs and checks | [open seeds](bugs/open-seeds.md), [no test saw a missing sync](bugs/no-test-saw-a-missing-sync.md), [directory name never synced](bugs/directory-name-never-synced.md), [sync believed after a failed one](bugs/sync-believed-after-a-failed-one.md), [restart trusted the page cache](bugs/restart-trusted-the-page-cache.md), [tests that judged nothing](bugs/tests-that-judged-nothing.md) |
 | One tenant against another | [partial acks killed every owner](bugs/partial-acks-killed-every-owner.md), [held requests kept their properties](bugs/held-requests-kept-their-properties.md), [subscriptions stalled a lane](bugs/subscriptions-stalled-a-lane.md), [buffers had no sum](bugs/buffers-had-no-sum.md), [silent sockets blocked a port](bugs/silent-sockets-blocked-a-port.md), [large entry overran the read budget](bugs/large-entry-overran-the-read-budget.md), [dispatch had no end](bugs/dispatch-had-no-end.md), [consumers left one by one](bugs/consumers-left-one-by-one.md), [memory that no budget saw](bugs/memory-that-no-budget-saw.md), [topics could crowd one shard](bugs/topics-could-crowd-one-shard.md), [one backlog starved the others](bugs/one-backlog-starved-the-others.md), [answers outgrew their questions](bugs/answers-outgrew-their-questions.md), [a byte bought a roll](bugs/a-byte-bought-a-roll.md), [defaults too small for one lane](bugs/defaults-too-small-for-one-lane.md) |
 | Out of room | [burst overran the reserve](bugs/burst-overran-the-reserve.md), [full cluster locks out consumers](bugs/full-cluster-locks-out-consumers.md), [catch up exhausts a node](bugs/catch-up-exhausts-a-node.md) |
+| Restores and rebuilds of etcd | [running nodes missed a restore](bugs/running-nodes-missed-a-restore.md), [a backup finished a deletion](bugs/a-backup-finished-a-deletion.md), [a plain topic was made anew](bugs/a-plain-topic-was-made-anew.md), [a deleted schema came back](bugs/a-deleted-schema-came-back.md), [a late node undid deletions](bugs/a-late-node-undid-deletions.md), [an old copy went first](bugs/an-old-copy-went-first.md), [going back gave a right back](bugs/going-back-gave-a-right-back.md), [a 404 rested on an unsaved deletion](bugs/a-404-rested-on-an-unsaved-deletion.md), [an interrupted rebuild was refused](bugs/an-interrupted-rebuild-was-refused.md), [a torn catalogue stopped a rebuild](bugs/a-torn-catalogue-stopped-a-rebuild.md), [a rebuild forgot the site and the bucket](bugs/a-rebuild-forgot-the-site-and-the-bucket.md) |
 | etcd | [a rebuild dropped restored shards](bugs/a-rebuild-dropped-restored-shards.md), [resumed etcd had no roll call](bugs/resumed-etcd-had-no-roll-call.md), [etcd alone lost its last write](bugs/etcd-alone-lost-its-last-write.md), [recover alone left in a unit file](bugs/recover-alone-left-in-a-unit-file.md), [restored metadata reused ids](bugs/restored-metadata-reused-ids.md), [a majority missed a restore](bugs/a-majority-missed-a-restore.md), [a late member vouched for a restore](bugs/a-late-member-vouched-for-a-restore.md), [copy of etcd wrote to production](bugs/copy-of-etcd-wrote-to-production.md), [copy of a member took the quorum](bugs/copy-of-a-member-took-the-quorum.md), [forgotten repair dropped the copy](bugs/forgotten-repair-dropped-the-copy.md) |

@@ -16,7 +16,7 @@ All but the chosen ones were rejected by reasoning, and not built.
 | Fencing | A node is surveyed only in a run without etcd, which takes no append and has no reconciler. Before its last write the rebuild checks that no node has restarted. | A survey of serving nodes, which needs a durable pause and a way to end it. |
 | The newest generation | It stays open, on the nodes that have it now. | The command fences, decides and copies: a second copy of recovery. |
 | The lineage | What the contents list, and any number since the last leap. All else on a disk is given up, and so kept. | All tenures in the contents: a takeover would read a list that grows for ever. |
-| A restored etcd | The node sets its copy aside and begins another. A rebuild merges the two. | Refusing all changes, which would end the way through `accept-loss`. |
+| A restored etcd | [It gets the newest copy back whole](one-catalogue.md), during the roll call. | Refusing all changes, which would end the way through `accept-loss`. Merging two copies at the rebuild, which was built and removed. |
 
 A rebuild reads a generation's index only if its holders are not its listed seats, or it is striped. So its time follows the number of records, and not the bytes.
 
@@ -76,7 +76,6 @@ Now it waits for good, and says to name no rack, which changes nothing else for 
 - A trimmed generation from before the last cold start, which some disk still has, is kept for good, and counted as foreign. Shared files bring such generations back at a restart: a tester saw 7 to 14 at each rebuild after the first.
 - Contents list every closed generation, so they grow with a shard's age until merges bound it: by 8 kB a roll with 2,000 topics, as a tester measured.
 - Each rebuild uses one of about 240 skips of the generations' numbers.
-- A refusal that rests on an unsaved deletion, such as a 404 to a repeated request, does not wait.
 - The simulator drops its checks of topics for a shard whose newest generation is given up, which only the model covers. It excuses whatever a rebuild leaves aside.
-- The simulator's nodes copy the catalogue whole. The watch, the wait before an answer and the merge after a restore are tested on real processes only.
+- The simulator's nodes copy the catalogue whole. The watch and the wait before an answer are tested on real processes only.
 - `import-shards` stays, since programs may call it.

@@ -11,6 +11,6 @@
 **The fixes.** A node merges the earlier copy into the later before it sets that aside. It writes lost partitions and schemas back, and a broker makes no topic or schema until two nodes have met the store. A rebuild uses the earliest view, and deletes no topic.
 Refusing all changes under a restored etcd would have been simpler, but a backup of a cluster at rest must stay usable.
 
-**What is left.** If the first node to meet the store has an older copy than the others, a topic may get back only some of its schema versions.
+**Since replaced.** These fixes left more of the same kind, so [the catalogue now has one history](../one-catalogue.md).
 
-**The test** is `partitions_and_schemas_outlive_each_restore_and_the_rest_any_number_of_them`, in `tests/scenarios/rebuild.rs`.
+**The test** is `the_catalogue_outlives_any_number_of_restores`, in `tests/scenarios/rebuild.rs`.

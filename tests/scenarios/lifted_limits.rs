@@ -48,10 +48,27 @@ fn assert_expires(cluster: &Cluster) {
     });
 }
 
+/// The storage nodes lose their copies of the catalogue too, or they would bring the lift back.
 fn restore(cluster: &mut Cluster, backup: &Snapshot) {
     cluster.kill_all();
     cluster.roll_back(backup);
+    for node in cluster.nodes("storage") {
+        std::fs::write(cluster.data_dir(&node.name).join("catalogue"), "").unwrap();
+    }
     cluster.start_all();
+}
+
+#[test]
+fn a_lift_outlives_a_restore() {
+    let mut cluster = expiring();
+    let backup = cluster.snapshot("meta-0");
+    call(&cluster, "DELETE", TTL, "");
+    produce_old(&cluster, "kept");
+    cluster.kill_all();
+    cluster.roll_back(&backup);
+    cluster.start_all();
+    assert_eq!(next(&cluster), "kept");
+    call(&cluster, "GET", TTL, "");
 }
 
 #[test]

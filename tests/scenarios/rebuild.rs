@@ -110,28 +110,28 @@ fn nothing_is_lost_by_first_running_on_an_old_backup() {
     cluster.kill_all();
     cluster.roll_back(&backup);
     cluster.start_all();
+    assert_eq!(read_catalogue(&cluster), catalogue);
     assert_eq!(cluster.admin("PUT tenants/later", "{}").status, 204);
     assert_eq!(cluster.admin("POST tenants/fleet", "{}").status, 204);
     assert_eq!(cluster.admin("DELETE tenants/earlier", "").status, 204);
     cluster.restart("storage");
     assert_eq!(cluster.admin("PUT tenants/last", "{}").status, 204);
+    let catalogue = read_catalogue(&cluster);
+    assert!(!catalogue[0].contains("boss"), "{}", catalogue[0]);
 
     replace_etcd(&mut cluster, &["storage-0", "storage-1", "storage-2"]);
-    assert_says(
-        rebuild(&cluster, "--yes"),
-        true,
-        &["restored etcd", "tenant/fleet goes back", "until they are confirmed"],
-    );
+    assert_says(rebuild(&cluster, "--yes"), true, &["is rebuilt"]);
     cluster.await_ready("storage");
     cluster.start("broker");
     assert_eq!(cluster.consume("topic -s billing -n 1"), ["c"]);
     assert_eq!(read_catalogue(&cluster), catalogue);
     assert_eq!(cluster.admin("GET tenants/later", "").status, 200);
     assert_eq!(cluster.admin("GET tenants/earlier", "").status, 404);
+    assert_mentions(&cluster.operate("retention confirm").1, &["fleet/eu"]);
 }
 
 #[test]
-fn partitions_and_schemas_outlive_each_restore_and_the_rest_any_number_of_them() {
+fn the_catalogue_outlives_any_number_of_restores() {
     let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
     cluster.produce("topic", &["a"]);
     cluster.kill_all();
@@ -152,10 +152,11 @@ fn partitions_and_schemas_outlive_each_restore_and_the_rest_any_number_of_them()
         }
         assert_mentions(&cluster.admin(&format!("GET {partitions}"), "").body, &[r#""partitions":2"#]);
         assert_mentions(&cluster.admin(&format!("GET {schema}"), "").body, &["STRING"]);
+        assert_eq!(read_catalogue(&cluster), catalogue);
     }
 
     replace_etcd(&mut cluster, &["storage-0", "storage-1", "storage-2"]);
-    assert_says(rebuild(&cluster, "--yes"), true, &["restored etcd"]);
+    assert_says(rebuild(&cluster, "--yes"), true, &["is rebuilt"]);
     cluster.await_ready("storage");
     cluster.start("broker");
     assert_eq!(read_catalogue(&cluster), catalogue);

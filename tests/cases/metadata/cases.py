@@ -3,6 +3,7 @@
 import os
 
 import catalogue
+import restores
 import store
 from harness import by_name
 
@@ -10,4 +11,4 @@ from harness import by_name
 os.environ["ETCD_ENABLE_GRPC_GATEWAY"] = "true"
 
 SECONDS = 280
-CASES = by_name(*store.CASES, *catalogue.CASES)
+CASES = by_name(*store.CASES, *catalogue.CASES, *restores.CASES)

@@ -381,6 +381,9 @@ def repeats_after_a_restore(folder):
         cluster.kill("meta", "broker", "storage")
         for member in cluster.names("meta"):
             cluster.replace_disk(member, folder / f"backup-{member}")
+        # With their copies of the catalogue, the nodes would turn the policy off again.
+        for node in cluster.names("storage"):
+            (cluster.data(node) / "catalogue").unlink(missing_ok=True)
         cluster.up()
         is_suspended = lambda: cluster.metric("broker_limits_unconfirmed", "broker") > 0
         if not wait_until(is_suspended, 30):

@@ -96,8 +96,7 @@ pub struct Metadata {
 }
 
 pub fn catalogue_of(store: &MemoryStore) -> Catalogue {
-    let mut snapshot = metadata::copy::Snapshot::default();
-    std::iter::from_fn(|| at_once(snapshot.next(store))).flatten().collect()
+    at_once(metadata::copy::read_whole(store))
 }
 
 pub fn is_in_touch(env: &Env, host: Host) -> bool {

@@ -42,7 +42,7 @@ pub enum Addition {
     Page(Vec<(String, Write)>),
     /// With these, the copy has every write up to that version.
     Writes(Vec<(String, Write)>, Version),
-    /// The store was found to have lost some of this copy's writes, and went on from this revision of its own.
+    /// It means nothing now, and is no longer written. A file of an earlier build may end with one.
     Restored(Revision),
 }
 
@@ -51,8 +51,6 @@ pub enum Addition {
 pub struct Summary {
     /// `None` if there is no copy that can be used.
     pub version: Option<Version>,
-    /// See [`Addition::Restored`].
-    pub restored_at: Option<Revision>,
     /// It may have gone further than it can be read.
     pub is_damaged: bool,
 }

@@ -284,8 +284,17 @@ pub enum Bug {
     #[strum(props(caught_by = "a_change_is_saved_once_two_disks_in_two_racks_have_it"))]
     OneCopyOfCatalogue,
     /// A storage node replaces its copy of the catalogue with that of a restored store.
-    #[strum(props(caught_by = "a_restored_store_is_told_from_one_that_has_only_restarted"))]
+    #[strum(props(caught_by = "the_catalogue_needs_each_of_its_rules"))]
     CopyRestoredStore,
+    /// The catalogue is read and changed while a roll call is under way.
+    #[strum(props(caught_by = "the_catalogue_needs_each_of_its_rules"))]
+    CatalogueDuringRollCall,
+    /// A restored store gets back the records that it has lost, but not their deletions.
+    #[strum(props(caught_by = "the_catalogue_needs_each_of_its_rules"))]
+    ReinstateWithoutDeletions,
+    /// A roll call ends although a node has written only a part of its copy back.
+    #[strum(props(caught_by = "no_roll_call_ends_on_half_a_catalogue"))]
+    EndHalfReinstated,
     /// A rebuilt store goes on numbering generations where the newest contents left off.
     #[strum(props(caught_by = "a_rebuilt_store_numbers_above_every_generation_that_a_node_knows"))]
     RebuildWithoutLeap,

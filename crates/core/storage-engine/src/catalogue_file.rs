@@ -1,7 +1,10 @@
-//! The files that hold a node's [copy of the catalogue](ledger::catalogue_copy).
+//! The file that holds a node's [copy of the catalogue](ledger::catalogue_copy).
 //!
 //! A file only grows, by one frame for each [`Addition`]. A new one is begun beside it, and takes its name once it is
 //! whole.
+//!
+//! A power cut may tear the frame that was not synced yet, and that must not pass for damage. So each sync is followed by
+//! an empty frame, which the next one overwrites. A bad frame is damage only if some intact one comes after it.
 //!
 //! | bytes | field |
 //! |---|---|
@@ -13,33 +16,30 @@
 use std::io::ErrorKind;
 
 use bytes::Buf;
-use ledger::catalogue_copy::{Addition, Catalogue, Summary, Write};
-use ledger::{Payload, Revision, contents};
+use ledger::catalogue_copy::{Addition, Catalogue, Summary, Version, Write};
+use ledger::{Payload, contents};
 
 use crate::error::{DIRECTORY, DiskResult, fitted};
 use crate::{Access, Disk, Fatal, Result};
 
-/// The copy that is kept up to date.
-pub const CURRENT: &str = "catalogue";
-/// The copy that was current when the store was found to have been restored.
-pub const SET_ASIDE: &str = "catalogue.before-restore";
-/// The restored store as it was first found, by which a rebuild tells what was changed before and after.
-pub const AS_RESTORED: &str = "catalogue.as-restored";
+const CURRENT: &str = "catalogue";
 const DRAFT: &str = "catalogue.new";
 const HEADER_BYTES: usize = 12;
+const SEARCH_BYTES: usize = 1 << 20;
 
 /// Writes one copy.
 #[derive(Debug)]
 pub struct Writer {
     file: &'static str,
     length: u64,
+    version: Option<Version>,
 }
 
 impl Writer {
     /// Begins a new copy. The last one stays until this one is [saved](Self::save).
     pub fn begin(disk: &dyn Disk) -> Result<Self> {
         disk.remove(DRAFT).or_fatal(DRAFT)?;
-        Ok(Self { file: DRAFT, length: 0 })
+        Ok(Self { file: DRAFT, length: 0, version: None })
     }
 
     /// How long the file is.
@@ -49,82 +49,82 @@ impl Writer {
 
     /// Returns false if the disk has no room. The writer is then of no more use.
     pub fn add(&mut self, disk: &dyn Disk, addition: &Addition) -> Result<bool> {
+        if let Addition::Writes(_, version) = addition {
+            self.version = Some(*version);
+        }
         let frame = encode(addition);
         let offset = self.length;
         self.length += frame.len() as u64;
         fitted(disk.write(self.file, offset, &frame, Access::Prompt).or_full(self.file))
     }
 
-    /// Makes all that was added durable, as the current copy. Returns false if the disk has no room.
+    /// Makes all that was added durable, as the current copy. Returns false if the disk has no room. From then on, it must
+    /// follow each addition.
     pub fn save(&mut self, disk: &dyn Disk) -> Result<bool> {
-        self.save_as(disk, CURRENT)
-    }
-
-    /// The same, under any of the names.
-    pub fn save_as(&mut self, disk: &dyn Disk, file: &'static str) -> Result<bool> {
         disk.sync(self.file).or_fatal(self.file)?;
-        if self.file != file {
-            if !fitted(disk.rename(self.file, file).or_full(file))? {
+        if self.file != CURRENT {
+            if !fitted(disk.rename(self.file, CURRENT).or_full(CURRENT))? {
                 return Ok(false);
             }
             disk.sync_directory().or_fatal(DIRECTORY)?;
-            self.file = file;
+            self.file = CURRENT;
         }
-        Ok(true)
+        let empty = encode(&Addition::Writes(Vec::new(), self.version.expect("only a whole copy is saved")));
+        fitted(disk.write(CURRENT, self.length, &empty, Access::Prompt).or_full(CURRENT))
     }
 }
 
-/// Keeps the current copy for a rebuild, in place of any that was set aside before. Returns false if the disk has no room.
-pub fn set_aside(disk: &dyn Disk, restored_at: Revision) -> Result<bool> {
-    let mut writer = Writer { file: CURRENT, length: scan(disk, CURRENT, drop)?.1 };
-    Ok(writer.add(disk, &Addition::Restored(restored_at))? && writer.save_as(disk, SET_ASIDE)?)
+/// How far the copy goes.
+pub fn summary(disk: &dyn Disk) -> Result<Summary> {
+    scan(disk, drop)
 }
 
-/// Removes the copy that was set aside, for good.
-pub fn discard_set_aside(disk: &dyn Disk) -> Result<()> {
-    disk.remove(SET_ASIDE).or_fatal(SET_ASIDE)?;
-    disk.sync_directory().or_fatal(DIRECTORY)
-}
-
-/// How far the copy in this file goes.
-pub fn summary(disk: &dyn Disk, file: &str) -> Result<Summary> {
-    Ok(scan(disk, file, drop)?.0)
-}
-
-/// How far the current copy goes, and the newest write in it.
-pub fn last_write(disk: &dyn Disk) -> Result<(Summary, Option<(String, Write)>)> {
-    let mut last = None;
-    let (summary, _) = scan(disk, CURRENT, |writes| {
-        last = writes.into_iter().chain(last.take()).max_by_key(|(_, write)| write.revision);
-    })?;
-    Ok((summary, last))
-}
-
-/// The copy in this file.
-pub fn read(disk: &dyn Disk, file: &str) -> Result<Catalogue> {
+/// The same, and the copy.
+pub fn read(disk: &dyn Disk) -> Result<(Summary, Catalogue)> {
     let mut catalogue = Catalogue::new();
-    scan(disk, file, |writes| catalogue.extend(writes))?;
-    Ok(catalogue)
+    Ok((scan(disk, |writes| catalogue.extend(writes))?, catalogue))
 }
 
-/// Also returns where the last intact frame ends.
-fn scan(disk: &dyn Disk, file: &str, mut visit: impl FnMut(Vec<(String, Write)>)) -> Result<(Summary, u64)> {
+fn scan(disk: &dyn Disk, mut visit: impl FnMut(Vec<(String, Write)>)) -> Result<Summary> {
     let (mut summary, mut offset) = (Summary::default(), 0);
     loop {
-        let body = match read_frame(disk, file, offset) {
+        let body = match read_frame(disk, offset) {
             Frame::Intact(body) => body,
-            Frame::End => return Ok((summary, offset)),
-            Frame::Damaged => return Ok((Summary { is_damaged: true, ..summary }, offset)),
+            Frame::End => return Ok(summary),
+            // The file had its first version before it got its name.
+            Frame::Bad if summary.version.is_some() && !may_have_frame_after(disk, offset) => {
+                return Ok(summary);
+            }
+            Frame::Bad | Frame::Unreadable => return Ok(Summary { is_damaged: true, ..summary }),
         };
         offset += (HEADER_BYTES + body.len()) as u64;
-        match contents::decode(&body).map_err(Fatal::unreadable(file))? {
+        match contents::decode(&body).map_err(Fatal::unreadable(CURRENT))? {
             Addition::Page(writes) => visit(writes),
             Addition::Writes(writes, version) => {
                 visit(writes);
                 summary.version = Some(version);
             }
-            Addition::Restored(revision) => summary.restored_at = Some(revision),
+            Addition::Restored(_) => {}
         }
+    }
+}
+
+/// The bad frame's length may be wrong too, so every later place is tried.
+fn may_have_frame_after(disk: &dyn Disk, bad: u64) -> bool {
+    let mut start = bad + 1;
+    loop {
+        let Ok(bytes) = disk.read(CURRENT, start, SEARCH_BYTES + HEADER_BYTES - 1, Access::Prompt) else {
+            return true;
+        };
+        for (offset, header) in (start..).zip(bytes.windows(HEADER_BYTES)) {
+            if parse_header(header).is_some() && matches!(read_frame(disk, offset), Frame::Intact(_)) {
+                return true;
+            }
+        }
+        if bytes.len() < SEARCH_BYTES {
+            return false;
+        }
+        start += SEARCH_BYTES as u64;
     }
 }
 
@@ -132,29 +132,32 @@ enum Frame {
     Intact(Vec<u8>),
     /// The file ends before the frame does, as after a crash.
     End,
-    Damaged,
+    Bad,
+    Unreadable,
 }
 
-fn read_frame(disk: &dyn Disk, file: &str, offset: u64) -> Frame {
-    let read = |offset, length| match disk.read(file, offset, length, Access::Prompt) {
+fn read_frame(disk: &dyn Disk, offset: u64) -> Frame {
+    let read = |offset, length| match disk.read(CURRENT, offset, length, Access::Prompt) {
         Ok(bytes) if bytes.len() == length => Frame::Intact(bytes),
-        Err(error) if error.kind() != ErrorKind::NotFound => Frame::Damaged,
+        Err(error) if error.kind() != ErrorKind::NotFound => Frame::Unreadable,
         Ok(_) | Err(_) => Frame::End,
     };
     let header = match read(offset, HEADER_BYTES) {
         Frame::Intact(header) => header,
         other => return other,
     };
-    let mut fields = &header[..];
-    let length = fields.get_u32_le();
-    if fields.get_u32_le() != crc32c::crc32c(&header[..4]) {
-        return Frame::Damaged;
-    }
-    let crc = fields.get_u32_le();
+    let Some((length, crc)) = parse_header(&header) else { return Frame::Bad };
     match read(offset + HEADER_BYTES as u64, length as usize) {
-        Frame::Intact(body) if crc32c::crc32c(&body) != crc => Frame::Damaged,
+        Frame::Intact(body) if crc32c::crc32c(&body) != crc => Frame::Bad,
         frame => frame,
     }
+}
+
+/// The body's length and checksum.
+fn parse_header(header: &[u8]) -> Option<(u32, u32)> {
+    let mut fields = header;
+    let length = fields.get_u32_le();
+    (fields.get_u32_le() == crc32c::crc32c(&header[..4])).then(|| (length, fields.get_u32_le()))
 }
 
 fn encode(addition: &Addition) -> Vec<u8> {
@@ -165,7 +168,7 @@ fn encode(addition: &Addition) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use ledger::catalogue_copy::Version;
+    use ledger::Revision;
 
     use super::*;
     use crate::MemoryDisk;
@@ -177,7 +180,7 @@ mod tests {
     }
 
     fn reach(disk: &MemoryDisk) -> (u64, bool) {
-        let summary = summary(disk, CURRENT).unwrap();
+        let summary = summary(disk).unwrap();
         (summary.version.unwrap().revision.0, summary.is_damaged)
     }
 
@@ -189,19 +192,34 @@ mod tests {
         write(&mut writer, &disk, 2);
         assert!(writer.save(&disk).unwrap());
         write(&mut Writer::begin(&disk).unwrap(), &disk, 3);
-        let torn = &encode(&Addition::Restored(Revision(9)))[..HEADER_BYTES + 1];
-        disk.write(CURRENT, writer.length(), torn, Access::Prompt).unwrap();
+        let torn =
+            &encode(&Addition::Page(vec![("x".repeat(99), Write { revision: Revision(9), value: None })]));
+        disk.write(CURRENT, writer.length(), &torn[..HEADER_BYTES + 1], Access::Prompt).unwrap();
         assert_eq!(reach(&disk), (2, false));
+        assert!(writer.save(&disk).unwrap());
         disk.write(CURRENT, writer.length() - 1, b"?", Access::Prompt).unwrap();
         assert_eq!(reach(&disk), (1, true));
     }
 
     #[test]
+    fn a_hole_anywhere_in_the_last_frame_is_damage_only_if_that_was_synced() {
+        for (hole, is_synced) in (0..HEADER_BYTES as u64 + 8).flat_map(|hole| [(hole, false), (hole, true)]) {
+            let disk = MemoryDisk::default();
+            let mut writer = Writer::begin(&disk).unwrap();
+            write(&mut writer, &disk, 1);
+            assert!(writer.save(&disk).unwrap());
+            let start = writer.length();
+            write(&mut writer, &disk, 2);
+            assert!(!is_synced || writer.save(&disk).unwrap());
+            disk.write(CURRENT, start + hole, b"??", Access::Prompt).unwrap();
+            assert_eq!(reach(&disk), (1, is_synced), "at {hole}");
+        }
+    }
+
+    #[test]
     fn golden_catalogue_copy() {
         let mut golden = golden::Golden::new(formats::METADATA, "catalogue-copy");
-        golden.heading(&format!(
-            "A frame of a storage node's files `{CURRENT}`, `{SET_ASIDE}` and `{AS_RESTORED}`"
-        ));
+        golden.heading(&format!("A frame of a storage node's file `{CURRENT}`"));
         golden.binary::<Addition>(encode, |frame| contents::decode(&frame[HEADER_BYTES..]).unwrap());
         golden.check();
     }

@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 
 use ledger::protocol::{Class, Hello, Read, ReadId, Reply, Request, Span, VERSION};
-use ledger::rebuild::{Edition, Finding, Holding, Overview, Survey};
+use ledger::rebuild::{Finding, Holding, Overview, Survey};
 use ledger::{Key, LedgerId, Time};
 
-use crate::catalogue_file::{self, AS_RESTORED, CURRENT, SET_ASIDE};
+use crate::catalogue_file;
 use crate::{
     ConnectionId, Disk, Maintenance, MaintenanceId, MaintenanceResult, Node, OpenError, Output, Result, Setup,
 };
@@ -39,9 +39,7 @@ impl Surveyed {
             notes: node.replica().notes().clone(),
             watermarks: node.replica().watermarks(),
             generations: Vec::new(),
-            catalogue: catalogue_file::summary(disk, CURRENT)?,
-            set_aside: catalogue_file::summary(disk, SET_ASIDE)?,
-            as_restored: catalogue_file::summary(disk, AS_RESTORED)?,
+            catalogue: catalogue_file::summary(disk)?,
         };
         let mut surveyed = Self { node, overview };
         let MaintenanceResult::Listed(generations) = surveyed.run(disk, Maintenance::List)? else {
@@ -55,14 +53,7 @@ impl Surveyed {
     pub fn answer(&mut self, disk: &dyn Disk, survey: Survey) -> Result<Finding> {
         Ok(match survey {
             Survey::Overview => Finding::Overview(self.overview.clone().into()),
-            Survey::Catalogue(edition) => {
-                let file = match edition {
-                    Edition::Current => CURRENT,
-                    Edition::SetAside => SET_ASIDE,
-                    Edition::AsRestored => AS_RESTORED,
-                };
-                Finding::Catalogue(catalogue_file::read(disk, file)?)
-            }
+            Survey::Catalogue => Finding::Catalogue(catalogue_file::read(disk)?.1),
             Survey::Generations(keys) => {
                 Finding::Holdings(keys.into_iter().map(|key| self.holding(disk, key)).collect::<Result<_>>()?)
             }

@@ -13,7 +13,7 @@ use lane::traffic::Traffic;
 use lane::{Input, LaneConfig};
 use ledger::{BrokerRecord, ClusterSettings, Incarnation, Owner};
 use metadata::catalogue::Service;
-use metadata::{Client, Location, Membership};
+use metadata::{Client, Membership};
 use pulsar::Door;
 use tokio::sync::mpsc;
 use transport::browser::Hosts;
@@ -118,14 +118,14 @@ async fn start(
     let client = config.etcd.connect_broker(rack.is_some(), |what| overview.waiting_for(what)).await?;
     overview.waiting_for("etcd");
     let bucket = bucket.map(|bucket| BucketThread::start(bucket, &client, config)).transpose()?;
-    if matches!(config.etcd, Location::Embedded(_)) {
-        await_roll_call(&client).await;
-    }
+    let starts_sealed = !await_roll_call(&client).await;
     let thread = threads::spawn("catalogue")?;
     let catalogue =
         threads::start_catalogue(&thread, config.etcd.clone(), &client, config.catalogue()).await?;
     tokio::spawn(crate::provider_keys::exchange(client.clone()));
-    crate::grants::follow(client.clone()).await;
+    if !starts_sealed {
+        crate::grants::follow(client.clone()).await;
+    }
     let connections_max = config.connections_max.min(Descriptors::of_process().clients);
     Descriptors::reserve(connections_max.min(DESCRIPTORS_RESERVED_MAX))?;
     // The ports open only now, so that a broker without etcd refuses clients instead of holding them.
@@ -149,7 +149,19 @@ async fn start(
     let watched = Arc::clone(overview);
     let membership = client.join(config.name.clone(), record, move || !watched.has_hung_lane()).await?;
     overview.backup.lanes.get_or_init(|| handles.clone());
-    if let Err(ended) =
+    if starts_sealed {
+        backup::keep_clients_out(&overview.backup);
+        let (config, client, station, failures) =
+            (config.clone(), client.clone(), overview.backup.clone(), failures.clone());
+        tokio::spawn(async move {
+            crate::grants::follow(client.clone()).await;
+            if let Err(ended) =
+                backup::start(&config, &client, &station, backup_thread, failures.clone()).await
+            {
+                failures.send(ended).await.ok();
+            }
+        });
+    } else if let Err(ended) =
         backup::start(config, &client, &overview.backup, backup_thread, failures.clone()).await
     {
         shutdown::leave(membership).await;
@@ -229,17 +241,19 @@ async fn start(
     Ok((client, catalogue, membership))
 }
 
-/// Standalone begins a roll call at every start, and no shard can be claimed until its storage node has answered.
-/// A broker that was ready before that would refuse its first client, and Go's does not ask again. If the roll call
-/// is stuck, the broker starts all the same, because it is the lanes that raise the alert.
-async fn await_roll_call(client: &Client) {
+/// Waits a while for a roll call to end, since a broker that was ready before that would refuse its first client, and
+/// Go's does not ask again. Returns false if the lanes are to start all the same, because it is they that raise the alert.
+/// They must then serve nobody until the catalogue can be read: what etcd holds now may be from a backup.
+async fn await_roll_call(client: &Client) -> bool {
     const PATIENCE: Duration = Duration::from_secs(5);
     let until_over = async {
-        while metadata::roll_call::read(client).await.is_ok_and(|roll| !roll.call.is_over) {
-            tokio::time::sleep(Duration::from_millis(5)).await;
+        while !metadata::roll_call::read(client).await.is_ok_and(|roll| roll.call.is_over) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    _ = tokio::time::timeout(PATIENCE, until_over).await;
+    // No lane may run in a cluster that is being restored from a bucket.
+    tokio::time::timeout(PATIENCE, until_over).await.is_ok()
+        || metadata::backup::site::read(&client.despite_curfew()).await != Ok(None)
 }
 
 fn bind(key: &'static str, address: SocketAddr) -> Result<TcpListener, Error> {

@@ -5,7 +5,7 @@ use ledger::Revision;
 use crate::kv::{Op, Store, Txn};
 use crate::{Error, key};
 
-/// `None` before the first upload, and again after a rebuild.
+/// `None` before the first upload.
 pub async fn identity(store: &impl Store) -> Result<Option<u64>, Error> {
     Ok(store.get(key::BUCKET.into()).await?.map(|record| record.value))
 }

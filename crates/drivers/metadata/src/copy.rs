@@ -1,32 +1,37 @@
-//! What storage nodes [copy](ledger::catalogue_copy) of the store, and how they tell that it has been restored.
+//! What storage nodes [copy](ledger::catalogue_copy) of the store, and how far they have saved it.
 
-use ledger::catalogue_copy::{Catalogue, Saved, Summary, Version, Write, saved_up_to};
-use ledger::{Replication, Revision, RollCallId, StorageRecord};
+use ledger::catalogue_copy::{Catalogue, Saved, Write, saved_up_to};
+use ledger::{Replication, Revision, StorageRecord};
 
 use crate::kv::{Item, Op, Store, Txn};
 use crate::pages::Pages;
-use crate::starts::Starts;
-use crate::{Error, Record, cluster, impasse, key, roll_call};
+use crate::{Error, Record, cluster, key};
 
 /// A schema can be a thousand times the size of a topic's record.
 const PAGE_SCHEMAS: usize = 256;
 
-/// Whether the key is one that clients and administrators change. No answer may rest on a write of it that is not saved.
+/// Whether the key is one that clients and administrators change.
 pub fn is_catalogue(key: &str) -> bool {
     key::CATALOGUE.iter().any(|prefix| key.starts_with(prefix))
 }
 
-pub(crate) fn is_copied(key: &str) -> bool {
-    is_catalogue(key) || key::COPIED_BESIDES.iter().any(|prefix| key.starts_with(prefix))
+/// Whether the key comes back as it was after the store is lost or restored. No answer may rest on a write of it that is
+/// not saved.
+pub fn is_kept(key: &str) -> bool {
+    is_catalogue(key) || key::OWN.iter().any(|prefix| key.starts_with(prefix))
 }
 
-/// Returns whether the transaction changes the catalogue, and if so sees to it that the copies hear of its revision.
-pub(crate) fn make_noticeable(txn: &mut Txn) -> bool {
-    let changes_catalogue = txn.written_keys().any(is_catalogue);
-    if changes_catalogue && !txn.ops().any(|op| matches!(op, Op::Put { key, .. } if is_catalogue(key))) {
+pub(crate) fn is_copied(key: &str) -> bool {
+    is_kept(key) || key::COPIED_BESIDES.iter().any(|prefix| key.starts_with(prefix))
+}
+
+/// Returns whether the transaction changes what is kept, and if so sees to it that some record has its revision.
+pub fn make_noticeable(txn: &mut Txn) -> bool {
+    let deletes = txn.ops().any(|op| matches!(op, Op::Delete(key) if is_kept(key)));
+    if deletes && !txn.written_keys().any(|key| key == key::CATALOGUE_TOUCHED) {
         txn.then.push(Op::put(key::CATALOGUE_TOUCHED.into(), &()));
     }
-    changes_catalogue
+    txn.written_keys().any(is_kept)
 }
 
 /// Fails for a damaged record, which must not take the place of a sound one.
@@ -48,7 +53,8 @@ pub struct Snapshot {
 impl Snapshot {
     /// The next page, which may be empty, or `None` after the last.
     pub async fn next(&mut self, store: &impl Store) -> Result<Option<Vec<(String, Write)>>, Error> {
-        let Some(&prefix) = key::COPIED_BESIDES.iter().chain(key::CATALOGUE).nth(self.prefixes_done) else {
+        let mut prefixes = key::COPIED_BESIDES.iter().chain(key::OWN).chain(key::CATALOGUE);
+        let Some(&prefix) = prefixes.nth(self.prefixes_done) else {
             return Ok(None);
         };
         let pages = self.pages.get_or_insert_with(|| match prefix {
@@ -65,36 +71,13 @@ impl Snapshot {
     }
 }
 
-/// How a store is related to a node's copy.
-pub struct Comparison {
-    /// The store's latest roll call.
-    pub roll_call: RollCallId,
-    /// The revision at which that began.
-    pub started_at: Revision,
-    /// The store was rebuilt after the copy was made, and so has no use for it.
-    pub is_rebuilt: bool,
-    /// The store lacks writes that the copy has.
-    pub is_restored: bool,
-}
-
-/// Compares the store with a copy that has reached `copied`.
-pub async fn compare(store: &impl Store, copied: Option<Version>) -> Result<Comparison, Error> {
-    let gets = [key::STARTS, key::REBUILT].map(|key| Op::Get(key.into()));
-    let read = store.transact(Txn::of(roll_call::reads().into_iter().chain(gets))).await?;
-    let (roll_call, started_at) = (roll_call::latest(&read)?.id, read.revision_at(2));
-    let starts = read.record::<Starts>(2)?.map(|starts| starts.value).unwrap_or_default();
-    let rebuilt = read.record::<RollCallId>(3)?.map(|rebuilt| rebuilt.value).unwrap_or_default();
-    let is_rebuilt = copied.is_some_and(|copied| copied.roll_call < rebuilt);
-    let has_had = |copied: Version| {
-        if copied.roll_call == roll_call {
-            copied.revision <= read.revision
-        } else {
-            starts.has_left(copied.roll_call) && copied.revision <= started_at
-        }
-    };
-    let is_restored =
-        !is_rebuilt && !copied.is_none_or(has_had) && !probe::planted(probe::Bug::CopyRestoredStore);
-    Ok(Comparison { roll_call, started_at, is_rebuilt, is_restored })
+/// A whole [`Snapshot`], of a store that nobody changes meanwhile.
+pub async fn read_whole(store: &impl Store) -> Result<Catalogue, Error> {
+    let (mut snapshot, mut whole) = (Snapshot::default(), Catalogue::new());
+    while let Some(page) = snapshot.next(store).await? {
+        whole.extend(page);
+    }
+    Ok(whole)
 }
 
 /// Says that a node's copy is durable so far.
@@ -119,18 +102,6 @@ pub async fn saved_by(
     let named = notes.iter().map(|item| Ok((item.key[key::CATALOGUE_SAVED.len()..].into(), item.decode()?)));
     let saved = named.collect::<Result<_, Error>>()?;
     Ok(saved_up_to(&nodes, &saved, replication))
-}
-
-/// Whether a copy that was set aside no longer counts, because the store of which `current` is a copy has been rebuilt
-/// since, or an operator has let it go on without what it had lost.
-pub fn is_superseded(set_aside: Summary, current: &Catalogue) -> Result<bool, Error> {
-    let Some((version, restored_at)) = set_aside.version.zip(set_aside.restored_at) else { return Ok(true) };
-    for item in items(current, key::IMPASSES).filter(|item| item.revision > restored_at) {
-        if item.decode::<impasse::Record>()?.is_accepted {
-            return Ok(true);
-        }
-    }
-    Ok(record::<RollCallId>(current, key::REBUILT)? > Some(version.roll_call))
 }
 
 /// How many namespaces, topics and versions of schemas a copy has.

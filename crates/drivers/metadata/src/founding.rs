@@ -33,6 +33,11 @@ pub(crate) async fn judge(
     settings: ClusterSettings,
     names_rack: bool,
 ) -> Result<Verdict, Error> {
+    if is_half_rebuilt(store).await? {
+        return Ok(Verdict::Waiting(
+            "`ledgerline cluster rebuild-metadata` to end, or to be run again".into(),
+        ));
+    }
     if is_used(store).await? {
         return Ok(Verdict::Founded);
     }
@@ -74,7 +79,13 @@ fn judge_nodes(addresses: &[&str], racks: &Racks, replication: Replication, name
 /// Whether the cluster has opened a generation, or has come from a rebuild or an upgrade.
 pub(crate) async fn is_used(store: &impl Store) -> Result<bool, Error> {
     let rebuilt = store.get::<RollCallId>(key::REBUILT.into()).await?;
-    Ok(rebuilt.is_none_or(|call| call.value != RollCallId::NONE) || !lineage::newest(store).await?.is_empty())
+    let has_signs = rebuilt.is_none_or(|call| call.value != RollCallId::NONE)
+        || !lineage::newest(store).await?.is_empty();
+    Ok(has_signs && !is_half_rebuilt(store).await?)
+}
+
+async fn is_half_rebuilt(store: &impl Store) -> Result<bool, Error> {
+    Ok(store.get::<()>(key::HALF_REBUILT.into()).await?.is_some())
 }
 
 async fn strangers(store: &impl Store) -> Result<BTreeMap<NodeName, ClusterId>, Error> {

@@ -82,10 +82,14 @@ pub(crate) const CHECKSUMS: &str = "/ledgerline/checksum/";
 
 /// For each storage node that copies the catalogue, how far it has saved that.
 pub const CATALOGUE_SAVED: &str = "/ledgerline/catalogue-saved/";
-/// Written with a deletion from the catalogue, so that the copies advance even if there was nothing to delete.
+/// Written with every deletion from the catalogue, so that the absence of a record has a revision too.
 pub const CATALOGUE_TOUCHED: &str = "/ledgerline/catalogue-touched";
+/// Which catalogue the store holds during a roll call.
+pub const CATALOGUE_ORIGIN: &str = "/ledgerline/catalogue-origin";
 /// The roll call with which the store was last rebuilt, or none. It is absent if the cluster is older than contents.
 pub const REBUILT: &str = "/ledgerline/rebuilt";
+/// Present from the first write of a rebuild until its last.
+pub const HALF_REBUILT: &str = "/ledgerline/half-rebuilt";
 
 /// The number by which the cluster knows its bucket. A restored cluster draws its own, so it is no part of the catalogue.
 pub const BUCKET: &str = "/ledgerline/bucket";
@@ -124,6 +128,8 @@ pub(crate) const CATALOGUE: &[&str] = &[
     ABORTED_BELOW,
     CATALOGUE_TOUCHED,
 ];
+/// What the cluster knows of itself. It is kept as the catalogue is, but a cluster that is restored from a bucket has its own.
+pub(crate) const OWN: &[&str] = &[SITE, BUCKET];
 /// What else they copy, for a rebuild to decide by.
 pub(crate) const COPIED_BESIDES: &[&str] =
     &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, IMPASSES, INHERITED_SHARDS];
@@ -304,18 +310,42 @@ pub fn parse_seat(node: &str, key: &str) -> Option<Key> {
 mod tests {
     use super::*;
 
+    /// The keys that no storage node copies, and why a rebuild does not need them.
+    const DISPOSABLE: &[(&[&str], &str)] = &[
+        (&[ROOT, LIVE, NODES], "only a prefix of others"),
+        (
+            &[FORMATS, CLOCK, BARRIER, TERM, CATALOGUE_ORIGIN, STRANGERS, HALF_REBUILT],
+            "it describes the store that holds it",
+        ),
+        (
+            &[LIMITS_CHANGED, LIMITS_SAVED, CATALOGUE_SAVED],
+            "it stands for a revision of the store that holds it",
+        ),
+        (&[BROKERS, PRESENCE, BUSY, WATCHERS, LOADS], "it ends with the process that wrote it"),
+        (&[PROVIDER_KEYS], "the brokers fetch them again"),
+        (&[MOVES], "the balancer plans afresh"),
+        (
+            &[SHARDS, CLOSED, LINEAGE, SEATS, VACANCIES, CHECKSUMS],
+            "it is made again from the generations' contents",
+        ),
+        (&[MARKS], "each node writes its own again"),
+    ];
+
     /// A new key fails this until somebody has decided whether a rebuild must bring it back.
     #[test]
-    fn every_key_is_copied_or_can_be_done_without() {
+    fn every_key_is_copied_or_declared_disposable() {
         let source = include_str!("key.rs").split("#[cfg(test)]").next().unwrap();
-        let keys = source.lines().filter_map(|line| line.split_once("const ")?.1.split_once(": &str = "));
-        let uncopied = keys.filter(|(_, key)| !crate::copy::is_copied(key.trim_matches(['"', ';'])));
-        assert_eq!(
-            uncopied.map(|(name, _)| name).collect::<Vec<_>>().join(" "),
-            "ROOT FORMATS CLOCK BARRIER TERM LIVE SHARDS BROKERS NODES PRESENCE LIMITS_CHANGED BUSY MOVES \
-             PROVIDER_KEYS WATCHERS LOADS MARKS LIMITS_SAVED CLOSED LINEAGE SEATS VACANCIES CHECKSUMS CATALOGUE_SAVED \
-             BUCKET STRANGERS SITE"
-        );
+        for (name, key) in
+            source.lines().filter_map(|line| line.split_once("const ")?.1.split_once(": &str = "))
+        {
+            let key = key.trim_matches(['"', ';']);
+            let is_disposable = DISPOSABLE.iter().any(|(keys, _)| keys.contains(&key));
+            assert_ne!(
+                crate::copy::is_copied(key),
+                is_disposable,
+                "{name} must be either copied or disposable"
+            );
+        }
     }
 
     #[test]

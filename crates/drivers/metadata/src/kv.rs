@@ -130,6 +130,18 @@ impl Txn {
 }
 
 impl Op {
+    pub(crate) fn is_read(&self) -> bool {
+        matches!(self, Self::Get(_) | Self::List(_) | Self::Page { .. })
+    }
+
+    /// Its key or prefix.
+    pub(crate) fn key(&self) -> &str {
+        match self {
+            Self::Get(key) | Self::List(key) | Self::Delete(key) => key,
+            Self::Put { key, .. } | Self::Page { prefix: key, .. } => key,
+        }
+    }
+
     /// About how much it adds to a request.
     pub(crate) fn bytes(&self) -> usize {
         match self {

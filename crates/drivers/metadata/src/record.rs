@@ -73,4 +73,5 @@ records! {
     "predecessor" => ledger::ClusterId,
     "site" => crate::backup::site::Site,
     "inherited-shards" => Vec<ledger::ShardId>,
+    "catalogue-origin" => crate::origin::Origin,
 }

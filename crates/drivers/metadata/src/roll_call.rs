@@ -7,12 +7,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledger::catalogue_copy::Version;
 use ledger::meta::LimitsVersion;
 use ledger::roll_call::{Edit, Roll, RollCall, Signature};
 use ledger::{ClusterSettings, GenerationId, Key, NodeName, Revision, RollCallId, StorageRecord, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::kv::{Op, Outcome, Store, Txn};
+use crate::origin::{self, Origin};
 use crate::starts::{self, Starts};
 use crate::{Error, key, lineage};
 
@@ -28,12 +30,13 @@ pub(crate) struct Term {
 }
 
 /// A [`Roll`], with the revisions that guard an edit of it.
-struct Reading {
-    roll: Roll,
+pub(crate) struct Reading {
+    pub roll: Roll,
     revisions: BTreeMap<String, Revision>,
     term: u64,
     is_vouched: bool,
     starts: Starts,
+    origin: Option<Origin>,
 }
 
 /// The records of a new store, which has nothing to have forgotten.
@@ -61,12 +64,12 @@ pub(crate) fn vouched_id(outcome: &Outcome, first: usize) -> Result<Option<RollC
     Ok(is_vouched(outcome, first)?.then_some(id))
 }
 
-fn is_vouched(outcome: &Outcome, at: usize) -> Result<bool, Error> {
+pub(crate) fn is_vouched(outcome: &Outcome, at: usize) -> Result<bool, Error> {
     let is_vouched = outcome.record::<Term>(at)?.is_some_and(|term| term.value.vouched == outcome.term);
     Ok(is_vouched || probe::planted(probe::Bug::TrustAnyTerm))
 }
 
-fn unvouched() -> Error {
+pub(crate) fn unvouched() -> Error {
     probe::reached("roll call: an answer in a term that nobody has vouched for");
     Error::Unknown("etcd has a new leader, and `ledgerline meta` has not vouched for it yet".into())
 }
@@ -92,8 +95,7 @@ pub async fn begin(
             call.first_free_number = GenerationId(call.first_free_number.0 + leap).usable();
         }
         let term = Term { vouched: reading.term, ..Term::default() };
-        let ops =
-            [Op::put(key::ROLL_CALL.into(), &call), Op::put(key::TERM.into(), &term), reading.note_start()];
+        let ops = reading.beginning(&call).into_iter().chain([Op::put(key::TERM.into(), &term)]);
         if reading.write(store, ops).await? {
             return Ok(());
         }
@@ -102,11 +104,12 @@ pub async fn begin(
 
 /// Begins a roll call in a store that was seen to go backwards. One that is resumed from a snapshot of its memory does
 /// that without a cold start. The term stays as it is, so this vouches for nothing.
-pub(crate) async fn demand(store: &impl Store, random: u32) -> Result<(), Error> {
+/// It is later than `after`.
+pub async fn demand(store: &impl Store, after: RollCallId, random: u32) -> Result<(), Error> {
     store.transact(Txn::of(starts::restored(None))).await?;
     loop {
         let reading = Reading::of(store).await?;
-        if !reading.roll.call.is_over || reading.edit(store, Edit::Begin(RollCallId::NONE), random).await? {
+        if !reading.roll.call.is_over || reading.begin_after(store, after, random).await? {
             return Ok(());
         }
     }
@@ -133,6 +136,12 @@ pub async fn vouch(store: &impl Store, name: &str, members: usize) -> Result<boo
             return Ok(term.vouched == read.term);
         }
     }
+}
+
+/// The present point in the store's history.
+pub async fn version(store: &impl Store) -> Result<Version, Error> {
+    let read = store.transact(Txn::of(reads())).await?;
+    Ok(Version { roll_call: latest(&read)?.id, revision: read.revision })
 }
 
 /// Reads the roll call and the storage nodes.
@@ -177,6 +186,7 @@ impl Reading {
             Op::List(key::NODES.into()),
             Op::Get(key::STARTS.into()),
             Op::Get(key::LIMITS_CHANGED.into()),
+            Op::Get(key::CATALOGUE_ORIGIN.into()),
         ];
         let read = store.transact(Txn::of(ops)).await?;
         let settings = read.record::<ClusterSettings>(1)?;
@@ -193,28 +203,57 @@ impl Reading {
         }
         let revisions = read.reads.iter().flatten().map(|item| (item.key.clone(), item.revision)).collect();
         let starts = read.record(3)?.map(|starts| starts.value).unwrap_or_default();
-        Ok(Self { roll, revisions, term: read.term, is_vouched: is_vouched(&read, 0)?, starts })
+        let origin = read.record(5)?.map(|origin| origin.value);
+        Ok(Self { roll, revisions, term: read.term, is_vouched: is_vouched(&read, 0)?, starts, origin })
     }
 
-    /// Must be written with each new roll call.
-    fn note_start(&self) -> Op {
+    /// Which catalogue the store holds.
+    pub fn origin(&self) -> Origin {
+        let during = self.roll.call.id;
+        match &self.origin {
+            _ if self.roll.call.is_over => Origin { during, used_under: during, ..Origin::default() },
+            Some(origin) if origin.during == during => origin.clone(),
+            // A restore from a bucket has begun this roll call, and its catalogue follows all that came before.
+            Some(_) | None => Origin { during, used_under: self.starts.last_left(), ..Origin::default() },
+        }
+    }
+
+    /// The writes that begin a roll call.
+    fn beginning(&self, call: &RollCall) -> [Op; 3] {
         let mut starts = self.starts.clone();
-        let changed = self.revisions.get(key::LIMITS_CHANGED).copied().unwrap_or(Revision::ABSENT);
+        let changed = self.revision(key::LIMITS_CHANGED);
         starts.leave(LimitsVersion { roll_call: self.roll.call.id, changed });
-        Op::put(key::STARTS.into(), &starts)
+        [
+            Op::put(key::ROLL_CALL.into(), call),
+            Op::put(key::STARTS.into(), &starts),
+            Op::put(key::CATALOGUE_ORIGIN.into(), &Origin { during: call.id, ..self.origin() }),
+        ]
     }
 
-    async fn vouched(store: &impl Store) -> Result<Self, Error> {
+    /// Begins a roll call that is later than `after`, unless the present one has changed.
+    pub async fn begin_after(
+        &self,
+        store: &impl Store,
+        after: RollCallId,
+        random: u32,
+    ) -> Result<bool, Error> {
+        self.edit(store, Edit::Begin(after), random).await
+    }
+
+    pub async fn vouched(store: &impl Store) -> Result<Self, Error> {
         Some(Self::of(store).await?).filter(|reading| reading.is_vouched).ok_or_else(unvouched)
     }
 
     async fn edit(&self, store: &impl Store, edit: Edit, random: u32) -> Result<bool, Error> {
         let roll = &self.roll;
         let put_call = |call: &RollCall| Op::put(key::ROLL_CALL.into(), call);
+        if let (Edit::End, Some(writer)) = (&edit, self.origin().writer)
+            && !probe::planted(probe::Bug::EndHalfReinstated)
+        {
+            return Err(origin::being_written_by(&writer));
+        }
         let ops = match edit {
-            Edit::Begin(after) => {
-                vec![put_call(&roll.next_call(after, random, roll.call.absent_max)), self.note_start()]
-            }
+            Edit::Begin(after) => self.beginning(&roll.next_call(after, random, roll.call.absent_max)).into(),
             Edit::Await(forgotten) => {
                 let mut call = roll.call.clone();
                 call.awaited.extend(forgotten);
@@ -239,17 +278,26 @@ impl Reading {
         self.write(store, ops).await
     }
 
-    /// Applies if the roll call, and every record that is written, is still as it was read.
     async fn write(&self, store: &impl Store, ops: impl IntoIterator<Item = Op>) -> Result<bool, Error> {
+        Ok(store.transact(self.guarded(ops)).await?.guards_held)
+    }
+
+    /// Applies if the roll call, the catalogue's origin, and every record that is written, is still as it was read.
+    pub fn guarded(&self, ops: impl IntoIterator<Item = Op>) -> Txn {
         let mut txn = Txn::of(ops);
-        let mut keys: BTreeSet<_> = txn.written_keys().chain([key::ROLL_CALL]).map(String::from).collect();
+        let always = [key::ROLL_CALL, key::CATALOGUE_ORIGIN];
+        let mut keys: BTreeSet<_> = txn.written_keys().chain(always).map(String::from).collect();
         if keys.contains(key::STARTS) {
             keys.insert(key::LIMITS_CHANGED.into());
         }
         for key in keys {
-            let revision = self.revisions.get(&key).copied().unwrap_or(Revision::ABSENT);
+            let revision = self.revision(&key);
             txn = txn.guarded(key, revision);
         }
-        Ok(store.transact(txn).await?.guards_held)
+        txn
+    }
+
+    pub fn revision(&self, key: &str) -> Revision {
+        self.revisions.get(key).copied().unwrap_or(Revision::ABSENT)
     }
 }

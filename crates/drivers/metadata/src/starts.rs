@@ -40,9 +40,9 @@ impl Starts {
         }
     }
 
-    /// Whether this roll call has given way to another.
-    pub fn has_left(&self, roll_call: RollCallId) -> bool {
-        self.limits.contains_key(&roll_call)
+    /// The latest roll call that has given way to another.
+    pub fn last_left(&self) -> RollCallId {
+        self.limits.last_key_value().map_or(RollCallId::NONE, |(&roll_call, _)| roll_call)
     }
 
     /// Notes that a rebuilt store has every limit that was set under these roll calls.

@@ -10,8 +10,10 @@ use ledger::{
     ClusterId, ClusterSettings, DiskId, GenerationId, Incarnation, Key, Revision, Standing, StorageRecord,
     StorageState,
 };
+use metadata::backup::site::{self, Site};
 use metadata::kv::{Outcome, Store, Txn};
 use metadata::rebuild::{self, Failure, Plan, Surveyor};
+use metadata::reinstate::{self, Held};
 use metadata::{Error, MemoryStore, at_once, copy, roll_call, without_waiting};
 use probe::Bug;
 use records::Retention;
@@ -42,8 +44,7 @@ fn version_of(store: &MemoryStore) -> Version {
 }
 
 fn copy_of(store: &MemoryStore) -> Catalogue {
-    let mut snapshot = copy::Snapshot::default();
-    std::iter::from_fn(|| at_once(snapshot.next(store))).flatten().collect()
+    at_once(copy::read_whole(store))
 }
 
 fn set_limit(store: &MemoryStore, scope: &str) {
@@ -130,6 +131,11 @@ fn a_rebuild_that_is_interrupted_at_any_request_lets_no_node_in_and_can_be_repea
             assert!(matches!(without_waiting(nodes.plan().write(store, &nodes)), Err(Failure::InUse(_))));
             return assert!(requests > 8);
         }
+        if requests % 2 == 0 {
+            // As a member does when it restarts.
+            let blank = ClusterSettings { id: ClusterId(3), shards: 1, replication: Default::default() };
+            at_once(metadata::cluster::create(store, blank));
+        }
         assert!(
             !at_once(rebuild::is_over(store, Some(ClusterId(1)))) && !at_once(rebuild::is_over(store, None))
         );
@@ -156,18 +162,29 @@ fn a_rebuilt_store_numbers_above_every_generation_that_a_node_knows() {
 }
 
 #[test]
-fn a_restored_store_is_told_from_one_that_has_only_restarted() {
-    let store = new_store(1);
-    let backup = store.clone();
-    (0..5).for_each(|_| set_limit(&store, "fleet/eu"));
-    let copied = Some(version_of(&store));
-    for started in [&store, &backup] {
-        started.raise_term();
-        at_once(roll_call::begin(started, 1, 0, true, Default::default()));
-        (0..9).for_each(|_| set_limit(started, "fleet/us"));
-    }
-    assert!(!at_once(copy::compare(&store, copied)).is_restored);
-    assert_needs(Bug::CopyRestoredStore, || at_once(copy::compare(&backup, copied)).is_restored);
+fn a_rebuilt_store_knows_its_site_and_its_bucket() {
+    let (nodes, store, ended) = (Nodes::new(), new_store(2), Site::Superseded(ClusterId(9)));
+    at_once(site::end(&nodes.lost_store, ended));
+    at_once(metadata::bucket::record_identity(&nodes.lost_store, 7));
+    without_waiting(nodes.plan().write(&store, &nodes)).unwrap();
+    assert_eq!(at_once(site::read(&store)).map(|site| site.value), Some(ended));
+    assert_eq!(at_once(metadata::bucket::identity(&store)), Some(7));
+}
+
+#[test]
+fn no_roll_call_ends_on_half_a_catalogue() {
+    let newer = Nodes::new().lost_store;
+    let (node, records) = (&NAMES[0].into(), &copy_of(&newer));
+    let held = Held { node, roll_call: version_of(&newer).roll_call, records, is_contradicted: false };
+    let is_never_half = |requests: usize| {
+        let restored = new_store(1);
+        at_once(roll_call::begin(&restored, 1, 0, false, Default::default()));
+        let roll = at_once(roll_call::read(&restored));
+        _ = without_waiting(reinstate::meet(&Failing(&restored, requests.into()), roll.call.id, held, 1));
+        let limits = at_once(restored.list(metadata::key::RETENTION.into())).len();
+        without_waiting(roll_call::skip_absent(&restored, &roll)).is_err() || limits == 0 || limits == 200
+    };
+    assert_needs(Bug::EndHalfReinstated, || (0..60).all(is_never_half));
 }
 
 #[test]

@@ -1,40 +1,64 @@
 //! Keeping this node's [copy of the catalogue](ledger::catalogue_copy) up to date.
 //!
 //! A copy begins with a snapshot, and then takes each write. After any trouble, and once it has more than doubled, a new one
-//! is begun. A restored store never overwrites what it has lost: that copy is first set aside, for a rebuild.
+//! is begun. During a roll call the copy stays as it is, and the store may [get it back](metadata::reinstate).
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use ledger::catalogue_copy::{Addition, Saved, Version, Write, is_keeper};
-use ledger::{Holder, Revision};
-use metadata::catalogue::restores::{self, Restore};
+use ledger::catalogue_copy::{Addition, Catalogue, Saved, Version, Write, is_keeper};
+use ledger::{Holder, Revision, RollCallId};
 use metadata::copy::{self, Snapshot};
+use metadata::reinstate::{self, Held};
 use metadata::{Client, roll_call};
-use storage_engine::catalogue_file::{self, AS_RESTORED, CURRENT, SET_ASIDE, Writer};
-use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
+use storage_engine::catalogue_file::{self, Writer};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::{Directory, Error, Server};
 
 const RETRY: Duration = Duration::from_millis(100);
 const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
+/// After this long the reconciler reads the roll again, since another roll call may have begun.
+const SIGNING_PATIENCE: Duration = Duration::from_millis(500);
 /// How often a node looks whether it is among those that keep a copy.
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// A smaller file is not worth a new snapshot.
 const REWRITE_BYTES_MIN: u64 = 4 << 20;
 /// If the disk is this many of the store's answers behind, the copy is begun afresh.
 const QUEUE_MAX: usize = 1 << 16;
-const MERGED_PAGE_RECORDS: usize = 256;
+
+/// What the node's other threads see of the keeper.
+#[derive(Default)]
+pub struct Keeping {
+    /// It has saved a copy since its start, or is not to wait for one. Until then the node has not caught up, since its
+    /// disk may have had one of the two copies.
+    is_done: AtomicBool,
+    /// The last roll call during which the store's catalogue was found to be no older than the copy.
+    compared: watch::Sender<RollCallId>,
+}
+
+impl Keeping {
+    pub fn is_done(&self) -> bool {
+        self.is_done.load(Relaxed)
+    }
+
+    /// Whether the node may sign this roll call, which is under way. It waits a moment for that.
+    pub async fn may_sign(&self, call: RollCallId) -> bool {
+        timeout(SIGNING_PATIENCE, self.compared.subscribe().wait_for(|compared| *compared == call))
+            .await
+            .is_ok()
+    }
+}
 
 struct Keeper {
     directory: Arc<Directory>,
     etcd: Client,
     me: Holder,
-    /// Until it is set the node has not caught up, since its disk may have had one of the two copies.
-    is_done: Arc<AtomicBool>,
+    shared: Arc<Keeping>,
+    roll_call_news: Arc<Notify>,
 }
 
 /// Why a copy has ended.
@@ -48,15 +72,21 @@ enum Break {
     Full,
     #[error("it has doubled in size")]
     Outgrown,
+    #[error("another roll call has begun")]
+    RollCall,
 }
 
 /// Starts the keeper on a thread of its own, which blocks on the disk.
-pub fn start(server: &Server, etcd: &Client, is_done: Arc<AtomicBool>) -> Result<(), Error> {
+pub fn start(server: &Server, etcd: &Client, shared: Arc<Keeping>) -> Result<(), Error> {
+    let roll_call_news = Arc::new(Notify::new());
+    let news = Arc::clone(&roll_call_news);
+    etcd.watch_roll_call(move || news.notify_one());
     let keeper = Keeper {
         directory: server.directory.clone(),
         etcd: etcd.clone(),
         me: server.seat().holder(),
-        is_done,
+        shared,
+        roll_call_news,
     };
     server.spawn("catalogue", move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(keeper.run())
@@ -66,41 +96,90 @@ pub fn start(server: &Server, etcd: &Client, is_done: Arc<AtomicBool>) -> Result
 impl Keeper {
     async fn run(&self) -> Result<(), Error> {
         loop {
-            self.until_keeper_is(true).await;
-            let Err(cause) = tokio::select! {
-                ended = self.keep_one_copy() => ended,
-                () = self.until_keeper_is(false) => continue,
-            };
+            let Err(cause) = self.do_what_is_due().await else { continue };
             tracing::debug!(%cause, "the copy of the catalogue begins afresh");
             match cause {
                 Break::Disk(fatal) => return Err(fatal.into()),
                 // The main thread hears of it too, and ends the process.
                 Break::Store(metadata::Error::Fatal(_)) => return Ok(()),
-                Break::Store(_) => sleep(RETRY).await,
+                Break::Store(_) | Break::RollCall => sleep(RETRY).await,
                 Break::Full => sleep(RETRY_WHEN_FULL).await,
                 Break::Outgrown => {}
             }
         }
     }
 
-    async fn until_keeper_is(&self, wanted: bool) {
+    /// Returns when something else may be due.
+    async fn do_what_is_due(&self) -> Result<(), Break> {
+        let roll = roll_call::read(&self.etcd).await?;
+        if !roll.call.is_over {
+            self.compare(roll.call.id).await?;
+        } else if is_keeper(&roll, &self.me.node) {
+            return tokio::select! {
+                Err(cause) = self.keep_one_copy(roll.call.id) => Err(cause),
+                () = self.until_relieved() => Ok(()),
+            };
+        } else {
+            self.shared.is_done.store(true, Relaxed);
+        }
+        _ = timeout(LOOK_EVERY, self.roll_call_news.notified()).await;
+        Ok(())
+    }
+
+    async fn until_relieved(&self) {
         loop {
-            match roll_call::read(&self.etcd).await {
-                Ok(roll) if is_keeper(&roll, &self.me.node) == wanted => return,
-                Err(_) if wanted => sleep(RETRY).await,
-                Ok(_) | Err(_) => {
-                    self.is_done.fetch_or(wanted, Relaxed);
-                    sleep(LOOK_EVERY).await;
-                }
+            sleep(LOOK_EVERY).await;
+            if roll_call::read(&self.etcd).await.is_ok_and(|roll| !is_keeper(&roll, &self.me.node)) {
+                return;
             }
         }
     }
 
-    async fn keep_one_copy(&self) -> Result<Infallible, Break> {
-        let revision = self.etcd.revision().await?;
-        let start = Version { roll_call: self.check_store().await?, revision };
+    /// Gives the store this node's copy if that is newer than its own catalogue, and then lets the node sign.
+    async fn compare(&self, call: RollCallId) -> Result<(), Break> {
+        let (summary, records) = catalogue_file::read(&*self.directory)?;
+        if let Some(Version { roll_call, .. }) = summary.version {
+            let is_contradicted = self.store_lacks(&records).await?;
+            let held = Held { node: &self.me.node, roll_call, records: &records, is_contradicted };
+            if reinstate::meet(&self.etcd.despite_curfew(), call, held, rand::random()).await? {
+                tracing::warn!(
+                    "etcd had gone back to an earlier state, and now has this node's copy of the catalogue"
+                );
+            }
+        }
+        self.shared.compared.send_replace(call);
+        Ok(())
+    }
+
+    /// Whether the store's history is known not to have the copy's last change.
+    async fn store_lacks(&self, records: &Catalogue) -> Result<bool, metadata::Error> {
+        let Some((key, write)) = reinstate::last_change(records) else { return Ok(false) };
+        Ok(self.etcd.revision().await? < write.revision || self.etcd.contradicts(key.clone(), write).await?)
+    }
+
+    /// A store that is resumed from a snapshot of its memory goes back without a roll call. It must have one before it
+    /// may overwrite the copy.
+    async fn check_store(&self, call: RollCallId) -> Result<(), Break> {
+        let (summary, records) = catalogue_file::read(&*self.directory)?;
+        let copied_under = summary.version.unwrap_or_default().roll_call;
+        if copied_under > call || (copied_under == call && self.store_lacks(&records).await?) {
+            tracing::error!("etcd has lost writes that this node has a copy of, so a roll call begins");
+            roll_call::demand(&self.etcd, copied_under, rand::random()).await?;
+            return Err(Break::RollCall);
+        }
+        Ok(())
+    }
+
+    /// The store's present version, if this is still its roll call.
+    async fn version_under(&self, call: RollCallId) -> Result<Version, Break> {
+        Some(roll_call::version(&self.etcd).await?).filter(|now| now.roll_call == call).ok_or(Break::RollCall)
+    }
+
+    async fn keep_one_copy(&self, call: RollCallId) -> Result<Infallible, Break> {
+        let start = self.version_under(call).await?;
+        self.check_store(call).await?;
         let writer = self.write_snapshot().await?;
-        let whole_at = self.etcd.revision().await?;
+        let whole_at = self.version_under(call).await?.revision;
         let (sender, queue) = mpsc::channel(QUEUE_MAX);
         let mut is_whole = false;
         let mut deliver = move |writes: Vec<_>, version: Version| {
@@ -130,60 +209,6 @@ impl Keeper {
         Ok(writer)
     }
 
-    /// Sets the last copy aside if the store has lost some of it. Returns the store's roll call.
-    async fn check_store(&self) -> Result<ledger::RollCallId, Break> {
-        let disk = &*self.directory;
-        let (summary, last_write) = catalogue_file::last_write(disk)?;
-        let comparison = copy::compare(&self.etcd, summary.version).await?;
-        // A restored store may have been written past the copy's revision before its roll call began.
-        let is_restored = match last_write.filter(|_| !comparison.is_rebuilt && !comparison.is_restored) {
-            Some((key, write)) => self.etcd.contradicts(key, &write).await?,
-            None => comparison.is_restored,
-        };
-        if is_restored {
-            tracing::error!(
-                "etcd has lost writes that this node has a copy of; see `ledgerline cluster rebuild-metadata`"
-            );
-            self.take_in_earlier_restore()?;
-            let (before, at) = (catalogue_file::read(disk, CURRENT)?, comparison.started_at);
-            self.copy_as_restored(comparison.roll_call).await?;
-            let restored = catalogue_file::read(disk, AS_RESTORED)?;
-            if restores::reinstate(&self.etcd, Restore { before: &before, restored: &restored, at }).await? {
-                self.copy_as_restored(comparison.roll_call).await?;
-            }
-            fits(catalogue_file::set_aside(disk, at)?)?;
-        }
-        Ok(comparison.roll_call)
-    }
-
-    async fn copy_as_restored(&self, roll_call: ledger::RollCallId) -> Result<(), Break> {
-        let mut writer = self.write_snapshot().await?;
-        let version = Version { roll_call, revision: self.etcd.revision().await? };
-        fits(writer.add(&*self.directory, &Addition::Writes(Vec::new(), version))?)?;
-        fits(writer.save_as(&*self.directory, AS_RESTORED)?)
-    }
-
-    /// Gives the current copy what an earlier restore had lost, as a rebuild would. So only one is ever set aside.
-    fn take_in_earlier_restore(&self) -> Result<(), Break> {
-        let disk = &*self.directory;
-        let (earlier, current) =
-            (catalogue_file::summary(disk, SET_ASIDE)?, catalogue_file::read(disk, CURRENT)?);
-        if let Some((at, version)) = earlier.restored_at.zip(catalogue_file::summary(disk, CURRENT)?.version)
-            && !copy::is_superseded(earlier, &current)?
-        {
-            let (before, restored) =
-                (catalogue_file::read(disk, SET_ASIDE)?, catalogue_file::read(disk, AS_RESTORED)?);
-            let (merged, _) =
-                restores::merge(Restore { before: &before, restored: &restored, at }, &current)?;
-            let mut writer = Writer::begin(disk)?;
-            for page in Vec::from_iter(merged).chunks(MERGED_PAGE_RECORDS) {
-                fits(writer.add(disk, &Addition::Page(page.into()))?)?;
-            }
-            fits(writer.add(disk, &Addition::Writes(Vec::new(), version))? && writer.save(disk)?)?;
-        }
-        Ok(catalogue_file::discard_set_aside(disk)?)
-    }
-
     /// All that has gathered during one sync shares the next.
     async fn save(
         &self,
@@ -204,7 +229,7 @@ impl Keeper {
             if version.revision >= whole_at {
                 fits(writer.save(&*self.directory)?)?;
                 saved.send_replace(version.revision);
-                self.is_done.store(true, Relaxed);
+                self.shared.is_done.store(true, Relaxed);
             }
         }
         Err(Break::Outgrown)

@@ -130,8 +130,8 @@ async fn serve(
     server.start(listener)?;
 
     let reconciling = reconcile::start(&server, &etcd, config)?;
-    if etcd.is_copied() {
-        catalogue_keeper::start(&server, &etcd, reconciling.has_catalogue.clone())?;
+    if let Some(keeping) = &reconciling.keeping {
+        catalogue_keeper::start(&server, &etcd, keeping.clone())?;
     }
     let first = reconciling.presence();
     let current = reconciling.clone();

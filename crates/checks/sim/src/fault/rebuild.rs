@@ -6,11 +6,11 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledger::catalogue_copy::{Addition, Catalogue, Saved, Version};
+use ledger::catalogue_copy::{Addition, Catalogue, Saved};
 use ledger::rebuild::{Finding, Overview, Survey};
 use ledger::{ClusterId, ClusterSettings, DiskId, Incarnation, Revision};
 use metadata::rebuild::{self, Failure, Surveyor};
-use metadata::{MemoryStore, at_once, cluster, copy, if_known, limits, without_waiting};
+use metadata::{MemoryStore, at_once, cluster, copy, if_known, limits, roll_call, without_waiting};
 use storage_engine::identity::Identity;
 use storage_engine::{Settings, Setup, Surveyed};
 
@@ -65,12 +65,11 @@ impl World {
         let Some(seat) = self.storage[node].seat().filter(|_| self.scenario.loses_metadata()).cloned() else {
             return;
         };
-        let Some(comparison) = if_known(copy::compare(store, None)) else { return };
+        let Some(version) = if_known(roll_call::version(store)) else { return };
         let copied = (seat.incarnation, catalogue_of(store));
         if self.nemesis.rebuilding.copied.get(&node) == Some(&copied) {
             return;
         }
-        let version = Version { roll_call: comparison.roll_call, revision: store.revision() };
         let addition = Addition::Writes(copied.1.clone().into_iter().collect(), version);
         match self.storage[node].save_catalogue(&mut self.env, &addition) {
             Ok(true) => {

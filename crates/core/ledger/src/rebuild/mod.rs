@@ -18,4 +18,4 @@ pub use self::attendance::Attendance;
 pub use self::doubt::Doubt;
 pub use self::seating::{reseat_closed, reseat_open};
 pub use self::shard::{RebuiltShard, ShardSurvey};
-pub use self::survey::{Edition, Finding, Holding, Holdings, Overview, Survey};
+pub use self::survey::{Finding, Holding, Holdings, Overview, Survey};

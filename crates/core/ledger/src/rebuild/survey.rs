@@ -15,20 +15,9 @@ pub enum Survey {
     /// Answered with [`Finding::Overview`].
     Overview,
     /// Answered with [`Finding::Catalogue`].
-    Catalogue(Edition),
+    Catalogue,
     /// Answered with [`Finding::Holdings`], one for each.
     Generations(Vec<Key>),
-}
-
-/// One of a node's copies of the catalogue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Edition {
-    /// The one that it has kept up to date.
-    Current,
-    /// The one that it set aside when it met a restored store.
-    SetAside,
-    /// That store, as it was then.
-    AsRestored,
 }
 
 /// The answer to a [`Survey`].
@@ -59,10 +48,6 @@ pub struct Overview {
     pub generations: Vec<Key>,
     /// Its copy of the catalogue.
     pub catalogue: Summary,
-    /// The copy that it set aside when it met a restored store.
-    pub set_aside: Summary,
-    /// That store, as it was then.
-    pub as_restored: Summary,
 }
 
 /// What one node has of one generation.

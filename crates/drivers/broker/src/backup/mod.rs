@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 pub use self::calls::backs_up;
 pub use self::examination::examine_bucket;
 use self::site::Lookout;
-pub use self::site::refuse_changes_while_sealed;
+pub use self::site::{keep_clients_out, refuse_changes_while_sealed};
 pub use self::station::Station;
 use crate::{Config, Error};
 

@@ -78,7 +78,7 @@ impl Lookout {
         }
     }
 
-    /// An etcd that has been rebuilt knows of neither.
+    /// etcd may know of neither, if the whole cluster has been put back.
     async fn find_any_marker(&self) -> Option<Site> {
         let last = succession::hand_over(self.bucket.as_ref()?, self.etcd.settings().id).await;
         self.find_promotion().await.or(last.ok().flatten().map(Site::HandedOver))
@@ -113,14 +113,24 @@ impl Lookout {
     }
 
     fn seal(&self, by: Option<Revision>) {
-        let mut state = self.station.state();
-        if state.seal.map(|(revision, _)| revision) != by {
-            tracing::info!(serves_clients = by.is_none(), "the site's state has changed");
-            for lane in self.station.lanes.get().into_iter().flatten() {
-                lane.send(vec![lane::Input::Seal(by.is_some())]);
-            }
-            state.seal = by.map(|revision| (revision, Instant::now() + self.ack_delay + SETTLING));
+        seal(&self.station, by, self.ack_delay);
+    }
+}
+
+/// Has the broker serve nobody until it has looked whether it may.
+pub fn keep_clients_out(station: &Station) {
+    seal(station, Some(Revision::ABSENT), Duration::ZERO);
+}
+
+/// A seal that rests on no record of the site has the revision [`Revision::ABSENT`].
+fn seal(station: &Station, by: Option<Revision>, ack_delay: Duration) {
+    let mut state = station.state();
+    if state.seal.map(|(revision, _)| revision) != by {
+        tracing::info!(serves_clients = by.is_none(), "the site's state has changed");
+        for lane in station.lanes.get().into_iter().flatten() {
+            lane.send(vec![lane::Input::Seal(by.is_some())]);
         }
+        state.seal = by.map(|revision| (revision, Instant::now() + ack_delay + SETTLING));
     }
 }
 
@@ -132,7 +142,13 @@ pub fn refuse_changes_while_sealed(routes: Router, station: Arc<Station>) -> Rou
             let is_refused = || may_change && station.state().seal.is_some();
             let answer = if is_refused() { None } else { Some(next.run(request).await) };
             answer.filter(|_| !is_refused()).unwrap_or_else(|| {
-                let reason = serde_json::json!({ "reason": Site::HandingOver.to_string() });
+                let reason = match station.state().seal {
+                    Some((Revision::ABSENT, _)) | None => {
+                        "this broker serves nobody now; see `ledgerline cluster status`".into()
+                    }
+                    Some(_) => Site::HandingOver.to_string(),
+                };
+                let reason = serde_json::json!({ "reason": reason });
                 (StatusCode::SERVICE_UNAVAILABLE, Json(reason)).into_response()
             })
         }

@@ -50,7 +50,8 @@ fn risk(roll: &Roll) -> Option<String> {
                  If etcd came back with all its data, going on without them is harmless. If it was restored from a \
                  backup, or recovered with `--recover`, they may be the only ones that know of what it has lost. \
                  Topics would then be served WITHOUT SOME ACKNOWLEDGED MESSAGES, until one of these nodes returns \
-                 and stops their shards. No message ID will be used twice.",
+                 and stops their shards. Changes of topics, schemas and rights could be lost for good. \
+                 No message ID will be used twice.",
                 listed(roll.absent())
             )
         });

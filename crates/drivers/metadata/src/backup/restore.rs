@@ -68,7 +68,8 @@ impl Vacancy {
 
     async fn check_unserved(self, store: &impl Store) -> Result<(), Refusal> {
         let broker = cluster::brokers(store).await?.into_keys().next();
-        if self.site == Revision::ABSENT && Target::read(store).await?.is_used {
+        let target = Target::read(store).await?;
+        if target.cluster.is_none() || (self.site == Revision::ABSENT && target.is_used) {
             return Err(Refusal::InUse(self.settings.id));
         }
         broker.map_or(Ok(()), |name| Err(Refusal::BrokerRuns(name)))

@@ -17,7 +17,6 @@ pub mod intents;
 pub mod listing;
 pub mod namespaces;
 pub mod quota;
-pub mod restores;
 pub mod schemas;
 mod service;
 pub mod settings;

@@ -4,16 +4,17 @@
 //! of hundreds of shards, whose replies trickle in, costs a few transactions and not one for each reply.
 //! A write is sent once, because only its author knows what a second try would mean.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use ledger::meta::LimitsVersion;
-use ledger::{ClusterId, ClusterSettings, DiskId, Revision, StorageRecord};
+use ledger::{ClusterId, ClusterSettings, DiskId, Revision, RollCallId, StorageRecord};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::batch::Batch;
 use super::endpoints::{Endpoints, Size};
+use crate::curfew::Curfew;
 use crate::kv::{Item, Op, Outcome, Store, Txn};
 use crate::{Embedded, Error, Fatal, cluster, key, roll_call};
 
@@ -23,6 +24,8 @@ const BATCHES_IN_FLIGHT: usize = 2;
 const BATCH_SPACING: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(50);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+/// Requests wait for so much of a roll call, which is enough for an ordinary one. After that they fail at once.
+const CURFEW_PATIENCE: Duration = Duration::from_secs(3);
 
 type Answer = oneshot::Sender<Result<Outcome, Error>>;
 
@@ -50,6 +53,9 @@ pub(super) struct Shared {
     has_written: AtomicBool,
     /// The revision of its latest write to the catalogue.
     catalogue_written: AtomicU64,
+    curfew: Curfew,
+    /// Since when the catalogue has been found closed.
+    curfew_since: Mutex<Option<Instant>>,
 }
 
 impl Client {
@@ -87,6 +93,8 @@ impl Client {
             transactions: 0.into(),
             has_written: AtomicBool::new(false),
             catalogue_written: 0.into(),
+            curfew: Curfew::default(),
+            curfew_since: Mutex::default(),
         });
         let [reads, lists, writes] = [Size::Small, Size::Bulky, Size::Small].map(|size| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
@@ -135,7 +143,9 @@ impl Client {
         let found = found.expect("waited for");
         // This process may be the only one that can tell, and it is about to forget what it has seen.
         if let (Fatal::Backwards { .. }, Backend::Etcd(endpoints)) = (&found, &self.shared.backend) {
-            let demand = persist("beginning a roll call", || roll_call::demand(endpoints, rand::random()));
+            let demand = persist("beginning a roll call", || {
+                roll_call::demand(endpoints, RollCallId::NONE, rand::random())
+            });
             _ = demand.await;
         }
         found
@@ -167,6 +177,11 @@ impl Client {
         persist("noting that the limits are saved", note).await
     }
 
+    /// The store without the [`Curfew`], for those who see a roll call through.
+    pub fn despite_curfew(&self) -> impl Store {
+        Queues(self)
+    }
+
     /// Passes a fatal error on to [`Self::fatal`].
     pub(crate) fn report(&self, error: &Error) {
         self.shared.report(error);
@@ -175,7 +190,24 @@ impl Client {
 
 impl Store for Client {
     async fn transact(&self, mut txn: Txn) -> Result<Outcome, Error> {
+        if !self.is_copied() || !Curfew::covers(&txn) {
+            return Queues(self).transact(txn).await;
+        }
         let changes_catalogue = crate::copy::make_noticeable(&mut txn);
+        let outcome = self.shared.curfew.transact(&Queues(self), txn, || self.shared.await_curfew()).await?;
+        *self.shared.curfew_since.lock().expect("a panic ends the process") = None;
+        if changes_catalogue && outcome.guards_held {
+            self.shared.catalogue_written.fetch_max(outcome.revision.0, Ordering::Relaxed);
+        }
+        Ok(outcome)
+    }
+}
+
+struct Queues<'a>(&'a Client);
+
+impl Store for Queues<'_> {
+    async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
+        let Self(client) = self;
         let stopped = || Error::Unknown("this process is stopping".into());
         let is_long = |op: &Op| match op {
             Op::List(prefix) => key::grows_with_the_cluster(prefix),
@@ -184,19 +216,15 @@ impl Store for Client {
         };
         let queue = match (txn.writes(), txn.ops().any(is_long)) {
             (true, _) => {
-                self.shared.has_written.store(true, Ordering::Relaxed);
-                &self.writes
+                client.shared.has_written.store(true, Ordering::Relaxed);
+                &client.writes
             }
-            (false, true) => &self.lists,
-            (false, false) => &self.reads,
+            (false, true) => &client.lists,
+            (false, false) => &client.reads,
         };
         let (answer, answered) = oneshot::channel();
         queue.send((txn, answer)).await.map_err(|_| stopped())?;
-        let outcome = answered.await.map_err(|_| stopped())??;
-        if changes_catalogue && outcome.guards_held {
-            self.shared.catalogue_written.fetch_max(outcome.revision.0, Ordering::Relaxed);
-        }
-        Ok(outcome)
+        answered.await.map_err(|_| stopped())?
     }
 }
 
@@ -254,6 +282,17 @@ async fn send_batches(shared: Arc<Shared>, size: Size, mut queue: mpsc::Receiver
 }
 
 impl Shared {
+    /// Waits a moment, unless the curfew has lasted too long. Returns whether it has waited.
+    async fn await_curfew(&self) -> bool {
+        let since =
+            *self.curfew_since.lock().expect("a panic ends the process").get_or_insert_with(Instant::now);
+        let is_patient = since.elapsed() < CURFEW_PATIENCE;
+        if is_patient {
+            tokio::time::sleep(RETRY).await;
+        }
+        is_patient
+    }
+
     async fn send(&self, size: Size, batch: &Batch) -> Result<Vec<Outcome>, Error> {
         let endpoints = match &self.backend {
             Backend::Etcd(endpoints) => endpoints,

@@ -7,21 +7,19 @@ use std::sync::{Arc, Mutex};
 
 use ledger::catalogue_copy::{Saved, Version, Write, saved_up_to};
 use ledger::roll_call::RollCall;
-use ledger::{NodeName, Revision, RollCallId, StorageRecord};
-use tokio::sync::{OnceCell, watch};
+use ledger::{NodeName, Revision, StorageRecord};
+use tokio::sync::watch;
 
 use super::Client;
 use super::client::Backend;
-use super::tail::Tail;
+use super::tail::{self, Tail};
 use crate::feed::Event;
-use crate::kv::{Op, Store, Txn};
 use crate::{Error, Record, copy, key};
 
 /// How far the storage nodes have saved the catalogue.
 #[derive(Clone)]
 pub struct Copies {
     saved: watch::Receiver<Option<Revision>>,
-    has_met_store: Arc<OnceCell<()>>,
 }
 
 /// Each part is `None` until its watch has begun.
@@ -54,17 +52,7 @@ impl Copies {
                 Ok(())
             });
         }
-        Self { saved: receiver, has_met_store: Arc::default() }
-    }
-
-    /// Returns once nodes have copied the store since its last cold start. If that was a restore, they have
-    /// [reinstated](crate::catalogue::restores::reinstate) what it had lost.
-    pub(crate) async fn meet_store(&self, store: &impl Store) -> Result<(), Error> {
-        let meet = || async {
-            self.cover(store.transact(Txn::of([Op::Get(key::STARTS.into())])).await?.revision_at(0)).await;
-            Ok(())
-        };
-        self.has_met_store.get_or_try_init(meet).await.copied()
+        Self { saved: receiver }
     }
 
     /// Returns once the write at this revision would outlive etcd.
@@ -100,20 +88,21 @@ impl Client {
     pub async fn contradicts(&self, key: String, write: &Write) -> Result<bool, Error> {
         let Backend::Etcd(endpoints) = &self.shared.backend else { return Ok(false) };
         Ok(match endpoints.read_as_of(key, write.revision).await? {
-            Some(Event::Put(item)) => write.value.is_none() || item.revision != write.revision,
+            Some(Event::Put(item)) => copy::write_of(item).is_ok_and(|(_, found)| found != *write),
             Some(Event::Deleted(_)) => write.value.is_some(),
             None => false,
         })
     }
 
     /// Delivers the writes after `from` that are copied, each time with the version that they lead to. It does so after
-    /// any write, even if there are none. It fails once the store has forgotten what comes next.
+    /// any write, even if there are none. It fails once the store has forgotten what comes next, or has begun another
+    /// roll call.
     pub async fn follow_copied(
         &self,
         from: Version,
         deliver: impl FnMut(Vec<(String, Write)>, Version) -> Result<(), Error>,
     ) -> Result<Infallible, Error> {
-        self.tail_from(from.revision).follow_copied(from.roll_call, deliver).await
+        self.tail_from(from).follow_copied(deliver).await
     }
 
     /// The same from this moment on, of an embedded store too. Nothing is delivered until the result is awaited.
@@ -123,26 +112,26 @@ impl Client {
     ) -> Result<impl Future<Output = Result<Infallible, Error>>, Error> {
         let tail = self.tail().await?;
         deliver(Vec::new(), tail.position())?;
-        Ok(tail.follow_copied(RollCallId::NONE, move |writes, version| deliver(writes, version.revision)))
+        Ok(tail.follow_copied(move |writes, version| deliver(writes, version.revision)))
     }
 }
 
 impl Tail {
     async fn follow_copied(
         self,
-        mut roll_call: RollCallId,
         mut deliver: impl FnMut(Vec<(String, Write)>, Version) -> Result<(), Error>,
     ) -> Result<Infallible, Error> {
+        let roll_call = self.roll_call();
         let translate = |revision, events: Vec<Event>| {
             let mut writes = Vec::new();
             for event in events.into_iter().filter(|event| copy::is_copied(event.key())) {
                 writes.push(match event {
-                    Event::Put(item) => {
-                        if item.key == key::ROLL_CALL {
-                            roll_call = item.decode::<RollCall>()?.id;
-                        }
-                        copy::write_of(item)?
+                    Event::Put(item)
+                        if item.key == key::ROLL_CALL && item.decode::<RollCall>()?.id != roll_call =>
+                    {
+                        return Err(tail::restarted());
                     }
+                    Event::Put(item) => copy::write_of(item)?,
                     Event::Deleted(key) => (key, Write { revision, value: None }),
                 });
             }

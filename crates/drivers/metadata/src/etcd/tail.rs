@@ -1,44 +1,52 @@
 //! Following a prefix from a known revision, for a follower that keeps no copy of what is under it.
+//!
+//! It never follows from one history into another. So it ends at a cold start, after which the store may be a restored one.
 
 use std::convert::Infallible;
 
-use ledger::Revision;
+use ledger::catalogue_copy::Version;
+use ledger::{Revision, RollCallId};
 
 use super::client::Backend;
 use super::{Client, Endpoints, watch};
-use crate::Error;
 use crate::embedded::Commits;
 use crate::feed::Event;
-use crate::kv::{Store, Txn};
+use crate::{Error, roll_call};
 
 /// A place in the store's history, from which the later writes can be read until they are compacted.
 pub(crate) struct Tail {
     client: Client,
+    roll_call: RollCallId,
     position: Revision,
+    /// The last write that was delivered.
+    last_write: Option<Event>,
     /// An embedded store keeps no history, so its commits queue here from the start.
     commits: Option<Commits>,
 }
 
 impl Client {
     /// Follows etcd from an earlier revision.
-    pub(super) fn tail_from(&self, position: Revision) -> Tail {
-        Tail { client: self.clone(), position, commits: None }
+    pub(super) fn tail_from(&self, Version { roll_call, revision }: Version) -> Tail {
+        Tail { client: self.clone(), roll_call, position: revision, last_write: None, commits: None }
     }
 
     /// Notes the store's present revision, to follow it from there.
     pub(crate) async fn tail(&self) -> Result<Tail, Error> {
-        let (position, commits) = match &self.shared.backend {
-            Backend::Etcd(_) => (self.transact(Txn::default()).await?.revision, None),
-            Backend::Embedded(store) => {
-                let (position, commits) = store.subscribe();
-                (position, Some(commits))
-            }
-        };
-        Ok(Tail { client: self.clone(), position, commits })
+        let mut tail = self.tail_from(roll_call::version(self).await?);
+        if let Backend::Embedded(store) = &self.shared.backend {
+            let (position, commits) = store.subscribe();
+            tail.position = position;
+            tail.commits = Some(commits);
+        }
+        Ok(tail)
     }
 }
 
 impl Tail {
+    pub fn roll_call(&self) -> RollCallId {
+        self.roll_call
+    }
+
     pub fn position(&self) -> Revision {
         self.position
     }
@@ -50,51 +58,67 @@ impl Tail {
         prefix: &str,
         mut deliver: impl FnMut(Revision, Vec<Event>) -> Result<(), Error>,
     ) -> Result<Infallible, Error> {
-        let Backend::Etcd(endpoints) = &self.client.shared.backend else {
+        let client = self.client.clone();
+        let Backend::Etcd(endpoints) = &client.shared.backend else {
             return relay_commits(self.commits.expect("an embedded store's tail has them"), prefix, deliver)
                 .await;
         };
         loop {
             let attempt = endpoints.attempt();
             tokio::select! {
-                outcome = relay(endpoints, prefix, &mut self.position, &mut deliver) => outcome?,
-                fatal = self.client.probe(watch::PROBE_EVERY) => return Err(fatal.into()),
+                outcome = self.relay(endpoints, prefix, &mut deliver) => outcome?,
+                fatal = client.probe(watch::PROBE_EVERY) => return Err(fatal.into()),
                 () = endpoints.given_up(attempt) => {}
             }
             tokio::time::sleep(watch::RETRY).await;
-            // This read shows that the store is still the one that we knew.
-            while let Err(error) = self.client.transact(Txn::default()).await {
-                if let Error::Fatal(_) = error {
-                    return Err(error);
-                }
-                tokio::time::sleep(watch::RETRY).await;
+        }
+    }
+
+    /// Returns when the watch breaks and can be resumed.
+    async fn relay(
+        &mut self,
+        endpoints: &Endpoints,
+        prefix: &str,
+        deliver: &mut impl FnMut(Revision, Vec<Event>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let Ok(mut stream) = endpoints.watch(prefix.to_owned(), self.position).await else { return Ok(()) };
+        // This comes second, or the store could be restored between the two.
+        match self.is_same_history(endpoints).await {
+            Ok(true) => {}
+            Ok(false) => return Err(restarted()),
+            Err(Error::Unknown(_)) => return Ok(()),
+            Err(fatal) => return Err(fatal),
+        }
+        while let Ok(Some(response)) = stream.message().await {
+            if response.compact_revision() > 0 {
+                return Err(Error::Unknown("what it missed has been compacted".into()));
+            }
+            if response.canceled() {
+                break;
+            }
+            let (events, reached) = watch::news_in(&response, Some(self.position));
+            self.position = reached.unwrap_or(self.position);
+            if let Some(last) = events.last() {
+                self.last_write = Some(last.clone());
+                deliver(self.position, events)?;
             }
         }
+        Ok(())
+    }
+
+    async fn is_same_history(&self, endpoints: &Endpoints) -> Result<bool, Error> {
+        let now = roll_call::version(&self.client).await?;
+        if now.roll_call != self.roll_call || now.revision < self.position {
+            return Ok(false);
+        }
+        // A store that is resumed from a snapshot of its memory has no cold start.
+        let Some(write) = &self.last_write else { return Ok(true) };
+        Ok(endpoints.read_as_of(write.key().to_owned(), self.position).await?.as_ref() == Some(write))
     }
 }
 
-/// Returns when the watch breaks and can be resumed.
-async fn relay(
-    endpoints: &Endpoints,
-    prefix: &str,
-    position: &mut Revision,
-    deliver: &mut impl FnMut(Revision, Vec<Event>) -> Result<(), Error>,
-) -> Result<(), Error> {
-    let Ok(mut stream) = endpoints.watch(prefix.to_owned(), *position).await else { return Ok(()) };
-    while let Ok(Some(response)) = stream.message().await {
-        if response.compact_revision() > 0 {
-            return Err(Error::Unknown("what it missed has been compacted".into()));
-        }
-        if response.canceled() {
-            break;
-        }
-        let (events, reached) = watch::news_in(&response, Some(*position));
-        *position = reached.unwrap_or(*position);
-        if !events.is_empty() {
-            deliver(*position, events)?;
-        }
-    }
-    Ok(())
+pub(super) fn restarted() -> Error {
+    Error::Unknown("it has restarted, perhaps from a backup".into())
 }
 
 async fn relay_commits(

@@ -15,13 +15,19 @@ const WRITES_AT_ONCE: usize = 16;
 /// Each write applies only while some keys are at the revisions of the filler's claim.
 pub(crate) struct Filling<'a, S, E> {
     store: &'a S,
-    guards: Vec<(String, Revision)>,
+    guards: Txn,
     overtaken: fn() -> E,
 }
 
 impl<'a, S: Store, E: From<Error>> Filling<'a, S, E> {
     pub fn new<const N: usize>(store: &'a S, guards: [(&str, Revision); N], overtaken: fn() -> E) -> Self {
-        Self { store, guards: guards.map(|(key, revision)| (key.into(), revision)).into(), overtaken }
+        let guards = guards.map(|(key, revision)| (key.into(), revision)).into();
+        Self::under(store, Txn { guards, ..Txn::default() }, overtaken)
+    }
+
+    /// Each write has the guards of this transaction.
+    pub fn under(store: &'a S, guards: Txn, overtaken: fn() -> E) -> Self {
+        Self { store, guards, overtaken }
     }
 
     pub async fn clear(&self, is_stale: impl Fn(&str) -> bool) -> Result<(), E> {
@@ -54,7 +60,7 @@ impl<'a, S: Store, E: From<Error>> Filling<'a, S, E> {
             {
                 txn.then.extend(group);
             }
-            Some(Ok(Txn { guards: self.guards.clone(), ..txn }))
+            Some(Ok(Txn { then: txn.then, ..self.guards.clone() }))
         });
         let apply =
             async |txn| self.store.transact(txn).await?.guards_held.then_some(()).ok_or_else(self.overtaken);

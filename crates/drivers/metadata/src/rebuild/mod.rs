@@ -3,7 +3,6 @@
 //! [`plan()`] only asks, and [`Plan::write`] only writes. The cluster's record goes last, so no node uses a store that
 //! is half written, and a rebuild that was interrupted is simply made again.
 
-mod catalogue;
 mod filling;
 mod plan;
 mod surveyor;

@@ -7,7 +7,6 @@ use ledger::rebuild::{Attendance, Doubt, Finding, Overview, RebuiltShard, ShardS
 use ledger::roll_call::RollCall;
 use ledger::{ClusterSettings, NodeName, Replication, RollCallId, ShardId, StorageRecord};
 
-use super::catalogue;
 use super::surveyor::{Failure, Surveyor, wrong_answer};
 use crate::{copy, key};
 
@@ -20,10 +19,6 @@ pub struct Plan {
     pub attendance: Attendance,
     pub roll_call: RollCall,
     pub shards: BTreeMap<ShardId, RebuiltShard>,
-    /// The nodes had run with a restored store, so the catalogue is made of what they had before and after that.
-    pub is_merged: bool,
-    /// The records whose changes since that restore are left out.
-    pub undone: Vec<String>,
     /// The nodes that had lost their disks and joined the blank cluster. They join this one only once emptied again.
     pub strayed: Vec<NodeName>,
     pub(super) catalogue: Catalogue,
@@ -40,14 +35,10 @@ pub async fn plan(
 ) -> Result<Plan, Failure> {
     let strayed = count_strays_as_empty(&mut overviews);
     check_names(&overviews)?;
-    let (catalogue, undone) = catalogue::newest(surveyor, &overviews).await?;
-    let (is_merged, undone) = (undone.is_some(), undone.unwrap_or_default());
+    let catalogue = newest_catalogue(surveyor, &overviews).await?;
     let settings: ClusterSettings = copy::record(&catalogue, key::CLUSTER)?.ok_or(Failure::NoCatalogue)?;
     let attendance = take_attendance(&catalogue, &overviews, lost, settings.replication)?;
-    let mut last_call: RollCall = copy::record(&catalogue, key::ROLL_CALL)?.unwrap_or_default();
-    let copies =
-        overviews.iter().flat_map(|overview| [overview.catalogue.version, overview.set_aside.version]);
-    last_call.id = copies.flatten().map(|version| version.roll_call).fold(last_call.id, Ord::max);
+    let last_call: RollCall = copy::record(&catalogue, key::ROLL_CALL)?.unwrap_or_default();
     let roll_call = Attendance::roll_call(&last_call, &overviews, random).ok_or(Failure::NoRoomToSkip)?;
     let always_described = copy::record::<RollCallId>(&catalogue, key::REBUILT)?.is_some();
     let (first_free, gone) = (roll_call.first_free_number, attendance.gone.len());
@@ -62,7 +53,7 @@ pub async fn plan(
             rebuilt.doubts.push(Doubt::Unopened(shard));
         }
     }
-    Ok(Plan { settings, attendance, roll_call, shards, is_merged, undone, strayed, catalogue, overviews })
+    Ok(Plan { settings, attendance, roll_call, shards, strayed, catalogue, overviews })
 }
 
 impl Plan {
@@ -74,6 +65,17 @@ impl Plan {
     /// How many namespaces, topics and versions of schemas it has.
     pub fn counts(&self) -> [usize; 3] {
         copy::counts(&self.catalogue)
+    }
+}
+
+/// The catalogue has [one history](crate::reinstate), so the newest copy has all that any other has.
+async fn newest_catalogue(surveyor: &impl Surveyor, overviews: &[Overview]) -> Result<Catalogue, Failure> {
+    let versions =
+        overviews.iter().enumerate().filter_map(|(node, has)| Some((has.catalogue.version?, node)));
+    let (_, node) = versions.max().ok_or(Failure::NoCatalogue)?;
+    match surveyor.ask(vec![(node, Survey::Catalogue)]).await?.pop() {
+        Some(Finding::Catalogue(catalogue)) => Ok(catalogue),
+        _ => Err(wrong_answer(&overviews[node])),
     }
 }
 

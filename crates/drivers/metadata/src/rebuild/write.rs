@@ -2,6 +2,7 @@
 //!
 //! Members that start on empty directories create a new cluster. A rebuild first takes that one's record away, which
 //! stops whoever has joined it, and leaves its own mark. Each later write applies only while both are so.
+//! A member that restarts meanwhile creates yet another, over the half-written records. That one is never served.
 
 use ledger::lineage::TenureEnd;
 use ledger::rebuild::{Finding, Survey};
@@ -13,7 +14,7 @@ use crate::starts::{self, Starts};
 use crate::{Error, checksum, copy, in_force, key, lineage, seats};
 
 /// What the members keep of their own, and what a node reads while it waits to join.
-const KEPT: [&str; 5] = [key::FORMATS, key::TERM, key::CLOCK, key::BARRIER, key::REBUILT];
+const KEPT: [&str; 6] = [key::FORMATS, key::TERM, key::CLOCK, key::BARRIER, key::REBUILT, key::HALF_REBUILT];
 
 /// What a store holds before a rebuild.
 #[derive(Clone, Copy, Debug)]
@@ -29,12 +30,13 @@ pub struct Target {
 
 impl Target {
     pub async fn read(store: &impl Store) -> Result<Self, Error> {
-        let gets = [key::CLUSTER, key::REBUILT, key::TERM].map(|key| Op::Get(key.into()));
+        let gets = [key::CLUSTER, key::REBUILT, key::TERM, key::HALF_REBUILT].map(|key| Op::Get(key.into()));
         let read = store.transact(Txn::of(gets)).await?;
         if read.reads[2].is_empty() {
             return Err(Error::Unknown("`ledgerline meta` has not set it up yet".into()));
         }
         let cluster = read.record::<ClusterSettings>(0)?.map(|settings| settings.value.id);
+        let cluster = cluster.filter(|_| read.reads[3].is_empty());
         let is_rebuilt = cluster.is_some()
             && read.record::<RollCallId>(1)?.is_some_and(|call| call.value != RollCallId::NONE);
         let is_used = is_rebuilt || (cluster.is_some() && !lineage::newest(store).await?.is_empty());
@@ -50,14 +52,19 @@ impl Plan {
         {
             return Err(Failure::InUse(cluster));
         }
-        let claim =
-            Txn::of([Op::Delete(key::CLUSTER.into()), Op::put(key::REBUILT.into(), &self.roll_call.id)]);
+        let claim = Txn::of([
+            Op::Delete(key::CLUSTER.into()),
+            Op::put(key::REBUILT.into(), &self.roll_call.id),
+            Op::put(key::HALF_REBUILT.into(), &()),
+        ]);
         let claimed = store.transact(claim.guarded(key::CLUSTER.into(), target.revision)).await?;
         let claimed_at = claimed.guards_held.then_some(claimed.revision).ok_or(Failure::Overtaken)?;
         let guards = [(key::CLUSTER, Revision::ABSENT), (key::REBUILT, claimed_at)];
         let writer = Filling::new(store, guards, || Failure::Overtaken);
         writer.clear(|key| !KEPT.contains(&key)).await?;
         writer.write_catalogue(&self.catalogue, self.suspends_limits()).await?;
+        let own = key::OWN.iter().flat_map(|prefix| copy::items(&self.catalogue, prefix));
+        writer.write(own.map(|item| vec![Op::Put { key: item.key, value: item.value, lease: None }])).await?;
         writer.write(self.shard_records()).await?;
         writer
             .write(self.attendance.nodes.iter().map(|(name, node)| vec![Op::put(key::storage(name), node)]))
@@ -77,6 +84,7 @@ impl Plan {
             Op::put(key::ROLL_CALL.into(), &self.roll_call),
             starts::limits_changed(),
             in_force::raise(),
+            Op::Delete(key::HALF_REBUILT.into()),
             Op::put(key::CLUSTER.into(), &self.settings),
         ];
         writer.write([last]).await
@@ -84,7 +92,7 @@ impl Plan {
 
     /// Whether limits will drop nothing until an operator confirms them, because one may have been lifted.
     pub fn suspends_limits(&self) -> bool {
-        self.is_merged || self.attendance.doubt.is_some()
+        self.attendance.doubt.is_some()
     }
 
     fn shard_records(&self) -> impl Iterator<Item = Vec<Op>> {

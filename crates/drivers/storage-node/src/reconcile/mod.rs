@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use ledger::protocol::Read;
-use ledger::reconcile::{News, Question};
+use ledger::reconcile::{Answer, News, Question};
 use ledger::{Incarnation, NodeName, Presence};
 use metadata::seats;
 use storage_engine::reconciler::{Input, Output, PULL_TIMEOUT, Progress, Reconciler, Tuning};
@@ -20,6 +20,7 @@ use transport::Clock;
 use transport::status::Metrics;
 
 use self::link::Link;
+use crate::catalogue_keeper::Keeping;
 use crate::hub::Hub;
 use crate::{Config, Error, MaintenanceHandle, Server};
 
@@ -41,8 +42,8 @@ pub struct Reconciling {
     report: Mutex<Report>,
     /// Since it was reconciled, the node has found no empty seat that it could fill.
     has_filled_vacancies: AtomicBool,
-    /// It has saved a copy of the catalogue since its start, or is not to wait for one.
-    pub has_catalogue: Arc<AtomicBool>,
+    /// `None` if the store is one that nobody copies.
+    pub keeping: Option<Arc<Keeping>>,
 }
 
 struct Report {
@@ -70,7 +71,7 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
         incarnation: seat.incarnation,
         tuning: config.reconciler(),
         has_filled_vacancies: false.into(),
-        has_catalogue: Arc::new((!etcd.is_copied()).into()),
+        keeping: etcd.is_copied().then(Arc::default),
         report: Mutex::new(Report {
             progress: Progress { is_joining: true, ..Progress::default() },
             last_task: Instant::now(),
@@ -173,7 +174,7 @@ impl Driver {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Ask(question) => {
-                let adviser = self.adviser.clone();
+                let (adviser, keeping) = (self.adviser.clone(), self.shared.keeping.clone());
                 let now = Instant::now();
                 if self.next_questions < now {
                     self.next_questions = now + LINGER;
@@ -192,7 +193,16 @@ impl Driver {
                 };
                 self.feed_back(async move {
                     tokio::time::sleep_until(due.into()).await;
-                    Input::Answer(adviser.answer(question).await)
+                    let unanswered = question.unanswered();
+                    let answer = adviser.answer(question).await;
+                    // The reconciler signs any roll that it is given.
+                    if let (Answer::Roll(roll), Some(keeping)) = (&answer, keeping)
+                        && !roll.call.is_over
+                        && !keeping.may_sign(roll.call.id).await
+                    {
+                        return Input::Answer(unanswered);
+                    }
+                    Input::Answer(answer)
                 });
             }
             Output::Maintenance(task) => {
@@ -248,7 +258,7 @@ impl Reconciling {
     pub fn is_caught_up(&self) -> bool {
         self.progress().caught_up
             && self.has_filled_vacancies.load(Relaxed)
-            && self.has_catalogue.load(Relaxed)
+            && self.keeping.as_deref().is_none_or(Keeping::is_done)
     }
 
     /// False if the disk has hung. The node then lets its lease end, so that others plan and repair in its place.

@@ -28,16 +28,6 @@ pub fn print(plan: &Plan) {
             left_aside.len()
         );
     }
-    if plan.is_merged {
-        println!(
-            "The nodes have run with a restored etcd. What it had lost comes back, and changes since then stay unless they are named here."
-        );
-    }
-    for record in &plan.undone {
-        println!(
-            "The record {record} goes back to what it was before the restore. Repeat any later change of it."
-        );
-    }
     if plan.suspends_limits() {
         println!("Limits will drop nothing until they are confirmed; see `ledgerline retention confirm`.");
     }

@@ -30,8 +30,8 @@ pub use self::resources::Work;
 use super::listing::is_long;
 use super::usage::Change;
 use super::{CatalogueStore, Failure};
-use crate::kv::{Outcome, Store, Txn};
-use crate::{Client, Copies, Error, Membership, copy};
+use crate::kv::{Op, Outcome, Store, Txn};
+use crate::{Client, Copies, Error, Membership, copy, key};
 
 /// How long an answer to a lane waits for the storage nodes' copies. The lane then takes it as unanswered.
 const SAVING_PATIENCE: Duration = Duration::from_secs(5);
@@ -150,13 +150,23 @@ impl Share {
 }
 
 impl Store for Share {
-    async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
+    async fn transact(&self, mut txn: Txn) -> Result<Outcome, Error> {
         let (client, writes) = (self.service.client(), txn.writes());
         if writes {
             self.check_wanted()?;
         }
-        let outcome = client.transact(txn).await?;
-        let read = outcome.reads.iter().flatten().filter(|item| copy::is_catalogue(&item.key));
+        // That a record is missing rests on its deletion, which is no later than the last of all.
+        let reads = txn.ops().any(|op| op.is_read() && copy::is_kept(op.key()));
+        if reads {
+            txn.then.insert(0, Op::Get(key::CATALOGUE_TOUCHED.into()));
+            txn.otherwise.insert(0, Op::Get(key::CATALOGUE_TOUCHED.into()));
+        }
+        let mut outcome = client.transact(txn).await?;
+        if reads {
+            self.rest_on(outcome.revision_at(0));
+            outcome.reads.remove(0);
+        }
+        let read = outcome.reads.iter().flatten().filter(|item| copy::is_kept(&item.key));
         let written = writes.then(|| client.catalogue_written());
         self.rest_on(read.map(|item| item.revision).chain(written).max().unwrap_or_default());
         Ok(outcome)
@@ -178,13 +188,6 @@ impl CatalogueStore for Share {
     }
 
     async fn commit(&self, namespace: &str, change: Change) -> Result<bool, Failure> {
-        if change.charge.topics > 0 || change.charge.schema_bytes > 0 {
-            let met =
-                tokio::time::timeout(SAVING_PATIENCE, self.service.copies.meet_store(self.service.client()));
-            met.await.map_err(|_| {
-                Error::Unknown("too few storage nodes have copied it since its start".into())
-            })??;
-        }
         self.check_wanted()?;
         let verdict = self.service.committers.commit(&self.service.resources, namespace, change).await;
         self.rest_on(self.service.client().catalogue_written());
