@@ -22,3 +22,4 @@ behind it. So owners also keep to shares of what is left (`topics/src/shared/dis
 
 **Tests.** `storage/table-too-large`, `storage/acks-on-full-disks` and `storage/third-disk-fills` fail on 451d1bec. `storage/full-until-compacted` guards the small table.
 Also `a_full_node_has_a_seat_only_while_producers_are_refused` and `a_node_at_its_capacity_resumes_once_a_generation_is_dropped`.
+The simulator fills every disk beside each feature with `--full-disks`, and in `full_disks_can_be_freed_and_lose_nothing`.

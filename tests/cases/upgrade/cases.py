@@ -115,6 +115,7 @@ def member_is_down(folder):
         member.terminate()
         member.wait()
         start(node, "--recover", word)
+    eventually(lambda: all(call("GET", node["ready_url"])[0] == 200 for node in two), "two members are ready")
     site.start("storage", "broker", "--binary", "this")
     history.check(site, record)
     start(absent)

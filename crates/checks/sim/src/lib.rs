@@ -23,6 +23,7 @@ mod disk;
 mod drill;
 mod env;
 mod fault;
+mod full_disks;
 mod growth;
 mod host;
 mod layout;

@@ -56,6 +56,9 @@ struct Args {
     /// Give every seed devices that speak MQTT, and not only one in sixteen.
     #[arg(long, conflicts_with_all = ["compare_paths", "billing"])]
     devices: bool,
+    /// Fill every disk in the middle of each run.
+    #[arg(long, conflicts_with_all = ["compare_paths", "billing", "routing", "bucket", "backups", "devices"])]
+    full_disks: bool,
 }
 
 impl Args {
@@ -68,6 +71,8 @@ impl Args {
             |run| Run { has_bucket: true, ..run }.execute()
         } else if self.backups {
             |run| Run { bills: true, has_bucket: true, ..run }.execute()
+        } else if self.full_disks {
+            |run| Run { fills_disks: true, ..run }.execute()
         } else if self.devices {
             |run| Run { has_devices: true, ..run }.execute()
         } else if self.billing {

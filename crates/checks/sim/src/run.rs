@@ -60,6 +60,8 @@ pub struct Run {
     pub has_bucket: bool,
     /// The same for devices that speak MQTT.
     pub has_devices: bool,
+    /// Whether every disk fills up in the middle of the run.
+    pub fills_disks: bool,
     /// It must make no difference. The seeds take each way in turn.
     pub flat_path: FlatPath,
     /// Whether to keep a trace in words, which is many times slower.
@@ -102,6 +104,7 @@ impl Run {
             has_bucket: seed >= FIXED_SEEDS && seed % BUCKET_EVERY == 4,
             has_devices: seed >= FIXED_SEEDS && seed % DEVICES_EVERY == 13,
             flat_path: flat_paths(seed)[(seed % 3) as usize],
+            fills_disks: false,
             traced: false,
         }
     }
@@ -143,6 +146,9 @@ impl Run {
             scenario.retention.take_if(|_| faults.contains(&Fault::JumpClock));
             scenario =
                 Scenario { faults: faults.into(), drill: None, script: None, is_doomed: false, ..scenario };
+        }
+        if self.fills_disks {
+            scenario = scenario.into_full();
         }
         if self.is_short_of_memory {
             scenario.tuning.topics.budgets.elastic_bytes = SHORT_OF_MEMORY_BYTES << (self.seed % 4);

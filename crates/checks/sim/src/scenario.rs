@@ -71,6 +71,8 @@ pub struct Scenario {
     pub is_crowded: bool,
     /// Every topic has a reader of this family, which seeks all the time. No seed draws it.
     pub seekers: Option<Kind>,
+    /// The reserve, if every disk is to fill up to it in the middle of the run.
+    pub full_reserve: Option<u64>,
 }
 
 impl Scenario {
@@ -304,6 +306,7 @@ impl Scenario {
             has_turnover: false,
             is_crowded: false,
             seekers: None,
+            full_reserve: None,
         }
     }
 }
@@ -329,6 +332,7 @@ pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engi
     // A drill writes so much that with a file for every few entries, it would spend its time scrubbing ten thousand.
     let factor = if scenario.drill.is_some() { 64 } else { 1 };
     storage_engine::Settings {
+        reserve_bytes: scenario.full_reserve.unwrap_or(storage_engine::Settings::tiny().reserve_bytes),
         journal_bytes: factor * dice.scale(4 << 10..=64 << 10),
         segment_bytes: dice.scale(512..=4 << 10),
         block_bytes: dice.pick(&[64, 64, 256]),

@@ -149,6 +149,10 @@ impl World {
         }
         self.schedule_strike();
         self.nemesis.rage_until(self.env.now() + self.scenario.duration);
+        if self.scenario.full_reserve.is_some() {
+            self.run_for(self.scenario.duration / 2);
+            self.fill_disks();
+        }
         while self.env.now() < self.nemesis.calm_at {
             self.run_for(self.nemesis.calm_at - self.env.now());
         }
@@ -158,6 +162,9 @@ impl World {
                 self.stop(host, false);
                 self.start(host);
             }
+        }
+        if self.scenario.full_reserve.is_some() {
+            self.demand_trims_on_full_disks();
         }
         if self.scenario.is_doomed {
             self.lose_too_much();
@@ -205,12 +212,12 @@ impl World {
         self.routing.iter_mut().for_each(Routing::wind_down);
     }
 
-    pub fn demand(&mut self, when: &str, lack: fn(&mut Self) -> Option<String>) {
+    pub fn demand(&mut self, when: &str, lack: impl Fn(&mut Self) -> Option<String>) {
         self.demand_as(Promise::Progress, when, lack);
     }
 
     /// Runs on until nothing lacks. If that takes too long, `promise` is broken.
-    pub fn demand_as(&mut self, promise: Promise, when: &str, lack: fn(&mut Self) -> Option<String>) {
+    pub fn demand_as(&mut self, promise: Promise, when: &str, lack: impl Fn(&mut Self) -> Option<String>) {
         self.demand_within(PATIENCE, promise, when, lack);
     }
 
@@ -219,7 +226,7 @@ impl World {
         patience: Duration,
         promise: Promise,
         when: &str,
-        lack: fn(&mut Self) -> Option<String>,
+        lack: impl Fn(&mut Self) -> Option<String>,
     ) {
         let deadline = self.env.now() + patience;
         let mut pause = Duration::from_millis(50);

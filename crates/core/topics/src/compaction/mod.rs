@@ -86,6 +86,7 @@ impl Work {
         let pass = self.pass.as_mut()?;
         let table = pass.advance(round);
         if let Some(bytes) = pass.lacked_bytes() {
+            probe::reached("compaction: a table waits for room on the disks");
             tracing::warn!(topic = %round.name, bytes, "a compaction waits until the storage nodes have room for its table");
             // Each attempt may fill the disks, so each must find more room than the last.
             self.lacked_bytes = bytes.max(self.lacked_bytes + self.lacked_bytes / 2);

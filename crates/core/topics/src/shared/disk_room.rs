@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use ledger::Time;
 
+use crate::settings::TopicTuning;
+
 /// On full disks, dead state and new tables may each take one part in so many of what is left.
 const PART_WHEN_FULL: u64 = 4;
 /// Less dead state than this is not worth a roll, since a disk frees whole blocks.
@@ -52,8 +54,9 @@ impl DiskRoom {
 
     /// How large a shard's state ledger may grow before it must be replaced, if there is a limit.
     #[inline]
-    pub(crate) fn for_state(&self) -> Option<u64> {
-        self.is_full.then(|| (self.bytes / self.shards).max(STATE_BYTES_MIN))
+    pub(crate) fn for_state(&self, tuning: &TopicTuning) -> Option<u64> {
+        self.is_full
+            .then(|| (self.bytes / self.shards).max(STATE_BYTES_MIN.min(tuning.snapshot_gap_bytes as u64)))
     }
 
     /// Whether a snapshot that could wait may be written now. Each takes room before it frees any, so they take turns.

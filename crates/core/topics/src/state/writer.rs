@@ -340,7 +340,7 @@ impl Writer {
 
     /// Has a ledger that is too large for full disks closed. Returns whether it has been, so that a snapshot would free it.
     fn keep_within_room(&mut self, cx: &mut Context<impl Log, impl Events>) -> bool {
-        let Some(room) = cx.shared.disk_room.for_state() else { return false };
+        let Some(room) = cx.shared.disk_room.for_state(&cx.shared.tuning) else { return false };
         let room = room.max(REPLACED_AT_SNAPSHOTS * self.snapshot_bytes as u64);
         let cost_from =
             |offset| self.chain.bytes_from(offset) + (self.chain.stored_end() - offset) * ENTRY_COST as u64;
@@ -353,6 +353,7 @@ impl Writer {
         }
         let is_mostly_closed = open <= all / 2;
         if !is_mostly_closed {
+            probe::reached("state: full disks make it ask for a roll");
             cx.log.request_roll();
         }
         is_mostly_closed
