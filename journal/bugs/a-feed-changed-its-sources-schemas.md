@@ -5,7 +5,13 @@
 **Cause.** One list did two jobs. A source's own versions followed by all of the feed's gave each number its meaning, and the end of that list was also taken for the source's latest. That was whichever neighbour had been adopted last.
 
 **Fix.** The list only decodes. A topic's latest version and its rule go by its *history*: what it had before the feed and has used since, or else the versions that the feed shares. Adopted versions are set aside, and are in no other source's history.
-A source that simply follows its feed still has no record in etcd. In a feed that an earlier build made, nothing is set aside, but older sources get their own histories back.
+A source that simply follows its feed still has no record in etcd.
+
+**Bugs of that fix**, from an independent test of it:
+
+- The upgrade took a source's latest schema back to its own old one. An earlier build did not note what a source had used, so all of its family's versions now stay in that source's history. So a feed that such a build made keeps whatever latest it had.
+- A transitive rule skipped the adopted versions, and `schemaValidationEnforced` did not count them. Both do again. If there is only one, a new source shows it as its latest.
+- A feed's reader could set a schema against what all the guests wrote. Its own is now stored only if the feed has none, or a guest writes the same.
 
 **Cost.** The index in etcd has two more fields. A source writes it once for each version that is not the feed's own.
 

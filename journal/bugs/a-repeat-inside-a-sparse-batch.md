@@ -1,6 +1,6 @@
 # A repeat from inside Go's last batch is stored, if its IDs are not consecutive
 
-**Found by** an independent test of the core. A Go producer sent the IDs 4, 8 and so on to 400 in one batch, restarted, and repeated the last 50. All were stored twice. **It is open.**
+**Found by** an independent test of the core. A Go producer sent the IDs 4, 8 and so on to 400 in one batch, restarted, and repeated the last 50. All were stored twice. A later test showed the same of Python's batches when the first run began at 0. **It is open.**
 
 **Cause.** Go does not declare a batch's highest ID. The broker counts those inside only while they follow one another, since one that is left out may be in another key's batch that was never sent. So the name's highest stayed 4.
 

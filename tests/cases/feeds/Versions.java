@@ -64,6 +64,15 @@ public class Versions extends Billing {
         judge(billing, 1);
     }
 
+    static void leader(PulsarClient client) throws Exception {
+        act("feed");
+        var leader = client.newProducer().topic(OWN).accessMode(ProducerAccessMode.Exclusive).sendTimeout(0, SECONDS).create();
+        client.newProducer().topic(OWN).accessMode(ProducerAccessMode.WaitForExclusive).createAsync();
+        var billing = consumer(client, FEED);
+        send(leader);
+        judge(billing, 1);
+    }
+
     static void deletedSource(PulsarClient client) throws Exception {
         register(client, "freight/eu/vehicle-1", THEIRS);
         var producer = untyped(client, OWN);

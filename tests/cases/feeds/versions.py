@@ -69,6 +69,10 @@ def schema_by_message_in_an_added_partition(folder):
     return with_java(folder, "byMessage")
 
 
+def schema_by_message_deposes_no_leader(folder):
+    return with_java(folder, "leader")
+
+
 def version_outlives_its_sources_deletion(folder):
     return with_java(folder, "deletedSource")
 
@@ -120,6 +124,7 @@ CASES = [
     older_schemas,
     source_keeps_its_latest_schema,
     schema_by_message_in_an_added_partition,
+    schema_by_message_deposes_no_leader,
     version_outlives_its_sources_deletion,
     version_outlives_a_plain_topics_deletion,
     source_keeps_its_consumer,

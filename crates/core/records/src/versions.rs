@@ -35,6 +35,8 @@ pub struct SchemaIndex {
     pub aside: BTreeMap<SchemaVersion, Aside>,
     /// The versions of its feed's that a source has used, in order, unless it simply follows the feed's.
     pub brought: Vec<(SchemaVersion, Summary)>,
+    /// How many of the last versions have been added since sources note what they use. Any source may have used the others.
+    pub tracked: u64,
 }
 
 /// Why a version is set aside.
@@ -76,6 +78,7 @@ impl SchemaIndex {
         }
         let version = self.versions.0.len() as SchemaVersion;
         self.versions = self.versions.with(topic, new)?;
+        self.tracked += 1;
         self.aside.extend(aside.map(|aside| (version, aside)));
         Ok(version)
     }

@@ -911,7 +911,9 @@ fn known_issue_a_repeat_in_an_encrypted_batch_is_dropped() {
 
 #[test]
 fn python_loses_nothing_when_it_counts_twice_on_an_added_partition_and_chosen_ids_are_still_dropped() {
-    for (numbers, stored) in [(&[0, 1, 2, 0, 1, 2][..], 6), (&[2, 3, 0, 1], 4), (&[1, 1, 2, 2], 2)] {
+    for (numbers, stored) in
+        [(&[0, 1, 2, 0, 1, 2][..], 6), (&[2, 3, 0, 1], 4), (&[1, 1, 2, 2], 2), (&[0, 1, 2, 1, 2], 3)]
+    {
         let mut rig = by_number();
         rig.connect(A, PYTHON);
         rig.produce(A, Producer { topic: format!("{TOPIC}-partition-1"), ..producer("p") });
@@ -958,4 +960,19 @@ fn delayed_messages_that_overtake_python_s_old_batch_do_not_end_the_recount() {
     rig.heard(A);
     rig.send_frames(A, [batch([90, 6], 0, 1)]);
     assert_eq!(rig.send_frames(A, [batch([7, 8], 0, 2)]), [true]);
+}
+
+#[test]
+fn python_s_delayed_messages_are_spared_only_while_they_may_overtake_an_added_partitions_first_batch() {
+    for (publish_time, stored) in [(100, 2), (6_000, 1)] {
+        let mut rig = by_number();
+        rig.now.wall.0 = 0;
+        rig.connect(A, PYTHON);
+        rig.produce(A, Producer { topic: format!("{TOPIC}-partition-1"), ..producer("p") });
+        for publish_time in [0, publish_time] {
+            rig.tell(A, send_with(&Metadata { deliver_at: Some(1), publish_time, ..metadata("p", 1) }, 1));
+        }
+        rig.settle();
+        assert_eq!(rig.shared.stats().published_messages, stored);
+    }
 }

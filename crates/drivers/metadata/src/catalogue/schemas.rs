@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use records::catalogue::Refusal;
 use records::partitions::partition_of;
-use records::versions::SchemaIndex;
+use records::versions::{Aside, SchemaIndex};
 use records::{Schema, SchemaVersion, namespace_of};
 
 pub(super) use self::admission::check_nothing_is_added;
@@ -30,7 +30,12 @@ use crate::kv::{Op, Store};
 fn shown(index: &Index) -> BTreeSet<SchemaVersion> {
     let is_feed = index.source().is_none() && records::feed::is_feed(&index.family.name);
     let shared = if is_feed { index.of_family() } else { index.standing(None) };
-    index.history().into_iter().chain(shared).collect()
+    let versions = BTreeSet::from_iter(index.history().into_iter().chain(shared));
+    match index.standing(Some(Aside::Adopted))[..] {
+        // The whole fleet had this one before its feed.
+        [common] if versions.is_empty() => [common].into(),
+        _ => versions,
+    }
 }
 
 /// The versions that have not been retired, in order.
@@ -122,7 +127,7 @@ pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
 
 /// Fails if the topic has a schema.
 pub(super) async fn check_untyped(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
-    if Index::of_topic(store, topic).await?.history().is_empty() {
+    if !Index::of_topic(store, topic).await?.is_typed() {
         return Ok(());
     }
     let reason =

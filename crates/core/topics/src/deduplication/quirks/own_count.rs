@@ -1,7 +1,7 @@
 //! The sequence numbers that a client gives by itself to new messages, although a higher one is stored.
 //!
 //! - Client: Go, C++ (and so Python and Node.js) and pulsar-rs, in every release; [`Counting`] says how each counts.
-//! - Timers: a receipt is doubted after two housekeepings.
+//! - Timers: a receipt is doubted after two housekeepings. A batch is taken to stay open for 5 s at most.
 //! - Bug: `journal/bugs/clients-own-numbers-were-dropped.md`, `journal/bugs/python-left-out-a-zero.md`, `journal/bugs/old-python-counted-again.md`.
 //!
 //! Pulsar's rule takes every such message for a duplicate. No application asks for that, since it never chose those
@@ -25,6 +25,9 @@ use crate::stored::{GivenUp, PossibleZero, QuirkRecord, Record, Recount, SavedCo
 /// come for one, and no batch hides its numbers, they are the application's own and are given up, but for the sends
 /// that were made before that.
 const GAPS_MAX: usize = 2_048;
+
+/// For how long delayed messages are taken to overtake one open batch, by the client's clock. By default it is 10 ms.
+const BATCH_OPEN_MILLIS_MAX: u64 = 5_000;
 
 /// Where one producer's count stands.
 #[derive(Clone, Debug)]
@@ -55,6 +58,8 @@ pub struct Count {
     accepted: Gaps,
     /// The receipt of the first send that came after a pong, once there is one.
     flushed_by: Option<u64>,
+    /// A publish time by which any batch from before a recount had been begun.
+    batch_begun_by: Option<u64>,
     /// The first receipt that was not late. The client ignores one whose send has timed out.
     timely_receipt: Option<u64>,
     /// Whether housekeeping has found that receipt unread.
@@ -100,11 +105,14 @@ impl Gaps {
             || self.given_up.is_some_and(|it| sequence_id >= it.from && publish_time <= it.publish_time)
     }
 
-    /// Whether this send shows that its producer may be counting its first numbers twice.
+    /// Whether this send shows that its producer may be counting its first numbers twice: a 0 follows another number.
     fn begins_recount(&self, metadata: &Metadata, body: &Body) -> bool {
+        let has_later_zero = || {
+            metadata.message_count() > 1
+                && body.batched_sequence_ids(metadata).iter().skip(1).any(|&number| number == 0)
+        };
         self.recount == Recount::IfItSendsZero
-            && (metadata.sequence_id == 0
-                || (metadata.message_count() > 1 && body.batched_sequence_ids(metadata).contains(&0)))
+            && ((metadata.sequence_id == 0 && self.open_end() > 0) || has_later_zero())
     }
 
     fn note_zero(&mut self, metadata: &Metadata, body: &Body) {
@@ -181,6 +189,7 @@ impl Count {
             accepted: gaps.clone(),
             confirmed: gaps,
             flushed_by: None,
+            batch_begun_by: None,
             timely_receipt: None,
             is_receipt_overdue: false,
             recount_ends_in: None,
@@ -239,7 +248,18 @@ impl Count {
         self.counting == Counting::FromZero
             || self.accepted.may_be_unused(metadata)
             || self.accepted.begins_recount(metadata, body)
+            || self.may_overtake_recount(metadata)
             || (messages > 1 && may_hold_new(body.batched_sequence_ids(metadata)))
+    }
+
+    /// Whether this is a delayed message, and so may have passed the open batch in which a recount begins.
+    fn may_overtake_recount(&self, metadata: &Metadata) -> bool {
+        metadata.deliver_at.is_some()
+            && self.flushed_by.is_none()
+            && matches!(self.accepted.recount, Recount::UnderWay | Recount::IfItSendsZero)
+            && self
+                .batch_begun_by
+                .is_none_or(|begun| metadata.publish_time.saturating_sub(begun) <= BATCH_OPEN_MILLIS_MAX)
     }
 
     /// Whether a send ends with the very message whose number was given back. The topic has that content under that
@@ -291,12 +311,13 @@ impl Count {
     /// Counts a send that is to be stored, and that makes `unconfirmed` such sends.
     pub fn accept(&mut self, metadata: &Metadata, body: &Body, receipts: Tally, unconfirmed: u32) {
         self.accepted.note_zero(metadata, body);
-        // A pong follows all the resends. But a batch that was begun before the recount may be written later than that,
-        // and a delayed message does not flush it.
-        let may_overtake = metadata.deliver_at.is_some()
-            && self.flushed_by.is_none()
-            && self.accepted.recount == Recount::UnderWay;
-        if self.wants_ping() && receipts.read > 0 && !may_overtake {
+        if receipts.read > 0 {
+            self.batch_begun_by.get_or_insert(metadata.publish_time);
+        } else if self.accepted.recount == Recount::IfItSendsZero {
+            self.batch_begun_by = Some(metadata.publish_time);
+        }
+        // A pong follows all the resends. But a batch that was begun before the recount may be written later than that.
+        if self.wants_ping() && receipts.read > 0 && !self.may_overtake_recount(metadata) {
             let flushed_by = *self.flushed_by.get_or_insert(receipts.sent + u64::from(unconfirmed));
             if receipts.read >= flushed_by || (metadata.batch_size.is_none() && metadata.deliver_at.is_none())
             {

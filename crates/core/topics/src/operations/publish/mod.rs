@@ -29,6 +29,7 @@ use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
 use crate::log::{Action, Publish};
 use crate::participant::Membership;
 use crate::quirks::{Presence, SendDigest};
+use crate::settings::RETURN_AFTER_EVICTION;
 use crate::shard::Shard;
 use crate::shared::{Context, Policies};
 use crate::topic::Topic;
@@ -60,6 +61,7 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     }
     let topic = &mut shard.table[ledger];
     if topic.source.is_some() && !metadata.schema_version.is_empty() && !topic.translation.require() {
+        topic.producers.keep_place(address, cx.now.time + RETURN_AFTER_EVICTION);
         return refuse_resumably(shard, address, SendDigest::of(send, &body), cx);
     }
     let stamp = match topic.producers.judge(

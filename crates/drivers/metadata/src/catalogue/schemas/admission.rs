@@ -56,8 +56,11 @@ impl<'a> Offer<'a> {
         {
             return Ok(verdict);
         }
-        let has_no_other_rule = shared.is_empty() && own.is_empty() && !reads_a_source;
-        index.check(if has_no_other_rule { &adopted } else { &shared }, store, schema, rule).await
+        // The last one to be adopted is no more the feed's latest than the source's own is.
+        let follows_its_own =
+            shared.is_empty() && !own.is_empty() && compatibility::versions_to_check(rule) <= 1;
+        let of_feed = if reads_a_source || follows_its_own { shared } else { [adopted, shared].concat() };
+        index.check(&of_feed, store, schema, rule).await
     }
 
     /// Whether the client may set a rule for all who share the family.
@@ -65,11 +68,10 @@ impl<'a> Offer<'a> {
         self.index.own.is_none() || reach.spans(&self.index.family.name)
     }
 
-    /// A reader's schema is stored only where there is none.
+    /// A reader's schema is stored only where there is none, or where it is one that guests already write.
     fn is_first(&self, reach: Reach) -> bool {
-        self.may_share(reach)
-            && self.index.history().is_empty()
-            && self.index.standing(Some(Aside::Adopted)).is_empty()
+        let Self { index, found, .. } = self;
+        self.may_share(reach) && !index.is_typed() && (found.is_some() || index.of_family().is_empty())
     }
 
     /// The change that makes it the topic's latest, and its version then.

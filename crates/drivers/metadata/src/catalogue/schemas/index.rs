@@ -78,13 +78,24 @@ impl Index {
         let had = index.versions.live().filter(|(version, _)| !index.aside.contains_key(version));
         let brought = index.brought.iter().map(|&(version, summary)| (version + self.own_count(), summary));
         let is_live = |&(version, summary): &_| self.summary(version) == Some(summary);
-        had.chain(brought).filter(is_live).map(|(version, _)| version).collect()
+        let mut history: Vec<_> = had.chain(brought).filter(is_live).map(|(version, _)| version).collect();
+        if index.brought.is_empty() && !history.is_empty() {
+            let family = &self.family.index;
+            let tracked_from = self.own_count() + family.versions.0.len() as SchemaVersion - family.tracked;
+            history.extend(self.of_family().into_iter().filter(|&version| version < tracked_from));
+        }
+        history
     }
 
     /// The topic's versions, of which the last is its latest.
     pub fn history(&self) -> Vec<SchemaVersion> {
         let own = self.own_history();
         if own.is_empty() { self.standing(None) } else { own }
+    }
+
+    /// Whether the topic or its feed has a schema, other than a guest's.
+    pub fn is_typed(&self) -> bool {
+        !self.history().is_empty() || !self.standing(Some(Aside::Adopted)).is_empty()
     }
 
     /// `None` if the version has been deleted since the index was read.

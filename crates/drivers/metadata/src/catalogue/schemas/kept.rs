@@ -82,7 +82,7 @@ impl Kept {
         // Without them, the numbers in its producers' resends would be taken for the feed's.
         let versions = self.index.versions.clone();
         let aside = versions.live().map(|(version, _)| (version, Aside::Former)).collect();
-        Ok(self.replace(SchemaIndex { versions, aside, brought: Vec::new() }, change_of([])))
+        Ok(self.replace(SchemaIndex { versions, aside, ..SchemaIndex::default() }, change_of([])))
     }
 
     /// Adds to a change that the index is replaced.

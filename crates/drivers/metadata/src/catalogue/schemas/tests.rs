@@ -129,3 +129,37 @@ async fn a_feed_over_too_many_schemas_is_refused_before_it_changes_anything() {
     assert!(matches!(feeds::reserve(&store, FEED).await, Err(Failure::Refused(Refusal::OverLimit(_)))));
     assert_eq!(write(&store, ONE, "new").await, Some(1));
 }
+
+#[tokio::test]
+async fn what_a_whole_fleet_had_before_its_feed_holds_for_new_sources_and_under_a_transitive_rule() {
+    let store = store();
+    write(&store, ONE, "wp").await.unwrap();
+    declare(&store).await;
+    assert_eq!(latest(&store, TWO).await, Some(avro("wp")));
+    assert!(check_untyped(&store, TWO).await.is_err());
+    write(&store, TWO, "p").await.unwrap();
+    assert!(admit(&store, TWO, &avro("Wp"), Write, Compatibility::FullTransitive, Reach::ALL).await.is_err());
+}
+
+#[tokio::test]
+async fn a_feeds_reader_sets_no_rule_against_what_its_guests_write() {
+    let store = store();
+    declare(&store).await;
+    bring(&store, ONE, "w", Write, ONE_TOPIC).await.unwrap();
+    bring(&store, FEED, "W", Read, Reach::ALL).await;
+    assert!(bring(&store, TWO, "w", Write, ONE_TOPIC).await.is_some());
+}
+
+#[tokio::test]
+async fn a_source_keeps_the_latest_schema_that_an_earlier_build_gave_it() {
+    let store = store();
+    write(&store, ONE, "wp").await.unwrap();
+    declare(&store).await;
+    write(&store, ONE, "pw").await.unwrap();
+    for name in [ONE, FEED] {
+        let versions = Kept::read(&store, name).await.unwrap().index.versions;
+        let put = Op::put(key::schema_index(name), &SchemaIndex { versions, ..SchemaIndex::default() });
+        store.transact(crate::kv::Txn::of([put])).await.unwrap();
+    }
+    assert_eq!(get(&store, ONE, None).await, Ok((2, avro("pw"))));
+}
