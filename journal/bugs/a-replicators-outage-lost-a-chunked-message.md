@@ -13,6 +13,7 @@ Time in which that replicator is silent counts only against a week, whatever oth
 
 **What remains.** A replicator that has been removed in mid-message looks like one that is away. To wait for ever would let the topic fill the disks, so some outage
 must be too long. For the same reason a topic keeps 1,024 unfinished messages at most, and 32 in an overdrawn namespace.
+Each subscription that passes over such a message counts a drop by `retention` (`a_message_that_is_passed_over_for_want_of_its_first_chunks_is_counted`).
 
 **An attempt that was undone.** We let a replicated message wait without a limit. It then survived a pause of eight days. But a ledger can go only after all earlier ones, so one first chunk whose replicator had been removed
 kept everything that its topic took afterwards, acked or not, and no limit or skip could free it. Any token that may publish can send such a chunk. Full disks stop every tenant, which is worse than the loss of one message after

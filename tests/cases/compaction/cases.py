@@ -6,31 +6,22 @@ import random
 import sys
 import threading
 
+import exactness
 import pulsar
+from exactness import TOPIC, compact, keep_only_keys
 from harness import CONTROL, PROGRAMS, by_name, ledgerline, require, wait_until
 from members import EARLIEST, Cluster, stock_client
 from subscribers import drive
 
 SECONDS = 900
-JAVA = ["java", "-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=off", "Positions"]
+JAVA = [*exactness.JAVA, "Positions"]
 GO = [PROGRAMS / "go-compaction"]
 REPORTING_A_CRASH = ["sh", "-c", '"$@"; [ $? != 139 ] || echo BROKEN a segmentation fault ended its process', "sh"]
 PYTHON = [*REPORTING_A_CRASH, sys.executable, __file__.replace("cases.py", "positions.py")]
-TOPIC = "persistent/public/default/positions"
 
 
 def cluster_of(folder, brokers):
     return Cluster(folder, "broker:threads=2", "broker:balance=false", meta=1, storage=3, brokers=brokers, shards=4)
-
-
-def keep_only_keys(cluster, threshold):
-    cluster.must("PUT", "namespaces/public/default/compactionThreshold", threshold)
-    cluster.must("POST", "namespaces/public/default/retention", {"retentionTimeInMinutes": 0, "retentionSizeInMB": 0})
-
-
-def compact(cluster):
-    cluster.must("PUT", f"{TOPIC}/compaction")
-    require(wait_until(lambda: cluster.must("GET", f"{TOPIC}/compaction")["status"] == "SUCCESS", 120), "the compaction does not end")
 
 
 def in_steps(folder, program, name):
@@ -176,7 +167,7 @@ def go_views_a_bare_tombstone(folder):
         return drive([*GO, "tombstone", cluster.url, "0"], {})
 
 
-CASES = by_name(
+CASES = exactness.CASES | by_name(
     java_uses_every_way_to_read,
     python_acks_a_thinned_batch,
     go_views_a_bare_tombstone,

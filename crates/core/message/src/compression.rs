@@ -30,9 +30,22 @@ impl Body {
     pub fn uncompressed(&self, metadata: &Metadata) -> Option<Cow<'_, [u8]>> {
         uncompressed(metadata, self.payload().ok()?)
     }
+
+    /// The same, however much it grows. The caller must pay for its [size](Self::unpacked_size).
+    pub fn fully_uncompressed(&self, metadata: &Metadata) -> Option<Cow<'_, [u8]>> {
+        uncompressed_within(metadata, self.payload().ok()?, UNCOMPRESSED_BYTES_MAX)
+    }
 }
 
 pub(crate) fn uncompressed<'a>(metadata: &Metadata, payload: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+    uncompressed_within(metadata, payload, UNCOMPRESSED_BYTES_MAX.min(payload.len() * GROWTH_MAX))
+}
+
+fn uncompressed_within<'a>(
+    metadata: &Metadata,
+    payload: &'a [u8],
+    bytes_max: usize,
+) -> Option<Cow<'a, [u8]>> {
     if metadata.is_encrypted {
         return None;
     }
@@ -40,7 +53,7 @@ pub(crate) fn uncompressed<'a>(metadata: &Metadata, payload: &'a [u8]) -> Option
         return Some(payload.into());
     }
     let size = metadata.uncompressed_size as usize;
-    if metadata.chunk.is_some() || size > UNCOMPRESSED_BYTES_MAX.min(payload.len() * GROWTH_MAX) {
+    if metadata.chunk.is_some() || size > bytes_max {
         return None;
     }
     decompress(metadata.compression, payload, size).filter(|plain| plain.len() == size).map(Cow::from)

@@ -50,6 +50,11 @@ impl ExpectedClients {
         self.awaited.is_some_and(|(_, until)| now < until)
     }
 
+    /// Whether any is awaited that [`Self::expire`] has not given up.
+    pub fn awaits_any(&self) -> bool {
+        self.awaited.is_some()
+    }
+
     /// Takes what the state ledger says.
     pub fn restore(&mut self, clients: Clients) {
         self.saved = clients;

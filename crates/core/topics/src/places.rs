@@ -177,12 +177,12 @@ impl Places {
         self.by_key.values().map(|place| place.floor)
     }
 
-    /// The floors of the readers that may be on their way back, and of the consumers that may yet nack.
-    pub fn awaited_floors(&self) -> impl Iterator<Item = Offset> {
+    /// Those of the readers that may be on their way back, and of the consumers that may yet nack.
+    pub fn awaited(&self) -> impl Iterator<Item = &Place> {
         let is_awaited = |place: &&Place| {
             (place.subscription.is_none() || place.nacks.awaited.is_some()) && place.away < RECONNECTION
         };
-        self.by_key.values().filter(is_awaited).map(|place| place.floor)
+        self.by_key.values().filter(is_awaited)
     }
 
     /// Puts them all back to `start`, because their offsets are in doubt.

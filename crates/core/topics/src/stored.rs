@@ -22,7 +22,9 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
-pub use self::compaction::{CompactionRecord, RowForm, RowHead, SavedBlock, SavedTable, View};
+pub use self::compaction::{
+    CompactionRecord, Deletion, Deletions, Prepared, RowForm, RowHead, SavedBlock, SavedTable, View,
+};
 pub use self::devices::{DeviceRecord, GuestRecord, Handing, Presence, SavedSession};
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
 pub use self::feed::{FeedRecord, Pointer};

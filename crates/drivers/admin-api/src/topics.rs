@@ -178,7 +178,15 @@ async fn partitions(api: Api, names: Names, Query(Creation { may_create }): Quer
     Ok(Json(json!({ "partitions": topics::partitions(&api.store, &names.topic.path(), may_create).await? })))
 }
 
-async fn grow(api: Api, names: Names, Body(Lenient(partitions)): Body<Lenient<u32>>) -> Done {
+async fn grow(
+    api: Api,
+    names: Names,
+    Query(Force { force }): Query<Force>,
+    Body(Lenient(partitions)): Body<Lenient<u32>>,
+) -> Done {
+    if !force {
+        growth::check_keys(Author(&api.to_the_end()), &names.topic, partitions).await?;
+    }
     growth::grow(Author(&api.to_the_end()), &names.topic, partitions).await?;
     DONE
 }

@@ -89,6 +89,26 @@ pub async fn grow(author: Author<'_>, topic: &TopicName, partitions: u32) -> Res
     }
 }
 
+/// Refuses a growth that would strand a compacted topic's keys. Their next values and their tombstones would go to other
+/// partitions, and the old tables would keep the old values for good.
+pub async fn check_keys(author: Author<'_>, topic: &TopicName, partitions: u32) -> Result<(), Failure> {
+    let members = author.partitions(topic).await?;
+    if members.len() >= partitions as usize {
+        return Ok(());
+    }
+    for member in &members {
+        let report = author.inspect(member, true).await?;
+        if !report.ledgers.is_empty() || report.compaction.is_some_and(|table| table.messages > 0) {
+            let reason = format!(
+                "{topic} is compacted, and a key that moves to another partition would keep its old value in every \
+                 view; copy it to a new topic, or force this if its producers keep each key's partition"
+            );
+            return if report.keeps_keys { Err(Kind::Refused.because(reason)) } else { Ok(()) };
+        }
+    }
+    Ok(())
+}
+
 /// The new partitions, and what they have been given.
 struct Heirs<'a> {
     author: Author<'a>,
@@ -169,11 +189,15 @@ impl Heirs<'_> {
     /// Copies what they lack. Returns whether there was any subscription among that. Once they `are_listed`, nothing follows
     /// that could mend a mistake.
     async fn inherit(&mut self, are_listed: bool) -> Result<bool, Failure> {
-        let TopicReport { mut subscriptions, unacked_max, .. } =
+        let TopicReport { mut subscriptions, unacked_max, compaction, .. } =
             self.author.inspect(self.first, true).await?;
         // Setting the limit voids every earlier mark.
         if unacked_max.is_some() || are_listed {
             self.author.change_if(self.added, &Verb::LimitUnacked(unacked_max), || self.is_wanted()).await?;
+        }
+        // A topic that has been compacted keeps its keys from then on, with or without a threshold.
+        if compaction.is_some() {
+            self.author.change_if(self.added, &Verb::Compact, || self.is_wanted()).await?;
         }
         subscriptions.retain(|each| each.durable);
         let names: BTreeSet<_> = subscriptions.iter().map(|each| each.name.clone()).collect();

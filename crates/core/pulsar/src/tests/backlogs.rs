@@ -393,3 +393,19 @@ fn a_limit_drops_nothing_on_guessed_sizes() {
     (0..3).for_each(|_| rig.wait(LOOK));
     assert_eq!(rig.unacked(), [0, 2, 4, 6]);
 }
+
+#[test]
+fn acked_messages_do_not_count_against_a_consumer_that_is_not_durable() {
+    let mut rig = Rig::new();
+    let limits = Retention { age_seconds: Some(0), ..limited(1_000, BacklogPolicy::Skip) };
+    rig.shared.policies.set_retention("public/default".into(), Some(limits));
+    rig.consume(A, pulsar_wire::Subscribe { durable: Some(false), ..subscribe(SubType::Shared) }, 1_000);
+    let held = rig.fill(1);
+    rig.roll();
+    let later = rig.fill(100);
+    rig.ask(A, ack(&later));
+    (0..3).for_each(|_| rig.wait(LOOK));
+    rig.tell(A, redeliver(&held));
+    rig.wait(100);
+    assert_eq!(rig.received(A), [0]);
+}

@@ -995,3 +995,66 @@ fn a_size_limit_leaves_all_of_a_ledger_in_which_an_unfinished_message_begins() {
     upload(&mut rig, &[12]);
     assert_eq!(read_from(&mut rig, MessageId::EARLIEST).0, [1, 10, 11, 12]);
 }
+
+#[test]
+fn a_rate_holds_back_whole_messages_and_never_parts_their_chunks() {
+    for read_compacted in [false, true] {
+        let mut rig = Rig::tuned(|tuning| tuning.read_bytes = 100);
+        upload(&mut rig, &[10, 11, 12]);
+        super::compaction::compact(&mut rig);
+        upload(&mut rig, &[20, 21, 22]);
+        let rate = records::RateCap { messages: -1, bytes: 10, seconds: 1.try_into().unwrap() };
+        let caps = records::Caps { subscription_dispatch_rate: Some(rate), ..records::Caps::UNSET };
+        rig.shared
+            .policies
+            .set_retention("public/default".into(), Some(Retention { caps, ..Retention::default() }));
+        rig.consume(A, Subscribe { read_compacted, ..subscribe(SubType::Exclusive) }, 100);
+        rig.wait(1_000);
+        assert_eq!(rig.received(A), [10, 11, 12]);
+        rig.wait(100_000);
+        assert_eq!(rig.received(A), [20, 21, 22]);
+    }
+}
+
+#[test]
+fn the_chunks_of_an_abandoned_message_evict_nothing() {
+    let mut rig = Rig::new();
+    let backlog_policy = records::BacklogPolicy::Skip;
+    let limit = Retention { backlog_bytes: Some(300), backlog_policy, ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(limit));
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    upload(&mut rig, &[1]);
+    rig.roll();
+    (1..10).for_each(|message| _ = upload(&mut rig, &[10 * message, 10 * message + 1]));
+    rig.wait(10_000);
+    rig.flow(A, 10);
+    assert_eq!(rig.received(A), [1]);
+}
+
+#[test]
+fn the_last_message_stays_whole_although_an_aborted_one_follows_it() {
+    let mut rig = Rig::new();
+    upload(&mut rig, &[10, 11]);
+    rig.roll();
+    let last = upload(&mut rig, &[12])[0];
+    rig.produce(B, producer("p"));
+    let id = rig.begin();
+    let message = send_with(&Metadata { in_transaction: true, ..metadata("p", 0) }, 0);
+    rig.ask_all(B, super::transactions::send_in(id, message));
+    rig.end(id, topics::transactions::Ending::Abort).unwrap();
+    let by_size = Retention { bytes: Some(1), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(by_size));
+    rig.wait(40_000);
+    assert_eq!(read_from(&mut rig, MessageId::EARLIEST), (vec![10, 11, 12], last));
+}
+
+#[test]
+fn a_message_that_is_passed_over_for_want_of_its_first_chunks_is_counted() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    let chunk = Some(Chunk { uuid: b"u", index: 1, count: 2 });
+    rig.fill_with(1, |_, it| (it.chunk, it.is_replicated) = (chunk, true));
+    rig.wait(10_000);
+    rig.crash();
+    assert_eq!(rig.inspect().subscriptions[0].dropped[topics::DropReason::Retention], 1);
+}

@@ -22,10 +22,10 @@ use super::rig::*;
 use super::transactions::ack_in;
 
 const SHELF: LedgerId = LedgerId(2);
-const AT_ONCE: Retention = Retention { age_seconds: Some(0), ..Retention::ALL_LIFTED };
+pub(super) const AT_ONCE: Retention = Retention { age_seconds: Some(0), ..Retention::ALL_LIFTED };
 const NOTHING: [&str; 0] = [];
 
-fn publish(rig: &mut Rig, metadata: Metadata, payload: &[u8]) -> MessageId {
+pub(super) fn publish(rig: &mut Rig, metadata: Metadata, payload: &[u8]) -> MessageId {
     rig.tick(1);
     rig.produce(FILLER, producer("depot"));
     let sequence_id = rig.now.wall.0;
@@ -37,7 +37,7 @@ fn publish(rig: &mut Rig, metadata: Metadata, payload: &[u8]) -> MessageId {
 }
 
 /// Each word is an entry: a message such as `a1`, whose first letter is its key, or a batch such as `a1,b2`.
-fn write(rig: &mut Rig, entries: &str) -> Vec<MessageId> {
+pub(super) fn write(rig: &mut Rig, entries: &str) -> Vec<MessageId> {
     let send = |entry: &str| {
         let messages: Vec<_> = entry.split(',').map(|message| message.as_bytes().split_at(1)).collect();
         if let [(key, value)] = messages[..] {
@@ -51,7 +51,7 @@ fn write(rig: &mut Rig, entries: &str) -> Vec<MessageId> {
 }
 
 /// What a client has been sent and would hand over, each with its id.
-fn deliveries(rig: &mut Rig, client: ClientId) -> Vec<(String, MessageId)> {
+pub(super) fn deliveries(rig: &mut Rig, client: ClientId) -> Vec<(String, MessageId)> {
     let text =
         |key: Option<&[u8]>, value: &[u8]| String::from_utf8([key.unwrap_or(b"?"), value].concat()).unwrap();
     let mut all = Vec::new();
@@ -71,22 +71,22 @@ fn deliveries(rig: &mut Rig, client: ClientId) -> Vec<(String, MessageId)> {
     all
 }
 
-fn seen(rig: &mut Rig, client: ClientId) -> Vec<String> {
+pub(super) fn seen(rig: &mut Rig, client: ClientId) -> Vec<String> {
     deliveries(rig, client).into_iter().map(|(text, _)| text).collect()
 }
 
-fn compacted(request: Subscribe) -> Subscribe {
+pub(super) fn compacted(request: Subscribe) -> Subscribe {
     Subscribe { read_compacted: true, ..request }
 }
 
-fn read(rig: &mut Rig, request: Subscribe) -> Vec<String> {
+pub(super) fn read(rig: &mut Rig, request: Subscribe) -> Vec<String> {
     rig.consume(C, request, 1_000);
     let all = seen(rig, C);
     rig.ask(C, CloseConsumer::default());
     all
 }
 
-fn view(rig: &mut Rig) -> Vec<String> {
+pub(super) fn view(rig: &mut Rig) -> Vec<String> {
     read(rig, Subscribe { subscription: "view".into(), ..compacted(reader(MessageId::EARLIEST)) })
 }
 
@@ -100,19 +100,19 @@ fn finish_passes(rig: &mut Rig) {
     panic!("the compaction does not end");
 }
 
-fn compact(rig: &mut Rig) {
+pub(super) fn compact(rig: &mut Rig) {
     assert_eq!(run(rig, Verb::Compact), Outcome::Done);
     finish_passes(rig);
 }
 
-fn retain(rig: &mut Rig, retention: Retention) {
+pub(super) fn retain(rig: &mut Rig, retention: Retention) {
     rig.shared.policies.set_retention("public/default".into(), Some(retention));
     rig.roll();
     (0..3).for_each(|_| rig.wait(5_000));
     rig.name_bytes();
 }
 
-fn last_id(rig: &mut Rig, client: ClientId) -> MessageId {
+pub(super) fn last_id(rig: &mut Rig, client: ClientId) -> MessageId {
     match &rig.ask(client, GetLastMessageId::default())[..] {
         [Command::GetLastMessageIdResponse(answer)] => answer.last_message_id,
         other => panic!("{other:?}"),
@@ -316,12 +316,18 @@ fn a_client_that_cannot_hide_placeholders_gets_the_log_or_a_refusal() {
 #[test]
 fn a_consumer_that_has_not_asked_for_compaction_gets_no_table() {
     let mut rig = Rig::new();
-    write(&mut rig, "a1 b1");
+    let rows = write(&mut rig, "a1 b1");
     compact(&mut rig);
     retain(&mut rig, AT_ONCE);
     write(&mut rig, "c1");
     rig.consume(A, compacted(subscribe(SubType::Failover)), 1);
+    assert_eq!(seen(&mut rig, A), ["a1"]);
     assert_eq!(error_in(&rig.ask(B, subscribe(SubType::Failover))), Some(ServerError::ConsumerBusy));
+    rig.disconnect(A);
+    assert_eq!(error_in(&rig.ask(B, subscribe(SubType::Failover))), Some(ServerError::NotAllowed));
+    rig.consume(A, compacted(subscribe(SubType::Failover)), 10);
+    assert_eq!(seen(&mut rig, A), ["a1", "b1", "c1"]);
+    rig.ask(A, ack(&rows));
     rig.disconnect(A);
     assert_eq!(read(&mut rig, subscribe(SubType::Failover)), ["c1"]);
     rig.crash();

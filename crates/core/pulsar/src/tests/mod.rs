@@ -53,3 +53,4 @@ mod transactional_sends;
 mod transactions;
 mod trims;
 mod unprocessed;
+mod views;

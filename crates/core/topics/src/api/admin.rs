@@ -320,6 +320,9 @@ pub struct TopicReport {
     /// `None` if it has never been compacted.
     #[serde(default)]
     pub compaction: Option<CompactionReport>,
+    /// Whether it has been compacted, or has a threshold for that.
+    #[serde(default)]
+    pub keeps_keys: bool,
 }
 
 /// How far a topic is compacted.

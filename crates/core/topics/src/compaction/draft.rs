@@ -6,12 +6,14 @@ use message::{Batched, Body, Metadata};
 use crate::api::Habits;
 use crate::entries::metadata_of;
 use crate::shelf::Row;
-use crate::stored::{RowForm, SavedBlock, SavedLedger, SavedTable};
+use crate::stored::{Deletion, RowForm, SavedBlock, SavedLedger, SavedTable};
 
 /// A table that is being written.
 #[derive(Debug, Default)]
 pub struct Draft {
     pub table: SavedTable,
+    /// The latest tombstone that it has left out, of those that no newer value has replaced.
+    pub last_deletion: Option<Deletion>,
     /// The block that is being filled.
     rows: Vec<u8>,
     block: SavedBlock,
@@ -44,23 +46,33 @@ impl Draft {
     }
 
     /// Adds what survives of a row from this `ledger`. `is_newest` is asked with each message's index and key.
-    pub fn sift(&mut self, row: Row, ledger: &SavedLedger, is_newest: impl Fn(u32, &[u8]) -> bool) {
+    /// A tombstone in a row that `is_old` was kept for a batch, which may have its key although it can be opened by now.
+    pub fn sift(
+        &mut self,
+        row: Row,
+        ledger: &SavedLedger,
+        is_old: bool,
+        mut is_newest: impl FnMut(u32, &[u8]) -> bool,
+    ) {
         let metadata = metadata_of(&row.body);
-        let keeps_tombstones = self.has_sealed_batch && !probe::planted(probe::Bug::DropEveryTombstone);
+        let keeps_tombstones =
+            (is_old || self.has_sealed_batch) && !probe::planted(probe::Bug::DropEveryTombstone);
         let stored = match (&row.form, metadata.batch_size) {
             (RowForm::Thinned(indexes), _) => indexes.len(),
             (_, Some(size)) if metadata.chunk.is_none() => size as usize,
             _ => {
                 let is_deletion = || metadata.chunk.is_none() && row.body.is_tombstone(&metadata);
-                if metadata.partition_key.is_some_and(|key| is_newest(0, key))
-                    && (keeps_tombstones || !is_deletion())
-                {
-                    self.add(row, ledger);
+                if metadata.partition_key.is_some_and(|key| is_newest(0, key)) {
+                    if keeps_tombstones || !is_deletion() {
+                        self.add(row, ledger);
+                    } else {
+                        self.note_deletion(row.offset, 0, ledger);
+                    }
                 }
                 return;
             }
         };
-        let batch = row.body.uncompressed(&metadata);
+        let batch = row.body.fully_uncompressed(&metadata);
         let Some(messages) = batch.as_ref().and_then(|batch| Batched::all_of(batch, stored)) else {
             probe::reached("compaction: a batch cannot be opened");
             self.has_sealed_batch = true;
@@ -73,17 +85,28 @@ impl Draft {
             }
             RowForm::Whole | RowForm::EarlyChunk { .. } => (0..).zip(messages).collect(),
         };
-        let survives = |(index, message): &&(u32, Batched)| {
-            message.key.is_some_and(|key| is_newest(*index, key))
-                && (keeps_tombstones || !message.value.is_empty())
-        };
-        let (indexes, survivors): (Vec<u32>, Vec<Batched>) =
-            candidates.iter().filter(survives).copied().unzip();
+        let (mut indexes, mut survivors) = (Vec::new(), Vec::new());
+        for &(index, message) in &candidates {
+            if !message.key.is_some_and(|key| is_newest(index, key)) {
+                continue;
+            }
+            if keeps_tombstones || !message.value.is_empty() {
+                indexes.push(index);
+                survivors.push(message);
+            } else {
+                self.note_deletion(row.offset, index, ledger);
+            }
+        }
         if indexes.len() == candidates.len() {
             self.add(row, ledger);
         } else if !indexes.is_empty() {
             self.add(reduced(&row, indexes, &survivors), ledger);
         }
+    }
+
+    fn note_deletion(&mut self, offset: u64, index: u32, ledger: &SavedLedger) {
+        let id = ledger.id_of(offset);
+        self.last_deletion = Some(Deletion { offset, id: (id.ledger, id.entry), index });
     }
 
     fn add(&mut self, row: Row, ledger: &SavedLedger) {

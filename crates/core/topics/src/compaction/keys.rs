@@ -13,16 +13,28 @@ const KEYS_PER_PART: usize = 7000;
 
 type KeyHash = [u32; 4];
 
+/// The numbers of a key's messages.
+#[derive(Clone, Copy, Debug)]
+struct Seen {
+    /// It is [`DELETED`] once the key has had a tombstone.
+    first: u32,
+    newest: u32,
+}
+
+const DELETED: u32 = u32::MAX;
+
 /// The stretch's messages are numbered from zero, in order.
 #[derive(Debug)]
 pub struct Keys {
     hasher: SipHasher13,
-    parts: Vec<HashMap<KeyHash, u32, FxBuildHasher>>,
+    parts: Vec<HashMap<KeyHash, Seen, FxBuildHasher>>,
     len: usize,
     /// A bit for each message, which is set unless it has no key, or a later one has the same.
     is_newest: Vec<u64>,
     messages: u32,
     survivors: u32,
+    /// The first message of any key that has had a tombstone.
+    pub first_deleted: Option<u32>,
 }
 
 impl Keys {
@@ -35,6 +47,7 @@ impl Keys {
             is_newest: Vec::new(),
             messages: 0,
             survivors: 0,
+            first_deleted: None,
         }
     }
 
@@ -49,15 +62,20 @@ impl Keys {
     }
 
     /// Counts the next message.
-    pub fn push(&mut self, key: Option<&[u8]>) {
+    pub fn push(&mut self, key: Option<&[u8]>, is_tombstone: bool) {
         let number = self.push_unkeyed(key.is_some());
         let Some((part, hash)) = key.map(|key| self.hash(key)) else { return };
-        match self.parts[part].insert(hash, number) {
-            Some(older) => {
-                self.is_newest[older as usize / 64] &= !(1 << (older % 64));
-                self.survivors -= 1;
-            }
-            None => self.len += 1,
+        let seen = self.parts[part].entry(hash).or_insert(Seen { first: number, newest: number });
+        let older = std::mem::replace(&mut seen.newest, number);
+        if older == number {
+            self.len += 1;
+        } else {
+            self.is_newest[older as usize / 64] &= !(1 << (older % 64));
+            self.survivors -= 1;
+        }
+        if is_tombstone {
+            let first = std::mem::replace(&mut seen.first, DELETED);
+            self.first_deleted = Some(self.first_deleted.unwrap_or(first).min(first));
         }
     }
 
@@ -85,6 +103,11 @@ impl Keys {
     pub fn contains(&self, key: &[u8]) -> bool {
         let (part, hash) = self.hash(key);
         self.parts[part].contains_key(&hash)
+    }
+
+    pub fn was_deleted(&self, key: &[u8]) -> bool {
+        let (part, hash) = self.hash(key);
+        self.parts[part].get(&hash).is_some_and(|seen| seen.first == DELETED)
     }
 
     fn hash(&self, key: &[u8]) -> (usize, KeyHash) {

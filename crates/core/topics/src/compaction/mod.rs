@@ -17,7 +17,7 @@ use crate::entries::{Chain, Offset};
 use crate::log::Reads;
 use crate::shared::{Context, Shared};
 use crate::shelf::Shelf;
-use crate::stored::{CompactionRecord, SavedTable};
+use crate::stored::{CompactionRecord, Deletions, SavedTable};
 use crate::subscription::{Fetcher, Round};
 
 /// What a topic has once it is compacted.
@@ -26,6 +26,8 @@ pub struct Compaction {
     pub shelf: LedgerId,
     /// The newest is last. The others stay while somebody reads them.
     pub tables: Vec<SavedTable>,
+    /// Those of all its tables.
+    pub deletions: Deletions,
     pub work: Work,
 }
 
@@ -43,7 +45,7 @@ pub struct Work {
 
 impl Compaction {
     pub fn new(shelf: LedgerId) -> Self {
-        Self { shelf, tables: Vec::new(), work: Work::default() }
+        Self { shelf, tables: Vec::new(), deletions: Deletions::default(), work: Work::default() }
     }
 
     /// What a round reads of it, given the chain of its shelf, and what a round changes.
@@ -54,7 +56,12 @@ impl Compaction {
     /// The records for a snapshot.
     pub fn save(&self) -> impl Iterator<Item = CompactionRecord> {
         let wanted = CompactionRecord::Wanted { shelf: self.shelf, end: self.work.wanted_end };
-        std::iter::once(wanted).chain(self.tables.iter().cloned().map(CompactionRecord::Table))
+        std::iter::once(wanted)
+            .chain(
+                (self.deletions != Deletions::default())
+                    .then_some(CompactionRecord::Deletions(self.deletions)),
+            )
+            .chain(self.tables.iter().cloned().map(CompactionRecord::Table))
     }
 }
 
@@ -64,13 +71,14 @@ pub fn uncompacted_from(tables: &[SavedTable], chain: &Chain) -> Offset {
 }
 
 impl Work {
-    /// Does a turn's work, and returns the table if that has finished one. `plan` is asked, with where a pass is to begin, for
+    /// Does a turn's work, and returns the table if that has finished one, with the tombstones that it lacks.
+    /// `plan` is asked, with where a pass is to begin, for
     /// about how many messages follow, and for the first chunk of any message that may yet be finished.
     pub fn advance(
         &mut self,
         plan: impl FnOnce(Offset) -> (u64, Offset),
         round: &mut Round<impl Log, impl Events>,
-    ) -> Option<SavedTable> {
+    ) -> Option<(SavedTable, Deletions)> {
         let start = uncompacted_from(round.shelf?.tables, round.chain);
         if self.pass.is_none()
             && !self.awaits_shelf

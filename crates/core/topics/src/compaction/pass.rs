@@ -20,7 +20,7 @@ use crate::log::Action;
 use crate::settings::TIMER_RESOLUTION;
 use crate::shared::Shared;
 use crate::shelf::{Row, Shelf};
-use crate::stored::{RowForm, SavedTable, SubscriptionId};
+use crate::stored::{Deletions, RowForm, SavedTable, SubscriptionId};
 use crate::subscription::{Fetcher, Round, Step, Walk};
 
 /// How soon a pass looks again whether its lane, or the disks, have room for it.
@@ -62,6 +62,8 @@ pub struct Pass {
     draft: Draft,
     log: Fetcher,
     old_table: Walk,
+    /// Whether a deleted key may have had values before the stretch: in the old table, or in entries that no pass has seen.
+    deletes_older: bool,
 }
 
 impl Pass {
@@ -87,6 +89,7 @@ impl Pass {
             draft,
             log: Fetcher::default(),
             old_table: Walk::default(),
+            deletes_older: shelf.tables.is_empty() && start > 0,
         }
     }
 
@@ -114,7 +117,7 @@ impl Pass {
     }
 
     /// Does a turn's work. Returns the table once all of its blocks are confirmed. Until then the topic will be woken.
-    pub fn advance(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<SavedTable> {
+    pub fn advance(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<(SavedTable, Deletions)> {
         round.backlog = round.chain.stored_end() - self.survey.offsets().start;
         let allowed = round.cx.shared.passes.steps_left(round.cx.now.time);
         let mut spent = 0;
@@ -129,7 +132,12 @@ impl Pass {
         }
         let is_confirmed = self.unconfirmed_blocks(round) == 0 || probe::planted(Bug::TableBeforeBlocks);
         (matches!(self.stage, Stage::Confirming) && is_confirmed)
-            .then(|| std::mem::take(&mut self.draft.table))
+            .then(|| (std::mem::take(&mut self.draft.table), self.deletions()))
+    }
+
+    fn deletions(&self) -> Deletions {
+        let first_value = if self.deletes_older { Some(0) } else { self.survey.first_deleted() };
+        Deletions { first_value, last: self.draft.last_deletion }
     }
 
     /// Deals with one entry or row, and returns what that has cost. `None` if it must wait.
@@ -167,11 +175,9 @@ impl Pass {
         let entry = entry.filter(|entry| !entry.is_lost());
         self.survey.take(offset, entry.as_ref());
         self.stage = Stage::Surveying { next: offset + 1 };
-        Some(
-            entry.map_or(0, |entry| {
-                entry.summary.messages() as usize + entry.body.bytes.len() / BYTES_PER_STEP
-            }),
-        )
+        Some(entry.map_or(0, |entry| {
+            entry.summary.messages() as usize + entry.body.unpacked_size() / BYTES_PER_STEP
+        }))
     }
 
     fn copy_row(&mut self, from: Offset, round: &mut Round<impl Log, impl Events>) -> Option<usize> {
@@ -182,11 +188,16 @@ impl Pass {
             (Step::Row(row), Some(table)) => {
                 let steps =
                     row.survivors().map_or_else(|| row.entry().summary.messages() as usize, <[u32]>::len);
-                let bytes = row.body.bytes.len();
-                self.make_room(bytes, round)?;
+                let bytes = row.body.unpacked_size();
+                self.make_room(row.body.bytes.len(), round)?;
                 let ledger =
                     &table.ledgers[table.ledgers.partition_point(|ledger| ledger.offsets.end <= row.offset)];
-                self.draft.sift(row, ledger, |_, key| !self.survey.keys.contains(key));
+                self.draft.sift(row, ledger, true, |_, key| {
+                    let is_replaced = self.survey.keys.contains(key);
+                    self.deletes_older =
+                        self.deletes_older || (is_replaced && self.survey.keys.was_deleted(key));
+                    !is_replaced
+                });
                 self.old_table.advance();
                 return Some(steps + bytes / BYTES_PER_STEP);
             }
@@ -218,8 +229,8 @@ impl Pass {
         let CachedEntry { body, .. } = self.fetch(place, end, round)?;
         (round.has_page(place) && round.has_page(offset) && (!is_scattered || round.has_page(offset - 1)))
             .then_some(())?;
-        let bytes = body.bytes.len();
-        self.make_room(bytes, round)?;
+        let bytes = body.unpacked_size();
+        self.make_room(body.bytes.len(), round)?;
         let form = if place == offset {
             self.stage = Stage::CopyingLog { next: offset + 1, chunks: 0 };
             RowForm::Whole
@@ -230,7 +241,7 @@ impl Pass {
             RowForm::EarlyChunk { id: saved(round.chain.id(place)), stand_in }
         };
         let is_newest = |index, _: &[u8]| self.survey.keys.is_newest(numbers.start + index);
-        self.draft.sift(Row { offset, form, body }, &round.chain.ledger_up_to(offset), is_newest);
+        self.draft.sift(Row { offset, form, body }, &round.chain.ledger_up_to(offset), false, is_newest);
         Some(numbers.len() / 2 + bytes / BYTES_PER_STEP)
     }
 

@@ -81,6 +81,12 @@ impl Survey {
         index.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[index]
     }
 
+    /// The first entry with a key that is deleted in this stretch.
+    pub fn first_deleted(&self) -> Option<Offset> {
+        let number = self.keys.first_deleted?;
+        Some(self.start + self.ends.partition_point(|&end| end <= number) as u64)
+    }
+
     /// Where the other chunks are of the message that ends at `offset`.
     pub fn early_chunks_of(&self, offset: Offset) -> &[Offset] {
         self.chunked.get(&offset).map_or(&[], Vec::as_slice)
@@ -97,11 +103,13 @@ impl Survey {
             if let Some(places) = self.follow(piece, offset).filter(|_| offset >= self.start) {
                 self.chunked_weight += KEYS_PER_CHUNKED + places.len();
                 self.chunked.insert(offset, places);
-                self.keys.push(metadata.partition_key);
+                self.keys.push(metadata.partition_key, false);
             }
         } else if offset >= self.start {
-            let Some(size) = metadata.batch_size else { return self.keys.push(metadata.partition_key) };
-            let batch = entry.body.uncompressed(&metadata);
+            let Some(size) = metadata.batch_size else {
+                return self.keys.push(metadata.partition_key, entry.body.is_tombstone(&metadata));
+            };
+            let batch = entry.body.fully_uncompressed(&metadata);
             let Some(messages) = batch.as_ref().and_then(|batch| Batched::all_of(batch, size as usize))
             else {
                 self.keys.push_unkeyed(true);
@@ -109,7 +117,8 @@ impl Survey {
             };
             let has_one_key = probe::planted(Bug::BatchHasOneKey);
             for message in &messages {
-                self.keys.push(if has_one_key { messages[0].key } else { message.key });
+                self.keys
+                    .push(if has_one_key { messages[0].key } else { message.key }, message.value.is_empty());
             }
         }
     }

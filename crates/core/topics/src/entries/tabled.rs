@@ -12,7 +12,7 @@ use crate::api::MessageId;
 use crate::stored::{SavedLedger, SavedTable, Spacing};
 
 impl SavedLedger {
-    pub(super) fn id_of(&self, offset: Offset) -> MessageId {
+    pub(crate) fn id_of(&self, offset: Offset) -> MessageId {
         MessageId { ledger: self.number, entry: self.spacing.number_of(offset - self.offsets.start) }
     }
 }

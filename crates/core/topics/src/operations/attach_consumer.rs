@@ -221,8 +221,12 @@ fn create_for(
         let time = cx.now.wall.0.saturating_sub(request.rollback_seconds.saturating_mul(1000));
         Search::for_rollback(WallTime(time), &topic.entries)
     });
-    let asked =
-        search.as_ref().map_or(start_of(request, topic), |search| search.earliest(&topic.entries.chain));
+    let chain = &topic.entries.chain;
+    let asked = match search.as_ref().map(|search| search.earliest(chain)) {
+        Some(earliest) if earliest == chain.start() => chain.start_for(request.reads_compacted),
+        Some(earliest) => earliest,
+        None => start_of(request, topic),
+    };
     let resumed = reader.and_then(|reader| reader.resumption(topic.known(), asked));
     let start = resumed.unwrap_or(asked);
     let start = reader.map_or(start, |reader| reader.past_deleted(topic.known(), start));

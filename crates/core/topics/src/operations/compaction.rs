@@ -17,7 +17,7 @@ use crate::compaction::Compaction;
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::Context;
-use crate::stored::{CompactionRecord, Record, SavedTable};
+use crate::stored::{CompactionRecord, Deletions, Record, SavedTable};
 use crate::topic::Life;
 
 /// A shard rolls for the sake of retired tables once they take this much of its open generation.
@@ -97,11 +97,19 @@ pub fn put_in_force(
     shard: &mut Shard,
     ledger: LedgerId,
     table: SavedTable,
+    deletions: Deletions,
     cx: &mut Context<impl Log, impl Events>,
 ) {
     probe::reached("compaction: a table is made");
     cx.shared.stats.compactions += 1;
     cx.shared.stats.compaction_bytes += table.bytes;
+    if let Some(compaction) = &mut shard.table[ledger].compaction
+        && deletions != Deletions::default()
+    {
+        let all = compaction.deletions.and(deletions);
+        compaction.deletions = all;
+        record(shard, ledger, CompactionRecord::Deletions(all), cx.now);
+    }
     record(shard, ledger, CompactionRecord::Table(table.clone()), cx.now);
     if let (topic, Some(chain)) = shard.table.with_shelf(ledger)
         && let Some(compaction) = &topic.compaction

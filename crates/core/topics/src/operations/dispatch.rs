@@ -61,6 +61,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         deliveries: 0,
         has_expired_any: false,
         lost: 0,
+        beheaded: 0,
         passed_chunk: None,
         chunks_from: topic
             .producers
@@ -102,8 +103,8 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     if topic.has_cached_entries() {
         shard.agenda.sweep_by(ledger, cx.now.time + SWEEP_INTERVAL);
     }
-    if let Some(table) = new_table {
-        super::compaction::put_in_force(shard, ledger, table, cx);
+    if let Some((table, deletions)) = new_table {
+        super::compaction::put_in_force(shard, ledger, table, deletions, cx);
     }
     for (id, offset) in found {
         seek::finish_search(shard, SubscriptionKey { ledger, id }, offset, cx);

@@ -30,6 +30,7 @@ pub mod peek;
 pub mod permits;
 pub mod postponed_receipts;
 pub mod prefetch;
+mod prepared;
 pub mod publish;
 pub mod questions;
 pub mod quiet_eviction;

@@ -183,6 +183,7 @@ fn apply_verb(
             let offset =
                 place_of(to, chain)?.min(chain.offset_for(sees_tables, to)).min(asked_end.max(chain.start()));
             let is_there = chain.find_for(sees_tables, to) == Ok(offset);
+            let with_tables = chain.offset_for(true, to).min(offset);
             seek::move_cursor(
                 shard,
                 key,
@@ -191,6 +192,9 @@ fn apply_verb(
                 Asker::Operator(id),
                 cx,
             );
+            if shard.table.subscription(key).0.cursor.floor() == offset {
+                super::prepared::on_skip(shard, key, with_tables, cx.now);
+            }
             return Ok(None);
         }
         Verb::SeekTime { name, time } => {
@@ -291,12 +295,14 @@ fn subscribe(
     }
     topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
     let properties = admit_properties(topic, properties, cx.shared).map_err(Outcome::Refused)?;
+    let with_tables = topic.entries.chain.offset_for(true, start);
     let start = if start == MessageId::LATEST {
         bookmarks::latest(topic, name)
     } else {
         place_of(start, &topic.entries.chain)?
     };
     let key = create::create_subscription(shard, ledger, name, true, start, cx);
+    super::prepared::note(shard, key, with_tables.min(start), &cx.shared.policies, cx.now);
     create::adopt_properties(shard, key, properties, cx);
     Ok(())
 }

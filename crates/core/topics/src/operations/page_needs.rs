@@ -98,7 +98,7 @@ pub fn of_attach(topic: &Topic, attach: &Attach, shared: &Shared) -> Spots {
 pub fn to_keep(topic: &Topic) -> (Spots, Vec<Range<Offset>>) {
     let mut spots = starts(topic);
     spots.extend(topic.producers.names.resendable(topic.entries.chain.merged_end()).map(Spot::Offset));
-    spots.extend(topic.places.awaited_floors().map(Spot::Offset));
+    spots.extend(topic.places.awaited().map(|place| Spot::Offset(place.floor)));
     let mut offsets = vec![topic.entries.tail.offsets()];
     offsets.extend(topic.fetchers().map(|fetcher| fetcher.offsets()));
     for subscription in topic.subscriptions.iter() {

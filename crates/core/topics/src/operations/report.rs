@@ -60,6 +60,7 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
             .collect(),
         omits_producers,
         omits_consumers,
+        keeps_keys: topic.keeps_keys_under(&shared.policies),
         compaction: topic.compaction.as_ref().map(|compaction| CompactionReport {
             is_running: topic.is_compacting(),
             messages: compaction.tables.last().map_or(0, |table| table.messages),

@@ -12,7 +12,7 @@ use crate::api::{DropReason, Events};
 use crate::entries::{LedgerStart, Offset};
 use crate::log::Action;
 use crate::shard::Shard;
-use crate::shared::Context;
+use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{EntriesRecord, Record};
 use crate::subscription::Subscription;
 use crate::topic::{Topic, expired_links, expired_start, is_outgrown, skipping_limit, unwanted_end};
@@ -57,9 +57,10 @@ pub fn drop_unacked(
     for index in 0..shard.table[ledger].subscriptions.len() {
         let topic = &mut shard.table[ledger];
         let end = end_of(topic, &topic.subscriptions[index]).min(topic.entries.chain.readable_end());
-        // No limit touches a table.
+        // A view that lacked one message would be wrong for good. Only retention overtakes it.
         let is_spared = reason != DropReason::Skipped
-            && topic.log_floor_of(&topic.subscriptions[index]) > topic.subscriptions[index].cursor.floor();
+            && topic.subscriptions[index].view().is_some()
+            && topic.keeps_keys_under(&cx.shared.policies);
         let subscription = &mut topic.subscriptions[index];
         if subscription.cursor.floor() < end && !is_spared {
             if reason == DropReason::BacklogLimit {
@@ -72,6 +73,10 @@ pub fn drop_unacked(
             subscription.ack_before(end);
             shard.writer.touch(ledger, cx.now);
             shard.agenda.wake(ledger);
+        }
+        if reason == DropReason::Skipped {
+            let id = shard.table[ledger].subscriptions[index].id;
+            super::prepared::on_skip(shard, SubscriptionKey { ledger, id }, end, cx.now);
         }
     }
 }
@@ -197,7 +202,9 @@ fn let_go_before(
     start: Offset,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    super::views::on_log_trimmed(shard, ledger, start, cx.now);
+    for key in super::views::on_log_trimmed(shard, ledger, start, cx.now) {
+        detach::evict_consumers(shard, key, cx);
+    }
     // A reader may be behind, if it is beyond the time to live or the backlog limit.
     drop_unacked(shard, ledger, DropReason::Retention, |_, _| start, cx);
     for fetcher in shard.table[ledger].fetchers_mut() {

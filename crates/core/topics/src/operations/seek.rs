@@ -230,6 +230,7 @@ fn move_knowingly(
         shard,
         key,
         known.map(|(id, _)| id),
+        offset,
         places.iter().map(|&(reader, _)| reader),
         cx.now,
     );
@@ -278,6 +279,11 @@ fn move_knowingly(
     if subscription.durable {
         shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
         shard.writer.touch(key.ledger, cx.now);
+    }
+    if matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id)) {
+        // Whatever lies before the log has been moved up to its start.
+        let start = if offset == shard.table[key.ledger].entries.chain.start() { 0 } else { offset };
+        super::prepared::note(shard, key, start, &cx.shared.policies, cx.now);
     }
     shard.writer.when_durable(asker.success());
 }

@@ -1,7 +1,8 @@
 //! Which table each subscription and each reader reads.
 //!
 //! A table has no tombstones, so whoever has seen a value must meet its deletion in the log. A view is therefore chosen at an
-//! attach, is saved before that is answered, and stays until a seek. Only retention can take it away.
+//! attach, is saved before that is answered, and stays until a seek. If retention overtakes it, it gets the newest
+//! table where that costs it no deletion, and is refused otherwise.
 
 use ledger::log::Log;
 use ledger::{LedgerId, Now};
@@ -22,14 +23,41 @@ pub fn of_founder(
     quirks: &ConsumerQuirks,
     start: Offset,
 ) -> Result<Option<View>, Refusal> {
-    let earlier = quirks
-        .place()
-        .filter(|_| !request.durable)
-        .and_then(|reader| topic.places.get(reader)?.view.as_deref().copied());
-    request
-        .reads_compacted
-        .then(|| topic.choose_view(earlier, start, quirks.hides_acked_messages()))
-        .transpose()
+    if !request.reads_compacted {
+        return Ok(None);
+    }
+    let place = quirks.place().filter(|_| !request.durable).and_then(|reader| topic.places.get(reader));
+    let earlier = place.and_then(|place| place.view.as_deref().copied());
+    let floor = place.filter(|_| earlier.is_some()).map(|place| place.floor);
+    // It is judged by its progress, since its start may have been moved up past entries that are gone.
+    let owed_from = progress_of(topic, request, quirks, start, floor)
+        .filter(|&offset| topic.owes_deletion(earlier.unwrap_or(View::Log), offset));
+    topic
+        .choose_view(earlier, owed_from.unwrap_or(start), owed_from.is_some(), quirks.hides_acked_messages())
+        .map(Some)
+}
+
+/// How far such a consumer has surely read, if it may hold a key that is deleted later. `floor` is that of its place.
+fn progress_of(
+    topic: &Topic,
+    request: &ConsumerOptions,
+    quirks: &ConsumerQuirks,
+    start: Offset,
+    floor: Option<Offset>,
+) -> Option<Offset> {
+    let (chain, deletions) = (&topic.entries.chain, topic.deletions());
+    let last = deletions.last.filter(|_| deletions.first_value <= Some(start))?;
+    let Some(id) = request.start.id().filter(|&id| id.entry >= 0 && !chain.names_another_topic(id)) else {
+        let is_returning = start > chain.start_for(true) || request.has_random_name || request.mark.is_some();
+        return floor.filter(|_| quirks.is_forgetful() && is_returning).map(|floor| floor.min(start));
+    };
+    if ((id.ledger, id.entry), request.start_index.unwrap_or(u32::MAX)) >= (last.id, last.index) {
+        None
+    } else if chain.has_trimmed(id) && chain.find_for(true, id).is_err() {
+        Some(floor.unwrap_or(0).min(start))
+    } else {
+        Some(start)
+    }
 }
 
 /// The view of a subscription once this consumer has joined it. Those that are there keep theirs.
@@ -42,7 +70,20 @@ pub fn of_joiner(
     let (earlier, floor) = (subscription.view(), subscription.cursor.floor());
     let is_alone = subscription.consumers.is_empty();
     if request.reads_compacted && (is_alone || earlier.is_some()) {
-        topic.choose_view(earlier, floor, quirks.hides_acked_messages()).map(Some)
+        let prepared = subscription.prepared_start(&topic.entries.chain);
+        let is_owed = match earlier {
+            Some(_) => topic.owes_deletion_to(subscription),
+            None => prepared.is_none() && floor > 0 && topic.owes_deletion(View::Log, floor),
+        };
+        topic
+            .choose_view(earlier, prepared.unwrap_or(floor), is_owed, quirks.hides_acked_messages())
+            .map(Some)
+    } else if is_alone && subscription.durable && needs_more_than_log(topic, subscription) {
+        let reason = format!(
+            "{} has unacked messages that only the compacted table has; set read_compacted, or skip them",
+            subscription.name
+        );
+        Err(RefusalKind::NotAllowed.because(reason))
     } else if is_alone || topic.log_floor_of(subscription) == floor {
         Ok(None)
     } else {
@@ -54,6 +95,16 @@ pub fn of_joiner(
     }
 }
 
+/// Whether it has yet to ack anything that retention has taken from the log, and that its view does not leave out.
+fn needs_more_than_log(topic: &Topic, subscription: &Subscription) -> bool {
+    let floor = subscription.cursor.floor();
+    let first_needed = match subscription.view().map(|view| topic.decide(view)) {
+        Some(View::Table { horizon, rows_end }) if floor >= rows_end => floor.max(horizon),
+        _ => floor,
+    };
+    first_needed < topic.entries.chain.start()
+}
+
 /// Gives a consumer's subscription, and its place, the view that has been chosen.
 pub fn adopt(
     shard: &mut Shard,
@@ -62,6 +113,7 @@ pub fn adopt(
     quirks: &mut ConsumerQuirks,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    super::prepared::on_join(shard, key, view.is_some(), cx.now);
     let Some(view) = view else { return end(shard, key, cx) };
     let subscription = shard.table.subscription(key).0;
     let is_afresh = subscription.view().is_none_or(|earlier| earlier == View::Undecided);
@@ -69,10 +121,11 @@ pub fn adopt(
     set(shard, key, view, reader, cx.now);
     let place = reader.and_then(|reader| shard.table[key.ledger].places.get(reader));
     let is_in_order = place.is_some_and(|place| place.began_at_id) && !quirks.is_forgetful();
+    let floor = shard.table.subscription(key).0.cursor.floor();
+    let is_owed = shard.table[key.ledger].owes_deletion(view, floor);
     let reading = shard.table.subscription(key).0.set_view(view);
     reading.is_in_order = is_in_order;
-    reading.is_untouched |= is_afresh;
-    let floor = shard.table.subscription(key).0.cursor.floor();
+    reading.is_untouched |= is_afresh && !is_owed;
     if shard.table[key.ledger].needs_hiding(view, floor) {
         quirks.expect_hidden_messages();
     }
@@ -104,7 +157,7 @@ pub fn set(
     }
 }
 
-/// Has a subscription get every message from now on. What only a table has is then out of its reach.
+/// Has a subscription get every message from now on. No durable one has unacked rows before the log.
 fn end(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl Events>) {
     let (subscription, chain) = shard.table.subscription(key);
     let Some(mut reading) = subscription.dispatcher.reading.take() else { return };
@@ -130,16 +183,19 @@ pub fn on_deserted(shard: &mut Shard, key: SubscriptionKey, now: Now) {
     }
 }
 
-/// A seek frees a subscription and its `readers` of their view, unless it is to the message that was named as the last.
+/// A seek frees a subscription and its `readers` of their view, unless it is to the message that was named as the last,
+/// and the view still has that.
 pub fn on_seek(
     shard: &mut Shard,
     key: SubscriptionKey,
     target: Option<MessageId>,
+    offset: Offset,
     readers: impl Iterator<Item = ReaderKey>,
     now: Now,
 ) {
-    let reading = shard.table.subscription(key).0.dispatcher.reading.as_ref();
-    if reading.is_some_and(|reading| target.is_none() || reading.promised != target) {
+    let Some(reading) = shard.table.subscription(key).0.dispatcher.reading.as_ref() else { return };
+    let (view, is_promised) = (reading.view, target.is_some() && reading.promised == target);
+    if !(is_promised && shard.table[key.ledger].can_serve(view, offset)) {
         set(shard, key, View::Undecided, readers, now);
     }
 }
@@ -178,12 +234,19 @@ pub fn on_readers_ack(shard: &mut Shard, key: SubscriptionKey, ack: &Ack) {
     }
 }
 
-/// Retention is about to take the log before `start`. Whoever still needs that gets the newest table instead, and so may
-/// miss deletions, but no value.
-pub fn on_log_trimmed(shard: &mut Shard, ledger: LedgerId, start: Offset, now: Now) {
-    if start <= shard.table[ledger].newest_view().horizon() {
-        renew(shard, ledger, |topic, each| topic.log_floor_of(each) < start, now);
+/// Retention is about to take the log before `start`. Whoever still needs that gets the newest table instead, if that costs it
+/// no deletion. Returns the others that have consumers. Those must be sent away, and hear why when they return.
+pub fn on_log_trimmed(shard: &mut Shard, ledger: LedgerId, start: Offset, now: Now) -> Vec<SubscriptionKey> {
+    if shard.table[ledger].compaction.is_none() {
+        return Vec::new();
     }
+    let is_overtaken =
+        |topic: &Topic, each: &Subscription| each.view().is_some() && topic.log_floor_of(each) < start;
+    renew(shard, ledger, |topic, each| is_overtaken(topic, each) && !topic.owes_deletion_to(each), now);
+    let topic = &shard.table[ledger];
+    let overtaken =
+        topic.subscriptions.iter().filter(|each| is_overtaken(topic, each) && !each.consumers.is_empty());
+    overtaken.map(|each| SubscriptionKey { ledger, id: each.id }).collect()
 }
 
 /// Gives the newest table to whoever has left rows of an older one unacked, but has acked all that lies between the two. Some

@@ -28,6 +28,47 @@ pub enum CompactionRecord {
     SubscriptionView(SubscriptionId, Option<View>),
     /// Follows the `Place` of the reader with this key.
     ReaderView(#[serde(with = "postcard::fixint::le")] u64, View),
+    /// Precedes each table that has changed them.
+    Deletions(Deletions),
+    /// Where an operator has put a subscription that has no view.
+    Prepared(SubscriptionId, Option<Prepared>),
+}
+
+/// The tombstones that compaction has left out. Only the log can still tell a view of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletions {
+    /// None of their keys had a value before this offset.
+    pub first_value: Option<u64>,
+    /// The latest of them.
+    pub last: Option<Deletion>,
+}
+
+impl Deletions {
+    /// These and the others.
+    pub fn and(self, others: Self) -> Self {
+        let first_value = self.first_value.into_iter().chain(others.first_value).min();
+        Self { first_value, last: self.last.max(others.last) }
+    }
+}
+
+/// Where a tombstone is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Deletion {
+    /// That of its entry.
+    pub offset: u64,
+    /// The ID of its entry.
+    pub id: (i64, i64),
+    /// Its index, if that is a batch.
+    pub index: u32,
+}
+
+/// Where a subscription starts if its next consumer reads compacted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prepared {
+    /// It may lie before the log.
+    pub start: u64,
+    /// Where the cursor was when a plain consumer first came, if one has.
+    pub plain_floor: Option<u64>,
 }
 
 /// What a subscription or a reader that asks for compaction is sent.

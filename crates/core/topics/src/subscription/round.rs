@@ -52,6 +52,8 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     pub has_expired_any: bool,
     /// How many entries the subscription that is being served has passed over, because an operator has given them up.
     pub lost: u64,
+    /// How many messages it has passed over, because their first chunks are gone.
+    pub beheaded: u64,
     /// The oldest chunk that has been acked because others follow it.
     pub passed_chunk: Option<Offset>,
     /// No chunk lies before this.
@@ -109,9 +111,18 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
 
     /// Whether the rest must wait for another round, which then follows by itself.
     pub fn is_spent(&self) -> bool {
+        self.must_pause(false)
+    }
+
+    /// The same, for a chunk. No rate parts those of one message, since its client would give up on the first ones.
+    pub fn must_pause(&self, is_inside_message: bool) -> bool {
+        self.steps >= self.steps_max || (!is_inside_message && self.is_over_rate())
+    }
+
+    /// Whether the subscription that is being served has had what its rates allow.
+    pub fn is_over_rate(&self) -> bool {
         let stats = &self.cx.shared.stats;
-        self.steps >= self.steps_max
-            || stats.delivered_messages >= self.delivered_messages_max
+        stats.delivered_messages >= self.delivered_messages_max
             || stats.delivered_bytes >= self.delivered_bytes_max
     }
 }

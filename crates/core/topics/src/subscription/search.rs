@@ -82,9 +82,9 @@ impl Search {
         Some((self.asker?, self.entry.map_or(SeekTarget::Time(self.time), |it| SeekTarget::Entry(it, None))))
     }
 
-    /// The publish time to which somebody has sought.
+    /// The publish time to which somebody has sought, or at which a reader starts.
     pub fn time_sought(&self) -> Option<WallTime> {
-        (self.asker.is_some() && self.entry.is_none()).then_some(self.time)
+        self.entry.is_none().then_some(self.time)
     }
 
     /// It will end no earlier than this.

@@ -17,7 +17,11 @@ impl Subscription {
         round.backlog = self.cursor.backlog(round.chain.stored_end());
         if let Some(search) = self.seek.search() {
             let in_log = search.advance(self.id, self.dispatcher.fetcher(), round)?;
-            let table = round.shelf.and_then(|shelf| shelf.tables.last());
+            // A seek leads to the newest table. A reader that starts in the past has its view already.
+            let table = round.shelf.and_then(|shelf| match search.asker {
+                Some(_) => shelf.tables.last(),
+                None => shelf.table_of(self.dispatcher.reading.as_ref()?.view),
+            });
             return match (search.time_sought(), table, &mut self.dispatcher.reading) {
                 (Some(time), Some(table), Some(reading)) if in_log == round.chain.start() => {
                     Some(reading.walk.find_published(table, time, self.id, round)?.min(in_log))
@@ -37,7 +41,18 @@ impl Subscription {
             let lost = std::mem::take(&mut round.lost);
             self.note_drop(DropReason::Lost, lost, round.name, round.cx.shared, round.cx.now.time);
         }
+        if round.beheaded > 0 {
+            let messages = std::mem::take(&mut round.beheaded);
+            self.note_drop(DropReason::Retention, messages, round.name, round.cx.shared, round.cx.now.time);
+        }
         None
+    }
+
+    /// Whether a consumer has been sent some of a message's chunks, and awaits the others.
+    pub fn is_inside_message(&self) -> bool {
+        let mut parcels = self.consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
+        parcels.any(|parcel| parcel.sent.is_some())
+            || self.dispatcher.reading.as_ref().is_some_and(|reading| reading.under_way.is_some())
     }
 
     /// The oldest entry that the tail cache should keep for it, in a topic that ends at `end`.

@@ -218,24 +218,21 @@ impl Sharing {
         }
     }
 
-    /// Forgets the parked entries of each slot, and returns those slots. One that has a refused entry is left alone, since
-    /// its count must stay. Nothing is forgotten while any entry's slot is unknown.
+    /// Forgets parked entries, and returns their slots. A refused entry is kept, since its count must stay, and so are those
+    /// before it in its slot, which it must not overtake. Nothing is forgotten while any entry's slot is unknown.
     pub fn forget_parked(&mut self) -> BTreeSet<u16> {
-        let Some(mut slots) = self.waiting().parked.values().copied().collect::<Option<BTreeSet<u16>>>()
-        else {
-            return BTreeSet::new();
-        };
-        for slot in
-            self.waiting().redeliveries.keys().filter_map(|offset| *self.waiting().parked.get(offset)?)
-        {
-            slots.remove(&slot);
+        let parked = self.waiting().parked.iter().map(|(&offset, &slot)| Some((offset, slot?)));
+        let parked = parked.collect::<Option<Vec<_>>>().unwrap_or_default();
+        let (mut kept, mut forgotten) = (BTreeSet::new(), BTreeSet::new());
+        for (offset, slot) in parked.into_iter().rev() {
+            if self.redeliveries(offset) > 0 {
+                kept.insert(slot);
+            } else if !kept.contains(&slot) {
+                self.unpark(offset);
+                forgotten.insert(slot);
+            }
         }
-        let forgotten =
-            self.waiting().parked.iter().filter(|(_, slot)| slot.is_some_and(|slot| slots.contains(&slot)));
-        for offset in forgotten.map(|(&offset, _)| offset).collect::<Vec<_>>() {
-            self.unpark(offset);
-        }
-        slots
+        forgotten
     }
 
     pub fn lent_to(&self, consumer: Handle) -> Vec<Offset> {

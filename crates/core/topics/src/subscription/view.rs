@@ -2,7 +2,7 @@
 
 use super::Subscription;
 use super::reading::Reading;
-use crate::entries::Offset;
+use crate::entries::{Chain, Offset};
 use crate::stored::View;
 
 impl Subscription {
@@ -10,6 +10,13 @@ impl Subscription {
     #[inline]
     pub fn view(&self) -> Option<View> {
         self.dispatcher.reading.as_ref().map(|reading| reading.view)
+    }
+
+    /// Where an operator has put it for one who reads compacted, unless a plain consumer has acked anything since.
+    pub fn prepared_start(&self, chain: &Chain) -> Option<Offset> {
+        let prepared = self.prepared.as_ref()?;
+        let is_unused = prepared.plain_floor.is_none_or(|floor| self.cursor.acked_end() == floor);
+        is_unused.then(|| prepared.start.max(chain.start_for(true)))
     }
 
     /// Gives it a view. What it has been sent is not sent again.

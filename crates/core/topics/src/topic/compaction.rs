@@ -8,7 +8,8 @@ use crate::api::{Refusal, RefusalKind, Weight};
 use crate::compaction::{Compaction, uncompacted_from};
 use crate::cursor::Cursor;
 use crate::entries::Offset;
-use crate::stored::{CompactionRecord, ReaderKey, SavedTable, View};
+use crate::shared::Policies;
+use crate::stored::{CompactionRecord, Deletions, ReaderKey, SavedTable, View};
 use crate::subscription::Subscription;
 
 /// So much of a table may be rewritten for the sake of any number of new bytes.
@@ -49,6 +50,11 @@ impl Topic {
             || (retention.caps.compaction_threshold > Some(0) && self.can_be_compacted())
     }
 
+    /// The same, by the policy that the lane knows for it.
+    pub fn keeps_keys_under(&self, policies: &Policies) -> bool {
+        self.keeps_keys(policies.retention_of(&self.name).unwrap_or_default())
+    }
+
     /// A pass rewrites the table, so it waits for twice as many new bytes. Without a threshold it is only for the sake of a
     /// retention, which could otherwise never pass the horizon.
     pub fn is_compaction_due(&self, retention: Retention) -> bool {
@@ -77,26 +83,62 @@ impl Topic {
         subscription.view().map_or(0, |view| self.decide(view).horizon()).max(subscription.cursor.floor())
     }
 
-    /// The view of one who reads compacted from `start` on. It keeps an `earlier` one for as long as that can be served, since
-    /// a newer table lacks the tombstones for what it has seen.
+    /// The tombstones that the newest table lacks.
+    pub fn deletions(&self) -> Deletions {
+        self.compaction.as_ref().map(|compaction| compaction.deletions).unwrap_or_default()
+    }
+
+    /// Whether a view that has come as far as `offset` would miss a deletion, if it went on with the newest table.
+    pub fn owes_deletion(&self, view: View, offset: Offset) -> bool {
+        self.deletions().last.is_some_and(|last| last.offset >= offset.max(self.decide(view).horizon()))
+    }
+
+    /// The same, for a subscription's view.
+    pub fn owes_deletion_to(&self, subscription: &Subscription) -> bool {
+        let next = || subscription.cursor.next_unacked(self.log_floor_of(subscription));
+        subscription.view().is_some_and(|view| self.owes_deletion(view, next()))
+    }
+
+    /// Whether all that a view has from `start` on is still there.
+    pub fn can_serve(&self, view: View, start: Offset) -> bool {
+        let has_rows = match view {
+            View::Undecided => false,
+            View::Log => true,
+            View::Table { horizon, rows_end } => {
+                start >= rows_end || self.tables().iter().any(|table| table.horizon == horizon)
+            }
+        };
+        has_rows && start.max(view.horizon()) >= self.entries.chain.start()
+    }
+
+    /// The view of one who reads compacted from `start` on. It keeps an `earlier` one for as long as that can be served. One
+    /// who `is_owed_deletion` never gets a newer table, since that lacks the tombstone: it gets the log, or is refused.
     pub fn choose_view(
         &self,
         earlier: Option<View>,
         start: Offset,
+        is_owed_deletion: bool,
         hides_messages: bool,
     ) -> Result<View, Refusal> {
         let log_start = self.entries.chain.start();
-        let can_go_on = |view: &View| match *view {
-            View::Undecided => false,
-            View::Log => start >= log_start,
-            // A reader that has finished a table comes back at its last row.
-            View::Table { horizon, rows_end } => {
-                start.max(horizon) >= log_start
-                    && (start + 1 >= rows_end || self.tables().iter().any(|table| table.horizon == horizon))
+        // A reader that has finished a table comes back at its last row.
+        let can_go_on = |&view: &View| {
+            let is_at_last_row = matches!(view, View::Table { rows_end, .. } if start + 1 == rows_end);
+            self.can_serve(view, start + u64::from(is_at_last_row))
+        };
+        let kept = earlier.filter(can_go_on);
+        let view = match kept {
+            _ if probe::planted(Bug::ReaderChangesTable) => self.newest_view(),
+            Some(kept) => kept,
+            None if !is_owed_deletion => self.newest_view(),
+            None if start >= log_start => View::Log,
+            None => {
+                return Err(RefusalKind::NotAllowed.because(
+                    "keys have been deleted since this place, and retention has taken their tombstones; empty the \
+                     view and begin again at the earliest message, with a new reader or `subscriptions seek`",
+                ));
             }
         };
-        let kept = earlier.filter(can_go_on).filter(|_| !probe::planted(Bug::ReaderChangesTable));
-        let view = kept.unwrap_or(self.newest_view());
         if hides_messages || !self.needs_hiding(view, start) {
             Ok(view)
         } else if kept.is_none() && start >= log_start {
@@ -134,9 +176,13 @@ impl Topic {
     /// Forgets its tables and who reads them, because its offsets are in doubt.
     pub fn forget_tables(&mut self) {
         self.retire_tables(|_| true);
-        self.compaction.iter_mut().for_each(|compaction| compaction.work.wanted_end = 0);
+        if let Some(compaction) = &mut self.compaction {
+            compaction.work.wanted_end = 0;
+            compaction.deletions = Deletions::default();
+        }
         for subscription in self.subscriptions.iter_mut() {
             subscription.dispatcher.reading = None;
+            subscription.prepared = None;
             subscription.dispatcher.update_charges(&subscription.cursor);
         }
     }
@@ -146,7 +192,11 @@ impl Topic {
         let durable = self.subscriptions.iter().filter(|each| each.durable && each.view().is_some());
         let views = durable.map(|each| CompactionRecord::SubscriptionView(each.id, each.view()));
         let own = self.compaction.iter().flat_map(|compaction| compaction.save());
-        own.chain(views).chain((self.life == Life::Shelf).then_some(CompactionRecord::Shelf))
+        let prepared = self
+            .subscriptions
+            .iter()
+            .filter_map(|each| Some(CompactionRecord::Prepared(each.id, Some(*each.prepared.as_deref()?))));
+        own.chain(views).chain(prepared).chain((self.life == Life::Shelf).then_some(CompactionRecord::Shelf))
     }
 
     /// `None` if the record contradicts those before it.
@@ -165,6 +215,10 @@ impl Topic {
             }
             CompactionRecord::SubscriptionView(id, None) => {
                 self.subscriptions.with_id(id)?.dispatcher.reading = None
+            }
+            CompactionRecord::Deletions(all) => self.compaction.as_mut()?.deletions = all,
+            CompactionRecord::Prepared(id, prepared) => {
+                self.subscriptions.with_id(id)?.prepared = prepared.map(Box::new)
             }
             CompactionRecord::ReaderView(reader, view) => {
                 self.places.get_mut(ReaderKey(reader))?.view = Some(view.into())

@@ -81,10 +81,13 @@ impl Topic {
         let links = &links[links.partition_point(|link| link.end <= end)..];
         // A sum of sizes may reach across ledgers, and then only guesses where their bytes part. The chain knows.
         let mut stored: u64 = links.iter().map(|link| link.bytes).sum();
+        // It also counts the chunks of messages that were never finished, which are in no backlog.
+        let has_chunks = self.producers.uploads.is_some();
         for link in links {
             stored -= link.bytes;
             left = left.saturating_sub(self.surely_unacked(cursor, &(end..link.end)));
-            let unacked = if link.end >= cursor.acked_end() { stored } else { left.min(stored) };
+            let unacked =
+                if link.end >= cursor.acked_end() && !has_chunks { stored } else { left.min(stored) };
             if unacked < limit || link.end > closed_end {
                 break;
             }
@@ -115,7 +118,10 @@ impl Topic {
         retention: Retention,
         now: WallTime,
     ) -> Result<(), Refusal> {
-        let why = if !subscription.durable || offset >= subscription.cursor.acked_end() {
+        let offset = offset.max(self.entries.chain.start());
+        let is_spared =
+            !subscription.durable || (subscription.view().is_some() && self.keeps_keys(retention));
+        let why = if is_spared || offset >= subscription.cursor.acked_end() {
             return Ok(());
         } else if let Some(ttl) = self.ttl_seconds.filter(|_| offset < self.expiry(now).outlived_end) {
             format!("have outlived the time to live of {ttl} s")
@@ -165,8 +171,11 @@ pub fn expired_start(topic: &Topic, retention: Retention, now: WallTime) -> Offs
 pub fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usize {
     let chain = &topic.entries.chain;
     let released = released(topic, retention, now);
-    let needed =
-        topic.producers.uploads.as_ref().map_or(released, |uploads| uploads.needed_from(released, chain));
+    let needed = topic
+        .producers
+        .uploads
+        .as_ref()
+        .map_or(released, |uploads| uploads.needed_from(released, topic.whole_end(), chain));
     let behind_start = chain.links().partition_point(|link| link.end <= chain.start());
     unwanted_links(topic, retention, needed, now).max(behind_start)
 }
@@ -200,18 +209,38 @@ pub fn is_outgrown(open: &Link, retention: Retention) -> bool {
 /// No subscription holds on to anything before this. A reader holds on to no more than a durable one could.
 pub fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
     let beyond_backlog = skipping_limit(retention).map_or(0, |limit| topic.beyond_backlog(limit));
-    let beyond_limits = beyond_backlog.max(topic.expiry(now).expired_end);
-    let floors = topic
-        .subscriptions
-        .iter()
-        .map(|each| topic.log_floor_of(each).max(if each.durable { 0 } else { beyond_limits }));
-    let awaited = topic.places.awaited_floors().map(|floor| floor.max(beyond_limits));
+    let expired_end = topic.expiry(now).expired_end;
+    let floors = topic.subscriptions.iter().map(|each| held_from(topic, each, retention, expired_end));
+    let awaited = topic.places.awaited().map(|place| {
+        let is_owed = place.view.as_deref().is_some_and(|&view| topic.owes_deletion(view, place.floor));
+        place.floor.max(beyond_backlog).max(if is_owed { 0 } else { expired_end })
+    });
     let keeps_keys = topic.keeps_keys(retention) && !probe::planted(probe::Bug::RetentionPassesHorizon);
     floors
         .chain(awaited)
         .chain(keeps_keys.then(|| topic.uncompacted_from()))
         .chain(released_by_feed(topic))
         .fold(topic.entries.chain.readable_end(), Offset::min)
+}
+
+/// The first entry that a subscription holds on to. No limit moves the cursor of a reader or a view, so here they apply.
+fn held_from(
+    topic: &Topic,
+    subscription: &Subscription,
+    retention: Retention,
+    expired_end: Offset,
+) -> Offset {
+    let (floor, cursor) = (topic.log_floor_of(subscription), &subscription.cursor);
+    if subscription.durable && !(subscription.view().is_some() && topic.keeps_keys(retention)) {
+        return floor;
+    }
+    // A running client only logs that it is refused, so its view is not ended for being slow.
+    let is_in_use = !subscription.consumers.is_empty() || subscription.expected_clients.awaits_any();
+    let expired_end = if is_in_use && topic.owes_deletion_to(subscription) { 0 } else { expired_end };
+    let excess_end =
+        skipping_limit(retention).map_or(0, |limit| topic.excess_end(cursor, limit, Offset::MAX));
+    let beyond_limits = excess_end.max(expired_end);
+    if beyond_limits > cursor.next_unacked(floor) { beyond_limits } else { floor }
 }
 
 /// A deleted topic no longer knows which of its chunks belong together, so it keeps all its entries or none.

@@ -10,7 +10,7 @@ use budget::Limit;
 use ledger::log::Log;
 use smallvec::SmallVec;
 
-use super::throttles::Throttles;
+use super::throttles::{Allowance, Throttles};
 use crate::api::Events;
 use crate::entries::{Offset, reserve_sparingly};
 use crate::settings::{TIMER_RESOLUTION, TopicTuning};
@@ -187,7 +187,8 @@ fn serve_throttled(
         return subscription.serve(round);
     }
     let (id, now, mut sought) = (subscription.id, round.cx.now.time, None);
-    if let Ok(allowed) = throttles.allowance(id, now) {
+    let only_chunks = || subscription.is_inside_message().then_some(Allowance { messages: 0, bytes: 0 });
+    if let Some(allowed) = throttles.allowance(id, now).ok().or_else(only_chunks) {
         let TopicStats { delivered_messages, delivered_bytes, .. } = round.cx.shared.stats;
         round.delivered_messages_max = delivered_messages.saturating_add(allowed.messages);
         round.delivered_bytes_max = delivered_bytes.saturating_add(allowed.bytes);

@@ -226,9 +226,11 @@ impl Uploads {
 
     /// The first entry that is needed for a message whose last chunk is at `released` or later, or has yet to come. The
     /// topic's last message is needed for as long as its last chunk stays, since readers are told that it is there.
-    pub fn needed_from(&self, released: Offset, chain: &Chain) -> Offset {
-        let last = self.whole_end(chain.stored_end()).checked_sub(1).filter(|&last| last >= chain.start());
-        let is_needed = |crossing: &&Range<Offset>| crossing.end >= released || Some(crossing.end) == last;
+    /// That is the last before `shown_end`, or the last that is stored if its transaction commits.
+    pub fn needed_from(&self, released: Offset, shown_end: Offset, chain: &Chain) -> Offset {
+        let ends = [shown_end, self.whole_end(chain.stored_end())];
+        let is_last = |chunk: Offset| chunk >= chain.start() && ends.contains(&(chunk + 1));
+        let is_needed = |crossing: &&Range<Offset>| crossing.end >= released || is_last(crossing.end);
         let crossings = self.crossings.iter().filter(is_needed).map(|crossing| crossing.start);
         crossings.chain(self.confirmed.0.iter().map(|upload| upload.first)).fold(released, Offset::min)
     }

@@ -27,7 +27,13 @@ pub enum Verb {
         partitions: Option<u32>,
     },
     /// Raise a partitioned topic's number of partitions. Keys then map to other partitions.
-    Grow { topic: TopicName, partitions: u32 },
+    Grow {
+        topic: TopicName,
+        partitions: u32,
+        /// Even if it is compacted. A key that moves then keeps its old value in its old partition's table.
+        #[arg(long)]
+        force: bool,
+    },
     /// Delete a topic, with its messages, subscriptions and schemas.
     Delete {
         topic: TopicName,
@@ -88,8 +94,8 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             api.put(&at(&topic, if partitions.is_some() { "/partitions" } else { "" }), partitions.into())?;
             Shown::done(format!("Created {topic}."))
         }
-        Verb::Grow { topic, partitions } => {
-            api.post(&at(&topic, "/partitions"), partitions.into())?;
+        Verb::Grow { topic, partitions, force } => {
+            api.post(&at(&topic, &format!("/partitions?force={force}")), partitions.into())?;
             Shown::done(format!("{topic} has {partitions} partitions."))
         }
         Verb::Delete { topic, force } => {

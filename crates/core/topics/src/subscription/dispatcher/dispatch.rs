@@ -69,7 +69,7 @@ impl Dispatcher {
     ) {
         if may_send && self.send_table(parts, round) {
             self.send_parcels(parts, round);
-            if self.send_parked(parts, round) {
+            if !round.is_over_rate() && self.send_parked(parts, round) {
                 self.send_due(parts, round);
                 self.send_new(parts, round);
                 // Some that have only just been held back may be due already.

@@ -186,6 +186,7 @@ impl Dispatcher {
                     tracing::warn!(topic = %round.name, %id, "passing over a chunked message whose earlier chunks are not all in the topic");
                 }
                 self.ack(parts, last, &[]);
+                round.beheaded += u64::from(round.is_persistent);
                 round.has_expired_any = true;
                 self.sharing.may_unpark = true;
             }
@@ -208,7 +209,7 @@ impl Dispatcher {
             parcel.uuid = Some(new_uuid(parcel.last, round));
         }
         match &mut parcel.stage {
-            _ if round.is_spent() => Err(Halt::Later),
+            _ if round.must_pause(parcel.sent.is_some()) => Err(Halt::Later),
             Stage::Searching { stretch, .. } if stretch.end <= start => Err(Halt::Broken),
             Stage::Searching { stretch, next, found } if *next == stretch.end => {
                 let (stretch, found) = (stretch.clone(), std::mem::take(found));

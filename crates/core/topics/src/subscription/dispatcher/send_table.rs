@@ -77,7 +77,7 @@ impl Dispatcher {
         parts: &mut Parts,
         round: &mut Round<impl Log, impl Events>,
     ) -> Option<usize> {
-        if round.is_spent() {
+        if round.must_pause(reading.under_way.is_some()) {
             None
         } else if reading.under_way.is_some() {
             Some(parts.consumers.current()).filter(|&taker| !parts.is_congested(taker, round))

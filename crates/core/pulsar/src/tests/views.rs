@@ -1,0 +1,222 @@
+//! A view of a compacted topic is exact, or its consumer gets an error.
+
+use message::{Metadata, append_keyed_to_batch};
+use pulsar_wire::{AckId, MessageId, Seek, ServerError, SubType, Subscribe};
+use records::{BacklogPolicy, Retention};
+use topics::admin::{Outcome, Verb};
+
+use super::compaction::{AT_ONCE, compact, compacted, last_id, publish, read, retain, seen, view, write};
+use super::operator::run;
+use super::rig::*;
+
+const EXPIRING: Retention = Retention { ttl_seconds: Some(1), ..AT_ONCE };
+const EVICTING: Retention =
+    Retention { backlog_bytes: Some(1), backlog_policy: BacklogPolicy::Skip, ..AT_ONCE };
+
+fn routing() -> Subscribe {
+    compacted(subscribe(SubType::Exclusive))
+}
+
+fn is_refused(rig: &mut Rig, request: Subscribe) -> bool {
+    error_in(&rig.ask(A, request)) == Some(ServerError::NotAllowed)
+}
+
+fn reset_to(id: MessageId) -> Verb {
+    let id = topics::MessageId { ledger: id.ledger, entry: id.entry };
+    Verb::SeekId { name: "billing".into(), id, unacked: Vec::new() }
+}
+
+/// The keys a and b are only in the table, and c is in the log. An operator has made the subscription.
+fn prepared(start: topics::MessageId) -> (Rig, Vec<MessageId>) {
+    let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = 0);
+    let mut ids = write(&mut rig, "a1 b1");
+    compact(&mut rig);
+    retain(&mut rig, AT_ONCE);
+    ids.extend(write(&mut rig, "c1"));
+    let verb = Verb::Subscribe { name: "billing".into(), start, properties: Default::default() };
+    assert_eq!(run(&mut rig, verb), Outcome::Done);
+    (rig, ids)
+}
+
+#[test]
+fn a_subscription_that_an_operator_prepares_has_the_table_and_holds_the_log() {
+    let (mut rig, _) = prepared(topics::MessageId::EARLIEST);
+    compact(&mut rig);
+    retain(&mut rig, AT_ONCE);
+    rig.crash();
+    assert_eq!(read(&mut rig, subscribe(SubType::Exclusive)), ["c1"]);
+    for _ in 0..2 {
+        rig.crash();
+        assert_eq!(read(&mut rig, routing()), ["a1", "b1", "c1"]);
+    }
+}
+
+#[test]
+fn an_operators_reset_reaches_the_table_before_any_consumer_has_come() {
+    let (mut rig, ids) = prepared(topics::MessageId::LATEST);
+    assert_eq!(run(&mut rig, reset_to(ids[1])), Outcome::Done);
+    rig.crash();
+    assert_eq!(read(&mut rig, routing()), ["b1", "c1"]);
+}
+
+#[test]
+fn a_prepared_start_undoes_no_ack_and_no_skip() {
+    for is_skipped in [false, true] {
+        let (mut rig, ids) = prepared(topics::MessageId::EARLIEST);
+        if is_skipped {
+            run(&mut rig, Verb::ExpireAll { before: None });
+        } else {
+            rig.consume(A, subscribe(SubType::Exclusive), 10);
+            rig.ask(A, ack(&ids[2..]));
+        }
+        rig.crash();
+        write(&mut rig, "d1");
+        assert_eq!(read(&mut rig, routing()), ["d1"]);
+    }
+}
+
+/// A consumer has acked a1 and b1, and takes no more. The `changes` follow, and are compacted.
+fn lagging(request: Subscribe, changes: &str) -> (Rig, MessageId) {
+    let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = 0);
+    let ids = write(&mut rig, "a1 b1");
+    compact(&mut rig);
+    rig.consume(A, request, 2);
+    assert_eq!(seen(&mut rig, A), ["a1", "b1"]);
+    rig.ask(A, ack(&ids));
+    for change in changes.split(' ') {
+        write(&mut rig, change);
+        rig.roll();
+    }
+    compact(&mut rig);
+    (rig, ids[1])
+}
+
+#[test]
+fn no_limit_drops_what_a_view_can_still_read() {
+    for limit in [EXPIRING, EVICTING] {
+        let (mut rig, _) = lagging(routing(), "a2 b d1");
+        rig.disconnect(A);
+        retain(&mut rig, Retention { age_seconds: None, ..limit });
+        assert_eq!(read(&mut rig, routing()), ["a2", "b", "d1"]);
+    }
+}
+
+#[test]
+fn an_absent_view_that_retention_overtakes_is_refused_only_if_it_has_missed_a_deletion() {
+    for (changes, expected) in [("a2 d1", ["a2", "d1"]), ("a d1", ["b1", "d1"])] {
+        let (mut rig, _) = lagging(routing(), changes);
+        rig.disconnect(A);
+        retain(&mut rig, EXPIRING);
+        rig.crash();
+        assert_eq!(rig.log.entries(LEDGER).count(), 0);
+        if changes == "a d1" {
+            assert!(is_refused(&mut rig, routing()));
+            assert_eq!(run(&mut rig, reset_to(MessageId::EARLIEST)), Outcome::Done);
+            rig.crash();
+        }
+        assert_eq!(read(&mut rig, routing()), expected);
+    }
+}
+
+#[test]
+fn a_time_to_live_takes_no_tombstone_from_an_attached_view() {
+    for request in [routing(), compacted(reader(MessageId::EARLIEST))] {
+        let (mut rig, _) = lagging(request, "a d1");
+        retain(&mut rig, EXPIRING);
+        rig.flow(A, 10);
+        assert_eq!(seen(&mut rig, A), ["a", "d1"]);
+    }
+}
+
+#[test]
+fn an_attached_view_that_a_backlog_limit_robs_of_a_tombstone_is_ended() {
+    for is_durable in [false, true] {
+        let request = |start| if is_durable { routing() } else { compacted(reader(start)) };
+        let (mut rig, last) = lagging(request(MessageId::EARLIEST), "a d1");
+        retain(&mut rig, EVICTING);
+        rig.flow(A, 10);
+        assert_eq!(seen(&mut rig, A).len(), 0);
+        assert!(is_refused(&mut rig, request(last)));
+        assert_eq!(view(&mut rig), ["b1", "d1"]);
+    }
+}
+
+#[test]
+fn a_reader_from_a_saved_id_meets_each_later_deletion_or_is_refused() {
+    let mut rig = Rig::new();
+    let mut ids = write(&mut rig, "a1 b1 a,b");
+    rig.roll();
+    ids.extend(write(&mut rig, "c1"));
+    compact(&mut rig);
+    assert_eq!(read(&mut rig, compacted(reader(ids[1]))), ["b1", "a", "b", "c1"]);
+    retain(&mut rig, AT_ONCE);
+    rig.crash();
+    for start in [ids[1], MessageId { batch_index: Some(0), ..ids[2] }] {
+        assert!(is_refused(&mut rig, compacted(reader(start))));
+    }
+    for start in [MessageId::EARLIEST, MessageId { batch_index: Some(1), ..ids[2] }, ids[3]] {
+        assert_eq!(read(&mut rig, compacted(reader(start))), ["c1"]);
+    }
+}
+
+#[test]
+fn a_plain_visitor_costs_a_view_no_deletion() {
+    let (mut rig, _) = lagging(routing(), "a d1");
+    for request in [subscribe(SubType::Exclusive), routing()] {
+        rig.disconnect(A);
+        rig.consume(A, request, 0);
+    }
+    rig.disconnect(A);
+    assert_eq!(read(&mut rig, routing()), ["a", "d1"]);
+}
+
+#[test]
+fn a_reader_that_starts_in_the_past_finds_its_time_in_the_table() {
+    let mut rig = Rig::new();
+    write(&mut rig, "a1");
+    rig.wait(100_000);
+    write(&mut rig, "b1");
+    compact(&mut rig);
+    retain(&mut rig, AT_ONCE);
+    write(&mut rig, "c1");
+    for (start_rollback_seconds, first) in [(3_600, 0), (60, 1), (5, 2)] {
+        let request = Subscribe { start_rollback_seconds, ..compacted(reader(MessageId::LATEST)) };
+        assert_eq!(read(&mut rig, request), ["a1", "b1", "c1"][first..]);
+    }
+}
+
+#[test]
+fn a_seek_to_the_last_row_of_a_retired_table_finds_it() {
+    let mut rig = Rig::new();
+    write(&mut rig, "a1 b1");
+    compact(&mut rig);
+    rig.consume(A, compacted(reader(MessageId::EARLIEST)), 10);
+    seen(&mut rig, A);
+    let last = last_id(&mut rig, A);
+    let later = write(&mut rig, "c1");
+    rig.ask(A, cumulative(later[0]));
+    compact(&mut rig);
+    retain(&mut rig, Retention::ALL_LIFTED);
+    rig.ask(A, Seek { message_id: Some(AckId::new(last.ledger, last.entry)), ..Seek::default() });
+    rig.consume(A, compacted(reader(last)), 10);
+    rig.wait(1_000);
+    assert_eq!(seen(&mut rig, A), ["b1", "c1"]);
+}
+
+#[test]
+fn a_batch_that_shrinks_a_thousandfold_is_compacted_like_any_other() {
+    const ZEROS: usize = 60_000;
+    let mut batch = Vec::new();
+    append_keyed_to_batch(b"a", &vec![0; ZEROS], &mut batch);
+    let head = &batch[..batch.len() - ZEROS];
+    // A frame of ZSTD: its header, a raw block, and a last block that is a run.
+    let block = |size: usize, flags: usize| (size << 3 | flags).to_le_bytes()[..3].to_vec();
+    let frame = [&[0x28, 0xb5, 0x2f, 0xfd, 0, 0x38], &block(head.len(), 0)[..], head, &block(ZEROS, 3), &[0]];
+    let uncompressed_size = batch.len() as u32;
+    let metadata = Metadata { batch_size: Some(1), compression: 3, uncompressed_size, ..Metadata::default() };
+    let mut rig = Rig::new();
+    publish(&mut rig, metadata, &frame.concat());
+    write(&mut rig, "a b1");
+    compact(&mut rig);
+    assert_eq!(rig.inspect().compaction.unwrap().messages, 1);
+}
