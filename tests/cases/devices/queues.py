@@ -1,10 +1,13 @@
 """Cases about what waits for a device."""
 
+import select
+from pathlib import Path
+
 import pulsar
 from depot import fleet
 from fencing import call, packet, text
-from harness import CONTROL, require
-from trucks import Truck
+from harness import CONTROL, require, wait_until
+from trucks import PATIENCE, Truck
 
 
 def well_compressed(folder):
@@ -19,6 +22,25 @@ def well_compressed(folder):
         producer.send(b"end", partition_key="image")
         blocks = [message.payload for message in truck.until(b"end")]
         return blocks == [padding] * 2, f"{len(blocks)} of 2 blocks came"
+
+
+def batch_for_a_silent_fleet(folder):
+    """A compressed batch of 4 MB waits for 400 trucks that ack nothing. Their unpacked copies stay within the broker's budget."""
+    with fleet(folder, brokers=1) as (cluster, client):
+        links = [call("broker-0", f"truck{number}", False) for number in range(400)]
+        for link in links:
+            link.sendall(packet(0x82, b"\0\1" + text("#") + b"\1"))
+        require(all(link.makefile("rb").read(9)[-1] == 1 for link in links), "a truck has not subscribed")
+        large = {"batching_max_allowed_size_in_bytes": 5_000_000, "batching_max_publish_delay_ms": 60_000}
+        producer = client.create_producer("mqtt", compression_type=pulsar.CompressionType.LZ4, batching_enabled=True, **large)
+        for _ in range(10 if CONTROL else 1000):
+            producer.send_async(b"x" * 4000, lambda *_: None)
+        producer.flush()
+        limit = 'broker_limits_hit_total{limit="memory_bytes"}'
+        require(wait_until(lambda: cluster.metric(limit, "broker") or len(select.select(links, [], [], 0)[0]) == len(links), PATIENCE), "nothing is sent")
+        status = Path(f"/proc/{cluster.running['broker-0'].pid}/status").read_text()
+        peak = int(status.partition("VmHWM:")[2].split()[0]) >> 10
+        return peak < 1000, f"the broker has taken {peak} MiB"
 
 
 def breaks_within_a_batch(folder):
@@ -107,4 +129,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, resend_to_its_own_full_queue, returns_to_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]

@@ -111,6 +111,14 @@ impl Body {
         self.bytes.len() + if claimed <= UNCOMPRESSED_BYTES_MAX { claimed } else { 0 }
     }
 
+    /// Like [`Self::unpacked`], but an entry that is no batch is left as it is. Its key can be read all the same.
+    pub fn unbatched(&self) -> Unpacked {
+        if self.metadata().is_ok_and(|metadata| metadata.batch_size.is_none()) {
+            return Unpacked { single: Some(self.clone()), ..Unpacked::default() };
+        }
+        self.unpacked()
+    }
+
     /// Its messages, each as an uncompressed entry of its own. There are none if it is a chunk, encrypted, malformed or
     /// too large. It may grow by any factor, so the caller must have room for its [size](Self::unpacked_size).
     pub fn unpacked(&self) -> Unpacked {

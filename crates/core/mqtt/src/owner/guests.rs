@@ -16,6 +16,8 @@ use crate::names::{is_shared, matches, stem_of};
 
 /// About what a new guest takes, or a new filter, beside its name.
 const NEW_BYTES: usize = 320;
+/// One change may compare so many bytes of its filters with retained names, since the lane does nothing else meanwhile.
+const COMPARED_BYTES_MAX: usize = 16 << 20;
 
 /// A topic that exists, in a shard that is ready.
 #[derive(Clone, Copy)]
@@ -98,14 +100,19 @@ impl Host<'_> {
             return Ok(());
         };
         let (had, mut filters, mut owed) = (subscriptions_of(name, filters), filters.clone(), Vec::new());
-        let mut growth = 0;
+        let (mut growth, mut compared) = (0, 0);
         filters.retain(|(filter, _)| !change.removed.contains(&filter.text));
         for (filter, wants_retained) in change.added {
             if wants_retained {
-                let retained = store.retained().beginning_with(stem_of(&filter.text));
-                owed.extend(
-                    retained.filter(|(name, _)| matches(&filter.text, name)).map(|(_, offset)| offset),
-                );
+                for (name, offset) in store.retained().beginning_with(stem_of(&filter.text)) {
+                    compared += name.len().min(filter.text.len());
+                    owed.extend(matches(&filter.text, name).then_some(offset));
+                }
+                if compared > COMPARED_BYTES_MAX {
+                    return Err(
+                        "these filters meet too many retained messages; subscribe to fewer at a time".into(),
+                    );
+                }
             }
             match filters.iter_mut().find(|(earlier, _)| earlier.text == filter.text) {
                 Some((earlier, _)) => *earlier = filter,

@@ -283,6 +283,8 @@ impl Outlet {
             };
             self.give_up_before(place, lane)?;
             let offer = self.offer_of(place, &body, self.store(lane)?.guest(self.guest).ok_or(Broken)?);
+            let offer =
+                offer.and_then(|offer| Some(Offer { entry: self.unpack(place, &body)?.bytes, ..offer }));
             // The parts of a batch are acked only at its end or the run's, so they may come again.
             (
                 place,
@@ -303,6 +305,14 @@ impl Outlet {
         self.offered.insert(place, (offer.entry.len(), number));
         self.saves.push(Parcel::Offer(offer));
         Ok(true)
+    }
+
+    fn unpack(&mut self, place: Place, body: &Body) -> Option<Body> {
+        let plain = body.unpacked().next();
+        if plain.is_none() {
+            self.taps.iter_mut().find(|tap| tap.source == place.source)?.unreadable += 1;
+        }
+        plain
     }
 
     /// Releases the numbers of messages that will never come again, such as those that an operator has dropped.

@@ -74,6 +74,7 @@ impl Open {
 /// One message out of a tap. It must be [finished](Tap::finish).
 pub struct Drawn {
     pub place: Place,
+    /// One that was in no batch is still packed, since most devices do not want it.
     pub body: Body,
     pub is_alone: bool,
 }
@@ -139,7 +140,7 @@ impl Tap {
     pub fn draw(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Option<Drawn> {
         loop {
             let Arrival { offset, body, bytes, rest } = self.arrived.front_mut()?;
-            let (unpacked, index) = rest.get_or_insert_with(|| (body.unpacked(), 0));
+            let (unpacked, index) = rest.get_or_insert_with(|| (body.unbatched(), 0));
             let (offset, open) =
                 (*offset, self.open.get_mut(offset).expect("an entry is open from its arrival"));
             let place = Place { source: self.source, offset, index: *index };

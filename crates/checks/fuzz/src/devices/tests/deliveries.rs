@@ -113,3 +113,23 @@ fn expired_retained_messages_make_room() {
     assert_eq!(publish(&mut rig, brief), None);
     assert_eq!(publish(&mut rig, v5::Publish { retain: true, ..message(1, "b", 700_000) }), None);
 }
+
+#[test]
+fn one_subscribe_compares_only_so_many_retained_names() {
+    let mut rig = Rig::new(Tuning::default());
+    let truck = connected(&mut rig, "truck", 0);
+    let retained =
+        |id| encode(v5::Publish { retain: true, ..message(id, &format!("{}{id}", "a/".repeat(200)), 1) });
+    exchange(&mut rig, truck, (1..=400).flat_map(retained).collect());
+    let wish = |number| {
+        (
+            format!("{}x{number}", "+/".repeat(200)).as_str().try_into().unwrap(),
+            v5::SubscriptionOptions::new(QoS::Level1),
+        )
+    };
+    for (filters, code) in [(200, 0x97), (20, 1)] {
+        let subscribe = v5::Subscribe::new(Pid::default(), (0..filters).map(wish).collect());
+        let answers = exchange(&mut rig, truck, encode(subscribe));
+        assert!(matches!(&answers[..], [Packet::Suback(suback)] if suback.topics[0] as u8 == code));
+    }
+}
