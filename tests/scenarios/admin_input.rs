@@ -435,6 +435,7 @@ fn the_commands_keep_what_they_are_not_told_to_change() {
         true,
         &["backlog  no limit", "ttl      1s"],
     );
+    says("retention set public/default --backlog 3MiB", true, &["3.0 MiB, then producers wait"]);
     says("retention set public/default --ttl 0s", false, &["none"]);
     says("retention set public/zero --age 46h --size 0", false, &["none"]);
     says("retention set public/zero --backlog 0", false, &["none"]);
@@ -444,6 +445,13 @@ fn the_commands_keep_what_they_are_not_told_to_change() {
 
     says("topics create freight", true, &[]);
     says("topics retention freight --age 2h", true, &["120 min", "9 MiB"]);
+    says("retention set public/default --size 11MiB", true, &[]);
+    says("topics retention freight", true, &["120 min", "11 MiB"]);
+    assert_mentions(
+        &cluster.admin("GET persistent/public/default/freight/retention", "").body,
+        &["120", "11"],
+    );
+    says("topics retention freight --size 0", false, &["for both"]);
     says("topics retention freight --size 5MiB", true, &["120 min", "5 MiB"]);
     says("topics delete non-persistent://public/default/freight", false, &["does not exist"]);
     says("topics stats freight", true, &[]);

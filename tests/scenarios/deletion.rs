@@ -234,6 +234,18 @@ fn two_deletions_of_a_namespace_both_end_with_it_and_its_limits_go_too() {
 }
 
 #[test]
+#[should_panic(expected = "the new partition lacks billing")]
+fn known_issue_a_growth_copies_a_subscription_that_the_first_partition_lacks() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "2", 204);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    expect(&cluster, "DELETE N/orders-partition-0/subscription/billing", "", 204);
+    expect(&cluster, "POST N/orders/partitions", "3", 204);
+    let names = expect(&cluster, "GET N/orders-partition-2/subscriptions", "", 200);
+    assert!(names.contains("billing"), "the new partition lacks billing");
+}
+
+#[test]
 fn one_partition_is_emptied_only_if_it_is_unused() {
     let cluster = Cluster::balanced("");
     expect(&cluster, "PUT N/orders/partitions", "2", 204);
@@ -241,6 +253,13 @@ fn one_partition_is_emptied_only_if_it_is_unused() {
     let mut producer = client_of(&cluster, "orders-partition-1");
     producer.attach_producer("orders-partition-1");
     expect(&cluster, "DELETE N/orders-partition-1", "", 412);
+    // The subscription would still be listed, and miss that partition's later messages.
+    for query in ["", "?force=true"] {
+        assert!(
+            expect(&cluster, &format!("DELETE N/orders-partition-0{query}"), "", 412).contains("billing")
+        );
+    }
+    expect(&cluster, "DELETE N/orders-partition-0/subscription/billing", "", 204);
     expect(&cluster, "DELETE N/orders-partition-0", "", 204);
     assert_eq!(expect(&cluster, "GET N/orders-partition-0/subscriptions", "", 200), "[]");
     assert_eq!(backlog(&cluster, "orders-partition-1"), 0);

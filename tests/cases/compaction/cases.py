@@ -167,6 +167,30 @@ def go_views_a_bare_tombstone(folder):
         return drive([*GO, "tombstone", cluster.url, "0"], {})
 
 
+def reset_into_a_batch_of_the_table(folder):
+    """An operator resets a subscription to message 3 of a batch of 10, which a peek no longer shows."""
+    with cluster_of(folder, brokers=1) as cluster:
+        cluster.up()
+        client, ids = stock_client(cluster.url), []
+        producer = client.create_producer("positions", batching_enabled=True, batching_max_publish_delay_ms=600_000)
+        for number in range(10):
+            producer.send_async(b"%d" % number, lambda _, id: ids.append((id.ledger_id(), id.entry_id())), partition_key=str(number))
+        producer.flush()
+        compact(cluster)
+        subscribe = lambda: client.subscribe("positions", "billing", is_read_compacted=True, batch_index_ack_enabled=True, **EARLIEST)
+        consumer = subscribe()
+        consumer.acknowledge_cumulative([consumer.receive(60_000) for _ in range(10)][-1])
+        consumer.close()
+        if not CONTROL:
+            keep_only_keys(cluster, 1 << 30)
+            require(wait_until(lambda: cluster.must("GET", f"{TOPIC}/internalStats")["numberOfEntries"] == 0, 120), "the log is kept")
+        cluster.must("POST", f"{TOPIC}/subscription/billing/resetcursor", {"ledgerId": ids[3][0], "entryId": ids[3][1], "batchIndex": 3})
+        client.create_producer("positions").send(b"end", partition_key="end")
+        consumer = subscribe()
+        got = [int(data) for data in iter(lambda: consumer.receive(60_000).data(), b"end")]
+        return got[-7:] == list(range(3, 10)), f"billing got {got}"
+
+
 CASES = exactness.CASES | by_name(
     java_uses_every_way_to_read,
     python_acks_a_thinned_batch,
@@ -180,4 +204,5 @@ CASES = exactness.CASES | by_name(
     python_views_through_kills,
     python_readers_through_kills,
     a_parked_truck_outlives_the_retention,
+    reset_into_a_batch_of_the_table,
 )

@@ -90,6 +90,12 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "the feed lacks it")]
+    fn known_issue_a_feed_has_a_plain_topic_that_is_named_like_a_partition() {
+        assert!(covers("a/b/v-*", "a/b/v-partition-20270109"), "the feed lacks it");
+    }
+
+    #[test]
     fn a_feed_covers_the_persistent_topics_whose_whole_names_begin_with_its_prefix() {
         let covered = |feed: &str, topic: &str| {
             let [feed, topic] = [feed, topic].map(|name| TopicName::parse(name).unwrap());

@@ -31,6 +31,9 @@ impl Pattern {
             return Err(refuse(format!("it is longer than {BYTES_MAX} bytes")));
         }
         let text = unquote(&without_scheme(text));
+        if is_read_otherwise_by_java(&text) {
+            return Err(refuse("Java's dialect gives it another meaning".into()));
+        }
         let build = |text: &str| RegexBuilder::new(text).size_limit(COMPILED_BYTES_MAX).build();
         // Compiled alone first, or one such as `a)|(b` would break out of the anchors.
         let regex = build(&text).and_then(|_| build(&format!("^(?:{text})$")));
@@ -84,6 +87,28 @@ fn unquote(mut text: &str) -> String {
     plain + text
 }
 
+/// Whether it has a possessive repeat, `\<` or `\>`. The engine would take those,
+/// and match other names than the client means.
+fn is_read_otherwise_by_java(text: &str) -> bool {
+    let mut letters = text.chars().peekable();
+    let mut is_in_class = false;
+    while let Some(letter) = letters.next() {
+        match (is_in_class, letter, letters.peek()) {
+            (_, '\\', Some('<' | '>')) | (false, '*' | '+' | '?' | '}', Some('+')) => return true,
+            (_, '\\', _) => _ = letters.next(),
+            (false, '[', _) => {
+                is_in_class = true;
+                // A bracket at the start of a class stands for itself.
+                letters.next_if_eq(&'^');
+                letters.next_if_eq(&']');
+            }
+            (true, ']', _) => is_in_class = false,
+            _ => {}
+        }
+    }
+    false
+}
+
 fn literal_prefix(text: &str) -> &str {
     if text.contains('|') {
         return "";
@@ -112,6 +137,20 @@ mod tests {
             assert!(pattern.matches(matching) && !pattern.matches(other), "{text}");
             assert_eq!(pattern.prefix(), prefix);
         }
+    }
+
+    #[test]
+    fn what_java_reads_otherwise_is_left_to_java() {
+        let compiles = |text: &str| Pattern::compile(&format!("a/b/{text}")).is_ok();
+        assert_eq!([r"\<a", "a.*+b", "a{2}+"].map(compiles), [false; 3]);
+        assert_eq!(["[a-wyz]+", "a&&b", r"[a\[]", "[*+]", r"a\++"].map(compiles), [true; 5]);
+    }
+
+    #[test]
+    #[should_panic(expected = "it selects nothing")]
+    fn known_issue_a_pattern_may_intersect_classes() {
+        let pattern = Pattern::compile("a/b/[a-z&&[^x]]");
+        assert!(pattern.is_ok_and(|pattern| pattern.matches("a/b/a")), "it selects nothing");
     }
 
     #[test]

@@ -168,6 +168,16 @@ impl TopicName {
         Self::parse(self.0.rsplit_once(PARTITION_INFIX)?.0).ok()
     }
 
+    /// Whether it is named as a salvage names a topic whose own name was lost: `public/default/lost-N-N-N`.
+    pub fn is_salvaged(&self) -> bool {
+        let numbers = self.0.strip_prefix(Self::SALVAGED_PREFIX);
+        numbers
+            .is_some_and(|numbers| numbers.split('-').map(|part| part.parse::<u64>().is_ok()).eq([true; 3]))
+    }
+
+    /// What such a name begins with.
+    pub const SALVAGED_PREFIX: &str = "persistent://public/default/lost-";
+
     /// The topic that stands for the coordinator of transactions with this index. Its shard keeps that one's state.
     pub fn of_coordinator(index: u64) -> Option<Self> {
         (index < COORDINATORS).then(|| Self(format!("{COORDINATORS_TOPIC}{PARTITION_INFIX}{index}").into()))

@@ -144,13 +144,37 @@ pub struct View {
 }
 
 async fn kept(api: Api, names: Names, Query(View { applied }): Query<View>) -> Reading {
-    let limits = read(&api, &names, applied).await?;
+    let mut limits = read(&api, &names, applied).await?;
+    // The limit that it inherits must not read as none.
+    if !applied && limits.age_seconds.is_some() != limits.bytes.is_some() {
+        let Retention { age_seconds, bytes, .. } = read(&api, &names, true).await?;
+        limits = Retention { age_seconds: age_seconds.or(Retention::LIFTED), bytes, ..limits };
+    }
     Ok(if_set(if applied { json!(Kept::of(limits)) } else { Kept::if_set(limits) }))
 }
 
-async fn keep(api: Api, names: Names, Body(kept): Body<Kept>) -> Done {
-    kept.check()?;
-    update(api, names, |own| kept.apply(own)).await
+/// A topic's [`Kept`]. Both fields must be there, and `null` leaves that limit as it is.
+#[derive(Deserialize)]
+struct OwnKept {
+    #[serde(rename = "retentionTimeInMinutes", deserialize_with = "Option::deserialize")]
+    minutes: Option<i64>,
+    #[serde(rename = "retentionSizeInMB", deserialize_with = "Option::deserialize")]
+    megabytes: Option<i64>,
+}
+
+async fn keep(api: Api, names: Names, Body(OwnKept { minutes, megabytes }): Body<OwnKept>) -> Done {
+    let outcome = if let Some((minutes, megabytes)) = minutes.zip(megabytes) {
+        Kept { minutes, megabytes }
+    } else {
+        let before = Kept::of(read(&api, &names, true).await?);
+        Kept { minutes: minutes.unwrap_or(before.minutes), megabytes: megabytes.unwrap_or(before.megabytes) }
+    };
+    outcome.check()?;
+    let change = |own: &mut Retention| {
+        own.age_seconds = minutes.map_or(own.age_seconds, |minutes| in_units(minutes, MINUTE));
+        own.bytes = megabytes.map_or(own.bytes, |megabytes| in_units(megabytes, MEGABYTE));
+    };
+    update(api, names, change).await
 }
 
 async fn unset_kept(api: Api, names: Names) -> Done {

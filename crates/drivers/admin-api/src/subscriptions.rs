@@ -95,25 +95,28 @@ impl Position {
         if passed == 0 {
             return Ok(Start { id, unacked: Vec::new() });
         }
-        let size = if batch_index.is_some() { messages_in(api, topic, id).await? } else { 1 };
-        Ok(if passed < size {
-            Start { id, unacked: bits(passed..size) }
-        } else {
-            Start { id: MessageId { entry: id.entry.saturating_add(1), ..id }, unacked: Vec::new() }
+        let size = if batch_index.is_some() { messages_in(api, topic, id).await? } else { Some(1) };
+        Ok(match size {
+            // To repeat the batch's first messages is better than to skip its last.
+            None => Start { id, unacked: Vec::new() },
+            Some(size) if passed < size => Start { id, unacked: bits(passed..size) },
+            Some(_) => {
+                Start { id: MessageId { entry: id.entry.saturating_add(1), ..id }, unacked: Vec::new() }
+            }
         })
     }
 }
 
-/// An entry that is no longer there counts as one message, so that the subscription starts after it.
-async fn messages_in(api: &Api, topic: &TopicName, id: MessageId) -> Result<u32, Failure> {
-    let Outcome::Entry(_, bytes) = api.ask(topic, Verb::PeekId(id)).await? else { return Ok(1) };
+/// `None` if a peek does not show the entry. It may be gone, behind an open transaction, or only in a compacted table.
+async fn messages_in(api: &Api, topic: &TopicName, id: MessageId) -> Result<Option<u32>, Failure> {
+    let Outcome::Entry(_, bytes) = api.ask(topic, Verb::PeekId(id)).await? else { return Ok(None) };
     let size = message::Body::new(bytes).metadata().map_err(Failure::refused)?.message_count();
     if size > BATCH_MESSAGES_MAX {
         return Err(Failure::refused(format!(
             "the batch at {id} is too large to start within; omit `batchIndex`"
         )));
     }
-    Ok(size)
+    Ok(Some(size))
 }
 
 /// As the protocol writes a set of a batch's messages.

@@ -54,7 +54,16 @@ pub async fn delete_plain(author: Author<'_>, topic: &TopicName, force: bool) ->
         }
         // A partition stays listed, and is only emptied. So its owner can do all of it in one step.
         let verb = if force { Verb::Delete } else { Verb::If(Condition::Unused, Verb::Delete.into()) };
-        return author.change(topic, &verb).await.map(drop);
+        let has_no_subscription = || async {
+            let report = author.inspect(topic, true).await?;
+            // It would still be listed for the whole topic, and miss this partition's later messages.
+            let Some(kept) = report.subscriptions.iter().find(|each| each.durable) else { return Ok(true) };
+            Err(Kind::Refused.because(format!(
+                "the partition {topic} has the subscription {}; skip its backlog, delete it first, or delete {whole}",
+                kept.name
+            )))
+        };
+        return author.change_if(std::slice::from_ref(topic), &verb, has_no_subscription).await.map(drop);
     }
     delete(author, topic, force, asked, is_listed).await?.then_some(()).ok_or_else(|| newer(topic))
 }

@@ -42,7 +42,7 @@ impl LostTopicNamer {
     /// The last number is the first that makes lookups lead to this shard.
     fn name(self, ledger: LedgerId) -> TopicName {
         let mut names =
-            (0u64..).map(|nth| format!("persistent://public/default/lost-{}-{ledger}-{nth}", self.shard));
+            (0u64..).map(|nth| format!("{}{}-{ledger}-{nth}", TopicName::SALVAGED_PREFIX, self.shard));
         let name = names.find(|name| ShardId::of_topic(name, self.shards) == self.shard);
         let name = TopicName::parse(&name.expect("the numbers do not end")).expect("the name is well formed");
         tracing::warn!(

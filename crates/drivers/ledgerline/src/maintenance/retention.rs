@@ -129,7 +129,7 @@ impl Limits {
     fn apply(&self, retention: &mut Retention) {
         if self.hold {
             retention.backlog_policy = BacklogPolicy::Hold;
-        } else if self.skip || retention.in_force().backlog_bytes.is_none() {
+        } else if self.skip {
             retention.backlog_policy = BacklogPolicy::Skip;
         }
         for (given, limit) in [

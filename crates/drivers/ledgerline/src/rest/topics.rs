@@ -45,7 +45,7 @@ pub enum Verb {
     Stats { topic: TopicName },
     /// Show the chain of ledgers of a topic, or of one partition.
     Ledgers { topic: TopicName },
-    /// Show a topic's retention, or change the limits that are given. The others stay as they are in force.
+    /// Show a topic's retention, or change the limits that are given. One that it has never set follows its namespace.
     Retention {
         topic: TopicName,
         /// Acked messages may go at this age, such as 46h.
@@ -115,13 +115,12 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             if inherit {
                 api.delete(&path)?;
             } else if for_ever || age.is_some() || size.is_some() {
-                // The API takes both limits at once, so the one that is not given is sent as it stands.
-                let before = api.get(&format!("{path}?applied=true"))?;
-                let kept = |name: &str| if for_ever { json!(-1) } else { before[name].clone() };
+                // `null` leaves a limit alone, so that one which is inherited goes on following the namespace.
+                let other = json!(for_ever.then_some(-1));
                 let minutes = age.map(|age| json!(whole_seconds(*age).div_ceil(60)));
-                let minutes = minutes.unwrap_or(kept("retentionTimeInMinutes"));
+                let minutes = minutes.unwrap_or(other.clone());
                 let megabytes = size.map(|size| json!(size.as_u64().div_ceil(1 << 20)));
-                let megabytes = megabytes.unwrap_or(kept("retentionSizeInMB"));
+                let megabytes = megabytes.unwrap_or(other);
                 api.post(
                     &path,
                     json!({ "retentionTimeInMinutes": minutes, "retentionSizeInMB": megabytes }),

@@ -48,7 +48,6 @@ pub async fn update_tenant(store: &impl CatalogueStore, name: &str, new: &Tenant
 
 /// Deletes a tenant that has no namespaces, unless it has been made or changed since the revision `asked`.
 pub async fn remove_tenant(store: &impl CatalogueStore, name: &str, asked: Revision) -> Result<(), Failure> {
-    tenant(store, name).await?;
     let revision = revision_of(&store.get::<Tenant>(key::tenant(name)).await?);
     if let Some(namespace) = list(store, name).await?.first() {
         return Err(Refusal::Conflict(format!(
@@ -56,8 +55,19 @@ pub async fn remove_tenant(store: &impl CatalogueStore, name: &str, asked: Revis
         ))
         .into());
     }
+    if revision > asked {
+        return Err(changed(name));
+    }
+    // Limits can be set ahead of their namespace, and must not wait there for the next tenant of this name.
+    let mut limits = Pages::under(key::retention(&format!("{name}/")));
+    while let Some(page) = limits.next(store).await? {
+        for item in page.iter() {
+            remove(store, namespace_of(&format!("{}/", &item.key[key::RETENTION.len()..])), asked).await?;
+        }
+    }
+    tenant(store, name).await?;
     let txn = Txn::of([Op::Delete(key::tenant(name)), grants::notice()]).guarded(key::tenant(name), revision);
-    if revision > asked || !store.transact(txn).await?.guards_held {
+    if !store.transact(txn).await?.guards_held {
         return Err(changed(name));
     }
     Ok(())
@@ -95,6 +105,13 @@ async fn find(store: &impl Store, namespace: &str) -> Result<Option<Policies>, F
         }
         None => None,
     })
+}
+
+/// Whether it has topics, and no record.
+pub(super) async fn is_only_implied(store: &impl Store, namespace: &str) -> Result<bool, Failure> {
+    Ok(namespace != DEFAULT_NAMESPACE
+        && store.get::<Policies>(key::namespace(namespace)).await?.is_none()
+        && find(store, namespace).await?.is_some())
 }
 
 /// Fails if the namespace does not exist.

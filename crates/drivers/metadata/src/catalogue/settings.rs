@@ -1,6 +1,6 @@
 //! A namespace's records of settings, read and changed as one.
 
-use ledger::Versioned;
+use ledger::{Revision, Versioned};
 use records::catalogue::Refusal;
 use records::{Grants, LimitKinds, Notes, Policies, Retention, Settings, bytes_of};
 
@@ -75,11 +75,24 @@ pub async fn change_retention(
     edit: impl Fn(&mut Retention),
 ) -> Result<(), Failure> {
     loop {
+        // The site that goes on in this one's place would never hear of the change.
+        if !store.transact(Txn::of([Op::Get(key::SITE.into())])).await?.reads[0].is_empty() {
+            let reason = "nothing was changed: this cluster is being restored, or has given way to another site; \
+                          set the limits at the one that serves";
+            return Err(Refusal::Conflict(reason.into()).into());
+        }
         let before = store.get::<Retention>(key::retention(namespace)).await?;
         let mut after = before.as_ref().map(|before| before.value).unwrap_or_default();
         edit(&mut after);
-        let txn = limits::replace(store, namespace, before.as_ref(), &after, LimitKinds::untouched_by(&edit))
-            .await?;
+        let mut txn =
+            limits::replace(store, namespace, before.as_ref(), &after, LimitKinds::untouched_by(&edit))
+                .await?
+                .guarded(key::SITE.into(), Revision::ABSENT);
+        // As in `change`, a namespace must not vanish with its last topic and leave its limits behind.
+        if namespaces::is_only_implied(store, namespace).await? {
+            txn.then.push(Op::put(key::namespace(namespace), &Policies::default()));
+            txn = txn.guarded(key::namespace(namespace), Revision::ABSENT);
+        }
         if store.transact(txn).await?.guards_held {
             return Ok(());
         }
@@ -118,4 +131,47 @@ async fn prepare(
         notes: notes.map(|record| record.value).unwrap_or_default(),
     };
     Ok((settings, retention, Txn { guards, ..Txn::default() }))
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{ClusterId, ClusterSettings};
+
+    use super::super::{deletions, topics};
+    use super::*;
+    use crate::MemoryStore;
+
+    fn store() -> MemoryStore {
+        MemoryStore::new(ClusterSettings { id: ClusterId(1), shards: 1, replication: Default::default() })
+    }
+
+    async fn set_ttl(store: &MemoryStore) -> Result<(), Failure> {
+        change_retention(store, "acme/eu", |limits| limits.ttl_seconds = Some(3)).await
+    }
+
+    #[tokio::test]
+    async fn a_namespace_with_limits_outlasts_its_topics() {
+        let store = store();
+        topics::create(&store, "acme/eu/scans", 0).await.unwrap();
+        set_ttl(&store).await.unwrap();
+        topics::remove(&store, "acme/eu/scans", None).await.unwrap();
+        assert!(namespaces::list(&store, "acme").await.unwrap().contains("acme/eu"));
+    }
+
+    #[tokio::test]
+    async fn limits_that_were_set_ahead_of_a_namespace_go_with_its_tenant() {
+        let store = store();
+        namespaces::create_tenant(&store, "acme", &Default::default()).await.unwrap();
+        set_ttl(&store).await.unwrap();
+        namespaces::remove_tenant(&store, "acme", deletions::now(&store).await.unwrap()).await.unwrap();
+        namespaces::create(&store, "acme/eu").await.unwrap();
+        assert_eq!(read(&store, "acme/eu").await.unwrap().retention.ttl_seconds, None);
+    }
+
+    #[tokio::test]
+    async fn a_site_that_is_handed_over_takes_no_change_of_limits() {
+        let store = store();
+        store.transact(Txn::of([Op::put(key::SITE.into(), &())])).await.unwrap();
+        assert!(matches!(set_ttl(&store).await, Err(Failure::Refused(_))));
+    }
 }
