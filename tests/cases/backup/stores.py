@@ -1,5 +1,6 @@
 """Cases about object stores that refuse, or are slow. The store is a small imitation of S3 on loopback."""
 
+import calendar
 import re
 import threading
 import time
@@ -19,6 +20,7 @@ class Store(ThreadingHTTPServer):
         self.objects, self.lock, self.keys = {}, threading.Lock(), folder / "keys"
         # It is given each request, and may return the status with which to refuse it.
         self.rule = lambda request: None
+        self.seconds_ahead = 0
         self.write_keys("first")
         self.url = f"s3://freight?credentials={self.keys}&endpoint=http://127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -64,6 +66,9 @@ class Request(BaseHTTPRequestHandler):
 
     def log_message(self, *_):
         pass
+
+    def date_time_string(self, *_):
+        return super().date_time_string(time.time() + self.server.seconds_ahead)
 
     def serve(self):
         url = urllib.parse.urlsplit(self.path)
@@ -129,4 +134,36 @@ def pack_takes_over_half_a_minute(folder):
         return backs_up(site, 100)
 
 
-CASES = by_name(new_keys_need_no_restart, missing_objects_are_refused, oldest_object_is_cold, pack_takes_over_half_a_minute)
+def clocks_are_an_hour_apart(folder):
+    store = Store(folder)
+    store.seconds_ahead = 0 if CONTROL else 3600
+    signed_at = lambda request: calendar.timegm(time.strptime(request.headers["x-amz-date"], "%Y%m%dT%H%M%SZ"))
+    store.rule = lambda request: abs(time.time() + store.seconds_ahead - signed_at(request)) > 900 and 403
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        site.up()
+        return backs_up(site)
+
+
+def age_outlives_a_restart(folder):
+    store = Store(folder)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        age = lambda: site.metric("broker_restore_point_age_seconds", "broker") or 0
+        site.up()
+        site.await_backup()
+        store.rule = lambda request: 403
+        require(wait_until(lambda: age() >= 12, 60), "the age does not rise")
+        if not CONTROL:
+            site.kill("broker")
+            site.up("broker")
+        reported = wait_until(age, 60)
+        return reported >= 10, f"the newest point is said to be {reported} s old"
+
+
+CASES = by_name(
+    new_keys_need_no_restart,
+    missing_objects_are_refused,
+    oldest_object_is_cold,
+    pack_takes_over_half_a_minute,
+    clocks_are_an_hour_apart,
+    age_outlives_a_restart,
+)

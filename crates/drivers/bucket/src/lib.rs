@@ -12,6 +12,7 @@ mod error;
 mod for_packs;
 mod keys;
 mod s3;
+mod skew;
 
 pub use address::Address;
 pub use client::{Bucket, Object};

@@ -18,6 +18,7 @@ use object_store::{ClientConfigKey, ObjectStore, PutMode, PutResult, RetryConfig
 use crate::address::{Credentials, S3};
 use crate::error::Error;
 use crate::keys::KeyFile;
+use crate::skew::StoreClock;
 
 /// Callers try again for as long as it takes, and raise an alert meanwhile. So the library only smooths over a hiccup.
 const RETRIES: usize = 3;
@@ -43,8 +44,12 @@ impl Server {
     pub fn open(s3: &S3) -> Result<Self, Error> {
         let builder = limit(builder(s3)?, ClientConfigKey::Timeout, NEVER);
         let builder = limit(builder, ClientConfigKey::ConnectTimeout, CONNECT_PATIENCE);
+        let keys = builder.clone().build()?.credentials().clone();
+        let builder = builder
+            .with_credentials(keys.clone())
+            .with_http_connector(StoreClock { keys, seconds_ahead: Arc::default() });
         let reader = limit(builder.clone(), ClientConfigKey::ReadTimeout, SILENCE_MAX).build()?;
-        let writer = builder.with_credentials(reader.credentials().clone()).build()?;
+        let writer = builder.build()?;
         Ok(Self { reader, writer, prefix: s3.prefix.clone(), doublings: 0.into() })
     }
 
