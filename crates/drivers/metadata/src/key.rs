@@ -93,6 +93,8 @@ pub const HALF_REBUILT: &str = "/ledgerline/half-rebuilt";
 
 /// The number by which the cluster knows its bucket. A restored cluster draws its own, so it is no part of the catalogue.
 pub const BUCKET: &str = "/ledgerline/bucket";
+/// The time of the newest restore point. Before the first, it is when a broker first ran with a bucket.
+pub(crate) const BACKED_UP: &str = "/ledgerline/backed-up";
 
 /// For each storage node that an unused store has refused, the cluster to which it belongs.
 pub const STRANGERS: &str = "/ledgerline/strangers/";
@@ -323,6 +325,7 @@ mod tests {
         ),
         (&[BROKERS, PRESENCE, BUSY, WATCHERS, LOADS], "it ends with the process that wrote it"),
         (&[PROVIDER_KEYS], "the brokers fetch them again"),
+        (&[BACKED_UP], "only a metric shows it, and the keeper finds it in the bucket"),
         (&[MOVES], "the balancer plans afresh"),
         (
             &[SHARDS, CLOSED, LINEAGE, SEATS, VACANCIES, CHECKSUMS],

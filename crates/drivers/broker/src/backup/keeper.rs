@@ -65,7 +65,12 @@ pub async fn keep_for_ever(
 ) -> Infallible {
     let interval = Duration::from_secs(config.bucket_seconds.get().into()) / BEATS_PER_PERIOD;
     let keep_millis = u64::from(config.bucket_keep_seconds) * 1000;
-    station.state().backed_up_at.get_or_insert(now());
+    while station.state().backed_up_at.is_none() {
+        match metadata::bucket::backed_up_at(&etcd, now()).await {
+            Ok(time) => _ = station.state().backed_up_at.get_or_insert(time),
+            Err(_) => sleep(RETRY).await,
+        }
+    }
     let keeper = Keeper { name: config.name.clone(), etcd, bucket, station, interval, keep_millis };
     let mut quiet_until = Instant::now() + RETRY;
     loop {
@@ -177,9 +182,11 @@ impl Keeper {
             return Ok(());
         }
         series.check(&self.bucket).await?;
-        if let Some(Published { time, sealed_by: Some(revision) }) =
-            publisher.advance(&self.bucket, &point).await?
-        {
+        let published = publisher.advance(&self.bucket, &point).await?;
+        if let Some(Published { time, .. }) = published {
+            metadata::bucket::note_backed_up(&self.etcd, time).await?;
+        }
+        if let Some(Published { time, sealed_by: Some(revision) }) = published {
             let order = Order { cluster: Some(point.settings.id), at: Some(time), ..Order::default() };
             Restore::plan(&self.bucket, order, time).await?;
             site::replace(&self.etcd, revision, Some(Site::HandedOver(time))).await?;

@@ -3,11 +3,13 @@
 //! A promotion's marker is in the bucket. Whoever sees it notes that in etcd, so the site stays stopped even if the bucket is
 //! later out of reach.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use backup::succession;
 use bucket::Bucket;
+use futures_util::{StreamExt, stream};
 use ledger::{Revision, Versioned};
 use metadata::Client;
 use metadata::backup::site::{self, Site};
@@ -25,6 +27,8 @@ use crate::Error;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Each look costs a request.
 const BUCKET_LOOK_EVERY: Duration = Duration::from_secs(2);
+/// One whose connection has silently died must not hold up the next.
+const LOOKS_AT_ONCE: usize = 8;
 /// A broker starts although its bucket is down.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(3);
 /// Beyond the delay of acks, this is for those that were on their way.
@@ -65,9 +69,10 @@ impl Lookout {
             }
         };
         let in_bucket = async {
+            let turns = stream::repeat(()).then(|()| sleep(BUCKET_LOOK_EVERY));
+            let mut looks = pin!(turns.map(|()| self.find_promotion()).buffer_unordered(LOOKS_AT_ONCE));
             loop {
-                sleep(BUCKET_LOOK_EVERY).await;
-                if let Some(ended) = self.find_promotion().await {
+                if let Some(ended) = looks.next().await.flatten() {
                     return self.note(ended).await;
                 }
             }
@@ -85,8 +90,9 @@ impl Lookout {
     }
 
     async fn find_promotion(&self) -> Option<Site> {
-        let promotion =
-            succession::promotion(self.bucket.as_ref()?, self.etcd.settings().id).await.ok()??;
+        let found = succession::promotion(self.bucket.as_ref()?, self.etcd.settings().id).await;
+        let warn = |cause: &_| tracing::warn!(%cause, "a promotion of another site would go unnoticed");
+        let promotion = found.inspect_err(warn).ok()??;
         Some(Site::Superseded(promotion.successor))
     }
 

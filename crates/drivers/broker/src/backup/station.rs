@@ -24,7 +24,7 @@ pub struct State {
     pub cuts: Option<(u64, Cuts)>,
     /// The revision at which a hand-over began, and when the last acks from before it will have been written.
     pub seal: Option<(Revision, Instant)>,
-    /// The time of the newest restore point, as the keeper last told it. Before that, it is when this broker started.
+    /// The time of the newest restore point, as the keeper last told it, or else etcd.
     pub backed_up_at: Option<WallTime>,
     /// The number of the examination of the bucket that is under way, and that of the last with its outcome.
     pub examining: Option<u64>,
