@@ -47,6 +47,17 @@ So the timeline dates these entries by the takeover as before, and a short list 
   Striking off single entries needs a subscription to drop around them, and then to wait for a pipeline of resends that come one by one. We preferred a late message to a lost one.
 - If the outage was longer than the limit, another producer has published since, and the resend comes later than that eighth, it is acknowledged although it has expired. Before, it had the whole limit to come in.
 
+## A late resend
+
+No answer to it keeps every promise. The successor cannot tell whether the entry had its receipt, so it may not deliver it before a resend comes. It cannot hold the later messages back for long, or those expire unseen,
+as they could when a resend had the whole limit. So some resend comes after a later message was delivered. Then:
+
+- To deliver the entry now breaks the topic's order.
+- To store it again gives readers two copies, and so too a consumer that had it before the crash.
+- To refuse it calls a message lost that readers can see. Go's client also repeats a refused send, and sends nothing else meanwhile.
+
+So it gets its receipt, and its expiry is counted like any other. This is by reasoning; none of the three was built.
+
 ## A wrong guess
 
 The first version let a recovered entry's time speak for all before it. But an earlier entry may have been confirmed late, and been acknowledged under a newer time. The list now never goes below the last saved time.

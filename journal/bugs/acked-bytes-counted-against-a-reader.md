@@ -7,3 +7,5 @@
 **Fix.** `held_from` weighs its own cursor, as eviction does for a durable one.
 
 **Test.** `acked_messages_do_not_count_against_a_consumer_that_is_not_durable`.
+
+**Why limits pass a reader at all.** Without that, one hung reader keeps all that its topic takes, whatever an operator sets, and full disks stop every tenant. A reader loses only what a durable subscription would, only once retention wants it, and the drop is counted.

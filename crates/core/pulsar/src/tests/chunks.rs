@@ -1058,3 +1058,21 @@ fn a_message_that_is_passed_over_for_want_of_its_first_chunks_is_counted() {
     rig.crash();
     assert_eq!(rig.inspect().subscriptions[0].dropped[topics::DropReason::Retention], 1);
 }
+
+#[test]
+fn a_tables_message_begins_again_after_a_stall_that_its_client_does_not_outwait() {
+    for (stall, expected) in [(5_000, &[11, 12][..]), (70_000, &[10, 11, 12])] {
+        let mut rig = Rig::tuned(|tuning| tuning.read_bytes = 100);
+        upload(&mut rig, &[10, 11, 12]);
+        super::compaction::compact(&mut rig);
+        rig.consume(A, Subscribe { read_compacted: true, ..subscribe(SubType::Exclusive) }, 0);
+        rig.log.read_entries_max = Some(1);
+        rig.tell(A, pulsar_wire::Flow { consumer_id: 0, permits: 1 });
+        while rig.received(A).is_empty() {
+            assert!(rig.confirm_one() || rig.answer_one());
+        }
+        rig.tick(stall);
+        rig.settle();
+        assert_eq!(rig.received(A), expected);
+    }
+}

@@ -209,6 +209,19 @@ fn a_new_message_waits_only_briefly_for_the_resend_of_one_that_has_outlived_the_
 }
 
 #[test]
+#[should_panic(expected = "it is acknowledged, and has expired unseen")]
+fn known_issue_a_late_resend_after_a_long_outage_is_delivered() {
+    let mut rig = after_an_outage(HOUR);
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    rig.produce(C, producer("other"));
+    rig.ask(C, send("other", 7));
+    rig.wait(8_000);
+    resend(&mut rig);
+    rig.wait(1_000);
+    assert!(rig.received(A).contains(&1), "it is acknowledged, and has expired unseen");
+}
+
+#[test]
 fn a_receipt_that_slow_disks_have_held_up_leaves_the_whole_time_to_live() {
     let mut rig = rig();
     limit(&mut rig, 60);

@@ -458,7 +458,7 @@ fn the_client_for_cpp_pays_for_placeholders_since_it_grants_permits_for_them() {
 /// A cursor that reads compacted may lie before its chain's start, which nothing else expects.
 #[test]
 fn no_mix_of_requests_breaks_an_invariant_or_the_table() {
-    for seed in 0..300 {
+    for seed in 0..600 {
         let dice = &mut SmallRng::seed_from_u64(seed);
         let mut rig = Rig::tuned(|tuning| {
             tuning.snapshot_gap_bytes = 0;
@@ -476,11 +476,18 @@ fn no_mix_of_requests_breaks_an_invariant_or_the_table() {
             age_seconds: *[Some(0), Some(60)].choose(dice).unwrap(),
             ttl_seconds: dice.random_bool(0.5).then_some(3),
             caps,
+            backlog_bytes: (seed >= 300).then_some(1),
+            backlog_policy: records::BacklogPolicy::Skip,
             ..AT_ONCE
         };
         rig.shared.policies.set_retention("public/default".into(), Some(policy));
         let (mut ids, mut history) = (vec![MessageId::EARLIEST, MessageId::LATEST], Vec::new());
         for step in 0..150 {
+            if seed >= 300 && step % 50 == 20 {
+                let (start, properties) = (topics::MessageId::EARLIEST, BTreeMap::new());
+                tell_owner(&mut rig, Verb::Unsubscribe { name: "billing".into(), force: true });
+                tell_owner(&mut rig, Verb::Subscribe { name: "billing".into(), start, properties });
+            }
             if dice.random_bool(0.25) {
                 let count = dice.random_range(1..4);
                 let report = |_| {
@@ -510,6 +517,11 @@ fn fold(reports: Vec<String>) -> BTreeMap<u8, String> {
         reports.into_iter().map(|report| (report.as_bytes()[0], report)).collect();
     table.retain(|_, report| report.len() > 1);
     table
+}
+
+fn tell_owner(rig: &mut Rig, verb: Verb) {
+    let request = topics::admin::Request { topic: records::TopicName::parse(TOPIC).unwrap(), verb };
+    rig.with(|topics, cx| topics.administer(topics::admin::RequestId(0), request, cx));
 }
 
 fn do_anything(rig: &mut Rig, ids: &[MessageId], dice: &mut SmallRng) {
@@ -556,11 +568,7 @@ fn do_anything(rig: &mut Rig, ids: &[MessageId], dice: &mut SmallRng) {
                 Verb::PeekUnacked { name: name(), nth: 1 },
                 Verb::Unload,
             ];
-            let request = topics::admin::Request {
-                topic: records::TopicName::parse(TOPIC).unwrap(),
-                verb: verbs.choose(dice).unwrap().clone(),
-            };
-            rig.with(|topics, cx| topics.administer(topics::admin::RequestId(0), request, cx));
+            tell_owner(rig, verbs.choose(dice).unwrap().clone());
         }
         13 if dice.random_bool(0.5) => rig.crash(),
         13 => {

@@ -107,7 +107,7 @@ pub fn set_properties(
 /// Removes a subscription that has no consumers, if it is still there.
 pub fn remove_subscription(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl Events>) {
     let Some(mut subscription) = shard.table[key.ledger].subscriptions.remove(key.id) else { return };
-    subscription.dispatcher.fetcher().cancel(&mut shard.reads, cx);
+    subscription.dispatcher.fetchers_mut().for_each(|fetcher| fetcher.cancel(&mut shard.reads, cx));
     match subscription.seek.asker() {
         Some(Asker::Client(address, request_id)) => {
             cx.events.emit(address, Event::Refused(request_id, Refusal::not_attached()))

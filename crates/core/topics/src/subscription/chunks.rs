@@ -56,9 +56,36 @@ pub struct Parcel {
     pub uuid: Option<String>,
     /// The entries that it waits to have read.
     pub needs: Option<Range<Offset>>,
+    pub pace: Pace,
+}
+
+/// How fast one message's chunks have gone out, from the log or from a table.
+#[derive(Debug, Default)]
+pub struct Pace {
     /// When its first chunk was sent, and its latest.
-    pub sent: Option<(Time, Time)>,
-    pub restarts: u8,
+    sent: Option<(Time, Time)>,
+    restarts: u8,
+}
+
+impl Pace {
+    pub fn note_chunk(&mut self, now: Time) {
+        self.sent.get_or_insert((now, now)).1 = now;
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.sent.is_some()
+    }
+
+    /// Whether the message must begin again, since the client may have dropped what it has been sent.
+    pub fn restart_if_stale(&mut self, now: Time) -> bool {
+        let is_stale = |(first, latest)| now - first >= PART_LIFETIME && now - latest >= STALL;
+        if self.restarts == RESTARTS_MAX || !self.sent.is_some_and(is_stale) {
+            return false;
+        }
+        self.restarts += 1;
+        self.sent = None;
+        true
+    }
 }
 
 #[derive(Debug)]
@@ -86,12 +113,9 @@ impl Parcel {
 
     /// Begins again, if the client may have dropped what it has been sent. Returns whether it does.
     pub fn restart_if_stale(&mut self, now: Time) -> bool {
-        let is_stale = |(first, latest)| now - first >= PART_LIFETIME && now - latest >= STALL;
-        if self.restarts == RESTARTS_MAX || !self.sent.is_some_and(is_stale) {
+        if !self.pace.restart_if_stale(now) {
             return false;
         }
-        self.restarts += 1;
-        self.sent = None;
         self.places.clear();
         self.piece.index = self.piece.count - 1;
         self.search_before(self.last, self.piece.index.into());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::chunks::Pace;
 use super::walk::Walk;
 use crate::api::MessageId;
 use crate::cursor::Cursor;
@@ -22,10 +23,18 @@ pub struct Reading {
     /// the rows before it too, and the cursor need not know what a table leaves out.
     pub is_in_order: bool,
     pub walk: Walk,
-    /// The offset of the message whose first chunks have been sent, and the uuid of that delivery if it has its own.
-    pub under_way: Option<(Offset, Option<String>)>,
+    pub under_way: Option<ChunkedRow>,
     /// How many messages each row has that was sent and is unacked, for a client whose acks do not say.
     counts: BTreeMap<Offset, u32>,
+}
+
+/// A message of the table whose first chunks have been sent.
+#[derive(Debug)]
+pub struct ChunkedRow {
+    pub offset: Offset,
+    /// That of this delivery, if it has its own.
+    pub uuid: Option<String>,
+    pub pace: Pace,
 }
 
 impl Reading {

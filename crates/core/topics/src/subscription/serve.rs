@@ -51,7 +51,7 @@ impl Subscription {
     /// Whether a consumer has been sent some of a message's chunks, and awaits the others.
     pub fn is_inside_message(&self) -> bool {
         let mut parcels = self.consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
-        parcels.any(|parcel| parcel.sent.is_some())
+        parcels.any(|parcel| parcel.pace.has_begun())
             || self.dispatcher.reading.as_ref().is_some_and(|reading| reading.under_way.is_some())
     }
 

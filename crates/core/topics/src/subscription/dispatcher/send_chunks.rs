@@ -19,8 +19,9 @@ use crate::api::{Events, MessageId};
 use crate::deduplication::Piece;
 use crate::entries::{CachedEntry, Offset};
 use crate::subscription::chunks::{
-    PLACES_MAX, Parcel, REACH_MAX, Stage, TRAIL_ENTRIES, TRAILS_MAX, Trail, piece_of,
+    PLACES_MAX, Pace, Parcel, REACH_MAX, Stage, TRAIL_ENTRIES, TRAILS_MAX, Trail, piece_of,
 };
+use crate::subscription::consumer::Consumer;
 use crate::subscription::consumers::Consumers;
 use crate::subscription::round::Round;
 
@@ -38,6 +39,18 @@ enum Halt {
 /// One that no earlier delivery of the message at `last` has had.
 pub(super) fn new_uuid(last: Offset, round: &Round<impl Log, impl Events>) -> String {
     format!("{last}-{}-{}", round.cx.now.wall.0, round.cx.shared.stats.delivered_messages)
+}
+
+/// For a message that begins again. The client may still have the first chunks, and only Java's is known to forget them cleanly.
+pub(super) fn renew_uuid(
+    uuid: &mut Option<String>,
+    last: Offset,
+    consumer: &Consumer,
+    round: &Round<impl Log, impl Events>,
+) {
+    if uuid.is_some() || !consumer.quirks.chunk_handling().needs_high_ids {
+        *uuid = Some(new_uuid(last, round));
+    }
 }
 
 impl Dispatcher {
@@ -95,8 +108,7 @@ impl Dispatcher {
             stage,
             uuid,
             needs: None,
-            sent: None,
-            restarts: 0,
+            pace: Pace::default(),
         };
         if parcel.places.is_empty() {
             probe::reached("dispatch: a message's chunks are searched for");
@@ -202,14 +214,11 @@ impl Dispatcher {
         round: &mut Round<impl Log, impl Events>,
     ) -> Result<(), Halt> {
         let (start, now) = (round.chain.start().max(round.chunks_from), round.cx.now.time);
-        // The client may still have the first chunks. Only Java's is known to forget them cleanly when they come again.
-        if parcel.restart_if_stale(now)
-            && (parcel.uuid.is_some() || !parts.consumers[taker].quirks.chunk_handling().needs_high_ids)
-        {
-            parcel.uuid = Some(new_uuid(parcel.last, round));
+        if parcel.restart_if_stale(now) {
+            renew_uuid(&mut parcel.uuid, parcel.last, &parts.consumers[taker], round);
         }
         match &mut parcel.stage {
-            _ if round.must_pause(parcel.sent.is_some()) => Err(Halt::Later),
+            _ if round.must_pause(parcel.pace.has_begun()) => Err(Halt::Later),
             Stage::Searching { stretch, .. } if stretch.end <= start => Err(Halt::Broken),
             Stage::Searching { stretch, next, found } if *next == stretch.end => {
                 let (stretch, found) = (stretch.clone(), std::mem::take(found));
@@ -244,7 +253,7 @@ impl Dispatcher {
                         entry.body = entry.body.with_uuid(uuid.as_bytes());
                     }
                     self.emit(parts, taker, parcel.last, id, &entry, round);
-                    parcel.sent.get_or_insert((now, now)).1 = now;
+                    parcel.pace.note_chunk(now);
                     if wanted.is_last() {
                         if !round.is_persistent {
                             self.ack(parts, parcel.last, &[]);

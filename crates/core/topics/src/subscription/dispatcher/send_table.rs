@@ -5,14 +5,14 @@
 
 use ledger::log::Log;
 
-use super::send_chunks::new_uuid;
+use super::send_chunks::{new_uuid, renew_uuid};
 use super::{Dispatcher, Parts};
 use crate::api::{Events, MessageId};
 use crate::entries::{CachedEntry, Offset};
 use crate::shelf::Row;
 use crate::stored::{RowForm, View};
-use crate::subscription::chunks::piece_of;
-use crate::subscription::reading::Reading;
+use crate::subscription::chunks::{Pace, piece_of};
+use crate::subscription::reading::{ChunkedRow, Reading};
 use crate::subscription::round::Round;
 use crate::subscription::walk::Step;
 
@@ -43,8 +43,14 @@ impl Dispatcher {
             self.leave_out(offset, horizon, reading, parts, round);
             return Some(());
         };
-        reading.under_way.take_if(|(message, _)| *message != offset);
+        reading.under_way.take_if(|row| row.offset != offset);
         let taker = self.taker_of_row(offset, reading, parts, round)?;
+        if let Some(row) = &mut reading.under_way
+            && row.pace.restart_if_stale(round.cx.now.time)
+        {
+            renew_uuid(&mut row.uuid, offset, &parts.consumers[taker], round);
+            reading.walk.restart();
+        }
         match reading.walk.peek(table, offset, parts.id, round)? {
             Step::End => self.leave_out(offset, horizon, reading, parts, round),
             Step::Lost(end) => {
@@ -137,10 +143,14 @@ impl Dispatcher {
                 (Some(_), _) if !parts.durable => id,
                 (Some((ledger, entry)), _) | (None, (ledger, entry)) => MessageId { ledger, entry },
             };
-            let begin = || (row.offset, handling.needs_new_uuid.then(|| new_uuid(row.offset, round)));
-            reading.under_way.get_or_insert_with(begin);
+            let begin = || ChunkedRow {
+                offset: row.offset,
+                uuid: handling.needs_new_uuid.then(|| new_uuid(row.offset, round)),
+                pace: Pace::default(),
+            };
+            reading.under_way.get_or_insert_with(begin).pace.note_chunk(round.cx.now.time);
         }
-        if let Some((_, Some(uuid))) = &reading.under_way {
+        if let Some(ChunkedRow { uuid: Some(uuid), .. }) = &reading.under_way {
             entry.body = entry.body.with_uuid(uuid.as_bytes());
         }
         self.emit(parts, taker, row.offset, id, &entry, round);
