@@ -89,6 +89,7 @@ impl Dialect {
                 keeps_start_after_seek: true,
                 dies_of_a_refused_send: true,
                 sums_batch_acks: true,
+                keeps_gathered_acks: true,
                 strands_transactions: true,
                 attaches_after_closing: true,
                 miscredits_chunks: true,
@@ -147,6 +148,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
         grants_after_its_seek: java_release().ge([3, 3])
             || (java_release().ge([3, 0, 7]) && java_release().lt([3, 1])),
         hides_its_epoch: may_be_java,
+        keeps_gathered_acks: may_be_java,
         sends_before_answer: may_be_java,
         doubles_first_permit: cpp_release(connect).ge(FIRST_CPP_THAT_CONNECTS_EARLY),
         forgets_its_only_permit: may_be_java,

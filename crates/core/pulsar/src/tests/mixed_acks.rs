@@ -196,3 +196,25 @@ fn no_message_is_lost_or_comes_for_ever_however_often_transactions_fail() {
         assert_eq!(application.done, application.all, "seed {seed}");
     }
 }
+
+#[test]
+fn a_plain_ack_that_is_spared_gets_no_receipt() {
+    let mut application = Application::new(SubType::Shared, false, 3);
+    application.reconnect(Step::Crash);
+    application.rig.heard(B);
+    let second = application.ack_of(0b011);
+    assert!(error_in(&application.rig.ask(B, second)).is_some());
+}
+
+/// The first message's ack in a transaction is lost with the broker. A worker sits on that delivery, while another goes through
+/// the next out of order: it acks the last message, fails to bill the first, and acks the second.
+#[test]
+#[should_panic(expected = "it is never billed")]
+fn known_issue_gos_late_ack_from_before_a_takeover_covers_no_lost_one() {
+    let mut application = Application::new(SubType::Shared, false, 3);
+    application.reconnect(Step::Crash);
+    application.work_through([(0b100, Step::Plain), (0b001, Step::Abort), (0b010, Step::Plain)].into_iter());
+    let second = application.ack_of(0b011);
+    application.rig.ask(B, second);
+    assert_eq!(application.rig.inspect().subscriptions[0].backlog, 1, "it is never billed");
+}

@@ -518,3 +518,24 @@ fn gos_consumer_that_is_sent_back_is_not_its_own_rival_through_another_door() {
         assert_eq!((rig.received(A), rig.received(B)), (vec![], vec![0, 1]), "{kind:?}");
     }
 }
+
+#[test]
+fn an_operators_reset_voids_the_acks_that_java_has_gathered() {
+    for (request_id, has_takeover) in [(None, false), (Some(1), false), (None, true), (Some(1), true)] {
+        let mut rig = Rig::new();
+        let ids = rig.fill(3);
+        greet(&mut rig, A, JAVA);
+        rig.consume(A, subscribe(SubType::Shared), 10);
+        super::operator::run(&mut rig, Verb::SeekTime { name: "billing".into(), time: ledger::WallTime(0) });
+        if has_takeover {
+            rig.crash();
+        }
+        rig.heard(A);
+        rig.consume(A, subscribe(SubType::Shared), 10);
+        rig.wait(100);
+        assert_eq!(rig.received(A), [0; 0], "the client would drop these");
+        rig.ask(A, Ack { request_id, ..ack(&ids[1..]) });
+        rig.wait(100);
+        assert_eq!(rig.received(A), [0, 1, 2]);
+    }
+}

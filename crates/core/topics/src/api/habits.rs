@@ -34,6 +34,8 @@ pub struct Habits {
     pub acks_by_index: bool,
     /// An ack of a message of a batch also names all that were acked before it, even in transactions that were aborted.
     pub sums_batch_acks: bool,
+    /// A consumer keeps the acks that it has gathered when it attaches again, and drops those messages if they come meanwhile.
+    pub keeps_gathered_acks: bool,
     /// Once an ack in a transaction has failed, it refuses to commit that transaction, and also to abort it.
     pub strands_transactions: bool,
     /// A consumer grants a permit for each message of a batch, even one that its delivery marks as acked.

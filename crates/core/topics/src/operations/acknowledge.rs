@@ -23,10 +23,16 @@ pub fn acknowledge(
 ) -> bool {
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
-    if subscription.quirks.may_mix_acks() {
-        summed_acks::cut_down(shard, address, key, ack, cx);
-    }
-    let outcome = apply_ack(shard, address, handle, key, ack, cx);
+    let may_mix_acks = subscription.quirks.may_mix_acks();
+    let outcome = if ack.request_id.is_some()
+        && subscription.quirks.may_get_old_acks(cx.now.time)
+        && names_unsent(shard, key, ack)
+    {
+        Err(RefusalKind::TryAgain.because("a seek has voided that ack, and the message will come again"))
+    } else {
+        let verdict = if may_mix_acks { summed_acks::cut_down(shard, address, key, ack, cx) } else { Ok(()) };
+        apply_ack(shard, address, handle, key, ack, cx).and(verdict)
+    };
     let Some(request_id) = ack.request_id else { return is_durable && outcome.is_ok() };
     if outcome.is_err() || probe::planted(probe::Bug::ReceiptBeforeDurable) {
         cx.events.emit(address, Event::Acked(request_id, outcome));
@@ -35,6 +41,16 @@ pub fn acknowledge(
         shard.writer.when_durable(Action::Emit(address, Event::Acked(request_id, outcome)));
     }
     false
+}
+
+/// Whether an ack names an unacked entry that has not been sent since the last seek.
+#[cold]
+fn names_unsent(shard: &mut Shard, key: SubscriptionKey, ack: &Ack) -> bool {
+    let (subscription, chain) = shard.table.subscription(key);
+    let is_unsent =
+        |offset| offset >= subscription.quirks.stale_acks_from() && !subscription.cursor.is_acked(offset);
+    let mut parts = ack.entries.iter().flatten();
+    parts.any(|part| chain.find_for(subscription.view().is_some(), part.id).is_ok_and(is_unsent))
 }
 
 fn apply_ack(

@@ -240,6 +240,8 @@ fn move_knowingly(
         subscription.seek.set_lone_seeker(Some(*address));
     }
     subscription.kept_until = cx.now.time + RECONNECTION;
+    let has_bystanders = subscription.consumers.len() > 1
+        || matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
     let is_one_of_several = match asker {
         Asker::Client(address, _) => {
             subscription.consumers.at(address).is_some_and(|it| it.quirks.seeks_with_siblings())
@@ -272,7 +274,7 @@ fn move_knowingly(
     }
     let (subscription, chain) = shard.table.subscription(key);
     subscription.reset(offset);
-    subscription.quirks.on_seek(offset, chain.stored_end());
+    subscription.quirks.on_seek(offset, chain.stored_end(), is_durable && has_bystanders);
     if !unacked.is_empty() {
         subscription.ack(offset, unacked);
     }

@@ -4,11 +4,15 @@
 //! - Timers: [`GATHERED_ACKS`].
 //! - Bug: `journal/bugs/acks-outlived-a-seek.md`.
 //!
-//! So after a seek, an ack without a receipt counts only for an entry that has been sent since.
+//! So after a seek, an ack without a receipt counts only for an entry that has been sent since. A consumer that another's
+//! seek has sent away knows nothing of that. It is sent nothing until its gathered acks have come, and none of those counts.
 
 use std::time::Duration;
 
+use ledger::Time;
+
 use crate::entries::Offset;
+use crate::settings::RECONNECTION;
 
 /// Go's client holds an ack back for 100 ms, and meanwhile drops that message if it comes again.
 pub const GATHERED_ACKS: Duration = Duration::from_millis(150);
@@ -49,5 +53,29 @@ impl StaleAcks {
     pub fn are_possible(&mut self, floor: Offset, end: Offset) -> bool {
         self.end_at_seek = self.end_at_seek.min(end);
         self.unsent_from.max(floor) < self.end_at_seek
+    }
+}
+
+/// The consumers that are to come back after a seek that was not their own.
+#[derive(Debug, Default)]
+pub struct Bystanders {
+    /// When the first came.
+    since: Option<Time>,
+    /// Until when the last to come may send what it had gathered.
+    gathering_until: Time,
+}
+
+impl Bystanders {
+    /// Returns whether a consumer that joins now may be one of them.
+    pub fn on_join(&mut self, now: Time) -> bool {
+        let may_be_one = now < *self.since.get_or_insert(now) + RECONNECTION;
+        if may_be_one {
+            self.gathering_until = now + GATHERED_ACKS;
+        }
+        may_be_one
+    }
+
+    pub fn may_send_old_acks(&self, now: Time) -> bool {
+        now < self.gathering_until
     }
 }

@@ -11,7 +11,7 @@ use super::mixed_acks::MixedAcks;
 use super::packed_start::PackedStart;
 use super::sibling_seeks::OTHER_SEEKS;
 use super::skip_at_a_crash::SkipWatch;
-use super::stale_acks::StaleAcks;
+use super::stale_acks::{Bystanders, GATHERED_ACKS, StaleAcks};
 use crate::api::MessageId;
 use crate::cursor::Cursor;
 use crate::entries::Offset;
@@ -25,6 +25,7 @@ pub struct SubscriptionQuirks {
     /// When it last sent an entry.
     sent_at: Time,
     stale_acks: StaleAcks,
+    bystanders: Option<Box<Bystanders>>,
     /// Whether it may have sought just before it was loaded or made anew, which would have cut the quiet after that short.
     may_lack_its_quiet: bool,
     /// Whether it has sent nothing since a seek that may call for that quiet. A snapshot must then keep the seek.
@@ -63,6 +64,7 @@ impl SubscriptionQuirks {
             quiet_until: Time::default(),
             sent_at: Time::default(),
             stale_acks: StaleAcks::default(),
+            bystanders: None,
             may_lack_its_quiet: false,
             is_silent_since_seek: false,
             has_lost_consumer: true,
@@ -100,6 +102,13 @@ impl SubscriptionQuirks {
         }
         if is_durable && self.stale_acks.first() != Offset::MAX {
             consumer.watch_for_late_seek();
+        }
+        if consumer.keeps_gathered_acks()
+            && let Some(bystanders) = &mut self.bystanders
+            && self.stale_acks.are_possible(in_hand.0, end)
+            && bystanders.on_join(now)
+        {
+            self.keep_quiet(GATHERED_ACKS, now);
         }
         if self.may_lack_its_quiet && consumer.seeks_with_siblings() {
             self.await_other_seeks(now);
@@ -192,6 +201,12 @@ impl SubscriptionQuirks {
         self.stale_acks.first()
     }
 
+    /// Whether even an ack that asks for a receipt may be from before a seek.
+    #[inline]
+    pub fn may_get_old_acks(&self, now: Time) -> bool {
+        self.bystanders.as_ref().is_some_and(|bystanders| bystanders.may_send_old_acks(now))
+    }
+
     /// Whether its consumer of Java's has acked, and never cumulatively.
     pub fn acks_individually(&self) -> bool {
         self.skip_watch.acks_individually()
@@ -214,8 +229,9 @@ impl SubscriptionQuirks {
 
 /// Seeks.
 impl SubscriptionQuirks {
-    /// Its cursor has been moved to `offset`, in a topic that ends at `end`.
-    pub fn on_seek(&mut self, offset: Offset, end: Offset) {
+    /// Its cursor has been moved to `offset`, in a topic that ends at `end`. It `has_bystanders` unless its only consumer asked.
+    pub fn on_seek(&mut self, offset: Offset, end: Offset, has_bystanders: bool) {
+        self.bystanders = has_bystanders.then(Box::default);
         self.stale_acks = StaleAcks::from(offset, end);
         // An application that replays need not ack, and must not be taken for deaf.
         self.has_lost_consumer = false;
@@ -267,6 +283,7 @@ impl SubscriptionQuirks {
     /// Takes a seek from the state ledger, which does not say what has been sent since.
     pub fn load_seek(&mut self) {
         self.stale_acks = StaleAcks::from(0, Offset::MAX);
+        self.bystanders = Some(Box::default());
         self.may_lack_its_quiet = true;
         self.is_silent_since_seek = true;
     }

@@ -3,7 +3,7 @@
 use budget::Account;
 use ledger::log::Log;
 
-use crate::api::{Ack, Address, EntryPart, Events};
+use crate::api::{Ack, Address, EntryPart, Events, Refusal, RefusalKind};
 use crate::cursor::{ACK_SET_WORDS_MAX, Cursor, all_but};
 use crate::entries::Offset;
 use crate::shard::Shard;
@@ -37,6 +37,7 @@ pub fn note(
 }
 
 /// Cuts a plain ack down to what it is surely for, and has the rest sent again when no other ack of that need come.
+/// It must get no receipt if it may have been meant for that rest.
 #[cold]
 pub fn cut_down(
     shard: &mut Shard,
@@ -44,18 +45,29 @@ pub fn cut_down(
     key: SubscriptionKey,
     ack: &mut Ack,
     cx: &mut Context<impl Log, impl Events>,
-) {
+) -> Result<(), Refusal> {
+    let mut is_in_vain = false;
     if let Ok(parts) = &mut ack.entries
         && cx.shared.connections.client(address.client).repeats_acks_of_a_batch()
         && !(ack.is_cumulative || ack.is_unreadable)
     {
         let account = cx.shared.budgets.transactions.account(shard.table[key.ledger].name.namespace());
-        parts.retain(|part| spare(shard, key, part, &account));
+        parts.retain(|part| {
+            let left = spare(shard, key, part, &account);
+            is_in_vain |= !left;
+            left
+        });
         shard.agenda.wake(key.ledger);
     }
+    if is_in_vain {
+        return Err(RefusalKind::TryAgain.because(
+            "that ack also names messages of its batch that a transaction may have failed to ack; the message will come again",
+        ));
+    }
+    Ok(())
 }
 
-/// Returns whether anything is left of the part.
+/// Returns false if all that the part would have acked is spared.
 fn spare(shard: &mut Shard, key: SubscriptionKey, part: &mut EntryPart, account: &Account) -> bool {
     let Some((offset, messages)) = find_unacked(shard, key, part) else { return true };
     let subscription = shard.table.subscription(key).0;
@@ -78,8 +90,13 @@ fn spare(shard: &mut Shard, key: SubscriptionKey, part: &mut EntryPart, account:
     if reading.must_resend {
         subscription.give_back(offset);
     }
+    let acks_any = |unacked: &[i64]| {
+        let open = free.iter().zip(&held).map(|(free, held)| free | held);
+        all_but(unacked, messages).iter().zip(open).any(|(acked, open)| acked & open != 0)
+    };
+    let is_in_vain = acks_any(&part.unacked) && !acks_any(&reading.unacked);
     part.unacked = reading.unacked;
-    true
+    !is_in_vain
 }
 
 /// The entry that an ack names, and its messages if they are known. Too many to be acked in parts count as one.

@@ -18,6 +18,10 @@ impl ConsumerQuirks {
         self.habits.sums_batch_acks
     }
 
+    pub fn keeps_gathered_acks(&self) -> bool {
+        self.habits.keeps_gathered_acks
+    }
+
     /// Whether this acks a sound message, which its client has discarded for a limit that another broker has told it.
     #[inline]
     pub fn is_wrongly_discarded(&self, ack: &Ack) -> bool {
