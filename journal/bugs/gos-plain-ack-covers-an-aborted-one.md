@@ -10,7 +10,7 @@ The same happened if the transaction was still open, or its ack was refused or l
 **The mend.** Nothing on the wire says which delivery an ack is for, but the acks of one delivery only grow. A subscription remembers what each transaction's ack covered, and a plain ack that covers as much spares those messages.
 The application may have meant them, so they are sent again. Once one of them is acked, later deliveries lack it, and their acks are believed. If none ever is, the memory goes after four fruitless deliveries.
 The state ledger says that the subscription has such a consumer. After a takeover or a lost connection, the first plain ack of every batch up to 1,000 entries beyond its last ack is doubted.
-The price is up to four more deliveries of a message that was acked plainly, even with a receipt.
+The price is up to four more deliveries of a message that was acked plainly. At first such an ack had its receipt all the same; now one that comes to nothing is refused.
 
 | Dropped | Why |
 |---|---|
@@ -21,6 +21,8 @@ The price is up to four more deliveries of a message that was acked plainly, eve
 | Send each doubtful message in a delivery of its own | The client gathers their acks into one again. |
 
 **What is left.** Without `EnableBatchIndexAcknowledgment` the client does not send the ack of *a* at all, so no broker can know of it. Nor does one know of a subscription's very first ack in a transaction, if that is lost.
-A worker that sits on a delivery from before a takeover while others finish two more of the same batch could still cover a message whose ack was lost.
+A worker that sits on a delivery from before a takeover while others finish two more of the same batch could still cover a message whose ack was lost. If another acks out of order, one is enough.
+Its ack is then the same as that of a later delivery, in which the lost message is acked plainly. We tried believing only the last message of each such ack with a receipt.
+That closed it for acks in order, but two tests of gathered acks no longer finished: an ack of a list looks the same, and would need a delivery for each of its messages.
 
 **Tests.** `pulsar/src/tests/mixed_acks.rs` tries seven fates for each of three messages, in three orders, and 2,000 random histories of eight. The case `transactions/go-mixed-acks` uses the stock client.

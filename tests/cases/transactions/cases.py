@@ -15,6 +15,7 @@ from subscribers import drive
 
 SECONDS = 1800
 JAVA = ["java", "-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=off", "Billing"]
+JAVA_ACKS = [*JAVA[:-1], "HeldAcks"]
 GO = [PROGRAMS / "go-transactions"]
 EARLIEST = {"initial_position": pulsar.InitialPosition.Earliest}
 PARTITIONS = 8
@@ -43,7 +44,7 @@ def scripted(folder, program, name):
                 coordinator, number = transaction.strip("()").split(",")
                 HTTP.open(f"{root}/abortTransaction/{coordinator}/{number}", b"", 60).close()
 
-        return drive([*program, name, cluster.url], {"kill": kill, "abort": abort})
+        return drive([*program, name, cluster.url], {"kill": kill, "stop": lambda: cluster.kill("broker"), "abort": abort})
 
 
 def go_aborted_is_not_delivered(folder):
@@ -72,6 +73,34 @@ def go_batch_acks(folder):
 
 def go_conflict_holds_nothing_back(folder):
     return scripted(folder, GO, "conflict")
+
+
+def successor_takes_no_held_message(folder):
+    return scripted(folder, JAVA_ACKS, "successor")
+
+
+def java_acks_cumulatively_over_topics(folder):
+    return scripted(folder, JAVA_ACKS, "cumulativeOverTopics")
+
+
+def java_grouped_ack_without_a_broker(folder):
+    return scripted(folder, JAVA_ACKS, "groupedAckWithoutABroker")
+
+
+def java_safe_ack_without_a_broker(folder):
+    return scripted(folder, JAVA_ACKS, "safeAckWithoutABroker")
+
+
+def go_acks_without_indexes(folder):
+    return scripted(folder, GO, "without-indexes")
+
+
+def go_acks_chunks_twice(folder):
+    return scripted(folder, GO, "chunks-twice")
+
+
+def go_acks_chunks_without_a_broker(folder):
+    return scripted(folder, GO, "chunks-without-a-broker")
 
 
 def commit_after_every_broker_has_died(folder):
@@ -222,6 +251,13 @@ CASES = by_name(
     go_batch_acks,
     go_mixed_acks,
     go_conflict_holds_nothing_back,
+    successor_takes_no_held_message,
+    java_acks_cumulatively_over_topics,
+    java_grouped_ack_without_a_broker,
+    java_safe_ack_without_a_broker,
+    go_acks_without_indexes,
+    go_acks_chunks_twice,
+    go_acks_chunks_without_a_broker,
     commit_after_every_broker_has_died,
     retry_after_abort,
     plain_send_in_an_aborted_batch,

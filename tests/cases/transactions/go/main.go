@@ -26,6 +26,7 @@ func main() {
 	map[string]func(){
 		"work": work, "aborted": aborted, "plain-after-commit": plainAfterCommit, "mixed-batch": mixedBatch, "batch-acks": batchAcks,
 		"conflict": conflict, "mixed-acks": mixedAcks, "joins-plain-batch": joinsPlainBatch,
+		"without-indexes": withoutIndexes, "chunks-twice": chunksTwice, "chunks-without-a-broker": chunksWithoutABroker,
 	}[os.Args[1]]()
 }
 

@@ -1,0 +1,64 @@
+package main
+
+// The acks that Go's client does not send as its application has asked.
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/apache/pulsar-client-go/pulsar"
+)
+
+var isControl = os.Getenv("CONTROL") == "1"
+
+func worker(acksByIndex bool) pulsar.Consumer {
+	return must(client.Subscribe(pulsar.ConsumerOptions{
+		Topic: "scans", SubscriptionName: "billing", AckWithResponse: true, EnableBatchIndexAcknowledgment: acksByIndex,
+		SubscriptionInitialPosition: pulsar.SubscriptionPositionEarliest,
+	}))
+}
+
+// In the control it has no chunks.
+func publishLarge() {
+	options := pulsar.ProducerOptions{Topic: "scans", DisableBatching: true, EnableChunking: !isControl, ChunkMaxMessageSize: 1000}
+	must(must(client.CreateProducer(options)).Send(ever, message(strings.Repeat("a", 3000), nil)))
+}
+
+// The first letter of what a new consumer begins with, which is "end" if all is acked.
+func firstUnacked() []string {
+	must(must(client.CreateProducer(pulsar.ProducerOptions{Topic: "scans"})).Send(ever, message("end", nil)))
+	return []string{"next is " + string(must(worker(true).Receive(ever)).Payload()[:1])}
+}
+
+func withoutIndexes() {
+	producer := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "scans", BatchingMaxPublishDelay: time.Hour}))
+	for _, text := range []string{"a", "b"} {
+		producer.SendAsync(ever, message(text, nil), func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
+	}
+	succeed(producer.FlushWithCtx(ever))
+	consumer, transaction := worker(isControl), begin()
+	succeed(consumer.AckWithTxn(must(consumer.Receive(ever)), transaction))
+	succeed(transaction.Abort(ever))
+	succeed(consumer.Ack(must(consumer.Receive(ever))))
+	consumer.Close()
+	verdict(firstUnacked(), "next is a")
+}
+
+func chunksTwice() {
+	publishLarge()
+	consumer := worker(true)
+	scan := must(consumer.Receive(ever))
+	succeed(consumer.AckWithTxn(scan, begin()))
+	verdict([]string{fmt.Sprint("conflict ", consumer.AckWithTxn(scan, begin()) != nil)}, "conflict true")
+}
+
+func chunksWithoutABroker() {
+	publishLarge()
+	consumer := worker(true)
+	scan := must(consumer.Receive(ever))
+	fmt.Println("DO stop")
+	fmt.Scanln()
+	verdict([]string{fmt.Sprint("failure ", consumer.Ack(scan) != nil)}, "failure true")
+}
