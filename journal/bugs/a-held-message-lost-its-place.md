@@ -12,6 +12,7 @@
 
 **Fix.** A held entry is placed like any other, and is only kept from being sent. In Key_Shared it stays parked under its key. In Shared it is *set aside*, which all that asks where entries are can see.
 
-**What is left.** A consumer that stays attached has later messages in its own queue, as after any nack. To keep their order it must ask for all that is unacked again.
+**What is left.** A consumer that stays attached has later messages in its own queue, as after any nack. To keep their order it must ask for all that is unacked again. So must a standby that becomes active once more.
+Their acks are those of a worker whose threads finish out of order, which must be accepted. We did not try refusing them.
 
 **Tests.** In `pulsar/src/tests/held_acks.rs`: `only_its_own_key_waits_behind_a_held_message`, `an_abort_delivers_no_delayed_message_early` and `a_held_message_is_not_taken_for_one_of_its_delayed_neighbours`.

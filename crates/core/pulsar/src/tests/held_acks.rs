@@ -4,7 +4,7 @@ use pulsar_wire::{Ack, AckId, MessageId, SubType};
 use topics::transactions::Ending;
 
 use super::rig::*;
-use super::transactions::ack_in;
+use super::transactions::{ack_in, send_in};
 
 pub(super) const KINDS: [SubType; 4] =
     [SubType::Shared, SubType::KeyShared, SubType::Exclusive, SubType::Failover];
@@ -145,4 +145,32 @@ fn an_ack_that_claims_huge_batches_is_refused_before_their_bits_are_made() {
     let huge = AckId { batch_size: Some(1 << 20), ..ack(&scans).ids[0].clone() };
     let answer = rig.ask_all(A, ack_in(id, Ack { ids: vec![huge; 100], ..ack(&scans) }));
     assert!(format!("{answer:?}").contains("too many parts"), "{answer:?}");
+}
+
+#[test]
+fn a_subscription_at_the_latest_gets_all_of_a_commit_that_follows() {
+    for mut request in [subscribe(SubType::Exclusive), reader(MessageId::LATEST)] {
+        let mut rig = Rig::new();
+        rig.fill(1);
+        rig.produce(A, producer("p"));
+        let id = rig.begin();
+        rig.ask_all(A, send_in(id, send("p", 1)));
+        request.initial_position = Default::default();
+        rig.consume(B, request, 10);
+        rig.ask_all(A, send_in(id, send("p", 2)));
+        rig.end(id, Ending::Commit).unwrap();
+        assert_eq!(rig.received(B), [1, 2]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it overtakes")]
+fn known_issue_a_queued_message_is_not_committed_before_an_aborted_one() {
+    let mut rig = Rig::new();
+    let (scans, first, second) = (rig.fill(2), rig.begin(), rig.begin());
+    rig.consume(A, subscribe(SubType::Failover), 10);
+    rig.ask_all(A, ack_in(first, ack(&scans[..1])));
+    rig.end(first, Ending::Abort).unwrap();
+    rig.heard(A);
+    assert!(!is_receipt(&rig.ask_all(A, ack_in(second, ack(&scans[1..])))), "it overtakes");
 }

@@ -374,9 +374,10 @@ fn admit(
 fn start_of(request: &ConsumerOptions, topic: &Topic) -> Offset {
     let chain = &topic.entries.chain;
     match request.start {
+        StartAt::Id(MessageId::LATEST) => chain.readable_end(),
         StartAt::Id(id) => chain.offset_for(request.reads_compacted, id),
         StartAt::Earliest => chain.start_for(request.reads_compacted),
         StartAt::Latest if request.durable => bookmarks::latest(topic, &request.subscription),
-        StartAt::Latest => chain.stored_end(),
+        StartAt::Latest => chain.readable_end(),
     }
 }

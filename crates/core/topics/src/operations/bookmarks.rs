@@ -83,7 +83,7 @@ pub fn set(
     }
     let key = key_of(name);
     let kept = topic.places.get(key).map(|it| it.request_id).filter(|since| since >= unsubscribed_at);
-    let floor = if kept.is_some() { latest(topic, name) } else { topic.entries.chain.stored_end() };
+    let floor = if kept.is_some() { latest(topic, name) } else { topic.entries.chain.readable_end() };
     if topic.places.get(key).is_none() {
         cx.shared.budgets.admit(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
         cx.shared.budgets.admit_place(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
@@ -95,13 +95,14 @@ pub fn set(
     Ok(())
 }
 
-/// Where a durable subscription of this name starts, if it is made now and asks for the latest.
+/// Where a durable subscription of this name starts, if it is made now and asks for the latest. That is before the
+/// messages of open transactions, so that it gets all of their commits.
 pub fn latest(topic: &Topic, name: &str) -> Offset {
     let chain = &topic.entries.chain;
     topic
         .places
         .get(key_of(name))
-        .map_or(chain.stored_end(), |it| it.floor.clamp(chain.start(), chain.stored_end()))
+        .map_or(chain.readable_end(), |it| it.floor.clamp(chain.start(), chain.stored_end()))
 }
 
 /// Forgets the bookmark of a subscription that is being made or deleted.
