@@ -66,4 +66,4 @@ The price is that a lone failure sends nothing to the rack's other brokers, unti
 With five seats over racks of seven, one, one and one nodes, a drain of a lone node never ended (seed 57115700023754 with restores, at `1e993768`). Its seat could go only where a write set would lie in one rack, and repair moves one seat at a time.
 The command now refuses to drain a rack's last node unless the others have room for a whole generation.
 That does not cover a rack of two whose nodes both have a seat in a wider generation than the racks now allow (seed 89479800016747, at `42b728f3`). There a neighbour's seat now moves first, while the draining node still covers its write sets, and that neighbour then takes the drained seat.
-That always suffices for five seats. With six or more, a seat can need two such moves or more nodes than there are, and that drain still waits.
+That always suffices for five seats. With six or more, a seat can need two such moves or more nodes than there are, and [the command refuses that drain](bugs/a-wide-drain-waited-for-good.md).

@@ -224,6 +224,36 @@ def last_of_its_rack(folder):
         return is_drained and verifies(stage) and "only two racks" in operate(stage, "cluster verify")[1], said
 
 
+def after_a_lost_rack(folder, roles, restarted):
+    """The cluster has outlived a rack's nodes of these `roles`. Then some members of etcd restart, and the broker."""
+    with Stage(folder, SMALL_JOURNAL, brokers=1, storage=6, meta=3, racks=3) as stage:
+        stage.up()
+        if not CONTROL:
+            stage.kill(*zone(stage, 0, *roles))
+        require(publish(stage, "one", 60) == TOPICS, "the cluster did not outlive the rack")
+        stage.kill(restarted, "broker")
+        stage.start(restarted, "broker")
+        unserved = len(TOPICS) - len(publish(stage, "two", 30) if wait_until(lambda: stage.ready("broker"), 30) else [])
+        return not unserved, f"{unserved} topics are unserved"
+
+
+def lost_at_a_cold_start(folder):
+    return after_a_lost_rack(folder, ["storage"], "meta")
+
+
+def lost_with_its_member(folder):
+    return after_a_lost_rack(folder, ["storage", "meta"], "meta-1")
+
+
+def wide_drain(folder):
+    """The check for seats that cannot move must let a drain of six seats through, if they can."""
+    with Stage(folder, SMALL_JOURNAL, "broker:roll_bytes=100000", brokers=1, storage=9, racks=3, seats=6, shards=4) as stage:
+        stage.up()
+        require(publish(stage, "x" * 50_000, 60) == TOPICS, "the publishes failed")
+        is_drained, said = operate(stage, "storage drain storage-0")
+        return is_drained and verifies(stage), said[-200:]
+
+
 def await_report(stage, count):
     """A lane reports all of its counts together, now and then."""
     require(wait_until(lambda: (stage.metric(count, "broker") or 0) >= len(TOPICS), 30), f"{count} stays too low")
@@ -250,5 +280,5 @@ def own_zone(folder):
 
 CASES = by_name(
     after_restart, after_outage, striped, second_zone, zone_after_zone, zone_full, zone_full_for_long, zone_full_of_four, labelled_late, last_of_its_rack,
-    own_zone,
+    own_zone, lost_at_a_cold_start, lost_with_its_member, wide_drain,
 )

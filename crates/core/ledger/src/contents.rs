@@ -160,6 +160,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "outgrow a frame")]
+    fn known_issue_the_contents_of_any_history_fit_in_a_frame() {
+        let ledgers = (1..=75_000).map(|id| (LedgerId(id), Extent { entries: 100, bytes: 14_000 })).collect();
+        let record = crate::OpenGeneration::default().close(ledgers, Vec::new(), WallTime(6)).unwrap();
+        let bytes = encode(&Listed(record)).bytes.len();
+        assert!(
+            650 * bytes <= crate::protocol::FRAME_BYTES_MAX,
+            "650 records of {bytes} bytes outgrow a frame"
+        );
+    }
+
+    #[test]
     fn contents_say_nothing_of_the_bucket_until_something_is_in_it() {
         let ledgers = [(LedgerId(1), Extent { entries: 2, bytes: 3 })].into();
         let mut contents = Contents {

@@ -495,3 +495,22 @@ fn a_node_without_a_rack_refills_a_seat_of_its_last_disk_that_no_other_can_take(
     assert_eq!(repaired(striped, &roster, Replication::new(5, 3, 2).unwrap()), ("bcuaa".into(), 1));
     assert_eq!(sorted_racks(closed(&["a1", "b1", "u1"], 1), &roster), ("abc".into(), 1));
 }
+
+#[test]
+fn a_drain_is_foreseen_to_stop_exactly_if_repair_finds_no_move() {
+    for (spare, stops) in [("a5", true), ("b3", false)] {
+        let replication = Replication::new(7, 3, 2).unwrap();
+        let mut roster = roster(&["a1", "a2", "a3", "a4", "b1", "c1", "d1", "e1", spare]);
+        for node in ["b1", "e1"] {
+            let draining =
+                StorageRecord { state: StorageState::Draining, ..roster.record(node).unwrap().clone() };
+            roster.set_record(START, node.into(), draining);
+        }
+        let closed = closed(&["a1", "a2", "b1", "a3", "a4", "c1", "d1"], 1);
+        assert_eq!(reconcile::Outlook::new(&closed, &roster, replication).stops_a_drain(), stops);
+        assert_eq!(
+            plan(&closed, "a1", &roster, replication, &mut SmallRng::seed_from_u64(0)).is_none(),
+            stops
+        );
+    }
+}

@@ -53,7 +53,7 @@ pub fn gather(table: &mut ShardTable, env: &mut Env) {
     let Some(only) = env.only_seats() else { return };
     let youth = Duration::from_secs(env.tuning.roll_age_seconds) / 4;
     let is_astray = |Open { log, .. }: &Open| {
-        log.in_use_since().is_some_and(|since| env.now.time - since >= youth)
+        log.age(env).is_some_and(|age| age >= youth)
             && log.open().seats.iter().flatten().any(|seat| !only.contains(&seat.node))
     };
     if env.nodes.iter().any(|(name, node)| node.seats > 0 && !only.contains(name)) {

@@ -23,6 +23,9 @@ pub struct LogTuning {
     pub roll_bytes: u64,
     /// A generation that holds anything is closed when it is about this old.
     pub roll_age_seconds: u64,
+    /// Both double with each time that a generation's [contents](crate::contents) have grown by this much. Those list the
+    /// shard's whole history and must fit in a frame, so a long history has to gain generations ever more slowly.
+    pub long_history_bytes: usize,
     /// A shard with more closed generations than this has old ones [merged](crate::volume). Zero turns that off.
     ///
     /// Merging keeps etcd, brokers' memory and takeovers as small at any age as on the first day. It is off because it
@@ -72,6 +75,7 @@ impl Default for LogTuning {
         Self {
             roll_bytes: 1 << 30,
             roll_age_seconds: 3600,
+            long_history_bytes: 16 << 20,
             merge_above_generations: 0,
             announce_bytes: 256 << 10,
             append_bytes: 1 << 20,

@@ -141,7 +141,8 @@ impl Roller {
     pub fn consider(&mut self, writer: &Writer, env: &Env) {
         self.next_attempt = Time::NEVER;
         let Some(best) = env.best_health() else { return };
-        let is_old = writer.confirmed().entries > 0 && self.too_old_at <= env.now.time;
+        let is_old = writer.confirmed().entries > 0
+            && self.too_old_at <= self.opened_at + (env.now.time - self.opened_at) / writer.stretch(env);
         // An empty seat is sure that it holds nothing. A recovery may have to wait for a silent one for ever, and for
         // any other beside one that has restarted.
         let since = self.absent_since.unwrap_or(env.now.time);
@@ -168,8 +169,10 @@ impl Roller {
                     size.bytes >= CLOSED_PER_REWRITTEN * writer.pending_bytes() as u64
                         || has_short_queues(writer, env)
                 };
-                let is_big =
-                    (size.bytes >= env.tuning.roll_bytes && is_affordable()) || size.entries >= ENTRIES_MAX;
+                let is_big = (size.bytes >= env.tuning.roll_bytes
+                    && size.bytes / u64::from(writer.stretch(env)) >= env.tuning.roll_bytes
+                    && is_affordable())
+                    || size.entries >= ENTRIES_MAX;
                 let now = env.now.time;
                 let may_retry = env.roll_call.is_over && self.last_attempt + RETRY_SWAP <= now;
                 if self.next_attempt <= now || (is_big && may_retry) {

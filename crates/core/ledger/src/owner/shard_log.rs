@@ -122,9 +122,10 @@ impl ShardLog {
         }
     }
 
-    /// When that generation was opened, unless it is still empty.
-    pub fn in_use_since(&self) -> Option<Time> {
-        (self.writer.confirmed().entries > 0).then(|| self.roller.opened_at())
+    /// How old the open generation counts as, unless it is still empty. After a long history it ages more slowly.
+    pub fn age(&self, env: &Env) -> Option<Duration> {
+        (self.writer.confirmed().entries > 0)
+            .then(|| (env.now.time - self.roller.opened_at()) / self.writer.stretch(env))
     }
 
     /// The [weight](super::unconfirmed_weight) of the entries that await an ack quorum. The lane bounds the sum

@@ -24,6 +24,9 @@ use crate::{
 /// Confirmed ends that have waited this long leave with the shard's next entry, and after twice as long they go alone.
 const ANNOUNCE_AFTER: Duration = Duration::from_millis(200);
 
+/// Even an hour is years once it has been doubled so often.
+const DOUBLINGS_MAX: usize = 16;
+
 /// What an entry of this size counts for among the unconfirmed bytes. Keeping any entry takes some hundreds of
 /// bytes, so without a least weight a flood of empty messages would take fifty times the lane's bound.
 pub fn unconfirmed_weight(bytes: usize) -> usize {
@@ -460,6 +463,11 @@ impl Writer {
             let first = self.pending.front().and_then(|pending| pending.entry.as_ref());
             (&first.expect("the contents are the first ticket").payload.bytes, &[])
         })
+    }
+
+    /// How many times as large and as old as usual the generation may grow, because of the history before it.
+    pub fn stretch(&self, env: &Env) -> u32 {
+        1 << (self.contents().0.len() / env.tuning.long_history_bytes).min(DOUBLINGS_MAX)
     }
 
     pub fn pending_bytes(&self) -> usize {

@@ -66,6 +66,12 @@ impl<'a> Outlook<'a> {
         draw(choices.filter(|choice| self.makes_way(&choice.repair)).collect(), rng)
     }
 
+    /// Whether a draining holder has a seat that no node can take, not even once another seat has made way.
+    pub fn stops_a_drain(&self) -> bool {
+        let mut choices = (0..self.racks.len()).flat_map(|seat| self.choices(seat));
+        self.stuck_seats().next().is_some() && !choices.any(|choice| self.makes_way(&choice.repair))
+    }
+
     /// The draining holder must still run, since until it is replaced it may have the only copy outside some rack.
     fn stuck_seats(&self) -> impl Iterator<Item = usize> {
         let is_draining = |holder: &Holder| self.roster.is_leaving(holder) && self.roster.is_readable(holder);

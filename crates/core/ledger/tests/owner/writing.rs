@@ -228,3 +228,20 @@ fn nothing_is_unlisted_before_the_seats_have_a_note_of_that() {
     cluster.wait(3_000);
     assert_eq!(cluster.closed_with_messages(), []);
 }
+
+#[test]
+fn a_long_history_gains_generations_ever_more_slowly() {
+    for (roll_bytes, roll_age_seconds) in [(1, 3600), (1 << 30, 1)] {
+        let mut cluster = Cluster::serving();
+        let tuning = &mut cluster.broker("old").env.tuning;
+        *tuning =
+            ledger::owner::LogTuning { roll_bytes, roll_age_seconds, long_history_bytes: 200, ..*tuning };
+        cluster.roll("old");
+        for _ in 0..150 {
+            cluster.append("old", "x");
+            cluster.wait(1_000);
+        }
+        assert!((5..40).contains(&cluster.closed().len()), "{} generations", cluster.closed().len());
+        assert_eq!(cluster.confirmed("old").len(), 150);
+    }
+}

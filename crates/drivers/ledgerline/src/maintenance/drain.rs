@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use ledger::StorageState;
+use ledger::reconcile::{Outlook, Roster};
+use ledger::{Presence, StorageState, Time};
 use metadata::{Client, Error, cluster, copy, seats};
 
 use super::spread::Layout;
@@ -12,6 +13,8 @@ use super::{Access, ensure_no_lost_history, storage_node};
 use crate::waiting::Waiting;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// In a generation of so many seats, it is always enough that one other makes way.
+const SEATS_THAT_ALWAYS_MOVE: usize = 5;
 const STALLED_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -49,6 +52,7 @@ pub fn run(args: &Args) -> Result<()> {
         }
         ensure_no_lost_history(&etcd, name).await?;
         check_room(&etcd, name, args.even_if_racks_are_too_few).await?;
+        check_seats_can_move(&etcd, name).await?;
         cluster::set_storage_state(&etcd, name, StorageState::Draining).await?;
         await_empty(&etcd, name).await?;
         Waiting::during("other nodes are copying the catalogue", await_catalogue_elsewhere(&etcd)).await?;
@@ -82,6 +86,33 @@ async fn check_room(etcd: &Client, name: &str, may_give_up_racks: bool) -> Resul
     Ok(())
 }
 
+/// Repair never leaves a message in one rack. Over uneven racks, that can pin a seat of a wide generation where it is.
+async fn check_seats_can_move(etcd: &Client, name: &str) -> Result<()> {
+    let replication = etcd.settings().replication;
+    if replication.seats() <= SEATS_THAT_ALWAYS_MOVE {
+        return Ok(());
+    }
+    // As the cluster will be at best: every node runs, and has room.
+    let mut roster = Roster::new(Duration::ZERO);
+    for (other, mut record) in cluster::storage_nodes(etcd).await? {
+        if other == name {
+            record.state = StorageState::Draining;
+        }
+        let presence = Presence { incarnation: record.incarnation, free_bytes: u64::MAX };
+        roster.set_record(Time::default(), other.clone(), record);
+        roster.set_presence(Time::default(), other, Some(presence));
+    }
+    for key in seats::generations_of(etcd, name).await? {
+        let closed = seats::status(etcd, key).await?.closed;
+        ensure!(
+            !closed.is_some_and(|closed| Outlook::new(&closed.value, &roster, replication).stops_a_drain()),
+            "{name} cannot be drained, since some messages of {key} would be left in one rack; add a node to its rack, \
+             or to a new one, first"
+        );
+    }
+    Ok(())
+}
+
 async fn await_empty(etcd: &Client, name: &str) -> Result<()> {
     let style = ProgressStyle::with_template("{prefix} {wide_bar} {pos}/{len} seats moved, {eta} left")?;
     let bar = ProgressBar::new(0).with_style(style).with_prefix(name.to_owned());
@@ -108,6 +139,7 @@ async fn await_empty(etcd: &Client, name: &str) -> Result<()> {
                 bar.set_length(most);
                 bar.set_position(most - left);
                 if moved_at.elapsed() > STALLED_AFTER {
+                    check_seats_can_move(etcd, name).await?;
                     bar.suspend(|| eprintln!("{}", stalled(open, closed)));
                     moved_at = Instant::now();
                 }
