@@ -193,6 +193,17 @@ fn an_attach_that_waits_for_a_roll_call_ends_with_its_close_its_time_or_the_stor
     }
 }
 
+#[test]
+fn a_waiting_attach_of_the_devices_client_does_not_outlive_its_close() {
+    let (port, client) = (&mut Port::default(), ClientId::DEVICES);
+    let server = &mut server(port);
+    let attach = Producer { topic: "t".into(), ..Default::default() };
+    let commands = [Connect::default().into(), attach.into()].map(|command| Input::Client(client, command));
+    batch(server, port, [roll_call(false), Input::ClientOpened(client)].into_iter().chain(commands));
+    batch(server, port, [Input::ClientClosed(client), Input::ClientOpened(client)]);
+    server.lane.check_invariants();
+}
+
 /// An answer from memory would call a new topic plain, even where its namespace makes topics partitioned.
 #[test]
 fn a_burst_of_questions_from_every_producer_goes_to_the_catalogue_and_none_is_guessed() {

@@ -341,6 +341,10 @@ impl Lane {
         self.shards.routes.close(client);
         let came_through_door = self.lookups.doors.remove(client);
         for shard in shards {
+            // Any other client's are dropped when their turn comes, since its id is never used again.
+            if client == ClientId::DEVICES {
+                self.shards.forget_attaches(shard, client);
+            }
             self.shards.with_topics(shard, self.cluster.env.now, out, |topics, cx| {
                 if came_through_door {
                     topics.note_lost_door(client, cx);

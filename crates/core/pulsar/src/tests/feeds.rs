@@ -495,3 +495,18 @@ fn after_an_accepted_loss_of_state_a_feed_has_every_message_that_is_left() {
     salvage(&mut rig);
     assert_eq!(unacked(&mut rig), [4, 6, 3, 5]);
 }
+
+#[test]
+fn a_feed_delivers_no_pointer_when_all_is_lost_that_follows_its_name_in_the_state() {
+    let mut rig = Rig::tuned(|tuning| tuning.state_entry_bytes = 1);
+    attach_vans(&mut rig);
+    assert_eq!(run(&mut rig, FEED, Verb::BeginFeed), Outcome::Done);
+    drive(&mut rig, 0..2);
+    let state = rig.log.ledgers.iter_mut().rfind(|((_, ledger), _)| *ledger == LedgerId::STATE).unwrap().1;
+    let bytes = Vec::from_iter(state.iter().map(|entry| *entry.bytes.last().unwrap()));
+    let name = b"*-partition-0";
+    let name_end = bytes.windows(name.len()).position(|window| window == name).unwrap() + name.len();
+    state[name_end..].fill(Payload::lost());
+    salvage(&mut rig);
+    assert_eq!(unacked(&mut rig), [0, 1]);
+}

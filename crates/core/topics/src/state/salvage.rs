@@ -26,7 +26,6 @@ struct Remains {
     unproven: Option<(GenerationId, Tenure)>,
     ordinal: Option<u64>,
     exclusive_epoch: Option<u64>,
-    is_feed: bool,
     translation: Vec<u32>,
     subscriptions: BTreeMap<SubscriptionId, SmolStr>,
 }
@@ -216,9 +215,6 @@ impl Gathering {
             }
             fill_up_to(&mut table, ledger, namer);
             table.get_mut(ledger).into_iter().for_each(|topic| remains.restore(topic));
-            if remains.is_feed && remains.name.is_some_and(|name| table.find(&name) == Some(ledger)) {
-                table.make_feed(ledger);
-            }
         }
         Ok(table)
     }
@@ -235,7 +231,6 @@ impl Remains {
             Record::ExclusiveEpoch(epoch) => self.exclusive_epoch = Some(epoch),
             Record::Subscribed(id, name) => drop(self.subscriptions.insert(id, name)),
             Record::Unsubscribed(id) => drop(self.subscriptions.remove(&id)),
-            Record::Feed(FeedRecord::Partition) => self.is_feed = true,
             Record::Feed(FeedRecord::Translation(versions)) => self.translation = versions,
             Record::Trimmed(_)
             | Record::Checkpoint { .. }
@@ -277,6 +272,15 @@ impl Remains {
             if topic.subscriptions.named(name).is_none() {
                 topic.subscriptions.add(Subscription::new(id, name.clone(), true));
             }
+        }
+    }
+}
+
+/// Knows a feed's partition by its name, as its creation did. The record that says so may be lost although the name is not.
+pub fn find_feeds(table: &mut Table, sharding: &records::Sharding) {
+    for ledger in table.ledgers().collect::<Vec<_>>() {
+        if sharding.is_feeds(&table[ledger].name) {
+            table.make_feed(ledger);
         }
     }
 }
