@@ -54,7 +54,7 @@ pub(crate) struct Hold {
 impl Beats {
     /// Gives the letter back unless it must wait.
     pub fn let_through(&mut self, letter: Letter) -> Option<Letter> {
-        let Some(hold) = self.hold.as_mut().filter(|_| !probe::planted(Bug::BeatHoldsNoLetters)) else {
+        let Some(hold) = self.hold.as_mut().filter(|_| !probe::planted(Bug::BeatHoldsNothing)) else {
             return Some(letter);
         };
         if hold.letters.len() < HELD_LETTERS_MAX {

@@ -392,9 +392,9 @@ pub enum Bug {
     /// A snapshot leaves out which entries are aborted.
     #[strum(props(needs = "transactions"))]
     SnapshotForgetsAborts,
-    /// A lane goes on opening letters between a beat's hold and its cut.
+    /// A lane opens letters and saves acks between its hold and its cut.
     #[strum(props(needs = "backup"))]
-    BeatHoldsNoLetters,
+    BeatHoldsNothing,
     /// A restore point takes the cut of an owner that has been deposed.
     #[strum(props(needs = "backup"))]
     CutByDeposedOwner,

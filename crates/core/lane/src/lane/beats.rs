@@ -29,7 +29,9 @@ impl Lane {
                 // A shard that cannot load its state has a log all the same, and must not hold up the others' backup.
                 for owned in self.shards.table.iter_mut() {
                     if let Some(open) = owned.open_mut() {
-                        open.topics.hold_commits();
+                        if !probe::planted(probe::Bug::BeatHoldsNothing) {
+                            open.topics.hold_commits();
+                        }
                         served.push((owned.id, owned.epoch()));
                     }
                 }
