@@ -4,7 +4,7 @@ import contextlib
 import socket
 import time
 
-from depot import Service, fleet, owner_of, port_of
+from depot import Service, fleet, owner_of, port_of, restart
 from harness import CONTROL, require, wait_until
 from trucks import PATIENCE, Truck
 
@@ -71,6 +71,37 @@ def cut_off_edge(folder):
         return Truck("truck", port_of(owner)).until(b"turn back") == [], "the truck was sent on"
 
 
+def home_dies_without_etcd(folder):
+    """etcd stops, and then the broker with some trucks' homes. They carry on at their topic's owner."""
+    with fleet(folder, brokers=2) as (cluster, client):
+        client.create_producer("mqtt")
+        owner = owner_of(cluster, "public/default/mqtt")
+        trucks = [Truck(f"truck{number}", port_of(owner), keep_alive=10) for number in range(12)]
+        for second in range(20):
+            for truck in trucks:
+                truck.publish("scans", "here", 1)
+            if second == 0:
+                for truck in trucks:
+                    truck.settle()
+                cluster.kill("meta", *(name for name in cluster.names("broker") if name != owner and not CONTROL))
+            time.sleep(1)
+        sent_away = sum(not truck.ends.empty() for truck in trucks)
+        return not sent_away and all(truck.settle() == 0 for truck in trucks), f"{sent_away} trucks were sent away"
+
+
+def will_at_the_cap_on_producers(folder):
+    with fleet(folder, brokers=1) as (cluster, client):
+        cluster.must("POST", "namespaces/public/default/maxProducersPerTopic", 9 if CONTROL else 1)
+        restart(cluster, "broker")
+        service = Service(client)
+        with call("broker-0", "truck", False, will=("state", "lost")) as link, link.makefile("rb") as stream:
+            link.sendall(packet(0x32, text("state") + b"\0\1first"))
+            stream.read(8)
+        Truck("truck").publish("state", "second", 1)
+        service.read_until(lambda: "second" in service.by_key["state"])
+        return service.by_key["state"] == ["first", "lost", "second"], f"{service.by_key['state']} are stored"
+
+
 def goodbye_before_a_reset(folder):
     """Trucks leave without reading their answers, so those reset the connections. Their goodbyes count all the same."""
     with fleet(folder, brokers=1) as (_, client):
@@ -85,4 +116,4 @@ def goodbye_before_a_reset(folder):
         return not wills, f"{len(wills)} wills"
 
 
-ALL = [stale_connect, cut_off_edge, goodbye_before_a_reset]
+ALL = [stale_connect, home_dies_without_etcd, will_at_the_cap_on_producers, cut_off_edge, goodbye_before_a_reset]

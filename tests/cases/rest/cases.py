@@ -131,6 +131,22 @@ def repeated_after_growth(folder):
         return verdict({"the statuses": (statuses, {200}), "the topic": (stored, sorted(keys + "z")), "a new key's partition": (partition, ord("z") % count)})
 
 
+def earlier_partition_is_full(folder):
+    """After a growth, a numbered message is not refused for the backlog of the partition that its key had before."""
+    with small_cluster(folder, "broker:wait_seconds=100") as cluster:
+        cluster.up()
+        cluster.must("POST", "namespaces/public/default/deduplication", True)
+        cluster.must("POST", "namespaces/public/default/backlogQuota", {"limitSize": 10_000, "policy": "producer_exception"})
+        cluster.kill("broker")
+        cluster.up()
+        cluster.must("PUT", "persistent/public/default/scans/partitions", 1)
+        stock_client(cluster.url).subscribe("scans", "billing").close()
+        cluster.must("POST", "persistent/public/default/scans/partitions", 2)
+        post(cluster, "scans", [{"key": "b", "payload": "x" * (1 if CONTROL else 50_000)}])
+        status, answer = post(cluster, "scans", [{"key": "a", "payload": "1", "sequenceId": 1}], producerName="truck")
+        return status == 200, f"{status} {answer}"
+
+
 def stored_once_as_owners_fail(folder, trucks_per_topic=1):
     """The broker that takes the requests stays. One other is killed, and one frozen."""
     with small_cluster(folder, "broker:wait_seconds=100", brokers=3, shards=16) as cluster, ThreadPoolExecutor(64) as pool:
@@ -172,4 +188,4 @@ def stored_once_among_namesakes(folder):
     return stored_once_as_owners_fail(folder, trucks_per_topic=3)
 
 
-CASES = by_name(what_is_stored, repeated_request, repeated_after_growth, stored_once_as_owners_fail, stored_once_among_namesakes)
+CASES = by_name(what_is_stored, repeated_request, repeated_after_growth, earlier_partition_is_full, stored_once_as_owners_fail, stored_once_among_namesakes)

@@ -4,7 +4,7 @@ use lane::Lane;
 use ledger::ShardId;
 use records::TopicName;
 use topics::devices::{
-    Addressee, DeviceNote, Edge, EdgeNews, HomeAsk, Sender, SessionName, TopicAsk, TopicNews,
+    Addressee, DeviceNote, Edge, EdgeNews, HomeAsk, LaneId, Sender, SessionName, TopicAsk, TopicNews,
 };
 use topics::transactions::Letter;
 
@@ -41,6 +41,10 @@ impl Asker {
 
     pub fn is_home(&self) -> bool {
         matches!(self.0, Sender::Home(..))
+    }
+
+    pub fn edge_lane(&self) -> Option<LaneId> {
+        if let Addressee::Lane(lane) = self.1 { Some(lane) } else { None }
     }
 
     pub fn sender(&self) -> Sender {

@@ -250,8 +250,9 @@ fn attach_producer(client: ClientId, request: Producer) -> Result<Parsed, Box<Co
         name: request.producer_name.filter(|name| !name.is_empty()),
         reconnections: request.epoch,
         // A client's very first request is no reconnection. Java's, which may be taken for C++'s, always says whether it encrypts.
-        is_for_wills: false,
         may_hide_reconnection: request.request_id > 0 && request.encrypted.is_none(),
+        is_for_wills: false,
+        only_asks: request.properties.iter().any(|pair| pair.key == pulsar_wire::Producer::ONLY_ASKS),
         exclusive_epoch: request.topic_epoch,
         initial_subscription: request.initial_subscription.filter(|name| !name.is_empty()),
     };

@@ -40,6 +40,11 @@ impl Lane {
         self.cluster.directory.is_following() && self.cluster.directory.running_as(self.id().broker).is_some()
     }
 
+    /// Whether it knows that this broker has no record.
+    pub fn is_known_dead(&self, broker: Incarnation) -> bool {
+        self.cluster.directory.is_following() && self.cluster.directory.running_as(broker).is_none()
+    }
+
     /// The shard that has a topic.
     pub fn shard_of(&self, topic: &TopicName) -> ShardId {
         self.cluster.shard_of(topic)

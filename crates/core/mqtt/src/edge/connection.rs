@@ -227,6 +227,9 @@ impl Connection {
     fn on_topic_news(&mut self, number: u8, news: TopicNews, cx: &mut Cx) -> Result<(), End> {
         let (index, links) = (usize::from(number), &mut self.links);
         let link = &mut links.all[index];
+        if matches!(news, TopicNews::Joined { .. } | TopicNews::Absent) {
+            self.hold.vouch(cx.lane.now().time);
+        }
         match (news, link.stage()) {
             (TopicNews::Stored(stored), _) => self.publishing.on_stored(index, stored, links, cx),
             (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
@@ -332,6 +335,11 @@ impl Connection {
         }
         if self.has_connack() && self.hold.is_report_due(is_in_doubt, now.time) {
             cx.lane.post(to_home(cx.lane, &self.links.me.session, HomeAsk::Stay(self.links.me.edge)));
+            if let Some(link) =
+                self.links.all.first().filter(|_| is_in_doubt && self.hold.needs_voucher(now.time))
+            {
+                link.join(false, 0, &self.links.me, cx.lane);
+            }
         }
         for index in 0..self.links.all.len() {
             if self.links.all[index].has_lost_run(cx.lane) {

@@ -2,7 +2,8 @@
 //!
 //! A home gives up a connection whose broker has had no record in etcd for one and a half keep-alives, and cannot tell it
 //! so. While that may be happening, each connection therefore reports to its home, and ends if it is not answered within
-//! a keep-alive. That needs no etcd, so devices carry on while it is etcd that is away.
+//! a keep-alive. That needs no etcd, so devices carry on while it is etcd that is away. The home may then be
+//! dead with no successor, so the owner of a topic can vouch in its place. One that knows the record to be gone does not.
 
 use std::time::Duration;
 
@@ -42,12 +43,18 @@ impl Doubt {
 pub struct Hold {
     wait_max: Duration,
     confirmed_at: Time,
+    vouched_at: Time,
     retry: Retry,
 }
 
 impl Hold {
     pub fn new(keep_alive: Duration, now: Time) -> Self {
-        Self { wait_max: keep_alive.clamp(WAIT_MIN, PATIENCE), confirmed_at: now, retry: Retry::default() }
+        Self {
+            wait_max: keep_alive.clamp(WAIT_MIN, PATIENCE),
+            confirmed_at: now,
+            vouched_at: now,
+            retry: Retry::default(),
+        }
     }
 
     /// Whether to report now. If so, that is noted.
@@ -62,7 +69,16 @@ impl Hold {
         self.retry.end();
     }
 
+    /// Whether a report that is due goes to a topic too.
+    pub fn needs_voucher(&self, now: Time) -> bool {
+        !self.retry.waited(now).is_zero() && now - self.vouched_at >= self.wait_max / 4
+    }
+
+    pub fn vouch(&mut self, now: Time) {
+        self.vouched_at = now;
+    }
+
     pub fn has_lapsed(&self, is_in_doubt: bool, now: Time) -> bool {
-        is_in_doubt && self.retry.waited(now) > self.wait_max
+        is_in_doubt && self.retry.waited(now).min(now - self.vouched_at) > self.wait_max
     }
 }

@@ -276,13 +276,15 @@ impl Link {
                 let ask = HomeAsk::Use { edge: me.edge, topic: self.topic.clone(), guest };
                 lane.post(to_home(lane, &me.session, ask));
             }
-            Stage::Resuming | Stage::Joining => {
-                let Identity { birth, epoch, .. } = *me;
-                let may_create = self.stage == Stage::Joining;
-                let ask = TopicAsk::Join { name: me.session.name.clone(), birth, epoch, may_create };
-                lane.post(to_topic(self.shard, &self.topic, Sender::Edge(me.edge, index), ask));
-            }
+            Stage::Resuming | Stage::Joining => self.join(self.stage == Stage::Joining, index, me, lane),
         }
+    }
+
+    /// To repeat this changes nothing, and only the topic's present owner answers it.
+    pub fn join(&self, may_create: bool, index: u8, me: &Identity, lane: &mut Lane) {
+        let Identity { birth, epoch, .. } = *me;
+        let ask = TopicAsk::Join { name: me.session.name.clone(), birth, epoch, may_create };
+        lane.post(to_topic(self.shard, &self.topic, Sender::Edge(me.edge, index), ask));
     }
 
     /// Asks something as the guest, if it is admitted.

@@ -136,6 +136,7 @@ impl Inlets {
             has_unmixed_batches: false,
             reconnections: 0,
             may_hide_reconnection: false,
+            only_asks: false,
             is_for_wills,
             access: Access::Shared,
             exclusive_epoch: None,

@@ -86,6 +86,12 @@ impl Owner {
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) {
+        // An answer would keep a connection alive that its home is about to give up.
+        if let (TopicAsk::Join { .. }, Some(edge)) = (&ask, asker.edge_lane())
+            && lane.is_known_dead(edge.broker)
+        {
+            return;
+        }
         let shard = lane.shard_of(&topic);
         let must_wait = match (lane.device_store(shard, &topic).map(|store| store.is_swamped()), &ask) {
             (Ok(_), TopicAsk::As { ask: GuestAsk::Saved(..) | GuestAsk::Greet, .. }) => false,

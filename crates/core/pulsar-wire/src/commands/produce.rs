@@ -167,3 +167,8 @@ pub struct CloseProducer {
     #[prost(string, optional, tag = "4")]
     pub assigned_broker_url_tls: Option<String>,
 }
+
+impl Producer {
+    /// The key of a property of our own. Such a producer is told its last sequence ID, and can send nothing.
+    pub const ONLY_ASKS: &str = "ledgerline-only-asks";
+}

@@ -55,6 +55,8 @@ pub struct ProducerOptions {
     pub may_hide_reconnection: bool,
     /// Whether it publishes devices' wills. Those were admitted with their sessions, which wait for them, so they pass limits.
     pub is_for_wills: bool,
+    /// Whether it only wants its name's last sequence ID. It can send nothing, so it passes limits too.
+    pub only_asks: bool,
     /// Whether it tolerates other producers.
     pub access: Access,
     /// The epoch at which it last had exclusive access. Without such access it only shows that the producer returns.

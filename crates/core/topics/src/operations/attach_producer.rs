@@ -91,7 +91,8 @@ pub fn admit_producer(
     }
     let retention = cx.shared.policies.retention_of(&shard.table[ledger].name);
     shard.table[ledger].producers.check_intake(request)?;
-    if !request.is_for_wills {
+    let passes_limits = request.is_for_wills || request.only_asks;
+    if !passes_limits {
         shard.table[ledger].check_backlog(retention.unwrap_or_default())?;
         if let Some(feed) = shard.table[ledger].source.as_ref().map(|source| &shard.table[source.feed]) {
             feed.check_backlog(cx.shared.policies.retention_of(&feed.name).unwrap_or_default())?;
@@ -115,8 +116,10 @@ pub fn admit_producer(
             return Err(obstacle);
         }
     };
-    if let AccessGrant::Free = grant {
-        shard.table[ledger].check_producer_cap(&cx.shared.policies)?;
+    if let AccessGrant::Free = grant
+        && !passes_limits
+    {
+        shard.table[ledger].check_producer_cap(client, &cx.shared.policies)?;
     }
     if let Some(lost) = cx.shared.connections.lost_producers(client)
         && request.reconnections > 0
@@ -169,6 +172,7 @@ pub fn admit_producer(
     let producer = Producer {
         name,
         welcomed: false,
+        only_asks: request.only_asks,
         reconnections,
         is_returning,
         must_resume,
@@ -243,7 +247,7 @@ pub fn welcome_producer(
         cx.events.emit(address, Event::Refused(request_id, Refusal::overtaken()));
         return;
     };
-    producer.welcomed = true;
+    producer.welcomed = !producer.only_asks;
     let topic = &mut shard.table[*ledger];
     if client.overtakes_sends() && producer.reconnections > 0 {
         topic.producers.names.edit_quirks(producer.name, |quirks| quirks.doubt_pongs());

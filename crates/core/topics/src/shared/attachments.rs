@@ -53,6 +53,8 @@ pub struct Producer {
     pub name: NameId,
     /// Whether its attach has been answered. Only then are its topic and name durable.
     pub welcomed: bool,
+    /// Whether it is never to count as welcomed, so that it can send nothing.
+    pub only_asks: bool,
     pub reconnections: u64,
     /// Whether it has repeated an epoch, and so has had the answer to an earlier attach.
     pub is_returning: bool,

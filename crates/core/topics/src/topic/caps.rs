@@ -9,13 +9,20 @@ use crate::api::{ClientId, Refusal, RefusalKind};
 use crate::shared::Policies;
 
 impl Topic {
-    pub fn check_producer_cap(&self, policies: &Policies) -> Result<(), Obstacle> {
+    pub fn check_producer_cap(&self, newcomer: ClientId, policies: &Policies) -> Result<(), Obstacle> {
         if !Caps::is_reached(policies.caps_of(&self.name).producers, || self.producers.count) {
             return Ok(());
         }
-        let rivals = self.producers.names.attached().map(|(address, _)| address.client);
+        let rivals = || self.producers.names.attached().map(|(address, _)| address.client);
+        // Devices count as one producer, with their wills.
+        let of_devices = rivals().chain([newcomer]).filter(|&client| client == ClientId::DEVICES).count();
+        if !Caps::is_reached(policies.caps_of(&self.name).producers, || {
+            self.producers.count - of_devices.saturating_sub(1)
+        }) {
+            return Ok(());
+        }
         let reason = format!("{} has as many producers as `maxProducers` allows", self.name);
-        Err(in_the_way(rivals, RefusalKind::ProducerBusy.because(reason)))
+        Err(in_the_way(rivals(), RefusalKind::ProducerBusy.because(reason)))
     }
 
     pub fn check_consumer_caps(&self, subscription: &str, policies: &Policies) -> Result<(), Obstacle> {

@@ -71,7 +71,10 @@ impl<'a> Producer<'a> {
         schema: Option<pulsar_wire::Schema>,
         messages: Vec<&'a Message>,
     ) -> Self {
+        let only_asks =
+            || pulsar_wire::KeyValue { key: pulsar_wire::Producer::ONLY_ASKS.into(), value: String::new() };
         let attach = pulsar_wire::Producer {
+            properties: messages.is_empty().then(only_asks).into_iter().collect(),
             topic: topic.to_string(),
             producer_name: name.map(Into::into),
             user_provided_name: Some(name.is_some()),
