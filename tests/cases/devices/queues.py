@@ -79,17 +79,26 @@ def fill_the_queue(cluster, client, policy):
     cluster.up()
 
 
-def resend_to_its_own_full_queue(folder):
-    """A truck returns with a message for the topic that its own queue has filled. It gets the time to empty that."""
+def returns_with_messages(folder, count):
     with fleet(folder, brokers=1) as (cluster, client):
         fill_the_queue(cluster, client, "producer_exception")
         with call("broker-0", "truck", False) as link, link.makefile("rb") as stream:
-            link.sendall(packet(0x32, text("gps") + b"\0\1here"))
+            link.sendall(b"".join(packet(0x32, text("gps") + (1 + number).to_bytes(2, "big") + b"here") for number in range(count)))
             stream.read(4)
             while (kind := stream.read(1)) and kind != b"\x40":
                 order = stream.read(3 + len(text("mqtt")) + 2 + 20_000)
                 link.sendall(packet(0x40, order[9:11]))
         return kind == b"\x40", "its publish is acknowledged" if kind else "it is sent away"
+
+
+def resend_to_its_own_full_queue(folder):
+    """A truck returns with a message for the topic that its own queue has filled. It gets the time to empty that."""
+    return returns_with_messages(folder, 1)
+
+
+def flood_to_its_own_full_queue(folder):
+    """The same with more messages than a broker reads ahead, so that the truck's acks are behind them."""
+    return returns_with_messages(folder, 1100)
 
 
 def returns_to_a_deleted_topic(folder):
@@ -129,4 +138,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, flood_to_its_own_full_queue, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
