@@ -122,7 +122,10 @@ fn publish(port: u16, topics: &[u64]) {
         }
         encode(&Command::Pong, None, &mut frames);
         client.write(&frames);
-        (0..BACKLOG).for_each(|_| assert!(matches!(client.next(), Some(Command::SendReceipt(_)))));
+        for _ in 0..BACKLOG {
+            let answer = client.next();
+            assert!(matches!(answer, Some(Command::SendReceipt(_))), "a send is answered with {answer:?}");
+        }
     }
 }
 
