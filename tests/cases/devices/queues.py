@@ -1,5 +1,6 @@
 """Cases about what waits for a device."""
 
+import contextlib
 import select
 from pathlib import Path
 
@@ -85,10 +86,12 @@ def returns_with_messages(folder, count):
         with call("broker-0", "truck", False) as link, link.makefile("rb") as stream:
             link.sendall(b"".join(packet(0x32, text("gps") + (1 + number).to_bytes(2, "big") + b"here") for number in range(count)))
             stream.read(4)
-            while (kind := stream.read(1)) and kind != b"\x40":
-                order = stream.read(3 + len(text("mqtt")) + 2 + 20_000)
-                link.sendall(packet(0x40, order[9:11]))
-        return kind == b"\x40", "its publish is acknowledged" if kind else "it is sent away"
+            kind = b""
+            with contextlib.suppress(ConnectionError):
+                while (kind := stream.read(1)) and kind != b"\x40":
+                    order = stream.read(3 + len(text("mqtt")) + 2 + 20_000)
+                    link.sendall(packet(0x40, order[9:11]))
+        return kind == b"\x40", "its publish is acknowledged" if kind == b"\x40" else "it is sent away"
 
 
 def resend_to_its_own_full_queue(folder):
