@@ -317,7 +317,8 @@ def changes_under_way_are_finished(folder):
         return verdict(settles=(settles, True), faults=(faults, []))
 
 
-def rebuild_refuses_unopened_shards(folder):
+def rebuild_keeps_unopened_shards(folder):
+    """etcd is lost, twice, before any broker of a restored cluster has run."""
     bucket = directory_bucket(folder)
     with Site(folder, 0, bucket) as old, Site(folder, 1, bucket) as new:
         old.up()
@@ -326,11 +327,33 @@ def rebuild_refuses_unopened_shards(folder):
         old.destroy()
         require(*new.try_restore("--promote"))
         new.up("storage")
-        said = wait_until(lambda: "copy of its catalogue" not in (said := new.command("cluster", "verify")[1]) and said, 60)
-        new.kill()
-        shutil.rmtree(new.data("meta-0"))
-        is_rebuilt, refusal = new.command("cluster", "rebuild-metadata", "--yes", seconds=120)
-        return verdict(verify=("could NOT be rebuilt" in said or said, True), rebuild=((is_rebuilt, "was restored from a bucket" in refusal), (False, True)))
+        for _ in range(2):
+            require(wait_until(lambda: "copy of its catalogue" not in new.command("cluster", "verify")[1], 60), "no copies")
+            is_rebuilt, said = new.rebuild_etcd()
+            if not is_rebuilt:
+                return False, said
+        new.up()
+        return verdict(messages=(new.payloads("van", 60), ["0"]))
+
+
+def rebuild_keeps_the_disks_copies(folder):
+    """The bucket has lost packs that the disks still have, and etcd is rebuilt."""
+    with Site(folder, 0, directory_bucket(folder)) as site:
+        site.up()
+        require(site.publish([("van", "the-only-message")], 60), "nothing is published")
+        site.await_backup()
+        # The next generation's contents then say that the first is in the bucket.
+        site.kill("broker")
+        site.up()
+        require(site.publish([("van", "another")], 60), "nothing is published")
+        site.kill()
+        packs = [path for path in Path(folder).rglob("*.pack-*") if b"the-only-message" in path.read_bytes()]
+        require(packs, "no pack has the message")
+        for pack in packs:
+            pack.unlink()
+        require(*site.rebuild_etcd())
+        site.up()
+        return verdict(messages=(site.payloads("van", 30), ["the-only-message", "another"]))
 
 
 def tables_and_sessions_come_back(folder):
@@ -414,7 +437,8 @@ CASES = beats.CASES | damage.CASES | stores.CASES | by_name(
     hand_over_through_faults,
     restored_cluster_merges_and_is_rebuilt,
     changes_under_way_are_finished,
-    rebuild_refuses_unopened_shards,
+    rebuild_keeps_unopened_shards,
+    rebuild_keeps_the_disks_copies,
     tables_and_sessions_come_back,
     stuck_hand_over_is_cancelled,
     open_transaction_aborts_in_a_restore,

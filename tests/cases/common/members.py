@@ -119,6 +119,22 @@ class Cluster(harness.Cluster):
         if source:
             PROCESSES.run(["cp", "-a", "--sparse=always", source, self.data(name)], 60)
 
+    def rebuild_etcd(self, *flags, lost=()):
+        """The manual's steps up to the brokers' start. Returns whether it succeeds, and what it says."""
+        left = [name for name in self.names("storage") if name not in lost]
+        self.kill()
+        self.replace_disk("meta-0")
+        self.up("meta")
+        self.start(*left, flags=["--await-rebuild"])
+        require(wait_until(lambda: all("rebuild" in self.readiness(name)[1] for name in left), 60), "nodes do not wait")
+        etcd = f"http://127.0.0.1:{self.nodes['meta-0']['ports'][0]}"
+        nodes = ",".join(self.nodes[name]["ready_url"].removesuffix("/ready") for name in left)
+        flags += ("--lost", ",".join(lost)) if lost else ()
+        outcome = ledgerline("cluster", "rebuild-metadata", "--etcd", etcd, "--storage", nodes, "--yes", *flags, seconds=90)
+        if outcome[0]:
+            self.up(*left)
+        return outcome
+
 
 def small_cluster(folder, *settings, brokers=1, shards=8):
     return Cluster(folder, "broker:threads=2", *settings, meta=1, storage=3, brokers=brokers, shards=shards)

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import members
-from harness import CONTROL, http, ledgerline, require, wait_until
+from harness import CONTROL, http, require, wait_until
 from members import EARLIEST, drain, stock_client
 
 TOPIC = "persistent://t/n/invoices"
@@ -61,21 +61,9 @@ class Cluster(members.Cluster):
         self.replace_disk("meta-0", self.folder.parent / "backup")
         self.up("meta")
 
-    def rebuild(self, *flags, lost=()):
-        """The manual's steps for separate machines. Returns whether the command succeeds, and what it says."""
-        left = [name for name in self.names("storage") if name not in lost]
-        self.kill()
-        self.replace_disk("meta-0")
-        self.up("meta")
-        self.start(*left, flags=["--await-rebuild"])
-        require(wait_until(lambda: all("rebuild" in self.readiness(name)[1] for name in left), 60), "nodes do not wait")
-        etcd = f"http://127.0.0.1:{self.nodes['meta-0']['ports'][0]}"
-        nodes = ",".join(self.nodes[name]["ready_url"].removesuffix("/ready") for name in left)
-        flags += ("--lost", ",".join(lost)) if lost else ()
-        outcome = ledgerline("cluster", "rebuild-metadata", "--etcd", etcd, "--storage", nodes, "--yes", *flags, seconds=90)
-        if outcome[0]:
-            self.up(*left, "broker")
-        return outcome
+    def rebuild(self):
+        require(*self.rebuild_etcd())
+        self.up("broker")
 
     def billed(self, count):
         """What the subscription gets, of so many that are due."""
@@ -113,7 +101,7 @@ def running_nodes_meet_a_restore(folder):
         listed = lambda: cluster.start("storage", "broker") or cluster.admin("GET", "persistent/t/n/partitioned")[0] == 200
         require(wait_until(listed, 90), "the catalogue stays closed")
         restored = cluster.sure("GET", "persistent/t/n/partitioned")
-        require(*cluster.rebuild())
+        cluster.rebuild()
         rebuilt = cluster.sure("GET", "persistent/t/n/partitioned")
         return restored == rebuilt == [TOPIC], f"the partitioned topics are {restored}, and after a rebuild {rebuilt}"
 
@@ -140,7 +128,7 @@ def backup_during_a_deletion(folder):
         cluster.up()
         # A broker finishes a deletion whose author has been silent for a while.
         time.sleep(15)
-        require(*cluster.rebuild())
+        cluster.rebuild()
         got, status = len(cluster.billed(30)), cluster.answer("GET", SCHEMA)[0]
         return (got, status) == (30, 200), f"billing gets {got} of 30 messages, and the schema answers {status}"
 
@@ -164,7 +152,7 @@ def plain_topic_outlives_a_restore(folder):
         cluster.restore_etcd()
         cluster.up()
         cluster.send(TOPIC, numbered("new", 10))
-        require(*cluster.rebuild())
+        cluster.rebuild()
         got, status = cluster.billed(20), cluster.answer("GET", "schemas/t/n/typed/schema")[0]
         is_right = got == numbered("old", 10) + numbered("new", 10) and status == 404
         return is_right, f"billing gets {len(got)} of 20 messages, and the deleted schema answers {status}"
@@ -229,7 +217,7 @@ def rights_outlive_a_restore(folder):
         cluster.up()
         restored = sorted(cluster.sure("GET", RIGHTS))
         cluster.sure("DELETE", f"{RIGHTS}/mallory")
-        require(*cluster.rebuild())
+        cluster.rebuild()
         rebuilt = sorted(cluster.sure("GET", RIGHTS))
         is_right = '"eve"' not in early and (restored, rebuilt) == (["bob", "mallory"], ["bob"])
         return is_right, f"the rights are {early} before the nodes return, then {restored}, and after a rebuild {rebuilt}"
@@ -243,12 +231,43 @@ def unsaved_deletion(folder):
         if not CONTROL:
             cluster.kill("storage")
         answers = [cluster.admin("DELETE", "tenants/gone", broker=broker)[0] for broker in cluster.names("broker")]
-        require(*cluster.rebuild())
+        cluster.rebuild()
         status = cluster.answer("GET", "tenants/gone")[0]
         return status == 404 or answers == [503, 503], f"the deletions answer {answers}, and the tenant then {status}"
 
 
+def old_disk_in_a_rebuild(folder):
+    """Two nodes confirm a message. One is lost with etcd, and the other returns on an old copy of its disk."""
+    with Cluster(folder, storage=4) as cluster:
+        cluster.begin()
+        witness = cluster.node_without_a_seat()
+        old, lost, behind = (name for name in cluster.names("storage") if name != witness)
+        cluster.kill(witness, behind)
+        cluster.copy_disk(old, folder / "old")
+        cluster.send(TOPIC, ["confirmed"])
+        cluster.kill("broker")
+        # A start raises the disk's mark.
+        cluster.kill(old)
+        cluster.up(old)
+        cluster.kill(old, lost)
+        cluster.up(witness)
+        saved = lambda: cluster.records("meta-0", f"/ledgerline/catalogue-saved/{witness}")
+        before = saved()
+        cluster.kill(witness)
+        cluster.up(witness)
+        require(wait_until(lambda: saved() != before, 60), "the witness copies nothing")
+        if not CONTROL:
+            cluster.replace_disk(old, folder / "old")
+        is_rebuilt, said = cluster.rebuild_etcd(lost=[lost])
+        if not is_rebuilt:
+            return "CANNOT DECIDE" in said and old in said, f"the rebuild is refused: {said[-300:]}"
+        cluster.up("broker")
+        found = cluster.payloads(TOPIC, 20)
+        return found == ["confirmed"], f"the rebuild has no doubt, and a reader gets {found}"
+
+
 CASES = (
+    old_disk_in_a_rebuild,
     running_nodes_meet_a_restore,
     backup_during_a_deletion,
     plain_topic_outlives_a_restore,

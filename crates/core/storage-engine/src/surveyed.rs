@@ -40,6 +40,7 @@ impl Surveyed {
             watermarks: node.replica().watermarks(),
             generations: Vec::new(),
             catalogue: catalogue_file::summary(disk)?,
+            mark: crate::mark::read(disk, node.seat().disk),
         };
         let mut surveyed = Self { node, overview };
         let MaintenanceResult::Listed(generations) = surveyed.run(disk, Maintenance::List)? else {

@@ -69,7 +69,7 @@ const WATCHERS: &str = "/ledgerline/watchers/";
 pub const LOADS: &str = "/ledgerline/load/";
 pub const IMPASSES: &str = "/ledgerline/impasse/";
 /// The count that each storage disk is known to have reached, by which an old copy of it is recognised.
-const MARKS: &str = "/ledgerline/mark/";
+pub const MARKS: &str = "/ledgerline/mark/";
 /// For each storage node, the revision of [`LIMITS_CHANGED`] that it has saved on its disk.
 pub const LIMITS_SAVED: &str = "/ledgerline/limits-saved/";
 pub const CLOSED: &str = "/ledgerline/closed/";
@@ -101,7 +101,7 @@ pub const STRANGERS: &str = "/ledgerline/strangers/";
 
 /// Present while the cluster is being restored or handed over, and once another has taken its place.
 pub const SITE: &str = "/ledgerline/site";
-/// The shards that a restore from a bucket has written. Until one is opened, no storage node knows its records.
+/// The shards that a restore from a bucket has written. Until one is opened, no generation has its records.
 pub const INHERITED_SHARDS: &str = "/ledgerline/inherited-shards";
 /// The transactions with lower numbers are from before the cluster was restored from a bucket.
 pub const ABORTED_BELOW: &str = "/ledgerline/live/aborted-below";
@@ -134,7 +134,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
 pub(crate) const OWN: &[&str] = &[SITE, BUCKET];
 /// What else they copy, for a rebuild to decide by.
 pub(crate) const COPIED_BESIDES: &[&str] =
-    &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, IMPASSES, INHERITED_SHARDS];
+    &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, INHERITED_SHARDS, MARKS];
 
 /// Whether a list under this prefix can be long. The others are one namespace's usage or watchers, a number for each
 /// storage node, or the checksums that come with a long list.
@@ -331,7 +331,7 @@ mod tests {
             &[SHARDS, CLOSED, LINEAGE, SEATS, VACANCIES, CHECKSUMS],
             "it is made again from the generations' contents",
         ),
-        (&[MARKS], "each node writes its own again"),
+        (&[IMPASSES], "a shard that still cannot go on posts it again"),
     ];
 
     /// A new key fails this until somebody has decided whether a rebuild must bring it back.

@@ -20,6 +20,7 @@ mod founding;
 pub mod impasse;
 pub mod import;
 pub mod in_force;
+pub mod inheritance;
 pub mod key;
 pub mod kv;
 pub mod limits;

@@ -12,10 +12,10 @@ use ledger::catalogue_copy::{Addition, Catalogue, Saved, Version, Write, is_keep
 use ledger::{Holder, Revision, RollCallId};
 use metadata::copy::{self, Snapshot};
 use metadata::reinstate::{self, Held};
-use metadata::{Client, roll_call};
+use metadata::{Client, inheritance, key, roll_call};
 use storage_engine::catalogue_file::{self, Writer};
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{Directory, Error, Server};
 
@@ -25,6 +25,8 @@ const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
 const SIGNING_PATIENCE: Duration = Duration::from_millis(500);
 /// How often a node looks whether it is among those that keep a copy.
 const LOOK_EVERY: Duration = Duration::from_secs(10);
+/// Every busy node raises its disk's mark each second. Nobody waits for those, so they share a sync.
+const MARKS_DELAY: Duration = Duration::from_secs(10);
 /// A smaller file is not worth a new snapshot.
 const REWRITE_BYTES_MIN: u64 = 4 << 20;
 /// If the disk is this many of the store's answers behind, the copy is begun afresh.
@@ -206,6 +208,12 @@ impl Keeper {
         while let Some(page) = snapshot.next(&self.etcd).await? {
             fits(writer.add(&*self.directory, &Addition::Page(page))?)?;
         }
+        for shard in inheritance::shards(&self.etcd).await? {
+            fits(
+                writer
+                    .add(&*self.directory, &Addition::Page(inheritance::records(&self.etcd, shard).await?))?,
+            )?;
+        }
         Ok(writer)
     }
 
@@ -223,6 +231,17 @@ impl Keeper {
         while writer.length() < length_max {
             let mut gathered = Vec::new();
             queue.recv_many(&mut gathered, QUEUE_MAX).await;
+            let (due, mut seen) = (Instant::now() + MARKS_DELAY, 0);
+            while gathered[seen..]
+                .iter()
+                .flat_map(|(writes, _)| writes)
+                .all(|(key, _)| key.starts_with(key::MARKS))
+                && *saved.borrow() != Revision::ABSENT
+                && Instant::now() < due
+            {
+                seen = gathered.len();
+                _ = timeout_at(due, queue.recv_many(&mut gathered, QUEUE_MAX)).await;
+            }
             let &(_, version) = gathered.last().expect("the watch ends only with this");
             let writes = gathered.into_iter().flat_map(|(writes, _)| writes).collect();
             fits(writer.add(&*self.directory, &Addition::Writes(writes, version))?)?;

@@ -26,11 +26,13 @@ pub struct Attendance {
 }
 
 impl Attendance {
-    /// `nodes` are the records in the newest copy of the catalogue, and `lost` is the operator's word.
+    /// `nodes` are the records in the newest copy of the catalogue, and `lost` is the operator's word. The disks of
+    /// `old` nodes are earlier copies of themselves.
     pub fn take(
         mut nodes: BTreeMap<NodeName, StorageRecord>,
         overviews: &[Overview],
         lost: &BTreeSet<NodeName>,
+        old: &BTreeSet<NodeName>,
         replication: Replication,
     ) -> Self {
         // The copy may be a moment older than a join, which Qa members' notes never are.
@@ -49,7 +51,9 @@ impl Attendance {
         for (name, _) in joined.chain(noted).filter(|(name, disk)| !is_forgotten(name, **disk)) {
             match overviews.iter().find(|overview| overview.node == *name) {
                 Some(overview)
-                    if overview.notes.signed != RollCallId::NONE && !overview.catalogue.is_damaged => {}
+                    if overview.notes.signed != RollCallId::NONE
+                        && !overview.catalogue.is_damaged
+                        && !old.contains(name) => {}
                 None if !lost.contains(name) => drop(unheard.insert(name.clone())),
                 Some(_) | None => drop(gone.insert(name.clone())),
             }

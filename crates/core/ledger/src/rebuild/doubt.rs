@@ -6,7 +6,7 @@ use crate::{Key, NodeName, ShardId};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Doubt {
-    #[error("{} are lost, empty or damaged, and together may have had the only copies of something", .0.join(", "))]
+    #[error("{} are lost, empty or damaged, or on old disks, and together may have had the only copies of something", .0.join(", "))]
     TooManyGone(Vec<NodeName>),
     #[error("shard {0} has entries, but no node has a copy of its records")]
     Undescribed(ShardId),
@@ -20,4 +20,6 @@ pub enum Doubt {
     Missing(Key),
     #[error("the entries of {0} are on more nodes than it has seats")]
     Scattered(Key),
+    #[error("one holder of {0} is gone, and another is damaged, so it may have had more entries")]
+    MayBeShort(Key),
 }

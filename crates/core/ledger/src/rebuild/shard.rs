@@ -50,7 +50,8 @@ impl ShardSurvey {
         match self.newest()? {
             Some((_, contents)) => {
                 let moved = contents.closed.iter().filter(|closed| {
-                    closed.archived.is_none() && !self.is_in_place(shard, closed, replication)
+                    closed.is_on_disks()
+                        && (closed.archived.is_some() || !self.is_in_place(shard, closed, replication))
                 });
                 wanted.extend(
                     moved.map(|closed| closed.key(shard)).filter(|key| self.holders.contains_key(key)),
@@ -105,18 +106,28 @@ impl ShardSurvey {
         rebuilt.record.epoch.0 += contents.record.epoch.0;
         rebuilt.record.owner.name = contents.record.owner.name;
         rebuilt.record.open = contents.record.open;
-        if let Some(open) = &mut rebuilt.record.open
-            && !reseat_open(open, &self.holdings[&key], replication)
-        {
-            rebuilt.doubts.push(Doubt::Scattered(key));
+        if let Some(open) = &mut rebuilt.record.open {
+            let (held, listed) = (&self.holdings[&key], open.seats.clone());
+            if !reseat_open(open, held, replication) {
+                rebuilt.doubts.push(Doubt::Scattered(key));
+            }
+            // A recovery would believe the denials of a node that has only a part of the lost one's seat.
+            let damaged = held.iter().filter(|(_, holding)| holding.admits_loss).count();
+            if open.seats != listed && gone > 0 && damaged > 0 && damaged + gone >= replication.ack_quorum() {
+                rebuilt.doubts.push(Doubt::MayBeShort(key));
+            }
         }
         for mut closed in contents.closed {
             let key = closed.key(shard);
-            // Its nodes may have been let off since, and have begun to delete it.
+            let held = self.holdings.get(&key).unwrap_or(const { &Vec::new() });
             if closed.archived.is_some() {
-                closed.leave_disks();
+                // Its nodes may have been let off since, and have begun to delete it. Otherwise only its next owner may let
+                // them off, once it has read the bucket's copy back.
+                if closed.is_on_disks() && !reseat_closed(&mut closed, held, replication) {
+                    closed.leave_disks();
+                }
             } else if !self.is_in_place(shard, &closed, replication)
-                && !reseat_closed(&mut closed, self.holdings.get(&key).unwrap_or(&Vec::new()), replication)
+                && !reseat_closed(&mut closed, held, replication)
             {
                 rebuilt.doubts.push(Doubt::Missing(key));
             }
@@ -177,5 +188,42 @@ impl RebuiltShard {
         }
         self.left_aside.retain(|key| self.lineage.get(&key.tenure).is_none_or(|&last| key.generation > last));
         self.lineage.remove(&open.tenure);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rebuild::Holding;
+    use crate::{DiskId, Incarnation, LedgerId, OpenGeneration, Seat};
+
+    /// The seats were a, b and c. Repair had begun to move those of c, which is gone, to d.
+    fn doubts(is_a_damaged: bool) -> Vec<Doubt> {
+        let seat = |node: &str| Seat { node: node.into(), disk: DiskId(1), incarnation: Incarnation(1) };
+        let Key { shard, generation: id, tenure } = Key::default();
+        let seats = ["a", "b", "c"].map(|node| Some(seat(node))).into();
+        let mut record = ShardRecord::unused(Owner { name: "broker".into(), incarnation: Incarnation(1) });
+        record.open = Some(OpenGeneration { id, tenure, seats, format: Default::default() });
+        let contents = Contents {
+            roll_call: Default::default(),
+            first_free_number: id,
+            record,
+            closed: Vec::new(),
+            trims: Default::default(),
+        };
+        let holding = |node| {
+            let entries = [(LedgerId::CONTENTS, Vec::from_iter(Some(0..1)))].into();
+            let contents = [(0, contents::encode(&contents).bytes)].into();
+            (seat(node).holder(), Holding { entries, contents, admits_loss: is_a_damaged && node == "a" })
+        };
+        let holdings = [(Key::default(), ["a", "b", "d"].map(holding).into())].into();
+        let survey = ShardSurvey { holdings, ..ShardSurvey::default() };
+        survey.decide(shard, Replication::default(), GenerationId(9), 1, true).unwrap().doubts
+    }
+
+    #[test]
+    fn a_substitute_does_not_hide_that_one_seat_is_gone_and_another_damaged() {
+        assert_eq!(doubts(false), []);
+        assert_eq!(doubts(true), [Doubt::MayBeShort(Key::default())]);
     }
 }

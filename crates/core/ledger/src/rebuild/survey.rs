@@ -48,6 +48,8 @@ pub struct Overview {
     pub generations: Vec<Key>,
     /// Its copy of the catalogue.
     pub catalogue: Summary,
+    /// The count by which an old copy of a disk is recognised.
+    pub mark: u64,
 }
 
 /// What one node has of one generation.

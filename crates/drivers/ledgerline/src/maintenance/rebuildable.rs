@@ -2,17 +2,16 @@
 //! until every shard has been taken over, and the nodes have copied the catalogue.
 
 use anyhow::Result;
-use ledger::Revision;
-use metadata::Client;
+use ledger::{Revision, RollCallId};
+use metadata::kv::Store;
+use metadata::{Client, key};
 
 /// `undescribed` is how many shards have a generation, and contents on too few disks.
-pub async fn report(etcd: &Client, mut undescribed: usize) -> Result<()> {
-    let shards = metadata::lineage::shard_records(etcd).await?;
-    // A restored shard has a history before it is first opened.
-    for (&shard, _) in shards.iter().filter(|(_, record)| record.open.is_none()) {
-        undescribed += usize::from(!metadata::seats::closed_generations(etcd, shard).await?.is_empty());
-    }
-    if metadata::copy::saved(etcd, etcd.settings().replication).await? == Revision::ABSENT {
+pub async fn report(etcd: &Client, undescribed: usize) -> Result<()> {
+    // A cluster that was restored from a bucket may have had copies from before that.
+    let filled =
+        etcd.get::<RollCallId>(key::REBUILT.into()).await?.map_or(Revision(1), |record| record.revision);
+    if metadata::copy::saved(etcd, etcd.settings().replication).await? < filled {
         println!("etcd could NOT be rebuilt yet: too few storage nodes have a copy of its catalogue.");
     } else if undescribed > 0 {
         println!(

@@ -155,7 +155,11 @@ async fn count_open(etcd: &Client, nodes: &Nodes, shard: ShardId) -> Result<Find
         findings.open = Some((key, counts));
     }
     let is_still_open = seats::open_generation(etcd, shard).await? == Some(open);
-    Ok(if is_still_open { findings } else { Findings::default() })
+    Ok(if is_still_open {
+        findings
+    } else {
+        Findings { contents_copies: findings.contents_copies, ..Findings::default() }
+    })
 }
 
 fn contents_copies(held: &Held) -> usize {

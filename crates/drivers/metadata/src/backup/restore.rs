@@ -130,6 +130,8 @@ impl Image {
             Op::put(key::REBUILT.into(), &call.id),
             Op::put(key::ROLL_CALL.into(), &RollCall { first_free_number: self.first_free, ..call }),
             Op::Delete(key::SITE.into()),
+            // So the first clients wait until the storage nodes have copied all this.
+            Op::put(key::CATALOGUE_TOUCHED.into(), &()),
         ];
         if let Some(below) = self.aborted_below {
             let earlier: Option<u64> = copy::record(&self.catalogue, key::ABORTED_BELOW)?;

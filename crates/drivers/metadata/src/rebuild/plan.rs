@@ -8,7 +8,7 @@ use ledger::roll_call::RollCall;
 use ledger::{ClusterSettings, NodeName, Replication, RollCallId, ShardId, StorageRecord};
 
 use super::surveyor::{Failure, Surveyor, wrong_answer};
-use crate::{copy, key};
+use crate::{copy, inheritance, key};
 
 /// The most generations in one question.
 const KEYS_MAX: usize = 512;
@@ -21,6 +21,8 @@ pub struct Plan {
     pub shards: BTreeMap<ShardId, RebuiltShard>,
     /// The nodes that had lost their disks and joined the blank cluster. They join this one only once emptied again.
     pub strayed: Vec<NodeName>,
+    /// The shards that were restored from a bucket, and have never been opened since.
+    pub(super) unopened: Vec<ShardId>,
     pub(super) catalogue: Catalogue,
     pub(super) overviews: Vec<Overview>,
 }
@@ -46,14 +48,19 @@ pub async fn plan(
     for (shard, survey) in survey_shards(surveyor, &overviews, settings.replication).await? {
         shards.insert(shard, survey.decide(shard, settings.replication, first_free, gone, always_described)?);
     }
+    let mut unopened = Vec::new();
     for shard in copy::record::<Vec<ShardId>>(&catalogue, key::INHERITED_SHARDS)?.unwrap_or_default() {
         let unknown = ShardSurvey::default().decide(shard, settings.replication, first_free, gone, true)?;
         let rebuilt = shards.entry(shard).or_insert(unknown);
         if rebuilt.record.open.is_none() {
-            rebuilt.doubts.push(Doubt::Unopened(shard));
+            match inheritance::closed_in(&catalogue, shard)? {
+                Some(closed) => rebuilt.closed = closed,
+                None => rebuilt.doubts.push(Doubt::Unopened(shard)),
+            }
+            unopened.push(shard);
         }
     }
-    Ok(Plan { settings, attendance, roll_call, shards, strayed, catalogue, overviews })
+    Ok(Plan { settings, attendance, roll_call, shards, strayed, unopened, catalogue, overviews })
 }
 
 impl Plan {
@@ -131,7 +138,13 @@ fn take_attendance(
         }
         lost_nodes.extend(meant);
     }
-    let attendance = Attendance::take(nodes, overviews, &lost_nodes, replication);
+    let mut old = BTreeSet::new();
+    for overview in overviews {
+        if Some(overview.mark) < copy::record(catalogue, &key::mark(overview.disk))? {
+            old.insert(overview.node.clone());
+        }
+    }
+    let attendance = Attendance::take(nodes, overviews, &lost_nodes, &old, replication);
     if attendance.unheard.is_empty() { Ok(attendance) } else { Err(Failure::Unheard(attendance.unheard)) }
 }
 

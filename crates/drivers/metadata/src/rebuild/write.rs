@@ -63,7 +63,8 @@ impl Plan {
         let writer = Filling::new(store, guards, || Failure::Overtaken);
         writer.clear(|key| !KEPT.contains(&key)).await?;
         writer.write_catalogue(&self.catalogue, self.suspends_limits()).await?;
-        let own = key::OWN.iter().flat_map(|prefix| copy::items(&self.catalogue, prefix));
+        let own =
+            key::OWN.iter().chain([&key::MARKS]).flat_map(|prefix| copy::items(&self.catalogue, prefix));
         writer.write(own.map(|item| vec![Op::Put { key: item.key, value: item.value, lease: None }])).await?;
         writer.write(self.shard_records()).await?;
         writer
@@ -84,6 +85,7 @@ impl Plan {
             Op::put(key::ROLL_CALL.into(), &self.roll_call),
             starts::limits_changed(),
             in_force::raise(),
+            Op::put(key::INHERITED_SHARDS.into(), &self.unopened),
             Op::Delete(key::HALF_REBUILT.into()),
             Op::put(key::CLUSTER.into(), &self.settings),
         ];

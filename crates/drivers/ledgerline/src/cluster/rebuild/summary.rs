@@ -1,5 +1,6 @@
 //! What the operator is told before a rebuild changes anything.
 
+use ledger::GenerationId;
 use metadata::rebuild::Plan;
 
 const EXAMPLES_MAX: usize = 10;
@@ -14,7 +15,7 @@ pub fn print(plan: &Plan) {
         plan.shards.len(),
     );
     for name in &plan.attendance.gone {
-        println!("The rebuild does without {name}, whose disk is lost, empty or damaged.");
+        println!("The rebuild does without {name}, whose disk is lost, empty or damaged, or an old copy.");
     }
     for name in &plan.strayed {
         println!(
@@ -28,6 +29,9 @@ pub fn print(plan: &Plan) {
             left_aside.len()
         );
     }
+    let skipped = |number: &GenerationId| number.may_skip().then(|| number.after_loss());
+    let skips_left = std::iter::successors(Some(plan.roll_call.first_free_number), skipped).count() - 1;
+    println!("Message IDs skip ahead, which they can then do {skips_left} more times.");
     if plan.suspends_limits() {
         println!("Limits will drop nothing until they are confirmed; see `ledgerline retention confirm`.");
     }
