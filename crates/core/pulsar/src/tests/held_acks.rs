@@ -174,3 +174,48 @@ fn known_issue_a_queued_message_is_not_committed_before_an_aborted_one() {
     rig.heard(A);
     assert!(!is_receipt(&rig.ask_all(A, ack_in(second, ack(&scans[1..])))), "it overtakes");
 }
+
+#[test]
+fn an_exclusive_consumer_that_nacks_passes_what_it_holds_itself() {
+    let mut rig = Rig::new();
+    let (scans, id) = (rig.fill(3), rig.begin());
+    rig.consume(A, subscribe(SubType::Exclusive), 20);
+    rig.ask_all(A, ack_in(id, ack(&scans[..1])));
+    rig.tell(A, redeliver(&[]));
+    rig.exchange();
+    assert_eq!(rig.received(A), [1, 2]);
+    rig.end(id, Ending::Abort).unwrap();
+    assert_eq!(rig.received(A), [0, 1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "it waits for itself")]
+fn known_issue_an_exclusive_consumer_that_nacks_gets_the_rest_of_a_batch_that_it_holds_in_part() {
+    let mut rig = Rig::new();
+    let (batch, id) = (fill_batch(&mut rig), rig.begin());
+    rig.consume(A, subscribe(SubType::Exclusive), 20);
+    rig.ask_all(A, ack_in(id, ack_of(batch, 0b001)));
+    rig.tell(A, redeliver(&[]));
+    rig.exchange();
+    assert_eq!(rig.received(A), [0], "it waits for itself");
+}
+
+#[test]
+fn keys_that_were_left_for_later_do_not_wait_for_a_held_one() {
+    let mut rig = Rig::tuned(|tuning| tuning.parked_entries_max = 2);
+    let keys: [&[u8]; 2] = [b"east", b"west"];
+    let scans = rig.fill_with(6, |number, metadata| metadata.partition_key = Some(keys[number as usize % 2]));
+    let (long, short) = (rig.begin(), rig.begin());
+    rig.consume(A, subscribe(SubType::KeyShared), 10);
+    rig.ask_all(A, ack_in(long, ack(&scans[..1])));
+    rig.ask_all(A, ack_in(short, ack(&scans[1..2])));
+    rig.disconnect(A);
+    rig.consume(B, subscribe(SubType::KeyShared), 10);
+    for (id, expected) in [(short, [1, 3, 5]), (long, [0, 2, 4])] {
+        rig.pass(1_500);
+        rig.end(id, Ending::Abort).unwrap();
+        rig.pass(1_500);
+        rig.pass(1_500);
+        assert_eq!(rig.received(B), expected);
+    }
+}

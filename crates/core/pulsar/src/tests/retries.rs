@@ -88,3 +88,22 @@ fn an_aborted_message_comes_although_nobody_touches_the_rest_of_its_batch() {
     idle(&mut rig, 1_000);
     assert_eq!(rig.received(A), [0]);
 }
+
+#[test]
+fn a_message_that_keeps_failing_does_not_pause_its_subscription() {
+    let mut rig = Rig::new();
+    let scans = rig.fill(2);
+    rig.consume(A, subscribe(SubType::Exclusive), 1_000);
+    rig.ask(A, ack(&scans[1..]));
+    for _ in 0..4 {
+        let id = rig.begin();
+        rig.ask_all(A, ack_in(id, ack(&scans[..1])));
+        // A second copy of a message that is billed.
+        rig.ask_all(A, ack_in(id, ack(&scans[1..])));
+        rig.end(id, Ending::Abort).unwrap();
+        rig.heard(A);
+        rig.tell(A, redeliver(&[]));
+        idle(&mut rig, 1_000);
+        assert_eq!(rig.received(A), [0]);
+    }
+}

@@ -126,7 +126,16 @@ impl Retries {
         self.pause != Wait::None
     }
 
-    /// An ack has conflicted, so some message was sent twice.
+    /// Work gets on, so there is no need for more patience than at first.
+    pub fn on_commit(&mut self) {
+        if std::mem::take(&mut self.doublings) > 0 {
+            self.next_sweep = None;
+        }
+        self.has_had_conflict = false;
+        self.pause = Wait::None;
+    }
+
+    /// One transaction has acked two copies of a message.
     pub fn on_conflict(&mut self) {
         self.has_had_conflict = true;
         if std::mem::take(&mut self.has_lapsed) {

@@ -24,6 +24,8 @@ pub struct Stall {
     forgotten_from: BTreeMap<u16, Offset>,
     /// The least of those, among the slots that are not being read again.
     resting_from: Option<Offset>,
+    /// The slots whose reading has stopped at an entry that a transaction holds, each with that entry.
+    pub at_holds: BTreeMap<u16, Offset>,
     pub rereading: Option<Rereading>,
     /// For that. It must be cancelled before the stall is dropped.
     pub fetcher: Fetcher,
@@ -98,6 +100,17 @@ impl Stall {
         for slot in slots {
             self.forgotten_from.entry(slot).and_modify(|from| *from = next.max(*from));
         }
+        self.find_resting_from();
+    }
+
+    /// Ends it for one slot, whose next entry a transaction holds.
+    pub fn leave_at_hold(&mut self, slot: u16, offset: Offset) {
+        self.rereading.take_if(|rereading| {
+            rereading.slots.remove(&slot);
+            rereading.slots.is_empty()
+        });
+        self.forgotten_from.entry(slot).and_modify(|from| *from = offset.max(*from));
+        self.at_holds.insert(slot, offset);
         self.find_resting_from();
     }
 

@@ -23,8 +23,8 @@ enum Obstacle {
     Unheard,
     /// This other transaction holds one of its messages, unless it has ended meanwhile.
     Rival(TransactionId),
-    /// One of its messages is acked, or its own transaction holds it.
-    Repeated(&'static str),
+    /// Its own transaction holds one of its messages.
+    Repeated,
     Refused(Refusal),
 }
 
@@ -52,12 +52,11 @@ pub fn hold(
         None => Err(Refusal::not_attached()),
         Some((_, Ok(()))) => Ok(()),
         Some((_, Err(Obstacle::Refused(refusal)))) => Err(refusal),
-        Some((key, Err(Obstacle::Repeated(reason)))) => {
+        Some((key, Err(Obstacle::Repeated))) => {
             shard.table.subscription(key).0.dispatcher.note_conflict();
-            Err(conflict(reason.into()))
+            Err(conflict("this transaction has already acknowledged that message".into()))
         }
-        Some((key, Err(Obstacle::Rival(rival)))) if proven == Some(rival) => {
-            shard.table.subscription(key).0.dispatcher.note_conflict();
+        Some((_, Err(Obstacle::Rival(rival)))) if proven == Some(rival) => {
             Err(conflict(format!("the open transaction {rival} has acknowledged that message")))
         }
         Some((key, Err(obstacle))) => {
@@ -124,7 +123,7 @@ fn try_hold(
             Ok(()) => {}
             Err(Conflict::HeldBy(rival)) if rival != id => return Err(Obstacle::Rival(rival)),
             Err(Conflict::HeldBy(_)) => {
-                return Err(Obstacle::Repeated("this transaction has already acknowledged that message"));
+                return Err(Obstacle::Repeated);
             }
             Err(Conflict::Acked) => return Err(acked_already()),
         }
@@ -239,7 +238,7 @@ fn hold_of(
 }
 
 fn acked_already() -> Obstacle {
-    Obstacle::Repeated("that message has been acknowledged already")
+    conflict("that message has been acknowledged already".into()).into()
 }
 
 fn not_allowed(reason: &'static str) -> Obstacle {

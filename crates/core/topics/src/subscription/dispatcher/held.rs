@@ -10,8 +10,8 @@ use message::TransactionId;
 
 use super::Dispatcher;
 use super::parts::Parts;
-use crate::api::Events;
 use crate::api::transactions::Ending;
+use crate::api::{Events, SubscriptionKind};
 use crate::cursor::all_but;
 use crate::entries::Offset;
 use crate::stored::SavedHold as Hold;
@@ -34,12 +34,17 @@ impl Dispatcher {
         self.holds.as_ref().is_some_and(|holds| holds.touches(offset))
     }
 
-    /// Whether nothing may be sent from this entry on, until a transaction is decided.
+    /// Whether nothing may be sent from this entry on, until a transaction is decided. An Exclusive consumer passes an entry
+    /// that it has wholly acked itself, or it could never fill that transaction.
     #[inline]
     pub(super) fn waits_at(&self, parts: &Parts, offset: Offset) -> bool {
-        self.holds.as_ref().is_some_and(|holds| {
-            holds.bars(offset) || (!parts.consumers.are_shared() && holds.touches(offset))
-        })
+        let Some(holds) = &self.holds else { return false };
+        let is_its_own = || {
+            parts.consumers.kind() == SubscriptionKind::Exclusive
+                && offset < self.sent_end
+                && holds.have_all_of(offset, parts.cursor)
+        };
+        holds.bars(offset) || (!parts.consumers.are_shared() && holds.touches(offset) && !is_its_own())
     }
 
     /// Forgets a transaction's holds, as the state ledger says.
@@ -61,6 +66,9 @@ impl Dispatcher {
             }
             match ending {
                 Ending::Commit => {
+                    if let Some(retries) = &mut self.retries {
+                        retries.on_commit();
+                    }
                     if hold.is_cumulative {
                         self.ack_before(parts, hold.offset);
                     }
@@ -91,7 +99,7 @@ impl Dispatcher {
         }
     }
 
-    /// An ack in a transaction has been refused, because its message is acked or held.
+    /// An ack has been refused, because its own transaction holds another copy of its message.
     pub fn note_conflict(&mut self) {
         if let Some(retries) = &mut self.retries {
             retries.on_conflict();

@@ -69,8 +69,11 @@ impl Dispatcher {
         round: &mut Round<impl Log, impl Events>,
     ) {
         if self.is_held(offset) {
-            // Where there is an order, it has waited before it came here.
-            return self.sharing.set_aside(offset);
+            // One that must not be passed has waited before it came here. A consumer that is served alone is rewound by an abort.
+            if parts.consumers.are_shared() {
+                self.sharing.set_aside(offset);
+            }
+            return;
         }
         // It never acks what it discards at its start, and that would keep the key from every other consumer.
         if slot.is_some() && parts.consumers[taker].quirks.taken_of(offset, entry).is_some() {

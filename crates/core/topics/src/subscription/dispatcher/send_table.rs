@@ -123,7 +123,7 @@ impl Dispatcher {
         {
             self.ack(parts, offset, &survivors);
         }
-        !(parts.cursor.is_acked(offset) || parts.is_filtered_out(entry))
+        !(parts.cursor.is_acked(offset) || parts.is_filtered_out(entry) || self.is_held(offset))
     }
 
     fn emit_row(

@@ -97,7 +97,8 @@ impl Dispatcher {
         stall.note_try(parts.consumers, round.cx.now.time);
         round.steps += stall.slots().len() * parts.consumers.len() / VISITS_PER_STEP;
         let mut by_taker = BTreeMap::<usize, BTreeSet<u16>>::new();
-        for slot in stall.slots() {
+        stall.at_holds.retain(|_, offset| self.is_held(*offset));
+        for slot in stall.slots().filter(|slot| !stall.at_holds.contains_key(slot)) {
             if let Some(taker) = self.pick_consumer(parts, Some(slot), round) {
                 by_taker.entry(taker).or_default().insert(slot);
             }
@@ -116,10 +117,7 @@ impl Dispatcher {
         slot: Slot,
         round: &mut Round<impl Log, impl Events>,
     ) -> Option<usize> {
-        if self.sharing.has_parked(slot)
-            || self.is_held(offset)
-            || !self.has_room_for_gap(parts, offset, round)
-        {
+        if self.sharing.has_parked(slot) || !self.has_room_for_gap(parts, offset, round) {
             return None;
         }
         self.pick_consumer(parts, slot, round)
@@ -162,6 +160,10 @@ impl Dispatcher {
             };
             let slot = parts.slot_of(&entry);
             if !self.pass_over(parts, offset, &entry, round) && rereading.wants(slot) {
+                if let Some(slot) = slot.filter(|_| self.is_held(offset)) {
+                    stall.leave_at_hold(slot, offset);
+                    continue;
+                }
                 let taker = self.taker_of_forgotten(parts, offset, slot, round);
                 let Some(taker) = taker.filter(|&taker| parts.make_room(taker, &entry, round)) else {
                     rereading.held_at = Some((offset, slot));
