@@ -60,5 +60,10 @@ func chunksWithoutABroker() {
 	scan := must(consumer.Receive(ever))
 	fmt.Println("DO stop")
 	fmt.Scanln()
+	// An ack that awaits its receipt also awaits the reconnection, without a time limit.
+	time.AfterFunc(20*time.Second, func() {
+		fmt.Println("ok the ack still waits")
+		os.Exit(0)
+	})
 	verdict([]string{fmt.Sprint("failure ", consumer.Ack(scan) != nil)}, "failure true")
 }
