@@ -219,3 +219,14 @@ fn keys_that_were_left_for_later_do_not_wait_for_a_held_one() {
         assert_eq!(rig.received(B), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the ack fails")]
+fn known_issue_an_ack_in_a_transaction_outlives_its_topics_move() {
+    let mut rig = Rig::new();
+    let (scans, id) = (rig.fill(1), rig.begin());
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    super::operator::run(&mut rig, topics::admin::Verb::Unload);
+    rig.heard(A);
+    assert!(is_receipt(&rig.ask_all(A, ack_in(id, ack(&scans)))), "the ack fails");
+}
