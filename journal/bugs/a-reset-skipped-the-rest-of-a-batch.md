@@ -8,6 +8,6 @@
 
 **Fix.** Where the size is unknown, the subscription starts at the entry.
 
-**What is left.** The batch's earlier messages then come too. A subscription that is created at an ID inside a table misses its rows for another reason: it has no view yet.
+**What is left.** The batch's earlier messages then come too.
 
 **Test.** The case `compaction/reset-into-a-batch-of-the-table`.

@@ -5,6 +5,7 @@ import os
 import time
 from datetime import timedelta
 
+import drops
 import pulsar
 from harness import CONTROL, by_name, http, require, wait_until
 from members import drain, make_namespace, small_cluster, stock_client
@@ -176,7 +177,7 @@ def chunked_messages_weigh_until_they_are_acked(folder):
         return seen == [(3, 15_750_000)] * 3, f"unread, received and after a crash: {seen}"
 
 
-CASES = by_name(
+CASES = drops.CASES | by_name(
     evicting_limit_spares_a_delayed_message,
     holding_limit_counts_only_what_is_unacked,
     uneven_sizes,
