@@ -1076,3 +1076,19 @@ fn a_tables_message_begins_again_after_a_stall_that_its_client_does_not_outwait(
         assert_eq!(rig.received(A), expected);
     }
 }
+
+#[test]
+fn a_message_that_a_chunked_one_evicts_is_counted() {
+    let mut rig = Rig::new();
+    let backlog_policy = records::BacklogPolicy::Skip;
+    let limit = Retention { backlog_bytes: Some(300), backlog_policy, ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(limit));
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    rig.disconnect(A);
+    upload(&mut rig, &[1]);
+    rig.crash();
+    (1..10).for_each(|message| _ = upload(&mut rig, &[0, 1, 2].map(|index| 10 * message + index)));
+    (0..3).for_each(|_| rig.wait(5_000));
+    let dropped = rig.inspect().subscriptions[0].dropped[topics::DropReason::BacklogLimit];
+    assert_eq!((rig.unacked()[0], dropped), (10, 1));
+}

@@ -79,6 +79,14 @@ impl Sizes {
         weight
     }
 
+    /// Whether a sum with messages has unacked entries here. Among early chunks, their share of those may round to none.
+    pub fn may_have_messages(&self, cursor: &Cursor, offsets: &Range<Offset>) -> bool {
+        self.spans[self.indices_of(offsets)].iter().any(|span| {
+            matches!(&span.detail, Detail::Summed(sum) if sum.total.messages > 0)
+                && span.weigh(cursor, offsets).entries > 0
+        })
+    }
+
     /// The entries at these offsets that are not wholly acked.
     pub fn unacked_in(&self, cursor: &Cursor, offsets: &Range<Offset>) -> Weight {
         if offsets.is_empty() {

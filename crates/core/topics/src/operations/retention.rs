@@ -66,7 +66,11 @@ pub fn drop_unacked(
             if reason == DropReason::BacklogLimit {
                 probe::reached("retention: the backlog limit drops unacked entries");
             }
-            let messages = topic.sizes.unacked_before(&subscription.cursor, end).messages;
+            let cursor = &subscription.cursor;
+            let messages = match topic.sizes.unacked_before(cursor, end).messages {
+                0 => u64::from(topic.sizes.may_have_messages(cursor, &(cursor.floor()..end))),
+                messages => messages,
+            };
             if messages > 0 {
                 subscription.note_drop(reason, messages, &topic.name, cx.shared, cx.now.time);
             }
