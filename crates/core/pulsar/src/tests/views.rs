@@ -220,3 +220,13 @@ fn a_batch_that_shrinks_a_thousandfold_is_compacted_like_any_other() {
     compact(&mut rig);
     assert_eq!(rig.inspect().compaction.unwrap().messages, 1);
 }
+
+#[test]
+#[should_panic(expected = "the rows are not counted")]
+fn known_issue_an_operators_skip_counts_the_rows_of_a_table() {
+    let (mut rig, _) = prepared(topics::MessageId::EARLIEST);
+    assert_eq!(read(&mut rig, routing()).len(), 3);
+    run(&mut rig, Verb::ExpireAll { before: None });
+    let skipped = rig.inspect().subscriptions[0].dropped[topics::DropReason::Skipped];
+    assert_eq!(skipped, 3, "the rows are not counted");
+}
