@@ -159,7 +159,20 @@ def copy_of_a_stopped_cluster_deletes_nothing(folder):
         return verdict(read=(site.read("van", 30)[0], sent))
 
 
+def deleted_topic_leaves_the_bucket(folder):
+    """It shares its generation with a topic that is kept."""
+    with Site(folder, 0, directory_bucket(folder), "broker:bucket_keep_seconds=1", "broker:bucket_seconds=4", **SMALL) as site:
+        site.up()
+        kept, deleted = site.publish([("van", string.ascii_lowercase), ("drill", string.ascii_uppercase)], 60)
+        site.await_backup()
+        require(pack_with(folder, kept) == pack_with(folder, deleted), "a roll came between them")
+        site.must("DELETE", "persistent/public/default/drill?force=true")
+        has_left = wait_until(lambda: site.publish([("van", "scan")]) and not pack_with(folder, deleted), 60, 1)
+        return has_left, "it has left" if has_left else "the deleted message stays"
+
+
 CASES = by_name(
+    deleted_topic_leaves_the_bucket,
     disks_keep_the_only_good_copy,
     hand_over_mends_the_bucket,
     points_outlive_a_lost_piece,

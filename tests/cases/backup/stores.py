@@ -159,7 +159,19 @@ def age_outlives_a_restart(folder):
         return reported >= 10, f"the newest point is said to be {reported} s old"
 
 
+def brokers_die_before_the_hand_overs_marker(folder):
+    store, was_refused = Store(folder), threading.Event()
+    store.rule = lambda request: request.command == "PUT" and "handed-over" in request.key and (was_refused.set() or 403)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        site.up()
+        threading.Thread(target=lambda: was_refused.wait() and site.kill("broker"), daemon=True).start()
+        is_reported_done, said = site.command("cluster", "hand-over", "--yes", seconds=60)
+        require(was_refused.is_set(), said)
+        return not is_reported_done or "nothing is lost" in site.plan(), site.plan()
+
+
 CASES = by_name(
+    brokers_die_before_the_hand_overs_marker,
     new_keys_need_no_restart,
     missing_objects_are_refused,
     oldest_object_is_cold,
