@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import commands
 import credentials
+import harness
 import logins
 import odd_provider
 from devices import confined_truck, will_after_revocation
@@ -348,8 +349,27 @@ def one_source_sets_no_feeds_schema(_folder):
     return statuses == [200, 200, 200, 409], f"the answers are {statuses}"
 
 
+def early_broker_denies_no_grant(_):
+    """After a power cut, the broker is back before the storage nodes."""
+    with Cluster(shards=1) as cluster:
+        grant = lambda: cluster.http("PUT", "/admin/v2/tenants/t", cluster.operator, {"adminRoles": ["boss"]})[0] in (204, 409)
+        boss = cluster.token("boss", "other/place=consume")
+        ask = lambda: cluster.http("GET", "/admin/v2/namespaces/t", boss)[0]
+        harness.require(harness.wait_until(lambda: grant() and ask() == 200, 60), "the grant has no effect")
+        for name in list(cluster.running):
+            cluster.kill(name)
+        for name in "meta-0", "broker-0":
+            cluster.start(name)
+        early = harness.wait_until(ask, 60)
+        for name in cluster.nodes.keys() - cluster.running.keys():
+            cluster.start(name)
+        is_served = harness.wait_until(lambda: ask() == 200, 60)
+        return early == 503 and is_served, f"the role gets {early} at first, and is then served: {is_served}"
+
+
 SECONDS = 300
 CASES = by_name(
+    early_broker_denies_no_grant,
     *commands.CASES,
     *credentials.CASES,
     *logins.CASES,

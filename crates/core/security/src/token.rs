@@ -187,6 +187,8 @@ pub struct TokenKeys {
     pub published: Option<PublishedKeys>,
     /// What administrators have granted to each subject, beyond what its tokens say.
     pub grants: Arc<BTreeMap<String, Arc<Rights>>>,
+    /// The grants have yet to be read, so nobody may be told that they lack a right.
+    pub awaits_grants: bool,
 }
 
 /// The public keys that an operator has installed, by name.

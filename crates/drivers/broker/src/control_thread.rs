@@ -48,6 +48,7 @@ pub fn run(config: Config) -> Result<(), Error> {
 async fn serve(config: &Config) -> Result<(), Error> {
     let mut signals = Signals::new()?;
     let overview = Arc::new(Overview::new(&config.lane().0));
+    crate::grants::expect();
     let http = bind("http", config.http)?;
     let http_port = http.local_addr()?.port();
     let desk = Arc::new(Desk::new(overview.clone(), config));

@@ -11,6 +11,13 @@ use security::{Grant, Right, Rights};
 use tokio::time::sleep;
 use transport::credentials;
 
+/// Has callers of the HTTP port told to try again, until the grants are [followed](follow).
+pub fn expect() {
+    if let Some(credentials) = credentials::installed() {
+        credentials.change_token_keys(|keys| keys.awaits_grants = true);
+    }
+}
+
 /// Returns once the grants have been read, so that no client is refused for want of them.
 pub async fn follow(client: Client) {
     let Some(credentials) = credentials::installed() else { return };
@@ -26,7 +33,10 @@ pub async fn follow(client: Client) {
                     *rights = Arc::clone(same);
                 }
             }
-            credentials.change_token_keys(|keys| keys.grants = Arc::new(by_role));
+            credentials.change_token_keys(|keys| {
+                keys.grants = Arc::new(by_role);
+                keys.awaits_grants = false;
+            });
             known = Some(version);
         }
         true

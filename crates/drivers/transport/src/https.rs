@@ -178,8 +178,13 @@ fn authorize(
     peer: Option<SocketAddr>,
 ) -> Result<Pass, Refusal> {
     let token = token_of(request.headers(), request.method()).unwrap_or_default();
-    match credentials.token_keys().verify(&token, Clock::start().now().wall) {
+    let keys = credentials.token_keys();
+    match keys.verify(&token, Clock::start().now().wall) {
         Ok(pass) if need.is_met_by(&pass.rights) => Ok(pass),
+        Ok(_) if keys.awaits_grants => Err((
+            StatusCode::SERVICE_UNAVAILABLE,
+            "this broker has yet to read the permissions from etcd".into(),
+        )),
         Ok(Pass { subject, .. }) => {
             let reason = format!("the token of {subject} lacks the right; it needs {need}");
             logins::forbid(

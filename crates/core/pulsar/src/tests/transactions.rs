@@ -365,3 +365,17 @@ fn a_commit_whose_participants_are_not_all_known_is_kept_for_good() {
         assert_eq!(rig.unacked() == [7], bug.is_none());
     }
 }
+
+#[test]
+#[should_panic(expected = "the aborted message is delivered")]
+fn known_issue_an_abort_outlives_an_accepted_loss_of_state() {
+    let mut rig = with_producer();
+    let id = rig.begin();
+    rig.ask_all(A, send_in(id, send("p", 0)));
+    rig.end(id, Ending::Abort).unwrap();
+    assert!(rig.unacked().is_empty());
+    rig.wait(100);
+    *super::loss::entries(&mut rig, ledger::LedgerId::STATE).last_mut().unwrap() = ledger::Payload::lost();
+    super::loss::salvage(&mut rig);
+    assert!(rig.unacked().is_empty(), "the aborted message is delivered");
+}

@@ -217,7 +217,7 @@ impl Phase {
                 log.report_impasse(Cause::Loss(format!(
                     "part of the state ledger ({error}). Subscriptions whose acks are in doubt go back to the oldest \
                      message, a resent message may be stored twice, compacted topics in doubt lose their tables, \
-                     subscriptions whose names are lost vanish, and \
+                     aborted messages may reappear, subscriptions whose names are lost vanish, and \
                      topics whose names are lost reappear as public/default/lost-{}-*",
                     shard.id
                 )));
