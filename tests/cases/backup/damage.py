@@ -171,7 +171,23 @@ def deleted_topic_leaves_the_bucket(folder):
         return has_left, "it has left" if has_left else "the deleted message stays"
 
 
+def waiting_broker_sees_a_promotion(folder):
+    """Its storage nodes have not come back from a power cut yet. Once they do, it is too late to look."""
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket, **SMALL) as old, Site(folder, 1, bucket, **SMALL) as new:
+        old.up()
+        archive(old, folder, 1)
+        old.await_backup()
+        old.kill()
+        old.up("meta")
+        old.start("broker")
+        require(not old.publish([("van", "scan")], 12), "the broker does not wait")
+        new.restore("--promote")
+        return verdict(has_stopped=(wait_until(lambda: old.brokers_say("has been promoted"), 60), True))
+
+
 CASES = by_name(
+    waiting_broker_sees_a_promotion,
     deleted_topic_leaves_the_bucket,
     disks_keep_the_only_good_copy,
     hand_over_mends_the_bucket,

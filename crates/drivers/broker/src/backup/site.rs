@@ -44,12 +44,31 @@ pub struct Lookout {
 impl Lookout {
     /// Fails if the broker must not serve.
     pub async fn look_first(&self) -> Result<(), Error> {
+        // A roll call can keep etcd from answering for any time, so the look that counts comes after that.
+        let site = tokio::select! {
+            site = self.read_site() => site?,
+            ended = self.until_promoted() => return Err(ended),
+        };
         if let Ok(Some(ended)) = timeout(BUCKET_PATIENCE, self.find_any_marker()).await {
             return Err(self.note(ended).await);
         }
+        self.obey(site).await
+    }
+
+    async fn until_promoted(&self) -> Error {
+        let turns = stream::repeat(()).then(|()| sleep(BUCKET_LOOK_EVERY));
+        let mut looks = pin!(turns.map(|()| self.find_promotion()).buffer_unordered(LOOKS_AT_ONCE));
+        loop {
+            if let Some(ended) = looks.next().await.flatten() {
+                return self.note(ended).await;
+            }
+        }
+    }
+
+    async fn read_site(&self) -> Result<Option<Versioned<Site>>, Error> {
         loop {
             match site::read(&self.etcd).await {
-                Ok(site) => return self.obey(site).await,
+                Ok(site) => return Ok(site),
                 Err(metadata::Error::Fatal(fatal)) => return Err(fatal.into()),
                 Err(_) => sleep(LOOK_EVERY / 10).await,
             }
@@ -68,18 +87,9 @@ impl Lookout {
                 }
             }
         };
-        let in_bucket = async {
-            let turns = stream::repeat(()).then(|()| sleep(BUCKET_LOOK_EVERY));
-            let mut looks = pin!(turns.map(|()| self.find_promotion()).buffer_unordered(LOOKS_AT_ONCE));
-            loop {
-                if let Some(ended) = looks.next().await.flatten() {
-                    return self.note(ended).await;
-                }
-            }
-        };
         tokio::select! {
             ended = in_etcd => ended,
-            ended = in_bucket => ended,
+            ended = self.until_promoted() => ended,
         }
     }
 
