@@ -230,3 +230,88 @@ fn known_issue_an_operators_skip_counts_the_rows_of_a_table() {
     let skipped = rig.inspect().subscriptions[0].dropped[topics::DropReason::Skipped];
     assert_eq!(skipped, 3, "the rows are not counted");
 }
+
+#[test]
+fn what_a_view_is_spared_by_a_time_to_live_holds_no_producer() {
+    let (mut rig, _) = lagging(routing(), "a2 d1");
+    rig.disconnect(A);
+    retain(
+        &mut rig,
+        Retention {
+            age_seconds: None,
+            ttl_seconds: Some(1),
+            backlog_policy: BacklogPolicy::Hold,
+            ..EVICTING
+        },
+    );
+    rig.crash();
+    assert_eq!(error_in(&rig.ask(B, producer("late"))), None);
+}
+
+#[test]
+fn a_reader_that_names_no_index_meets_a_tombstone_later_in_its_batch() {
+    let mut rig = Rig::new();
+    let ids = write(&mut rig, "a1 b1,a");
+    compact(&mut rig);
+    assert_eq!(read(&mut rig, compacted(reader(MessageId { batch_index: None, ..ids[1] }))), ["b1", "a"]);
+}
+
+#[test]
+fn after_a_plain_visitor_neither_an_idle_run_nor_a_time_to_live_costs_a_deletion() {
+    for has_idle_run in [false, true] {
+        let (mut rig, _) = lagging(routing(), "d1");
+        rig.disconnect(A);
+        read(&mut rig, subscribe(SubType::Exclusive));
+        if has_idle_run {
+            rig.consume(A, routing(), 0);
+            rig.disconnect(A);
+        }
+        write(&mut rig, "a");
+        compact(&mut rig);
+        retain(&mut rig, Retention { age_seconds: None, ..EXPIRING });
+        rig.crash();
+        assert_eq!(read(&mut rig, routing()), ["d1", "a"]);
+    }
+}
+
+fn create_at(rig: &mut Rig, id: MessageId) {
+    let start = topics::MessageId { ledger: id.ledger, entry: id.entry };
+    run(rig, Verb::Subscribe { name: "billing".into(), start, properties: Default::default() });
+}
+
+#[test]
+fn a_subscription_that_is_prepared_at_a_saved_id_meets_later_deletions_or_is_refused() {
+    for is_cut in [false, true] {
+        let mut rig = Rig::new();
+        let ids = write(&mut rig, "a1 a2 a");
+        rig.roll();
+        write(&mut rig, "c1");
+        compact(&mut rig);
+        is_cut.then(|| retain(&mut rig, AT_ONCE));
+        create_at(&mut rig, ids[1]);
+        if is_cut {
+            assert!(is_refused(&mut rig, routing()));
+            run(&mut rig, reset_to(MessageId::EARLIEST));
+            rig.crash();
+        }
+        assert_eq!(read(&mut rig, routing()), ["a2", "a", "c1"][if is_cut { 2 } else { 0 }..]);
+    }
+}
+
+#[test]
+fn a_skip_of_one_does_not_take_a_prepared_table() {
+    let (mut rig, _) = prepared(topics::MessageId::EARLIEST);
+    assert!(matches!(run(&mut rig, Verb::Skip { name: "billing".into(), entries: 1 }), Outcome::Refused(_)));
+    assert_eq!(read(&mut rig, routing()), ["a1", "b1", "c1"]);
+}
+
+#[test]
+#[should_panic(expected = "it lacks the table")]
+fn known_issue_a_subscription_that_is_older_than_compaction_gets_expired_rows() {
+    let mut rig = Rig::new();
+    create_at(&mut rig, MessageId::EARLIEST);
+    write(&mut rig, "a1");
+    compact(&mut rig);
+    retain(&mut rig, EXPIRING);
+    assert_eq!(read(&mut rig, routing()), ["a1"], "it lacks the table");
+}

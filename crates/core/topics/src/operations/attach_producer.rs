@@ -93,9 +93,10 @@ pub fn admit_producer(
     shard.table[ledger].producers.check_intake(request)?;
     let passes_limits = request.is_for_wills || request.only_asks;
     if !passes_limits {
-        shard.table[ledger].check_backlog(retention.unwrap_or_default())?;
+        shard.table[ledger].review_policies(&cx.shared.policies);
+        shard.table[ledger].check_backlog(retention.unwrap_or_default(), cx.now.wall)?;
         if let Some(feed) = shard.table[ledger].source.as_ref().map(|source| &shard.table[source.feed]) {
-            feed.check_backlog(cx.shared.policies.retention_of(&feed.name).unwrap_or_default())?;
+            feed.check_backlog(cx.shared.policies.retention_of(&feed.name).unwrap_or_default(), cx.now.wall)?;
         }
     }
     let subject = cx.shared.connections.subject(client);

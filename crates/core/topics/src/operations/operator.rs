@@ -183,7 +183,7 @@ fn apply_verb(
             let offset =
                 place_of(to, chain)?.min(chain.offset_for(sees_tables, to)).min(asked_end.max(chain.start()));
             let is_there = chain.find_for(sees_tables, to) == Ok(offset);
-            let with_tables = chain.offset_for(true, to).min(offset);
+            let with_tables = super::prepared::start_of(&shard.table[key.ledger], to).min(offset);
             seek::move_cursor(
                 shard,
                 key,
@@ -211,6 +211,12 @@ fn apply_verb(
         Verb::Skip { name, entries } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let (subscription, chain) = shard.table.subscription(key);
+            if subscription.prepared.as_ref().is_some_and(|prepared| prepared.plain_floor.is_none())
+                && subscription.prepared_start(chain) < Some(chain.start())
+            {
+                let reason = "no consumer has shown whether this subscription begins with the compacted table; seek instead";
+                return Err(Outcome::Refused(reason.into()));
+            }
             let end = subscription.cursor.after_unacked(entries).min(chain.readable_end()).min(asked_end);
             skip_to(shard, key, end, cx);
         }
@@ -295,7 +301,7 @@ fn subscribe(
     }
     topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
     let properties = admit_properties(topic, properties, cx.shared).map_err(Outcome::Refused)?;
-    let with_tables = topic.entries.chain.offset_for(true, start);
+    let with_tables = super::prepared::start_of(topic, start);
     let start = if start == MessageId::LATEST {
         bookmarks::latest(topic, name)
     } else {

@@ -5,10 +5,12 @@
 
 use ledger::Now;
 
+use crate::api::MessageId;
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Policies, SubscriptionKey};
 use crate::stored::{CompactionRecord, Prepared, Record};
+use crate::topic::Topic;
 
 /// An operator has put a subscription at `start`, as one who sees tables counts.
 pub fn note(shard: &mut Shard, key: SubscriptionKey, start: Offset, policies: &Policies, now: Now) {
@@ -16,6 +18,36 @@ pub fn note(shard: &mut Shard, key: SubscriptionKey, start: Offset, policies: &P
     let subscription = shard.table.subscription(key).0;
     let is_open = keeps_keys && subscription.durable && subscription.view().is_none();
     set(shard, key, is_open.then_some(Prepared { start, plain_floor: None }), now);
+}
+
+/// Where an operator's `id` lies for one who sees tables. Zero is the earliest. An ID that is no longer known counts as
+/// being among the deletions, unless it follows them.
+pub fn start_of(topic: &Topic, id: MessageId) -> Offset {
+    let chain = &topic.entries.chain;
+    let is_unknown = chain.has_trimmed(id) && chain.find_for(true, id).is_err();
+    match topic.deletions().last {
+        _ if id.entry < 0 && id.ledger < 0 => 0,
+        Some(last) if is_unknown && (id.ledger, id.entry) < last.id => {
+            chain.offset_for(true, id).min(last.offset)
+        }
+        _ => chain.offset_for(true, id),
+    }
+}
+
+/// A plain consumer has ended a subscription's view. The next view goes on from here, unless that consumer acks anything.
+pub fn on_view_ended(shard: &mut Shard, key: SubscriptionKey, now: Now) {
+    let start = shard.table.subscription(key).0.cursor.floor();
+    set(shard, key, Some(Prepared { start, plain_floor: Some(start) }), now);
+}
+
+/// A limit is about to ack all before `end`, which is no consumer's doing.
+pub fn on_limit(shard: &mut Shard, key: SubscriptionKey, end: Offset, now: Now) {
+    let subscription = shard.table.subscription(key).0;
+    if let Some(&prepared) = subscription.prepared.as_deref()
+        && prepared.plain_floor.is_some_and(|floor| floor == subscription.cursor.acked_end() && floor < end)
+    {
+        set(shard, key, Some(Prepared { plain_floor: Some(end), ..prepared }), now);
+    }
 }
 
 /// An operator has skipped what lies before `end`.

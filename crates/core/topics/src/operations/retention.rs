@@ -57,6 +57,11 @@ pub fn drop_unacked(
     for index in 0..shard.table[ledger].subscriptions.len() {
         let topic = &mut shard.table[ledger];
         let end = end_of(topic, &topic.subscriptions[index]).min(topic.entries.chain.readable_end());
+        if reason != DropReason::Skipped && topic.subscriptions[index].prepared.is_some() {
+            let id = topic.subscriptions[index].id;
+            super::prepared::on_limit(shard, SubscriptionKey { ledger, id }, end, cx.now);
+        }
+        let topic = &mut shard.table[ledger];
         // A view that lacked one message would be wrong for good. Only retention overtakes it.
         let is_spared = reason != DropReason::Skipped
             && topic.subscriptions[index].view().is_some()
@@ -94,7 +99,7 @@ pub fn limit_backlog(
 ) {
     if let Some(limit) = skipping_limit(retention) {
         skip_backlog(shard, ledger, limit, cx);
-    } else if shard.table[ledger].check_backlog(retention).is_err() {
+    } else if shard.table[ledger].check_backlog(retention, cx.now.wall).is_err() {
         for ledger in shard.table.sources_of(ledger).into_iter().chain([ledger]) {
             detach::evict_producers(shard, ledger, cx);
         }

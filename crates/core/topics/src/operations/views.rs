@@ -51,7 +51,8 @@ fn progress_of(
         let is_returning = start > chain.start_for(true) || request.has_random_name || request.mark.is_some();
         return floor.filter(|_| quirks.is_forgetful() && is_returning).map(|floor| floor.min(start));
     };
-    if ((id.ledger, id.entry), request.start_index.unwrap_or(u32::MAX)) >= (last.id, last.index) {
+    // Go's client names no index, although it may be in the middle of a batch.
+    if ((id.ledger, id.entry), request.start_index.unwrap_or(0)) >= (last.id, last.index) {
         None
     } else if chain.has_trimmed(id) && chain.find_for(true, id).is_err() {
         Some(floor.unwrap_or(0).min(start))
@@ -70,14 +71,19 @@ pub fn of_joiner(
     let (earlier, floor) = (subscription.view(), subscription.cursor.floor());
     let is_alone = subscription.consumers.is_empty();
     if request.reads_compacted && (is_alone || earlier.is_some()) {
-        let prepared = subscription.prepared_start(&topic.entries.chain);
+        let start = subscription.prepared_start(&topic.entries.chain);
+        // A prepared start may have been moved up past entries that are gone.
+        let progress = start.and(subscription.prepared.as_ref()).map_or(floor, |prepared| prepared.start);
         let is_owed = match earlier {
             Some(_) => topic.owes_deletion_to(subscription),
-            None => prepared.is_none() && floor > 0 && topic.owes_deletion(View::Log, floor),
+            None => {
+                progress > 0
+                    && topic.deletions().first_value <= Some(progress)
+                    && topic.owes_deletion(View::Log, progress)
+            }
         };
-        topic
-            .choose_view(earlier, prepared.unwrap_or(floor), is_owed, quirks.hides_acked_messages())
-            .map(Some)
+        let start = if is_owed { progress } else { start.unwrap_or(floor) };
+        topic.choose_view(earlier, start, is_owed, quirks.hides_acked_messages()).map(Some)
     } else if is_alone && subscription.durable && needs_more_than_log(topic, subscription) {
         let reason = format!(
             "{} has unacked messages that only the compacted table has; set read_compacted, or skip them",
@@ -113,6 +119,7 @@ pub fn adopt(
     quirks: &mut ConsumerQuirks,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    let may_hold_keys = shard.table.subscription(key).0.prepared.as_ref().is_some_and(|it| it.start > 0);
     super::prepared::on_join(shard, key, view.is_some(), cx.now);
     let Some(view) = view else { return end(shard, key, cx) };
     let subscription = shard.table.subscription(key).0;
@@ -125,7 +132,7 @@ pub fn adopt(
     let is_owed = shard.table[key.ledger].owes_deletion(view, floor);
     let reading = shard.table.subscription(key).0.set_view(view);
     reading.is_in_order = is_in_order;
-    reading.is_untouched |= is_afresh && !is_owed;
+    reading.is_untouched |= is_afresh && !is_owed && !may_hold_keys;
     if shard.table[key.ledger].needs_hiding(view, floor) {
         quirks.expect_hidden_messages();
     }
@@ -170,6 +177,7 @@ fn end(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl 
             cx.now,
         );
         shard.writer.touch(key.ledger, cx.now);
+        super::prepared::on_view_ended(shard, key, cx.now);
     }
 }
 

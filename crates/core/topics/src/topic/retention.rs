@@ -53,15 +53,20 @@ impl Topic {
         self.surely_unacked(cursor, &(cursor.floor()..self.sizes.end()))
     }
 
-    /// Whether the backlog limit lets producers attach. A reader's backlog does not count.
-    pub fn check_backlog(&self, retention: Retention) -> Result<(), Refusal> {
+    /// Whether the backlog limit lets producers attach. A reader's backlog does not count, nor what has expired of a view's.
+    pub fn check_backlog(&self, retention: Retention, now: WallTime) -> Result<(), Refusal> {
         let (error, limit) = match (retention.backlog_policy, retention.backlog_bytes) {
             (BacklogPolicy::Hold, Some(limit)) => (RefusalKind::BacklogHoldsProducers, limit),
             (BacklogPolicy::Fail, Some(limit)) => (RefusalKind::BacklogFailsProducers, limit),
             (BacklogPolicy::Skip, _) | (_, None) => return Ok(()),
         };
         let mut durable = self.subscriptions.iter().filter(|subscription| subscription.durable);
-        match durable.find(|subscription| self.sure_backlog(&subscription.cursor) > limit) {
+        let backlog = |subscription: &Subscription| {
+            let expired_end = if subscription.view().is_some() { self.expiry(now).expired_end } else { 0 };
+            let start = subscription.cursor.floor().max(expired_end);
+            self.surely_unacked(&subscription.cursor, &(start..self.sizes.end()))
+        };
+        match durable.find(|subscription| backlog(subscription) > limit) {
             Some(slow) => {
                 Err(error
                     .because(format!("{} has a backlog of over {limit} bytes; let it catch up", slow.name)))
