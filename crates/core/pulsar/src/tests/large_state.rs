@@ -168,6 +168,33 @@ fn a_slow_snapshot_is_not_followed_at_once_by_another() {
     assert_eq!(rig.shared.stats().snapshots, snapshots + 1, "it was only put off");
 }
 
+/// How many entries are confirmed before the attach that began a snapshot is answered, if so many more attaches come
+/// with each. `None` if that is more than `entries_max`.
+fn entries_until_answered(attaches_per_entry: u64, entries_max: u64) -> Option<u64> {
+    let mut rig = large();
+    let client = begin_snapshot(&mut rig);
+    for entry in 1..=entries_max {
+        for index in 0..attaches_per_entry {
+            let other = ClientId(100_000 + entry * attaches_per_entry + index);
+            let subscription = format!("{:200}", other.0);
+            rig.tell(other, Subscribe { subscription, ..subscribe(SubType::Exclusive) });
+        }
+        rig.confirm_one();
+        if !rig.heard(client).is_empty() {
+            return Some(entry);
+        }
+    }
+    None
+}
+
+/// All new changes are written before each slice of a snapshot, and nobody is answered until its last.
+#[test]
+#[should_panic(expected = "later changes keep the attach waiting")]
+fn known_issue_an_attach_is_answered_although_later_changes_outrun_the_disks() {
+    let quiet = entries_until_answered(0, 1_000).expect("a snapshot ends if nothing changes");
+    assert!(entries_until_answered(6, 4 * quiet).is_some(), "later changes keep the attach waiting");
+}
+
 /// Otherwise it takes two trips to storage, which on slow disks can outlast a short operation timeout every time.
 #[test]
 fn an_attach_waits_for_no_earlier_commit() {
