@@ -1,6 +1,56 @@
 # Seeds that still fail
 
-They fail at `dbfafe4d`, and none shows a confirmed message lost. `make replay SEED=` prints each.
+None shows a confirmed message lost, or a wrong answer. A seed replays only at its own commit, with its flag: `sim --replay SEED FLAG`.
+Those that begin with 91 fail at `f1970df3`, and the others at `451d1bec`, but for the last section's.
+
+The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
+
+## Changes outrun a snapshot
+
+**The product's, and a stall.** It takes changes that come faster than the state ledger is written. These seeds allow one or two entries of 19 to 54 bytes for each round trip, where the default is 8 MiB. No real cluster has shown it.
+
+`Writer::make_more` writes all new records before each slice of a snapshot, and no attach is answered until the last slice. Devices and clients give up and return, which makes more records. So each pause between slices is longer than the one before, and what waits in memory grows with it.
+
+| Seed | Lacks | KB of records before successive slices | Actions waiting | With the default window |
+|---|---|---|--:|---|
+| 7710005002831 `--devices` | A subscription | 2, 4, 10, 27, 49, 82, 130 | 16,181 | Passes in 23 s |
+| 7710005000256 `--devices` | A receipt | 2, 3, 6, 14, 31, 65, 145 | 12,971 | 25 s |
+| 99687800003485 | A producer | 4, 5, 10, 23, 29, 59, 103 | 13,161 | 13 s |
+| 7710001003309 | A producer | 5, 15, 48, 99, 53, 37, 51 | 42,179 | 45 s |
+
+The first is still stuck with five times the patience. `known_issue_an_attach_is_answered_although_later_changes_outrun_the_disks` shows the bug.
+
+## The settings give too little
+
+**The scenario's.** In these the read budget is about one read, where the default is 128 MiB. Every consumer that is behind still gets new messages in the last 20 s.
+But reads go one at a time, one that brings more than it reserved is dropped and made again, and all reads pause for seconds at a time. By our reading, an idle window then holds the whole budget until it is swept.
+
+| Seed | Read budget, bytes | Left to run, passes in | With the default budget |
+|---|--:|--:|--:|
+| 9100000010070, which reads from a bucket | 1,942 | 180 s | 39 s |
+| 9100000064030 | 122 | 284 s | 44 s |
+| 9100000081774 | 125 | 176 s | 40 s |
+| 7710002002488 `--billing` | 112 | 212 s | 53 s |
+| 7710003007551 `--routing` | 234 | 199 s | 24 s |
+| 7710003010650 `--routing` | 105 | 172 s | 21 s |
+| 7710003011789 `--routing` | 105 | 252 s | 33 s |
+| 7710005003350 `--devices` | 198 | 195 s | 36 s |
+
+In 7710005005819 `--devices`, billing lacks an invoice. Its state window is 16 bytes, a transaction takes about a second to begin, and two workers' acks conflict, so that 22 of 26 requests to end one are aborts.
+Left to run it passes in 205 s, and with the default window in 53 s. We did not trace each conflict.
+
+## The simulator's own faults
+
+Neither is mended.
+
+| Seed | Lacks | What the replay shows | What would mend it |
+|---|---|---|---|
+| 7710001042710 | The end of routing's transaction | A wall clock jumps, so the coordinator finds the transaction's block 15 hours old, and forgets it, as it may after 6. It answers `TransactionNotFound`, which the depot ignores, and so asks for ever. | The depot must take that for an unknown ending, as billing's worker does, and its history must allow either. |
+| 7710003006173 `--routing` | A generation's deletion | The generation holds only routing's topic and its table's newest blocks, which retention may keep. But all 129 blocks were appended after a rebuild had made the shard stray, when `Checker::on_append` returns early. So it takes their ledger for a plain topic's. | Note the compacted ledgers before that return. |
+
+## Older seeds
+
+These fail at `dbfafe4d`.
 
 | Seed | What the trace shows | Our guess |
 |---|---|---|
