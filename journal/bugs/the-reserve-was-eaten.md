@@ -20,6 +20,10 @@ behind it. So owners also keep to shares of what is left (`topics/src/shared/dis
 
 **Limits.** State that is live, such as new subscriptions, can still outgrow a reserve that is too small for it. A shelf is trimmed from its start, so the blocks of a pass that waits behind an older table stay until it ends or the topic is deleted.
 
+**A bug of that fix.** An independent test found that a table of 1 MB was never made on full disks with 32 MiB of reserve, since its share was divided among all lanes. Retention then freed nothing. A pass may now take a quarter of what is left, and asks again for each block (`a_small_table_fits_on_full_disks_however_many_lanes_there_are`).
+
+**What is left.** The same test showed that passes reserve no room. Several that each fit, behind older tables, can fill the disks together and wait for good, with producers refused until a topic is deleted (`storage/second-compactions-fill-the-disks`).
+
 **Tests.** `storage/table-too-large`, `storage/acks-on-full-disks` and `storage/third-disk-fills` fail on 451d1bec. `storage/full-until-compacted` guards the small table.
 Also `a_full_node_has_a_seat_only_while_producers_are_refused` and `a_node_at_its_capacity_resumes_once_a_generation_is_dropped`.
 The simulator fills every disk beside each feature with `--full-disks`, and in `full_disks_can_be_freed_and_lose_nothing`.

@@ -263,6 +263,9 @@ fn one_partition_is_emptied_only_if_it_is_unused() {
     expect(&cluster, "DELETE N/orders-partition-0", "", 204);
     assert_eq!(expect(&cluster, "GET N/orders-partition-0/subscriptions", "", 200), "[]");
     assert_eq!(backlog(&cluster, "orders-partition-1"), 0);
+    // Its producer alone prevents it too.
+    expect(&cluster, "DELETE N/orders-partition-1/subscription/billing", "", 204);
+    expect(&cluster, "DELETE N/orders-partition-1", "", 412);
 }
 
 #[test]

@@ -202,6 +202,22 @@ def full_until_compacted(folder):
         return resumes, f"free MiB {free_mib(cluster)}; retention made room: {resumes}"
 
 
+def second_compactions_fill_the_disks(folder):
+    """Four topics with a table each are compacted again at once. Each new table would fit, and all four do not."""
+    topics = [f"{TOPIC}-{number}" for number in range(4)]
+    with on_small_disks(folder, "size=40m", *TINY, meta=1, shards=4) as cluster, ThreadPoolExecutor(4) as pool:
+        for topic in topics:
+            store(cluster, topic, 50, 100, keys=50)
+            compaction(cluster, topic, "PUT")
+            require(wait_until(lambda topic=topic: "SUCCESS" in compaction(cluster, topic, "GET"), 60), "no first table")
+            store(cluster, topic, 50 if CONTROL else 600, 10_000, keys=600)
+        list(pool.map(lambda topic: compaction(cluster, topic, "PUT"), topics))
+        wait_until(lambda: cluster.metric("storage_full", "storage") >= 2, 20)
+        shorten_retention(cluster, "public/default")
+        resumes = publishing_resumes(cluster)
+        return resumes, f"free MiB {free_mib(cluster)}; retention made room: {resumes}"
+
+
 def acks_on_full_disks(folder):
     """The disks are full, and consumers ack one message at a time, until that has written more than the reserve holds."""
     with on_small_disks(folder, "size=12m", *TINY, f"storage:reserve_bytes={2 * MIB}", meta=1, shards=4) as cluster:
@@ -416,4 +432,5 @@ def slow_disks_and_small_generations(folder):
 CASES = by_name(
     dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow,
     slow_disks_and_small_generations, table_too_large, full_until_compacted, acks_on_full_disks, third_disk_fills,
+    second_compactions_fill_the_disks,
 )

@@ -58,9 +58,12 @@ impl Retention {
     /// What is in force for a topic that has this record. No limit of the result is [`Self::LIFTED`].
     pub fn over(self, namespace: Self) -> Self {
         let limit = |own: Option<u64>, inherited| own.or(inherited).filter(|&set| Some(set) != Self::LIFTED);
+        // A namespace's zero says that it keeps nothing, which a topic that has either limit of its own overrides.
+        let has_own = self.age_seconds.or(self.bytes).is_some();
+        let inherited = |limit: Option<u64>| limit.filter(|&limit| limit > 0 || !has_own);
         Self {
-            age_seconds: limit(self.age_seconds, namespace.age_seconds),
-            bytes: limit(self.bytes, namespace.bytes),
+            age_seconds: limit(self.age_seconds, inherited(namespace.age_seconds)),
+            bytes: limit(self.bytes, inherited(namespace.bytes)),
             ttl_seconds: limit(self.ttl_seconds, namespace.ttl_seconds),
             backlog_bytes: limit(None, namespace.backlog_bytes),
             backlog_policy: namespace.backlog_policy,

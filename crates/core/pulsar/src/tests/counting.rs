@@ -976,3 +976,16 @@ fn python_s_delayed_messages_are_spared_only_while_they_may_overtake_an_added_pa
         assert_eq!(rig.shared.stats().published_messages, stored);
     }
 }
+
+/// A recount's delayed messages send the same frames.
+#[test]
+#[should_panic(expected = "the repeat is stored")]
+fn known_issue_python_s_early_repeat_of_a_delayed_message_is_dropped() {
+    let mut rig = attached(PYTHON);
+    fail_over(&mut rig, 0);
+    for publish_time in 0..4 {
+        rig.ask(A, send_with(&Metadata { deliver_at: Some(1), publish_time, ..metadata("p", 1) }, 1));
+        answer_pings(&mut rig);
+    }
+    assert_eq!(rig.stored(), [1], "the repeat is stored");
+}

@@ -21,7 +21,9 @@ const SNAPSHOT_BYTES_MIN: u64 = 256 << 10;
 #[derive(Debug)]
 pub struct DiskRoom {
     is_full: bool,
-    /// What the whole cluster can still store. While it is full, the lane's share of that for each kind of writer.
+    /// What the whole cluster can still store.
+    free_bytes: u64,
+    /// The lane's share of that for dead state, while the cluster is full.
     bytes: u64,
     shards: u64,
     next_snapshot_at: Time,
@@ -29,7 +31,13 @@ pub struct DiskRoom {
 
 impl Default for DiskRoom {
     fn default() -> Self {
-        Self { is_full: false, bytes: u64::MAX, shards: 1, next_snapshot_at: Time::default() }
+        Self {
+            is_full: false,
+            free_bytes: u64::MAX,
+            bytes: u64::MAX,
+            shards: 1,
+            next_snapshot_at: Time::default(),
+        }
     }
 }
 
@@ -37,7 +45,8 @@ impl DiskRoom {
     /// The cluster can store `free_bytes` more. It has so many `lanes`, of which this one owns so many `shards`.
     pub fn follow(&mut self, is_full: bool, free_bytes: u64, lanes: usize, shards: usize) {
         self.is_full = is_full;
-        self.bytes = if is_full { free_bytes / PART_WHEN_FULL / lanes as u64 } else { free_bytes };
+        self.free_bytes = free_bytes;
+        self.bytes = free_bytes / PART_WHEN_FULL / lanes as u64;
         self.shards = shards.max(1) as u64;
     }
 
@@ -47,9 +56,9 @@ impl DiskRoom {
     }
 
     /// How large a table may be. A quarter of the room stays for publishes. Even full disks have some, because a small table may
-    /// be all that keeps retention from a long log.
+    /// be all that keeps retention from a long log. That is not divided among lanes, since each pass asks again for every block.
     pub(crate) fn for_tables(&self) -> u64 {
-        if self.is_full { self.bytes } else { self.bytes / 4 * 3 }
+        if self.is_full { self.free_bytes / PART_WHEN_FULL } else { self.free_bytes / 4 * 3 }
     }
 
     /// How large a shard's state ledger may grow before it must be replaced, if there is a limit.
@@ -70,5 +79,17 @@ impl DiskRoom {
             self.next_snapshot_at = now + FREED_AFTER.mul_f64(share.min(1.0));
         }
         is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_table_fits_on_full_disks_however_many_lanes_there_are() {
+        let mut room = DiskRoom::default();
+        room.follow(true, 16 << 20, 320, 4);
+        assert!((1 << 20..16 << 20).contains(&room.for_tables()));
     }
 }
