@@ -11,3 +11,5 @@
 **What is left.** `topics list` does not show it until a client has used it. The broker's log names it.
 
 **Test.** `a_salvaged_topic_is_spared_the_limits_of_the_namespace_that_it_is_put_in`.
+
+**The simulator.** Three of 20,000 seeds at db8b0020, such as 9200000004651, then kept messages that retention should have deleted. Each had a salvaged topic. Its operator now gives such a topic a retention, as a real one must, and the check is unchanged.

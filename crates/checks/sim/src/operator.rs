@@ -86,7 +86,8 @@ impl World {
     }
 
     /// What retention has still to delete. A topic whose name was lost may have subscriptions that no client will come
-    /// back to, and those rightly keep its messages until the operator removes them.
+    /// back to, and those rightly keep its messages until the operator removes them. Nor has it any retention until the
+    /// operator gives it one.
     pub fn untrimmed(&mut self) -> Option<String> {
         let lack = self.env.checker.first_untrimmed()?;
         let (checker, shards) = (&self.env.checker, self.scenario.settings.shards);
@@ -100,6 +101,9 @@ impl World {
         }
         let subscriptions = checker.subscription_names();
         for topic in topics.iter().map(|topic| TopicName::parse(topic).expect("the name is well formed")) {
+            if self.given_retention.insert(topic.clone()) {
+                self.metadata.store.set_retention(&topic.path(), self.scenario.retention);
+            }
             for name in &subscriptions {
                 for broker in &mut self.brokers {
                     let verb = Verb::Unsubscribe { name: name.into(), force: false };

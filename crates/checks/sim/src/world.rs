@@ -61,6 +61,8 @@ pub struct World {
     pub under_scrutiny: Vec<Scrutiny>,
     /// The shards of whose state the operator has given up a part.
     pub salvaged: BTreeSet<ShardId>,
+    /// The salvaged topics to which the operator has given a retention.
+    pub given_retention: BTreeSet<records::TopicName>,
 }
 
 impl World {
@@ -95,6 +97,7 @@ impl World {
             limits_lease: LimitsLease::default(),
             under_scrutiny: Vec::new(),
             salvaged: BTreeSet::new(),
+            given_retention: BTreeSet::new(),
             scenario,
             env,
             metadata,
