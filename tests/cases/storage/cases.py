@@ -155,12 +155,12 @@ def owner_of(cluster, topic):
         return wire.Connection(connection.lookup(topic))
 
 
-def store(cluster, topic, count, size, keys):
+def store(cluster, topic, count, size, keys, name="p"):
     """Publishes messages with so many different keys, until there are `count` or one is refused."""
     with owner_of(cluster, topic) as producer, contextlib.suppress(OSError):
-        producer.attach(topic, "p")
+        producer.attach(topic, name)
         for first in range(0, count, 50):
-            producer.write(*[wire.message("p", n, os.urandom(size), (6, f"k{n % keys}")) for n in range(first, first + 50)])
+            producer.write(*[wire.message(name, n, os.urandom(size), (6, f"k{n % keys}")) for n in range(first, first + 50)])
             if any(producer.read().kind != wire.SEND_RECEIPT for _ in range(50)):
                 return
 
@@ -189,6 +189,19 @@ def table_too_large(folder):
             require(*PROCESSES.run(["mount", "-o", "remount,size=200m", cluster.data(name)], 10))
         is_done = wait_until(lambda: "SUCCESS" in compaction(cluster, TOPIC, "GET"), 90)
         return is_done, f"on larger disks the compaction ended: {is_done}"
+
+
+def uneven_table_too_large(folder):
+    """Large values under distinct keys fill half of each disk, among many small updates of one key. No block may be written."""
+    with on_small_disks(folder, "size=40m", *TINY, meta=1, shards=4) as cluster:
+        store(cluster, TOPIC, 20_000, 10, keys=1)
+        store(cluster, TOPIC, 50 if CONTROL else 200, 100_000, keys=200, name="large")
+        require(cluster.metric("storage_full", "storage") == 0, "full too early")
+        compaction(cluster, TOPIC, "PUT")
+        # A pass that has filled the disks asks for twice the table's 20 MB.
+        waits = lambda: has_logged(cluster, "broker", "bytes=200")
+        has_ended = wait_until(lambda: waits() or "SUCCESS" in compaction(cluster, TOPIC, "GET"), 60)
+        return has_ended and publishing_resumes(cluster), f"the table's size was foreseen: {bool(has_ended)}; free MiB {free_mib(cluster)}"
 
 
 def full_until_compacted(folder):
@@ -260,6 +273,22 @@ def third_disk_fills(folder):
         cluster.kill("storage-0")
         is_read = bool(wait_until(lambda: cluster.read("kept", 10)[0], 45))
         return is_read, f"reads: {is_read}; the full node has {cluster.metric('storage_free_bytes', 'storage-2'):.0f} bytes free"
+
+
+def hung_disk_beside_a_full_one(folder):
+    """One of three nodes is full, and another's disk hangs while it answers pings. Readers must go on."""
+    with Cluster(folder, PORT, brokers=1, meta=1, shards=2, racks=3) as cluster:
+        cluster.nodes["storage-2"]["command"] += ["--set", f"capacity_bytes={16 * MIB}"]
+        cluster.shim_disks()
+        cluster.up()
+        require(cluster.publish([("kept", "first")], 60), "the first publish failed")
+        store(cluster, TOPIC, 100 if CONTROL else 8000, 2000, keys=1)
+        require(CONTROL or wait_until(lambda: cluster.metric("storage_full", "storage-2"), 30), "never full")
+        # The shards roll away from the full node.
+        time.sleep(4)
+        cluster.delay_syncs("storage-0", -1)
+        is_read = bool(wait_until(lambda: cluster.read("kept", 14)[0], 45))
+        return is_read, f"reads: {is_read}"
 
 
 def unread_journal(folder):
@@ -432,5 +461,5 @@ def slow_disks_and_small_generations(folder):
 CASES = by_name(
     dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow,
     slow_disks_and_small_generations, table_too_large, full_until_compacted, acks_on_full_disks, third_disk_fills,
-    second_compactions_fill_the_disks,
+    second_compactions_fill_the_disks, uneven_table_too_large, hung_disk_beside_a_full_one,
 )

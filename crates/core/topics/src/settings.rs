@@ -81,7 +81,7 @@ pub struct TopicTuning {
     pub transaction_block: u64,
     /// For how long it remembers how a transaction has ended.
     pub transaction_memory_seconds: u64,
-    /// How many keys one pass of compaction takes in, at about 31 bytes each. More take several passes.
+    /// How many keys one pass of compaction takes in, at about 36 bytes each. More take several passes.
     pub compaction_keys_max: usize,
     /// The limits on what clients can make the lane keep.
     pub budgets: BudgetTuning,

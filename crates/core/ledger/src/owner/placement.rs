@@ -38,10 +38,19 @@ impl Env {
     fn best_write_set(&self) -> SmallVec<[Health; 8]> {
         let mut best = self.best_seats(self.replication.write_quorum(), |node| self.health_for_seats(node));
         let with_room = best.partition_point(|&health| health > Health::Full);
-        if with_room >= self.replication.ack_quorum() {
+        if with_room < best.len() && self.has_prompt_quorum_with_room() {
             best.truncate(with_room);
         }
         best
+    }
+
+    /// A sick node does not count. Its disk may have hung, and then only a full seat lets acks and barriers through.
+    fn has_prompt_quorum_with_room(&self) -> bool {
+        let quorum = self.replication.ack_quorum();
+        let best = self.best_seats(quorum, |node| {
+            if node.is_sick(self.now.time) { Health::Down } else { self.health_for_seats(node) }
+        });
+        best.len() == quorum && !best.contains(&Health::Full)
     }
 
     /// Whether a new generation would have a full node among its seats.
@@ -106,7 +115,9 @@ impl Env {
     /// use up that node's reserve, and the first that no seat took would hold up every ack and barrier behind it.
     pub fn is_out_of_room(&self) -> bool {
         let quorum = self.replication.ack_quorum();
-        let best = self.best_seats(quorum, |node| node.health(self.now.time));
+        let best = self.best_seats(quorum, |node| {
+            if node.has_stopped(self.now.time) { Health::Down } else { node.health(self.now.time) }
+        });
         let is_full = |(_, node): (_, &Node)| node.health(self.now.time) == Health::Full;
         best.contains(&Health::Full) || (best.len() < quorum && self.nodes.iter().any(is_full))
     }

@@ -386,7 +386,9 @@ impl Writer {
     /// Whether a seat has missed entries, and would not go on missing them in a new generation.
     fn can_be_mended(&self, seat: usize, env: &Env) -> bool {
         let node = || env.nodes.get(&self.generation.seats[seat].as_ref()?.node);
-        self.with_holes.contains(seat) && !node().is_some_and(|node| node.is_left_out(env.now.time))
+        self.with_holes.contains(seat)
+            && !node().is_some_and(|node| node.is_left_out(env.now.time))
+            && (self.seat_health(seat, env) != Health::Full || env.is_out_of_room())
     }
 
     /// Whether the process that got some seat is out of reach or gone, so that a recovery might have to wait.

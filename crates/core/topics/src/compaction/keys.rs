@@ -19,6 +19,7 @@ struct Seen {
     /// It is [`DELETED`] once the key has had a tombstone.
     first: u32,
     newest: u32,
+    newest_bytes: u32,
 }
 
 const DELETED: u32 = u32::MAX;
@@ -32,7 +33,7 @@ pub struct Keys {
     /// A bit for each message, which is set unless it has no key, or a later one has the same.
     is_newest: Vec<u64>,
     messages: u32,
-    survivors: u32,
+    surviving_bytes: u64,
     /// The first message of any key that has had a tombstone.
     pub first_deleted: Option<u32>,
 }
@@ -46,7 +47,7 @@ impl Keys {
             len: 0,
             is_newest: Vec::new(),
             messages: 0,
-            survivors: 0,
+            surviving_bytes: 0,
             first_deleted: None,
         }
     }
@@ -61,17 +62,18 @@ impl Keys {
         self.messages
     }
 
-    /// Counts the next message.
-    pub fn push(&mut self, key: Option<&[u8]>, is_tombstone: bool) {
-        let number = self.push_unkeyed(key.is_some());
+    /// Counts the next message, which is stored in about so many `bytes`.
+    pub fn push(&mut self, key: Option<&[u8]>, is_tombstone: bool, bytes: u32) {
+        let number = self.push_unkeyed(key.is_some(), bytes);
         let Some((part, hash)) = key.map(|key| self.hash(key)) else { return };
-        let seen = self.parts[part].entry(hash).or_insert(Seen { first: number, newest: number });
+        let seen =
+            self.parts[part].entry(hash).or_insert(Seen { first: number, newest: number, newest_bytes: 0 });
+        self.surviving_bytes -= u64::from(std::mem::replace(&mut seen.newest_bytes, bytes));
         let older = std::mem::replace(&mut seen.newest, number);
         if older == number {
             self.len += 1;
         } else {
             self.is_newest[older as usize / 64] &= !(1 << (older % 64));
-            self.survivors -= 1;
         }
         if is_tombstone {
             let first = std::mem::replace(&mut seen.first, DELETED);
@@ -80,10 +82,10 @@ impl Keys {
     }
 
     /// Counts something that nothing replaces, and returns its number.
-    pub fn push_unkeyed(&mut self, survives: bool) -> u32 {
+    pub fn push_unkeyed(&mut self, survives: bool, bytes: u32) -> u32 {
         let number = self.messages;
         self.messages += 1;
-        self.survivors += u32::from(survives);
+        self.surviving_bytes += if survives { u64::from(bytes) } else { 0 };
         if number.is_multiple_of(64) {
             self.is_newest.push(0);
         }
@@ -91,9 +93,9 @@ impl Keys {
         number
     }
 
-    /// How many messages nothing has replaced.
-    pub fn survivors(&self) -> u32 {
-        self.survivors
+    /// The size of the messages that nothing has replaced.
+    pub fn surviving_bytes(&self) -> u64 {
+        self.surviving_bytes
     }
 
     pub fn is_newest(&self, number: u32) -> bool {

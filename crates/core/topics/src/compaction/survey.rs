@@ -30,8 +30,8 @@ pub struct Survey {
     /// Where the early chunks of each whole message are, by its last.
     chunked: BTreeMap<Offset, Vec<Offset>>,
     chunked_weight: usize,
-    /// The size of the entries that it has taken in.
-    bytes: u64,
+    /// The size of the largest chunk so far, at which every chunk but a message's last is reckoned.
+    chunk_bytes: u32,
 }
 
 impl Survey {
@@ -44,7 +44,7 @@ impl Survey {
             unfinished: Vec::new(),
             chunked: BTreeMap::new(),
             chunked_weight: 0,
-            bytes: 0,
+            chunk_bytes: 0,
         }
     }
 
@@ -62,7 +62,6 @@ impl Survey {
     /// Takes in the next entry, which is `None` if nobody may see it. One from before the start counts only as a chunk.
     pub fn take(&mut self, offset: Offset, entry: Option<&CachedEntry>) {
         if let Some(entry) = entry {
-            self.bytes += entry.body.bytes.len() as u64;
             self.count(offset, entry);
         }
         if offset >= self.start {
@@ -72,7 +71,7 @@ impl Survey {
 
     /// About how many of its bytes survive.
     pub fn surviving_bytes(&self) -> u64 {
-        self.bytes.div_ceil(self.keys.messages().max(1).into()) * u64::from(self.keys.survivors())
+        self.keys.surviving_bytes()
     }
 
     /// The numbers of an entry's messages.
@@ -99,26 +98,33 @@ impl Survey {
 
     fn count(&mut self, offset: Offset, entry: &CachedEntry) {
         let metadata = metadata_of(&entry.body);
+        let bytes = entry.body.bytes.len() as u32;
         if let Some(piece) = Piece::of(&metadata) {
+            self.chunk_bytes = self.chunk_bytes.max(bytes);
             if let Some(places) = self.follow(piece, offset).filter(|_| offset >= self.start) {
                 self.chunked_weight += KEYS_PER_CHUNKED + places.len();
+                let early_bytes = self.chunk_bytes.saturating_mul(places.len() as u32);
                 self.chunked.insert(offset, places);
-                self.keys.push(metadata.partition_key, false);
+                self.keys.push(metadata.partition_key, false, early_bytes.saturating_add(bytes));
             }
         } else if offset >= self.start {
             let Some(size) = metadata.batch_size else {
-                return self.keys.push(metadata.partition_key, entry.body.is_tombstone(&metadata));
+                return self.keys.push(metadata.partition_key, entry.body.is_tombstone(&metadata), bytes);
             };
             let batch = entry.body.fully_uncompressed(&metadata);
             let Some(messages) = batch.as_ref().and_then(|batch| Batched::all_of(batch, size as usize))
             else {
-                self.keys.push_unkeyed(true);
+                self.keys.push_unkeyed(true, bytes);
                 return;
             };
             let has_one_key = probe::planted(Bug::BatchHasOneKey);
+            let weight =
+                |message: &Batched| (1 + message.key.map_or(0, <[u8]>::len) + message.value.len()) as u64;
+            let total: u64 = messages.iter().map(weight).sum();
             for message in &messages {
-                self.keys
-                    .push(if has_one_key { messages[0].key } else { message.key }, message.value.is_empty());
+                let share = (u64::from(bytes) * weight(message)).div_ceil(total) as u32;
+                let key = if has_one_key { messages[0].key } else { message.key };
+                self.keys.push(key, message.value.is_empty(), share);
             }
         }
     }
