@@ -26,3 +26,29 @@ pub async fn save(store: &impl Store, new: &ProviderKeys) -> Result<(), Error> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use ledger::{ClusterId, ClusterSettings, WallTime};
+
+    use super::*;
+    use crate::MemoryStore;
+
+    fn fetched(set: &str, at: u64) -> ProviderKeys {
+        ProviderKeys { issuer: "provider".into(), keys_url: None, set: set.into(), fetched_at: WallTime(at) }
+    }
+
+    /// One broker fetched its set before a key was retired, and reaches the store after another.
+    #[tokio::test]
+    #[should_panic(expected = "the retired key is back")]
+    async fn known_issue_an_older_set_of_keys_replaces_no_newer_one() {
+        let store = MemoryStore::new(ClusterSettings {
+            id: ClusterId(1),
+            shards: 1,
+            replication: Default::default(),
+        });
+        save(&store, &fetched("new", 2000)).await.unwrap();
+        save(&store, &fetched("retired", 1000)).await.unwrap();
+        assert_eq!(read(&store).await.unwrap().unwrap().set, "new", "the retired key is back");
+    }
+}

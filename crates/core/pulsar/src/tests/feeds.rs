@@ -510,3 +510,24 @@ fn a_feed_delivers_no_pointer_when_all_is_lost_that_follows_its_name_in_the_stat
     salvage(&mut rig);
     assert_eq!(unacked(&mut rig), [0, 1]);
 }
+
+/// Both messages reach the broker late, as after an outage.
+#[test]
+#[should_panic(expected = "it lands early")]
+fn known_issue_a_seek_by_time_in_a_feed_passes_what_was_published_earlier() {
+    let mut rig = fleet();
+    let began = rig.now.wall.0;
+    rig.wait(5_000);
+    for number in 0..2 {
+        let publish_time = began + 1_000 * number;
+        rig.ask(A, send_with(&Metadata { publish_time, ..metadata("gps", number) }, number));
+    }
+    skip_all(&mut rig);
+    rig.consume(C, billing(SubType::Failover), 0);
+    rig.ask(C, Seek { publish_time: Some(began + 1_000), ..Seek::default() });
+    rig.wait(5_000);
+    rig.disconnect(C);
+    let numbers = unacked(&mut rig);
+    assert_eq!(numbers.last(), Some(&1));
+    assert_eq!(numbers, [1], "it lands early");
+}

@@ -539,3 +539,21 @@ fn an_operators_reset_voids_the_acks_that_java_has_gathered() {
         assert_eq!(rig.received(A), [0, 1, 2]);
     }
 }
+
+/// The client drops a message whose ack it has gathered, so the application sees only what comes after that ack.
+#[test]
+#[should_panic(expected = "the replay lacks the messages")]
+fn known_issue_an_operators_reset_voids_acks_that_were_gathered_for_a_second() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(3);
+    greet(&mut rig, A, JAVA);
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    super::operator::run(&mut rig, Verb::SeekTime { name: "billing".into(), time: ledger::WallTime(0) });
+    rig.heard(A);
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    rig.wait(1000);
+    rig.ask(A, Ack { request_id: None, ..ack(&ids[1..]) });
+    rig.wait(100);
+    rig.crash();
+    assert_eq!(rig.unacked(), [0, 1, 2], "the replay lacks the messages");
+}

@@ -315,3 +315,24 @@ fn known_issue_a_subscription_that_is_older_than_compaction_gets_expired_rows() 
     retain(&mut rig, EXPIRING);
     assert_eq!(read(&mut rig, routing()), ["a1"], "it lacks the table");
 }
+
+/// The view has read as far as the batch with a1. That entry stays in the table, for the sake of b1.
+#[test]
+#[should_panic(expected = "it keeps the deleted key")]
+fn known_issue_a_view_that_is_prepared_at_the_first_id_meets_later_deletions_or_is_refused() {
+    for (before, failure) in [("z1 a1,b1", "a later ID fails too"), ("a1,b1", "it keeps the deleted key")] {
+        let mut rig = Rig::new();
+        let saved = write(&mut rig, before).pop().unwrap();
+        write(&mut rig, "a");
+        rig.roll();
+        write(&mut rig, "c1");
+        compact(&mut rig);
+        retain(&mut rig, AT_ONCE);
+        create_at(&mut rig, saved);
+        if !is_refused(&mut rig, routing()) {
+            rig.disconnect(A);
+            let rows = read(&mut rig, routing());
+            assert!(rows.iter().any(|row| row == "a"), "{failure}: {rows:?}");
+        }
+    }
+}

@@ -85,3 +85,22 @@ fn a_retained_will_comes_although_the_retained_messages_are_full() {
     wait(&mut rig, 2);
     assert_eq!(payloads(&exchange(&mut rig, watcher, Vec::new())), [b"lost"]);
 }
+
+/// A device that wants a clean start now sends the same bytes.
+#[test]
+#[should_panic(expected = "the queued order is gone")]
+fn known_issue_a_connection_that_a_proxy_held_back_does_not_clean_the_session_of_a_newer_one() {
+    let mut rig = Rig::new(Tuning::default());
+    let held_back = encode(v5::Connect::new("truck".into(), 0));
+    wait(&mut rig, 1);
+    let truck = connected(&mut rig, "truck", 3600);
+    exchange(&mut rig, truck, subscription("orders"));
+    rig.input(Input::ClientClosed(truck));
+    let service = connected(&mut rig, "service", 0);
+    exchange(&mut rig, service, encode(message(1, "orders", 1)));
+    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1);
+    wait(&mut rig, 1);
+    let proxy = rig.open_device();
+    exchange(&mut rig, proxy, held_back);
+    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1, "the queued order is gone");
+}
