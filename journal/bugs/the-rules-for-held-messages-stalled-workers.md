@@ -5,7 +5,12 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | One scan that kept failing paused an Exclusive subscription for 3, 4, 9, 18 and 37 s. | Any conflict doubled the wait, and nothing shortened it. | Only a transaction's conflict with itself counts, and any commit ends that. | `a_message_that_keeps_failing_does_not_pause_its_subscription` |
-| After one nack, an Exclusive worker could not fill its open transaction. | It was rewound, and waited at its own hold. | It passes an entry that it was sent and that is wholly held. | `an_exclusive_consumer_that_nacks_passes_what_it_holds_itself` |
+| After one nack, an Exclusive worker could not fill its open transaction. | It was rewound, and waited at its own hold. | Undone; see below. | |
 | 16,000 scans of other keys waited for a dead worker's transaction. | Keys that were left for later are read again together, and that stopped at a held entry. | That key alone is left behind. | `keys_that_were_left_for_later_do_not_wait_for_a_held_one` |
 
-**What is left.** An Exclusive worker still waits for its own transaction if that holds only a part of a batch, or if the worker has reconnected. To send the rest of that batch would hide a held message from a plain ack again, and that loss was worse.
+**Bugs of these fixes**, from a further independent test:
+
+- We let an Exclusive worker pass an entry that it held wholly itself. But a redelivery makes it drop its copy, so its cumulative ack covered the held message, which was lost when the transaction timed out. That fix is undone (`a_redelivery_hides_nothing_that_its_consumer_holds_itself`).
+- A quick worker's commits kept resetting the patience that a slow one needed, so that one aborted without end. A commit now resets it only if the subscription has one consumer. That has no test of its own yet.
+
+**What is left.** After a nack or a reconnection, an ordered worker waits for its own open transaction. To pass the held message would hide it from a plain ack again, and that loss was worse.

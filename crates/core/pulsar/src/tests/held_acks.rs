@@ -176,14 +176,14 @@ fn known_issue_a_queued_message_is_not_committed_before_an_aborted_one() {
 }
 
 #[test]
-fn an_exclusive_consumer_that_nacks_passes_what_it_holds_itself() {
+fn a_redelivery_hides_nothing_that_its_consumer_holds_itself() {
     let mut rig = Rig::new();
     let (scans, id) = (rig.fill(3), rig.begin());
     rig.consume(A, subscribe(SubType::Exclusive), 20);
     rig.ask_all(A, ack_in(id, ack(&scans[..1])));
     rig.tell(A, redeliver(&[]));
     rig.exchange();
-    assert_eq!(rig.received(A), [1, 2]);
+    assert_eq!(rig.received(A), [0; 0]);
     rig.end(id, Ending::Abort).unwrap();
     assert_eq!(rig.received(A), [0, 1, 2]);
 }

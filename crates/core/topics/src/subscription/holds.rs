@@ -126,12 +126,6 @@ impl Holds {
         free
     }
 
-    /// Whether all that is unacked of this entry is held.
-    pub fn have_all_of(&self, offset: Offset, cursor: &Cursor) -> bool {
-        let messages = self.at(offset).iter().map(|(_, hold)| hold.messages).max();
-        messages.is_some_and(|messages| self.free(offset, messages, cursor).iter().all(|&word| word == 0))
-    }
-
     /// Whether any message of this entry is held.
     pub fn touches(&self, offset: Offset) -> bool {
         self.entries.contains_key(&offset)

@@ -10,8 +10,8 @@ use message::TransactionId;
 
 use super::Dispatcher;
 use super::parts::Parts;
+use crate::api::Events;
 use crate::api::transactions::Ending;
-use crate::api::{Events, SubscriptionKind};
 use crate::cursor::all_but;
 use crate::entries::Offset;
 use crate::stored::SavedHold as Hold;
@@ -34,17 +34,12 @@ impl Dispatcher {
         self.holds.as_ref().is_some_and(|holds| holds.touches(offset))
     }
 
-    /// Whether nothing may be sent from this entry on, until a transaction is decided. An Exclusive consumer passes an entry
-    /// that it has wholly acked itself, or it could never fill that transaction.
+    /// Whether nothing may be sent from this entry on, until a transaction is decided.
     #[inline]
     pub(super) fn waits_at(&self, parts: &Parts, offset: Offset) -> bool {
-        let Some(holds) = &self.holds else { return false };
-        let is_its_own = || {
-            parts.consumers.kind() == SubscriptionKind::Exclusive
-                && offset < self.sent_end
-                && holds.have_all_of(offset, parts.cursor)
-        };
-        holds.bars(offset) || (!parts.consumers.are_shared() && holds.touches(offset) && !is_its_own())
+        self.holds.as_ref().is_some_and(|holds| {
+            holds.bars(offset) || (!parts.consumers.are_shared() && holds.touches(offset))
+        })
     }
 
     /// Forgets a transaction's holds, as the state ledger says.
@@ -66,7 +61,8 @@ impl Dispatcher {
             }
             match ending {
                 Ending::Commit => {
-                    if let Some(retries) = &mut self.retries {
+                    // Among several workers, a quick one's commits say nothing of what a slow one needs.
+                    if let Some(retries) = self.retries.as_mut().filter(|_| parts.consumers.len() <= 1) {
                         retries.on_commit();
                     }
                     if hold.is_cumulative {

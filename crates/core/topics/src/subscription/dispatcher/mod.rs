@@ -50,8 +50,6 @@ use crate::log::Confirmation;
 pub struct Dispatcher {
     /// The first entry that has not been offered to the consumers.
     next: Offset,
-    /// How far the consumer that is served alone had got before it was last rewound.
-    sent_end: Offset,
     sharing: Sharing,
     /// Reads the entries in their order. One that keeps up needs none.
     fetcher: Option<Box<Fetcher>>,
@@ -101,14 +99,7 @@ impl Dispatcher {
             reading.is_untouched &= self.next == 0;
             reading.restart();
         }
-        self.sent_end = self.sent_end.max(self.next);
         self.next = 0;
-    }
-
-    /// Another consumer is served alone from now on, which has been sent nothing.
-    pub(super) fn serve_another(&mut self, parts: &mut Parts) {
-        self.rewind(parts);
-        self.sent_end = 0;
     }
 
     #[inline]
