@@ -24,7 +24,7 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 
 ## Records
 
-[Measurements](measurements.md), [the simulator's long runs](soaks.md), [the promise check's runs](promise-check-runs.md) and [the changes up to `dafac1f`](changes-up-to-dafac1f.md).
+[Measurements](measurements.md), [the cost of the fixes](cost-of-the-fixes.md), [the simulator's long runs](soaks.md), [the promise check's runs](promise-check-runs.md) and [the changes up to `dafac1f`](changes-up-to-dafac1f.md).
 
 ## Bugs
 

@@ -11,6 +11,6 @@
 **Bugs of these fixes**, from a further independent test:
 
 - We let an Exclusive worker pass an entry that it held wholly itself. But a redelivery makes it drop its copy, so its cumulative ack covered the held message, which was lost when the transaction timed out. That fix is undone (`a_redelivery_hides_nothing_that_its_consumer_holds_itself`).
-- A quick worker's commits kept resetting the patience that a slow one needed, so that one aborted without end. A commit now resets it only if the subscription has one consumer. That has no test of its own yet.
+- A quick worker's commits kept resetting the patience that a slow one needed, so that one aborted without end. A commit now resets it only if the subscription has one consumer (`a_quick_workers_commits_do_not_keep_a_slow_one_aborting`).
 
 **What is left.** After a nack or a reconnection, an ordered worker waits for its own open transaction. To pass the held message would hide it from a plain ack again, and that loss was worse.

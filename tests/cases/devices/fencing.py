@@ -89,6 +89,26 @@ def home_dies_without_etcd(folder):
         return not sent_away and all(truck.settle() == 0 for truck in trucks), f"{sent_away} trucks were sent away"
 
 
+def first_topic_dies_without_etcd(folder):
+    """Trucks subscribe to notices, and publish scans at another broker. etcd stops, and then the notices' broker."""
+    with fleet(folder, levels=1, brokers=2) as (cluster, client):
+        topics = {}
+        for number in range(16):
+            client.create_producer(f"depot{number}")
+            topics[owner_of(cluster, f"public/default/depot{number}")] = f"depot{number}"
+        trucks = [Truck(f"truck{number}", port_of("broker-0"), keep_alive=10) for number in range(12)]
+        for truck in trucks:
+            truck.subscribe(topics["broker-0" if CONTROL else "broker-1"] + "/notices")
+        for second in range(25):
+            for truck in trucks:
+                truck.publish(topics["broker-0"] + "/scans", "here", 1)
+            if second == 1:
+                cluster.kill("meta", "broker-1")
+            time.sleep(1)
+        sent_away = sum(not truck.ends.empty() for truck in trucks)
+        return not sent_away, f"{sent_away} trucks were sent away"
+
+
 def will_at_the_cap_on_producers(folder):
     with fleet(folder, brokers=1) as (cluster, client):
         cluster.must("POST", "namespaces/public/default/maxProducersPerTopic", 9 if CONTROL else 1)
@@ -116,4 +136,4 @@ def goodbye_before_a_reset(folder):
         return not wills, f"{len(wills)} wills"
 
 
-ALL = [stale_connect, home_dies_without_etcd, will_at_the_cap_on_producers, cut_off_edge, goodbye_before_a_reset]
+ALL = [stale_connect, home_dies_without_etcd, first_topic_dies_without_etcd, will_at_the_cap_on_producers, cut_off_edge, goodbye_before_a_reset]

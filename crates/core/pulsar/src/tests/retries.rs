@@ -107,3 +107,24 @@ fn a_message_that_keeps_failing_does_not_pause_its_subscription() {
         assert_eq!(rig.received(A), [0]);
     }
 }
+
+#[test]
+fn a_quick_workers_commits_do_not_keep_a_slow_one_aborting() {
+    let mut rig = Rig::new();
+    let quick = rig.fill(12);
+    rig.consume(B, subscribe(SubType::Shared), 12);
+    rig.consume(A, subscribe(SubType::Shared), 10_000);
+    for (round, scan) in quick.into_iter().enumerate() {
+        rig.fill(1);
+        let failed = bill(&mut rig, round == 0);
+        idle(&mut rig, 200);
+        if !failed.is_empty() {
+            rig.tell(A, redeliver(&failed));
+        }
+        let id = rig.begin();
+        rig.ask_all(B, ack_in(id, ack(&[scan])));
+        rig.end(id, Ending::Commit).unwrap();
+        idle(&mut rig, 5_000);
+    }
+    assert_eq!(rig.inspect().subscriptions[0].backlog, 0);
+}
