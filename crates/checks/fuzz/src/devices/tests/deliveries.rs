@@ -133,3 +133,37 @@ fn one_subscribe_compares_only_so_many_retained_names() {
         assert!(matches!(&answers[..], [Packet::Suback(suback)] if suback.topics[0] as u8 == code));
     }
 }
+
+#[test]
+#[should_panic(expected = "the chunked message is dropped")]
+fn known_issue_a_device_is_sent_a_chunked_message() {
+    use ::message::{Body, Chunk, Metadata};
+    use pulsar_wire::{Command, Frame, Producer, SendMessage};
+
+    let mut rig = Rig::new(Tuning::default());
+    let truck = connected(&mut rig, "truck", 0);
+    exchange(&mut rig, truck, subscription("orders"));
+    let service = rig.connect(21);
+    rig.port.listener = Some(service);
+    let topic = "persistent://public/default/mqtt".into();
+    rig.send(service, Producer { topic, producer_name: Some("p".into()), ..Producer::default() });
+    let mut count = payloads(&exchange(&mut rig, truck, Vec::new())).len();
+    let part = |index| Some(Chunk { uuid: b"p-1", index, count: 2 });
+    for (sequence_id, chunk, chunked_bytes) in [(0, None, 0), (1, part(0), 8), (1, part(1), 8)] {
+        let metadata = Metadata {
+            producer_name: "p",
+            partition_key: Some(b"orders"),
+            sequence_id,
+            chunk,
+            chunked_bytes,
+            ..Metadata::default()
+        };
+        let command = SendMessage { sequence_id, ..SendMessage::default() }.into();
+        rig.port.heard.clear();
+        rig.send(service, Frame { command, body: Some(Body::compose(&metadata, b"scan")) });
+        count += payloads(&exchange(&mut rig, truck, Vec::new())).len();
+        assert!(rig.port.heard.iter().any(|command| matches!(command, Command::SendReceipt(_))));
+    }
+    assert!(count > 0, "not even the plain message comes");
+    assert_eq!(count, 2, "the chunked message is dropped");
+}
