@@ -1,9 +1,17 @@
 # Seeds that still fail
 
-None shows a confirmed message lost, or a wrong answer. A seed replays only at its own commit, with its flag: `sim --replay SEED FLAG`.
-Those that begin with 91 fail at `f1970df3`, and the others at `451d1bec`, but for the last section's.
+Only the first section has wrong answers. A seed replays only at its own commit, with its flag: `sim --replay SEED FLAG`.
+Those that begin with 93 fail at `60d73d47`, those with 91 at `f1970df3`, and the others at `451d1bec`, but for the last section's.
 
 The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
+
+## Five of 100,000 at 60d73d47
+
+| Seed | What the checker says | What its replay shows |
+|---|---|---|
+| 9300000026957 | A device's will comes twice. | **The cause has not been found.** |
+| 9300000005307 | A send is called a duplicate, but its receipt names no message. | The receipt is -1:-1, with Pulsar's deduplication off. **The cause has not been found, nor whether the message is stored.** |
+| 9300000012067, 9300000064270, 9300000088324 | A feed's subscription is still owed a message. | Read budgets of 109 to 119 bytes, and deliveries among the last events, as in the family below. No control has been run. |
 
 ## Changes outrun a snapshot
 
