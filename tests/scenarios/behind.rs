@@ -112,8 +112,12 @@ fn publish(port: u16, topics: &[u64]) {
     let mut client = RawClient::connect(port);
     for &producer_id in topics {
         let producer = Producer { topic: name_of(producer_id), producer_id, ..Default::default() };
-        let Command::ProducerSuccess(success) = client.ask(producer) else { panic!("a producer is refused") };
         let mut frames = Vec::new();
+        encode(&producer.into(), None, &mut frames);
+        client.write(&std::mem::take(&mut frames));
+        let Some(Command::ProducerSuccess(success)) = next_answer(&mut client) else {
+            panic!("a producer is refused")
+        };
         for sequence_id in 0..BACKLOG {
             let metadata =
                 Metadata { producer_name: &success.producer_name, sequence_id, ..Default::default() };
@@ -123,10 +127,15 @@ fn publish(port: u16, topics: &[u64]) {
         encode(&Command::Pong, None, &mut frames);
         client.write(&frames);
         for _ in 0..BACKLOG {
-            let answer = client.next();
+            let answer = next_answer(&mut client);
             assert!(matches!(answer, Some(Command::SendReceipt(_))), "a send is answered with {answer:?}");
         }
     }
+}
+
+/// A broker keeps a throttled publisher alive with pongs, which answer nothing.
+fn next_answer(client: &mut RawClient) -> Option<Command> {
+    std::iter::from_fn(|| client.next()).find(|command| *command != Command::Pong)
 }
 
 /// One service's work on one topic.
