@@ -11,3 +11,5 @@
 **Cost.** Beside a node that is only slow, a full one is sent what stays unconfirmed for a tick, which spends its reserve.
 
 **Test.** `storage/hung-disk-beside-a-full-one`.
+
+**It is still open.** With the fix, the case failed in one of two runs of CI, for an unknown reason. It is now expected to fail by chance.
