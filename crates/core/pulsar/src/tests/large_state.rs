@@ -189,8 +189,7 @@ fn entries_until_answered(attaches_per_entry: u64, entries_max: u64) -> Option<u
 
 /// All new changes are written before each slice of a snapshot, and nobody is answered until its last.
 #[test]
-#[should_panic(expected = "later changes keep the attach waiting")]
-fn known_issue_an_attach_is_answered_although_later_changes_outrun_the_disks() {
+fn an_attach_is_answered_although_later_changes_outrun_the_disks() {
     let quiet = entries_until_answered(0, 1_000).expect("a snapshot ends if nothing changes");
     assert!(entries_until_answered(6, 4 * quiet).is_some(), "later changes keep the attach waiting");
 }

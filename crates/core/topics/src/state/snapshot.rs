@@ -27,14 +27,8 @@ impl Snapshot {
         ledger <= self.reached
     }
 
-    /// Writes the progress of the `unsaved` topics, and then about `bytes` of the copy. Returns whether that was all.
-    pub fn write_slice(
-        &mut self,
-        table: &mut Table,
-        unsaved: &mut LedgerList,
-        bytes: usize,
-        out: &mut Vec<u8>,
-    ) -> bool {
+    /// Writes the progress of the `unsaved` topics, which must come before each slice.
+    pub fn write_progress(&self, table: &mut Table, unsaved: &mut LedgerList, out: &mut Vec<u8>) {
         let mut unwanted = Vec::new();
         while let Some(ledger) = unsaved.pop() {
             unwanted.clear();
@@ -43,6 +37,11 @@ impl Snapshot {
                 if self.has_reached(ledger) { out } else { &mut unwanted },
             );
         }
+    }
+
+    /// Writes about `bytes` of the copy. Returns whether that was all.
+    pub fn write_slice(&mut self, table: &mut Table, bytes: usize, out: &mut Vec<u8>) -> bool {
+        let mut unwanted = Vec::new();
         let full = out.len() + bytes;
         loop {
             let room = full.saturating_sub(out.len());

@@ -379,8 +379,12 @@ impl Writer {
             && commit.bytes.len() - commit.appended <= entry_bytes
         {
             commit.bytes.drain(..std::mem::take(&mut commit.appended));
+            let unwritten = commit.bytes.len();
             commit.bytes.append(&mut self.records);
-            if snapshot.write_slice(table, &mut self.unsaved, entry_bytes, &mut commit.bytes) {
+            snapshot.write_progress(table, &mut self.unsaved, &mut commit.bytes);
+            // The copy gets half of all that is written, or changes that outrun the disks would put its end off for ever.
+            let slice_bytes = entry_bytes.max(commit.bytes.len() - unwritten);
+            if snapshot.write_slice(table, slice_bytes, &mut commit.bytes) {
                 commit.unfinished = None;
             }
             self.commit_at.take_if(|_| !self.snapshot_needed);
