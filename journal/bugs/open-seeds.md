@@ -10,23 +10,7 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 | Seed | What the checker says | What its replay shows |
 |---|---|---|
 | 9300000026957 | A device's will comes twice. | **The cause has not been found.** |
-| 9300000005307 | A send is called a duplicate, but its receipt names no message. | The receipt is -1:-1, with Pulsar's deduplication off. **The cause has not been found, nor whether the message is stored.** |
 | 9300000012067, 9300000064270, 9300000088324 | A feed's subscription is still owed a message. | Read budgets of 109 to 119 bytes, and deliveries among the last events, as in the family below. No control has been run. |
-
-## Changes outrun a snapshot
-
-**The product's, and a stall.** It takes changes that come faster than the state ledger is written. These seeds allow one or two entries of 19 to 54 bytes for each round trip, where the default is 8 MiB. No real cluster has shown it.
-
-`Writer::make_more` writes all new records before each slice of a snapshot, and no attach is answered until the last slice. Devices and clients give up and return, which makes more records. So each pause between slices is longer than the one before, and what waits in memory grows with it.
-
-| Seed | Lacks | KB of records before successive slices | Actions waiting | With the default window |
-|---|---|---|--:|---|
-| 7710005002831 `--devices` | A subscription | 2, 4, 10, 27, 49, 82, 130 | 16,181 | Passes in 23 s |
-| 7710005000256 `--devices` | A receipt | 2, 3, 6, 14, 31, 65, 145 | 12,971 | 25 s |
-| 99687800003485 | A producer | 4, 5, 10, 23, 29, 59, 103 | 13,161 | 13 s |
-| 7710001003309 | A producer | 5, 15, 48, 99, 53, 37, 51 | 42,179 | 45 s |
-
-The first is still stuck with five times the patience. `known_issue_an_attach_is_answered_although_later_changes_outrun_the_disks` shows the bug.
 
 ## The settings give too little
 

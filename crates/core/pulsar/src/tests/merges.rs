@@ -84,6 +84,30 @@ fn the_resend_of_a_merged_message_gets_its_first_id() {
     assert_eq!(rig.receipts(A), first);
 }
 
+/// A successor cannot tell who forwarded an entry, so its fingerprint is under no producer's name.
+#[test]
+fn the_resend_of_a_forwarded_and_merged_message_gets_its_first_id_among_many_names() {
+    let mut rig = rig();
+    for number in 0..20 {
+        let name = format!("program-{number}");
+        rig.produce(B, producer(&name));
+        rig.ask(B, send(&name, 0));
+    }
+    let forward = |rig: &mut Rig| {
+        rig.produce(A, producer("forwarder"));
+        rig.tell(A, send("origin", 0));
+        rig.settle();
+        rig.receipts(A)
+    };
+    let first = forward(&mut rig);
+    rig.crash();
+    fill_generations(&mut rig);
+    begin_merge(&mut rig, 0..6);
+    assert!(finish_merge(&mut rig));
+    rig.crash();
+    assert_eq!(forward(&mut rig), first);
+}
+
 #[test]
 fn a_consumer_at_the_end_reads_no_page_and_one_that_has_left_keeps_none() {
     let (mut rig, ids) = with_a_volume();

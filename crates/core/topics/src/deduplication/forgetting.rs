@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Rule;
 use super::name::{NameId, Parting};
-use super::names::Names;
+use super::names::{Names, STRAYS};
 use super::review::{Elapsed, Review};
 use super::session::Stage;
 use crate::api::{Address, Events, MessageId};
@@ -18,8 +18,6 @@ use crate::settings::{CLIENT_BACKOFF, RECONNECTION, TopicTuning};
 
 /// A topic with more names keeps those ids without searching whether any name needs them.
 const SEARCHED_NAMES_MAX: usize = 1 << 16;
-/// An attach may look at so many.
-const NAMES_PER_ATTACH: usize = 16;
 /// A topic whose names take more than this puts off no expiry, or a producer that its own last connection keeps waiting
 /// at each return would gather fingerprints for ever.
 const SPARED_BYTES_MAX: usize = 256 << 10;
@@ -187,13 +185,10 @@ impl Names {
         self.all.values().flat_map(move |name| name.history.offsets_before(end))
     }
 
-    /// Those that a producer of this name may resend. Some come back under another name, so any counts while there are few.
+    /// Those of which a send under this name may be taken for the resend: its own, and those that name no sender.
     pub fn resendable_by(&self, own: Option<NameId>, end: Offset) -> impl Iterator<Item = Offset> {
-        let others = (self.all.len() <= NAMES_PER_ATTACH).then(|| self.resendable(end));
-        own.and_then(|id| self.get(id))
-            .into_iter()
-            .flat_map(move |name| name.history.offsets_before(end))
-            .chain(others.into_iter().flatten())
+        let names = own.into_iter().chain(self.find(STRAYS, ""));
+        names.flat_map(move |id| self.all[&id].history.offsets_before(end))
     }
 
     /// The id of the entry at `offset`, which retention may have deleted.
