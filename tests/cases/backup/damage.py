@@ -5,6 +5,7 @@ import shutil
 import string
 
 from harness import CONTROL, by_name, require, wait_until
+from members import stock_client
 from sites import Site, directory_bucket, verdict
 
 SMALL = {"shards": 1, "brokers": 1}
@@ -102,6 +103,24 @@ def hole_is_refused_until_it_is_accepted(folder):
         return verdict(read=(new.read("van", 30)[0], kept), newest_is_whole=(is_newest_whole, True))
 
 
+def large_pack_is_read(folder):
+    """Only the bucket has the message, and its pack keeps its size."""
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket, "broker:generations_on_disk=0", **SMALL) as old, Site(folder, 1, bucket, **SMALL) as new:
+        old.up()
+        client = stock_client(old.url)
+        client.create_producer("van").send(random.randbytes(600_000))
+        archive_until_the_first_has_left(old, folder)
+        old.await_backup()
+        pack = max(folder.glob("bucket/**/*.pack-*"), key=lambda pack: "#" not in pack.name and pack.stat().st_size)
+        data = bytearray(pack.read_bytes())
+        require(len(data) > 300_000, "the pack is small")
+        data[len(data) // 2] ^= not CONTROL
+        pack.write_bytes(data)
+        hand_over, restore = old.command("cluster", "hand-over")[1], new.try_restore()[1]
+        return verdict(hand_over_refuses=("damaged" in hand_over, not CONTROL), restore_refuses=("damaged" in restore, not CONTROL))
+
+
 def restore_checks_the_brokers_bucket(folder):
     bucket, mistyped = directory_bucket(folder), folder / "bukcet"
     mistyped.mkdir()
@@ -193,6 +212,7 @@ CASES = by_name(
     hand_over_mends_the_bucket,
     points_outlive_a_lost_piece,
     hole_is_refused_until_it_is_accepted,
+    large_pack_is_read,
     restore_checks_the_brokers_bucket,
     copy_of_a_stopped_cluster_deletes_nothing,
 )

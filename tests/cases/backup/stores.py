@@ -167,7 +167,13 @@ def brokers_die_before_the_hand_overs_marker(folder):
         threading.Thread(target=lambda: was_refused.wait() and site.kill("broker"), daemon=True).start()
         is_reported_done, said = site.command("cluster", "hand-over", "--yes", seconds=60)
         require(was_refused.is_set(), said)
-        return not is_reported_done or "nothing is lost" in site.plan(), site.plan()
+        if is_reported_done or "Start one of them" not in said:
+            return False, said + site.plan()
+        store.rule = lambda request: None
+        site.start("broker")
+        wait_until(lambda: site.brokers_say("has been handed over"), 60)
+        is_reported_done, said = site.command("cluster", "hand-over", "--yes", seconds=60)
+        return is_reported_done and "nothing is lost" in site.plan(), said + site.plan()
 
 
 CASES = by_name(

@@ -12,16 +12,11 @@ use crate::error::{Error, Result};
 use crate::head::Head;
 use crate::names;
 
-/// To read a pack of up to this size costs no more than to ask for its size.
-const SMALL_PACK_BYTES: u64 = 256 << 10;
-
 /// How closely packs are looked at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Depth {
     /// Each must be there in its full size.
     Sizes,
-    /// Small ones are read too.
-    SmallPacks,
     /// Every byte is read, and held against its checksum.
     Bytes,
 }
@@ -67,8 +62,7 @@ impl<B: Bucket> Archive<B> {
         for pack in head.packs_for(record) {
             let (object, size) =
                 (names::pack(head.name, pack), pack.blocks.last().map_or(0, |last| last.place.end));
-            let is_read = depth == Depth::Bytes || (depth == Depth::SmallPacks && size <= SMALL_PACK_BYTES);
-            let is_intact = if is_read {
+            let is_intact = if depth == Depth::Bytes {
                 let bytes = self.bucket.get(&object).await?;
                 bytes.map(|bytes| pack.blocks.iter().all(|block| is_intact(block, &bytes)))
             } else {

@@ -14,7 +14,7 @@ use pack::{Bucket, backups, identity};
 use probe::Bug;
 
 use crate::error::Error;
-use crate::examine::{SHARDS_AT_ONCE, examine_shard};
+use crate::examine::{Examiner, SHARDS_AT_ONCE};
 use crate::point::{Point, REQUESTS_AT_ONCE, Writes};
 use crate::succession::{self, Promotion};
 
@@ -81,9 +81,10 @@ impl Restore {
         Ok(Self { point, image, line, order, planned_at: now })
     }
 
-    /// Fails if an object of any generation is missing or cut short, or if a head or a small pack is damaged.
+    /// Reads every generation, and fails if any of it is missing or damaged.
     pub async fn examine(&self, bucket: &impl Bucket) -> Result<(), Error> {
-        let shards = self.image.shards.iter().map(|(&shard, records)| examine_shard(bucket, shard, records));
+        let examiner = Examiner::new(bucket);
+        let shards = self.image.shards.iter().map(|(&shard, records)| examiner.examine_shard(shard, records));
         stream::iter(shards).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
     }
 

@@ -189,7 +189,7 @@ impl Keeper {
         if let Some(Published { time, sealed_by: Some(revision) }) = published {
             let order = Order { cluster: Some(point.settings.id), at: Some(time), ..Order::default() };
             Restore::plan(&self.bucket, order, time).await?;
-            site::replace(&self.etcd, revision, Some(Site::HandedOver(time))).await?;
+            site::replace(&self.etcd, revision, Some(Site::Marking(time))).await?;
         }
         self.call_all(&Owners::read(&self.etcd).await?, publisher).await;
         if let Err(cause) =

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use backup::succession;
 use bucket::Bucket;
 use futures_util::{StreamExt, stream};
-use ledger::{Revision, Versioned};
+use ledger::{Revision, Versioned, WallTime};
 use metadata::Client;
 use metadata::backup::site::{self, Site};
 use tokio::time::{sleep, timeout};
@@ -114,18 +114,30 @@ impl Lookout {
 
     async fn obey(&self, site: Option<Versioned<Site>>) -> Result<(), Error> {
         self.seal(site.as_ref().map(|site| site.revision));
-        match (site.map(|site| site.value), &self.bucket) {
-            (None, _) | (Some(Site::HandingOver), Some(_)) => Ok(()),
-            (Some(ended @ Site::HandedOver(last)), Some(bucket)) => {
-                while let Err(cause) = succession::mark_hand_over(bucket, self.etcd.settings().id, last).await
-                {
-                    tracing::warn!(%cause, "cannot mark the hand-over in the bucket");
+        let Some(site) = site else { return Ok(()) };
+        match (site.value, &self.bucket) {
+            (Site::HandingOver, Some(_)) => Ok(()),
+            (Site::Marking(last) | Site::HandedOver(last), Some(bucket)) => {
+                while let Err(cause) = self.end_hand_over(bucket, site.revision, last).await {
+                    tracing::warn!(%cause, "cannot mark the hand-over as ended");
                     sleep(BUCKET_LOOK_EVERY).await;
                 }
-                Err(ended.into())
+                Err(Site::HandedOver(last).into())
             }
-            (Some(ended), _) => Err(ended.into()),
+            (ended, _) => Err(ended.into()),
         }
+    }
+
+    /// The command reports success by etcd's record, so the bucket's marker comes first.
+    async fn end_hand_over(
+        &self,
+        bucket: &Bucket,
+        seen: Revision,
+        last: WallTime,
+    ) -> Result<(), backup::Error> {
+        succession::mark_hand_over(bucket, self.etcd.settings().id, last).await?;
+        site::replace(&self.etcd, seen, Some(Site::HandedOver(last))).await?;
+        Ok(())
     }
 
     fn seal(&self, by: Option<Revision>) {

@@ -58,6 +58,8 @@ async fn hand_over(etcd: &Client, is_agreed: bool) -> Result<()> {
     }
     let mut waiting = Waiting::begin();
     loop {
+        // This is read first, since a broker writes the site's record just before it stops.
+        let have_stopped = metadata::cluster::brokers(etcd).await.is_ok_and(|all| all.is_empty());
         // The hand-over goes on through a restart of etcd, and so does this.
         let site = match site::read(etcd).await {
             Err(fatal @ metadata::Error::Fatal(_)) => bail!(fatal),
@@ -69,9 +71,14 @@ async fn hand_over(etcd: &Client, is_agreed: bool) -> Result<()> {
             Some(Site::HandingOver) => {
                 waiting.report(|| "the brokers are uploading; --cancel would serve clients again")
             }
-            Some(Site::HandedOver(last))
-                if metadata::cluster::brokers(etcd).await.is_ok_and(|all| all.is_empty()) =>
-            {
+            Some(Site::Marking(_)) if have_stopped => bail!(
+                "the brokers have died before they could mark the hand-over in the bucket, so a restore would abort \
+                 open transactions. Start one of them, and run this again"
+            ),
+            Some(Site::Marking(_)) => {
+                waiting.report(|| "the brokers are marking the hand-over in the bucket")
+            }
+            Some(Site::HandedOver(last)) if have_stopped => {
                 println!(
                     "Cluster {} is handed over. Its restore point of {} has everything.",
                     etcd.settings().id,

@@ -40,7 +40,7 @@ pub struct Args {
     /// The client URLs of the new cluster's etcd members. Start its brokers only afterwards.
     #[arg(long, value_name = "URL,...", value_delimiter = ',', conflicts_with = "dir")]
     etcd: Vec<String>,
-    /// Do not look whether the bucket has all the messages. Readers wait for those that it lacks, until `cluster accept-loss`.
+    /// Do not read the archive first, which takes as long as to download it. Readers wait for messages that it lacks, until `cluster accept-loss`.
     #[arg(long)]
     even_if_data_is_lost: bool,
     /// Do it. Without this, only say what would be restored.
@@ -56,7 +56,10 @@ pub fn run(args: &Args) -> Result<()> {
     let planning = Restore::plan(&bucket, order, wall_time(SystemTime::now()));
     let restore = runtime.block_on(Waiting::during("the bucket is being read", planning)).map_err(explain)?;
     if !args.even_if_data_is_lost {
-        let examining = Waiting::during("the archive is being examined", restore.examine(&bucket));
+        let examining = Waiting::during(
+            "the whole archive is being read; --even-if-data-is-lost would skip that",
+            restore.examine(&bucket),
+        );
         runtime.block_on(examining).map_err(explain_hole)?;
     }
     summarise(&restore, args);
@@ -142,9 +145,7 @@ fn summarise(restore: &Restore, args: &Args) {
     if args.even_if_data_is_lost {
         println!("Whether the bucket has its messages has not been checked.");
     } else {
-        println!(
-            "All its objects are there, in their full sizes. `ledgerline cluster verify --bucket` reads every byte."
-        );
+        println!("All its objects are there, and have been read.");
     }
     if restore.is_whole() && args.even_if_data_is_lost {
         println!("It was handed over then, so nothing came later.");

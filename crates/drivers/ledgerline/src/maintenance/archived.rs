@@ -1,5 +1,7 @@
 //! The part of `ledgerline cluster verify` and `accept-loss` that is about the bucket.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail, ensure};
 use backup::{Order, Restore};
 use bucket::{Address, Bucket};
@@ -20,6 +22,11 @@ pub struct Damaged {
 
 /// Fails if the bucket lacks anything that the records count on it for.
 pub async fn verify(etcd: &Client, address: Option<&Address>) -> Result<()> {
+    // What this leaves out is archived already, and so is read next.
+    let point = match address {
+        Some(address) => Some(verify_point(etcd, &Bucket::open(address)?).await),
+        None => None,
+    };
     let (archived, damaged) = examine(etcd, address).await?;
     if archived > 0 {
         let how =
@@ -34,21 +41,33 @@ pub async fn verify(etcd: &Client, address: Option<&Address>) -> Result<()> {
         "{} archived generations are not whole; put their objects back, or see `cluster accept-loss --bucket`",
         damaged.len()
     );
-    match address {
-        Some(address) => verify_point(etcd, &Bucket::open(address)?).await,
-        None => Ok(()),
-    }
-}
-
-/// Reads the newest restore point as a restore would.
-async fn verify_point(etcd: &Client, bucket: &Bucket) -> Result<()> {
-    let order = Order { cluster: Some(etcd.settings().id), ..Order::default() };
-    match async { Restore::plan(bucket, order, WallTime(0)).await?.examine(bucket).await }.await {
-        Ok(()) => println!("The newest restore point can be restored."),
-        Err(backup::Error::NoBackupOf(_)) => println!("The bucket has no restore point of this cluster."),
-        Err(error) => bail!("the newest restore point cannot be restored: {error}"),
+    match point {
+        None => {}
+        Some(Ok(())) => println!("The newest restore point can be restored."),
+        Some(Err(backup::Error::NoBackupOf(_))) => {
+            println!("The bucket has no restore point of this cluster.")
+        }
+        Some(Err(error)) => bail!("the newest restore point cannot be restored: {error}"),
     }
     Ok(())
+}
+
+/// Reads the newest restore point as a restore would, but for the generations of which etcd has the same records.
+async fn verify_point(etcd: &Client, bucket: &Bucket) -> Result<(), backup::Error> {
+    let order = Order { cluster: Some(etcd.settings().id), ..Order::default() };
+    let mut restore = Restore::plan(bucket, order, WallTime(0)).await?;
+    for (&shard, records) in &mut restore.image.shards {
+        let current: BTreeMap<_, _> = seats::history(etcd, shard)
+            .await?
+            .into_iter()
+            .map(|now| (now.archive_name(shard), now))
+            .collect();
+        records.retain(|record| {
+            let now = current.get(&record.archive_name(shard));
+            now.is_none_or(|now| now.ledgers != record.ledgers || now.lost != record.lost)
+        });
+    }
+    restore.examine(bucket).await
 }
 
 /// Counts the archived generations, and reads all of them if it is given their bucket.

@@ -13,11 +13,14 @@ pub enum Site {
     Restoring,
     #[error("this cluster is being handed over to another site")]
     HandingOver,
-    /// With the time of the restore point that has everything.
+    /// With the time of the restore point that has everything. The bucket has the marker that says so.
     #[error("this cluster has been handed over; go on elsewhere with `ledgerline cluster restore --promote`")]
     HandedOver(WallTime),
     #[error("cluster {0} has been promoted in the place of this one, which must not serve again")]
     Superseded(ClusterId),
+    /// The hand-over can no longer be cancelled, but a restore cannot know that until the bucket has its marker.
+    #[error("this cluster's hand-over is ending, and cannot be cancelled")]
+    Marking(WallTime),
 }
 
 pub async fn read(store: &impl Store) -> Result<Option<Versioned<Site>>, Error> {
