@@ -1,11 +1,19 @@
-# Go hides a transaction's message in a plain batch
+# Go hid a transaction's message in a plain batch
 
-**Found by** an independent test of billing. A Go producer with default batching sent a plain message and then one in a transaction. A reader got 10 of 10 aborted messages. **It is open.**
+**Found by** an independent test of billing. A Go producer with default batching sent a plain message and then one in a transaction. A reader got 10 of 10 aborted messages.
 
 **Cause.** In 0.21.0, `batchContainer.Add` names a transaction only for a batch's first message. Nothing else in the send differs from a plain batch, and an attach does not say whether its producer batches or uses transactions.
 
-**What the broker could do.** The only sign is the call that adds the topic to the transaction, which goes to the coordinator over another connection, and names no producer.
-The coordinator would have to tell the topic's owner, durably, before it answers. The owner would then refuse every unlabelled batch of Go's from that host and subject, and go on refusing it after the transaction's end, since Go resends a refused batch until it times out.
-That also stops a sound plain producer beside an unbatched transactional one, which is what the manual advises. It has not been built.
+**Fix,** in `topics/src/quirks/hidden_sends.rs`. The only sign is the call that adds the topic to the transaction, for whose answer the client waits. The coordinator now passes it on to the topic's owner, which saves it and answers.
+A later batch of Go's with the same subject waits until a send names that transaction. If none does in 3 s, or 15 s after a takeover, its producer is evicted.
+The client would resend a refused batch for ever. So its next attach is refused with the error for a full backlog, at which it fails its pending sends with our explanation, and goes on.
+A producer is spared if it was created since, if its request IDs show it to be another client's, or if it or its namespace has `unmixed-batches`.
 
-**Test.** The case `transactions/go-aborted-joins-a-plain-batch`.
+**Cost.** A transaction of Go's waits for one more sync for each topic that it sends to. A worker that dies between its call and its send can fail the pending sends of a sound Go producer on that topic, once.
+
+**Rejected.** Suspecting only the caller's host: behind two proxies, one client has two addresses.
+
+**What is left.** A batch passes if it reaches no broker until 90 s after the abort, or is still open in the client when its producer's other sends are failed.
+So does one whose transaction also sends to that topic through a second, unbatched producer.
+
+**Tests.** `pulsar/src/tests/hidden_sends.rs`, and the case `transactions/go-aborted-joins-a-plain-batch`.

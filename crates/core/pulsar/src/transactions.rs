@@ -91,7 +91,7 @@ pub fn parse(client: ClientId, command: Command) -> Option<Result<CoordinatorCal
 pub fn response(call: &CoordinatorCall, answer: Option<Answer>) -> Command {
     let (step, asked) = match call.call {
         Call::Begin { .. } => (TransactionStep::New, 0),
-        Call::AddTopics(number, _) => (TransactionStep::AddPartitions, number),
+        Call::AddTopics(number, _) | Call::Announce(number, ..) => (TransactionStep::AddPartitions, number),
         Call::AddSubscriptions(number, _) => (TransactionStep::AddSubscriptions, number),
         Call::End(number, _) => (TransactionStep::End, number),
     };

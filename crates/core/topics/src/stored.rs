@@ -30,7 +30,7 @@ pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
 pub use self::feed::{FeedRecord, Pointer};
 pub use self::quirks::{PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
-pub use self::transactions::{CoordinatorRecord, SavedHold, SavedSet, TransactionRecord};
+pub use self::transactions::{CoordinatorRecord, SavedHold, SavedSet, Sighting, TransactionRecord};
 use crate::api::Counting;
 pub use crate::api::Host;
 use crate::expected_clients::Clients;

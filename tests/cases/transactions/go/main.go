@@ -144,14 +144,20 @@ func plainAfterCommit() {
 
 // The client names a transaction only for a batch's first message.
 func joinsPlainBatch() {
-	options := pulsar.ProducerOptions{Topic: "invoices", BatchingMaxPublishDelay: time.Hour, DisableBatching: os.Getenv("CONTROL") != ""}
+	options := pulsar.ProducerOptions{Topic: "invoices", BatchingMaxPublishDelay: time.Hour, SendTimeout: -1, DisableBatching: os.Getenv("CONTROL") != ""}
 	producer, transaction := must(client.CreateProducer(options)), begin()
 	for _, each := range []*pulsar.ProducerMessage{message("plain", nil), message("aborted", transaction)} {
 		producer.SendAsync(ever, each, func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
 	}
+	if err := producer.FlushWithCtx(ever); err == nil {
+		succeed(transaction.Abort(ever))
+	} else if strings.Contains(err.Error(), "DisableBatching") {
+		producer.SendAsync(ever, message("plain", nil), func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
+	}
+	// The producer goes on, with its batches.
+	producer.SendAsync(ever, message("later", nil), func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
 	succeed(producer.FlushWithCtx(ever))
-	succeed(transaction.Abort(ever))
-	verdict(invoices(), "plain", "end")
+	verdict(invoices(), "plain", "later", "end")
 }
 
 // Two transactions in one batch, and then a plain message after an abort. Each must fail, since it would be lost.

@@ -12,8 +12,9 @@ use crate::port::{CoordinatorCall, Protocol};
 
 impl Lane {
     /// Calls a coordinator of transactions. The answer is a [`Response::Coordinator`](crate::Response::Coordinator).
-    pub fn call_coordinator(&mut self, call: CoordinatorCall, out: &mut impl Protocol) {
+    pub fn call_coordinator(&mut self, mut call: CoordinatorCall, out: &mut impl Protocol) {
         let shared = &mut self.shards.shared;
+        call.call = shared.complete_call(call.client, call.request_id, call.call);
         let subject = shared.connections.subject(call.client);
         let account = shared.budgets.calls.account(subject.as_str());
         let way = (self.neighbours.me, shared.shard_of_coordinator(call.coordinator));

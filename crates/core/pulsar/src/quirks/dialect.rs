@@ -91,6 +91,7 @@ impl Dialect {
                 sums_batch_acks: true,
                 keeps_gathered_acks: true,
                 strands_transactions: true,
+                hides_transactions: true,
                 attaches_after_closing: true,
                 miscredits_chunks: true,
                 asks_again_for_a_list: true,

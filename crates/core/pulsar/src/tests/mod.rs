@@ -23,6 +23,7 @@ mod feeds;
 mod flat_path;
 mod forged;
 mod held_acks;
+mod hidden_sends;
 mod holds;
 mod hostile;
 mod ids;

@@ -41,7 +41,7 @@ impl Rig {
         self.with(|topics, cx| topics.on_note(note, cx));
     }
 
-    fn call(&mut self, subject: &str, call: Call) -> Answer {
+    pub(super) fn call(&mut self, subject: &str, call: Call) -> Answer {
         self.begin_call(subject, call);
         self.exchange()[0]
     }

@@ -38,6 +38,8 @@ pub struct Habits {
     pub keeps_gathered_acks: bool,
     /// Once an ack in a transaction has failed, it refuses to commit that transaction, and also to abort it.
     pub strands_transactions: bool,
+    /// A batch names only the transaction of its first message, although later ones may be in another.
+    pub hides_transactions: bool,
     /// A consumer grants a permit for each message of a batch, even one that its delivery marks as acked.
     pub counts_acked_messages: bool,
     /// It hands such a message to its application all the same.

@@ -41,6 +41,15 @@ pub enum Call {
     AddSubscriptions(u64, Vec<(SmolStr, SmolStr)>),
     /// Ends it. That may be repeated.
     End(u64, Ending),
+    /// It will publish to this topic, whose owner must know that first.
+    Announce(u64, SmolStr, Announcer),
+}
+
+/// What is known of the client that announces a topic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcer {
+    pub(crate) subject: SmolStr,
+    pub(crate) request_id: u64,
 }
 
 impl Call {
@@ -48,6 +57,7 @@ impl Call {
     pub fn name_bytes(&self) -> usize {
         match self {
             Self::Begin { .. } | Self::End(..) => 0,
+            Self::Announce(_, topic, _) => topic.len(),
             Self::AddTopics(_, topics) => topics.iter().map(SmolStr::len).sum(),
             Self::AddSubscriptions(_, pairs) => {
                 pairs.iter().map(|(topic, name)| topic.len() + name.len()).sum()
@@ -117,6 +127,8 @@ pub enum Note {
     Settled(TransactionId, ShardId),
     /// The client, which has this subject, will never end the transaction.
     Stranded(TransactionId, SmolStr),
+    /// A coordinator passes on a [`Call::Announce`] of an open transaction, for the topic's owner to answer.
+    Announced(Caller, TransactionId, SmolStr, Announcer),
 }
 
 /// Who asks about a transaction, and when. The answer repeats it.

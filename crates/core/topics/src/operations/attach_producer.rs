@@ -5,6 +5,7 @@ use ledger::log::Log;
 use rand::RngExt;
 use records::SchemaVersion;
 
+use super::transactions::announcements::MAY_HIDE;
 use super::{blocked_attach, create, detach};
 use crate::api::{
     Access, Address, Attach, Counting, Event, Events, Handle, NAME_BYTES_MAX, ProducerAttached,
@@ -131,6 +132,13 @@ pub fn admit_producer(
         }
         detach::hang_up(shard, client, cx);
         return Err(RefusalKind::TryAgain.because("attach this producer on a new connection").into());
+    }
+    if let Some(announcements) = &mut shard.table[ledger].announcements {
+        if request.reconnections == 0 {
+            announcements.on_first_attach(&text, cx.shared.connections.client(client));
+        } else if announcements.must_fail_sends(&text, client, attach.request_id) {
+            return Err(RefusalKind::BacklogFailsProducers.because(MAY_HIDE).into());
+        }
     }
     let patience = cx.shared.connections.take_patience(address, request.reconnections);
     if patience == Patience::Lost {

@@ -8,12 +8,13 @@ use ledger::log::Log;
 use message::TransactionId;
 use probe::Bug;
 
-use super::transactions::{acks, coordinate, queries, settle};
+use super::transactions::{acks, announcements, coordinate, queries, settle};
 use super::{detach, operator, requests};
 use crate::api::transactions::{Ending, Note, Query, Status};
 use crate::api::{Address, Events};
 use crate::log::Action;
 use crate::participant::{Asker, Need, Share, TICK, WaitingAck};
+use crate::quirks::BatchFate;
 use crate::shard::Shard;
 use crate::shared::Context;
 
@@ -30,6 +31,9 @@ pub fn on_note(shard: &mut Shard, note: Note, cx: &mut Context<impl Log, impl Ev
     match note {
         Note::Call { caller, coordinator, subject, call } => {
             coordinate::on_call(shard, (caller, &subject), coordinator, call, cx)
+        }
+        Note::Announced(caller, id, topic, by) => {
+            announcements::on_announcement(shard, (caller, by), id, &topic, cx)
         }
         Note::Ask(id, query) => coordinate::on_query(shard, id, query, cx),
         Note::Stranded(id, subject) => coordinate::on_stranded(shard, id, &subject, cx),
@@ -100,7 +104,15 @@ fn release_queue(shard: &mut Shard, address: Address, cx: &mut Context<impl Log,
             }
             return shard.participant(cx.log).share(need.id, cx.now).await_by(address);
         }
-        let queued = participant.pop_queued(address);
+        match announcements::judge_queued(shard, address, cx.now.time, cx.shared) {
+            BatchFate::Pass => {}
+            BatchFate::Wait => {
+                shard.participant(cx.log).suspects.insert(address);
+                return;
+            }
+            BatchFate::Fail => return detach::evict(shard, address, cx),
+        }
+        let queued = shard.participant(cx.log).pop_queued(address);
         requests::carry_out(shard, address, queued.handle, queued.request, true, cx);
     }
 }
@@ -128,9 +140,14 @@ fn release_questions(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>)
 /// Runs the timers of the shard's coordinators and of its part in transactions.
 pub fn tick(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     let now = cx.now.time;
+    announcements::expire(shard, cx);
+    for address in mem::take(&mut shard.participant(cx.log).suspects) {
+        release_queue(shard, address, cx);
+    }
     let participant = shard.participant(cx.log);
     participant.shares.retain(|_, share| !is_spent(share, now));
-    let is_idle = participant.shares.is_empty() && participant.questions.is_empty();
+    let is_idle =
+        participant.shares.is_empty() && participant.questions.is_empty() && participant.lingering.is_empty();
     participant.tick_at = if is_idle { Time::NEVER } else { now + TICK };
 
     let (mut due, mut stalled) = (Vec::new(), Vec::new());

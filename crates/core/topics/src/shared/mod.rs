@@ -46,7 +46,7 @@ pub use self::stats::TopicStats;
 pub use self::top_ten::{BusyTopic, HotProducer, Laggard, TopTen};
 pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
-use crate::api::transactions::{Letter, Note, TransactionId};
+use crate::api::transactions::{Announcer, Call, Letter, Note, TransactionId};
 use crate::api::{Ack, Address, Attach, ClientId, Event, Events, Handle, Request, Role};
 use crate::connections::Connections;
 use crate::deduplication::Leftovers;
@@ -161,6 +161,18 @@ impl Shared {
     /// The shard that has a coordinator of transactions. For an index that none has, it is one that will say so.
     pub fn shard_of_coordinator(&self, index: u64) -> ShardId {
         self.coordinators[(index % records::COORDINATORS) as usize]
+    }
+
+    /// A client's call as its coordinator is to have it. A topic's owner must hear of a send that may come unmarked.
+    pub fn complete_call(&self, client: ClientId, request_id: u64, call: Call) -> Call {
+        let client = self.connections.client(client);
+        match call {
+            Call::AddTopics(number, mut topics) if client.hides_transactions() && topics.len() == 1 => {
+                let by = Announcer { subject: client.subject.clone(), request_id };
+                Call::Announce(number, topics.remove(0), by)
+            }
+            call => call,
+        }
     }
 
     /// Call this several times a second.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::subscription_id::SubscriptionId;
-use crate::api::transactions::Ending;
+use crate::api::transactions::{Announcer, Ending};
 
 /// What a topic knows of the transactions that use it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -27,6 +27,19 @@ pub enum TransactionRecord {
     Coordinator(CoordinatorRecord),
     /// These entries end at an edge, and are all chunks that others follow.
     EarlyRow(Range<u64>),
+    /// A client has said that the transaction will send to this topic. With `None`, that no longer matters.
+    Announced(TransactionId, Option<(Announcer, Sighting)>),
+}
+
+/// How sends have named a transaction that was announced. A later variant replaces an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Sighting {
+    /// None has.
+    None,
+    /// Only outside batches.
+    Alone,
+    /// Its producer batches.
+    InBatch,
 }
 
 /// An ack that takes effect if its transaction commits.

@@ -46,7 +46,7 @@ use crate::entries::{Entries, Offset};
 use crate::expected_clients::ExpectedClients;
 use crate::feed::{FeedPartition, Source, Translation};
 use crate::places::Places;
-use crate::quirks::Known;
+use crate::quirks::{Announcements, Known};
 use crate::sessions::Devices;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
 use crate::subscription::Fetcher;
@@ -82,6 +82,8 @@ pub struct Topic {
     pub entries: Entries,
     /// Only while some of its entries are undecided or void.
     pub withheld: Option<Box<Withheld>>,
+    /// Only while Go's transactions are about to send to it, or have.
+    pub announcements: Option<Box<Announcements>>,
     pub sizes: Sizes,
     pub producers: Producers,
     pub subscriptions: Subscriptions,
@@ -136,6 +138,7 @@ impl Topic {
             life: Life::Deleted,
             entries: Entries::default(),
             withheld: None,
+            announcements: None,
             coordinator: None,
             devices: None,
             sizes: Sizes::default(),

@@ -55,10 +55,22 @@ impl Topic {
     }
 
     fn decide_entries(&mut self, id: TransactionId, ending: Ending) {
+        self.announcements.take_if(|announcements| {
+            announcements.end(id, ending);
+            announcements.is_empty()
+        });
         if let Some(withheld) = &mut self.withheld {
             withheld.end(id, ending);
             self.entries.chain.set_stable_end(withheld.stable_end());
         }
+    }
+
+    /// Returns whether the transaction had an announcement here.
+    pub fn forget_announcement(&mut self, id: TransactionId) -> bool {
+        let Some(announcements) = self.announcements.as_mut().filter(|all| all.has(id)) else { return false };
+        announcements.remove(id);
+        self.announcements.take_if(|announcements| announcements.is_empty());
+        true
     }
 
     /// Forgets what no longer matters of the entries that are withheld.
@@ -80,6 +92,7 @@ impl Topic {
     /// Withholds nothing any more, because its entries or their offsets are gone.
     pub fn forget_withheld(&mut self) {
         self.withheld = None;
+        self.announcements = None;
         self.entries.chain.set_stable_end(None);
     }
 
@@ -110,9 +123,10 @@ impl Topic {
         }
     }
 
-    /// The transactions that have entries or acks here. One may come several times.
+    /// The transactions that have entries, acks or announcements here. One may come several times.
     pub fn transactions(&self) -> impl Iterator<Item = TransactionId> {
         let senders = self.withheld.iter().flat_map(|withheld| withheld.transactions()).map(|(id, _)| id);
+        let senders = senders.chain(self.announcements.iter().flat_map(|all| all.transactions()));
         senders.chain(self.subscriptions.iter().flat_map(|each| each.dispatcher.holds().transactions()))
     }
 
@@ -140,7 +154,13 @@ impl Topic {
         });
         let coordinator =
             self.coordinator.iter().flat_map(|it| it.save()).map(TransactionRecord::Coordinator);
-        self.withheld.iter().flat_map(|withheld| withheld.save()).chain(holds).chain(coordinator)
+        let announcements = self.announcements.iter().flat_map(|all| all.save());
+        self.withheld
+            .iter()
+            .flat_map(|withheld| withheld.save())
+            .chain(holds)
+            .chain(coordinator)
+            .chain(announcements)
     }
 
     /// `None` if the record contradicts those before it.
@@ -165,6 +185,10 @@ impl Topic {
                     subscription.dispatcher.drop_holds(id);
                 }
             }
+            TransactionRecord::Announced(id, Some((by, sighting))) => {
+                self.announcements.get_or_insert_default().load(id, by, sighting)
+            }
+            TransactionRecord::Announced(id, None) => _ = self.forget_announcement(id),
             TransactionRecord::Void(offsets) => self.load_void(&offsets),
             TransactionRecord::Coordinator(record) => {
                 self.coordinator.get_or_insert_default().apply(&record)?

@@ -20,6 +20,7 @@ use records::TopicName;
 pub use self::incoming::Incoming;
 pub use self::receipts::{answer, answer_new};
 pub use self::refusals::{fail_send, refuse_resumably, refuse_send, resume};
+use super::transactions::announcements;
 use super::transactions::sends::{self, Rejection};
 use super::{blocked_attach, detach, devices, feed, postponed_receipts};
 use crate::api::{ClientId, Delivery, Event, Events, MessageId, RefusalKind, Request};
@@ -53,6 +54,12 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
         return publish(shard, incoming, body.without_device_stamp(), cx);
     }
     let summary = Summary::of(&metadata);
+    if shard.participant.is_some()
+        && shard.table[ledger].announcements.is_some()
+        && announcements::on_send(shard, (address, ledger, producer), &metadata, incoming.has_waited, cx)
+    {
+        return sends::enqueue(shard, address, Request::Send(send, Ok(body.clone())), cx);
+    }
     if summary.has_transaction && !admit_to_transaction(shard, incoming, &metadata, &body, cx) {
         return;
     }

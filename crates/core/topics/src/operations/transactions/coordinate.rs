@@ -102,6 +102,7 @@ pub fn on_call(
             (number, pairs.iter().cloned().map(|(topic, name)| (topic, Some(name))).collect())
         }
         Call::End(number, _) => (number, Vec::new()),
+        Call::Announce(number, ref topic, _) => (number, vec![(topic.clone(), None)]),
     };
     let (id, now) = (TransactionId { coordinator: index, number }, cx.now);
     let answer = match (find_for(shard, id, subject), status(shard, id), call) {
@@ -115,10 +116,16 @@ pub fn on_call(
             end(shard, ledger, id, ending, cx);
             Ok(number)
         }
-        (Some(ledger), Status::Open(_), _) => {
+        (Some(ledger), Status::Open(_), call) => {
             edit(shard, ledger, cx, |coordinator, shared| {
                 coordinator.add_places(number, places.into_iter(), &mut shared.budgets.transactions, now)
             });
+            if let Call::Announce(_, topic, by) = call
+                && let Ok(name) = TopicName::parse(&topic)
+            {
+                let note = Note::Announced(caller, id, topic, by);
+                return cx.shared.letters.push(Letter::ToShard(cx.shared.sharding.shard_of(&name), note));
+            }
             return cx.shared.letters.push(Letter::ToCaller(caller, Ok(number)));
         }
     };

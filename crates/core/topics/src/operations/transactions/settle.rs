@@ -8,6 +8,7 @@ use super::{coordinate, queries};
 use crate::api::Events;
 use crate::api::transactions::{Ending, Letter, Note, Status};
 use crate::log::Action;
+use crate::quirks::ANNOUNCEMENT_LINGERS;
 use crate::shard::Shard;
 use crate::shared::Context;
 use crate::stored::{Record, TransactionRecord};
@@ -15,10 +16,8 @@ use crate::stored::{Record, TransactionRecord};
 /// Carries out the ending of a transaction, if that is known. It is durable at the coordinator, so consumers may see its
 /// effects at once. But the coordinator may forget a commit when it has the report, so that waits until all is saved.
 pub fn settle(shard: &mut Shard, id: TransactionId, cx: &mut Context<impl Log, impl Events>) {
-    let Some(share) = shard.participant.as_mut().and_then(|participant| participant.shares.get_mut(&id))
-    else {
-        return;
-    };
+    let Some(participant) = shard.participant.as_mut() else { return };
+    let Some(share) = participant.shares.get_mut(&id) else { return };
     let ending = match share.status {
         Some(Status::Ended(ending)) => ending,
         Some(Status::Unknown) => Ending::Abort,
@@ -27,6 +26,9 @@ pub fn settle(shard: &mut Shard, id: TransactionId, cx: &mut Context<impl Log, i
     for ledger in share.ledgers.drain(..) {
         let topic = &mut shard.table[ledger];
         topic.end_transaction(id, ending);
+        if topic.announcements.as_ref().is_some_and(|announcements| announcements.has(id)) {
+            participant.lingering.push_back((cx.now.time + ANNOUNCEMENT_LINGERS, ledger, id));
+        }
         topic.charge_transactions(&mut cx.shared.budgets.transactions);
         shard.writer.record(ledger, &Record::Transaction(TransactionRecord::Ended(id, ending)), cx.now);
         shard.writer.touch(ledger, cx.now);
@@ -48,6 +50,14 @@ pub fn take_over(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     for ledger in shard.table.ledgers() {
         let topic = &mut shard.table[ledger];
         topic.charge_transactions(&mut cx.shared.budgets.transactions);
+        if let Some(announcements) = &mut topic.announcements {
+            let senders = topic.withheld.iter().flat_map(|withheld| withheld.transactions());
+            announcements.take_over(
+                senders.map(|(id, _)| id),
+                cx.now.time,
+                &mut cx.shared.budgets.transactions,
+            );
+        }
         for id in topic.transactions().collect::<Vec<_>>() {
             probe::reached("transactions: a takeover finds one undecided");
             shard.participant(cx.log).share(id, cx.now).add_ledger(ledger);

@@ -1,0 +1,139 @@
+//! Go's batches, in which a transaction's message can pass for a plain one.
+
+use message::{Metadata, TransactionId};
+use pulsar_wire::{Command, Frame, KeyValue, Producer, ServerError};
+use topics::ClientId;
+use topics::transactions::{Call, Ending};
+
+use super::mixed_acks::go;
+use super::rig::*;
+use super::transactions::send_in;
+
+/// The id of the request that announces a topic.
+const ANNOUNCEMENT: u64 = 100;
+const FAILS_SENDS: Option<ServerError> = Some(ServerError::ProducerFailedByQuota);
+
+impl Rig {
+    fn greet_as_go(&mut self, client: ClientId) {
+        self.greet(client, &go());
+    }
+
+    fn announce(&mut self) -> TransactionId {
+        let id = self.begin();
+        self.greet_as_go(C);
+        let call = self.shared.complete_call(C, ANNOUNCEMENT, Call::AddTopics(id.number, vec![TOPIC.into()]));
+        assert_eq!(self.call("", call), Ok(id.number));
+        id
+    }
+
+    fn return_as(&mut self, client: ClientId, request_id: u64) -> Option<ServerError> {
+        self.greet_as_go(client);
+        error_in(&self.ask_all(client, Producer { epoch: request_id, request_id, ..producer("p") }))
+    }
+
+    fn pass_seconds(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.pass(1000);
+        }
+    }
+}
+
+fn with_gos_producer() -> Rig {
+    let mut rig = Rig::new();
+    rig.greet_as_go(A);
+    rig.produce(A, producer("p"));
+    rig
+}
+
+fn batch(number: u64, size: u32) -> Frame {
+    send_with(&Metadata { batch_size: Some(size), ..metadata("p", number) }, number)
+}
+
+#[test]
+fn a_batch_that_may_have_an_announced_message_fails_even_after_an_abort_or_a_takeover() {
+    for (aborts, crashes) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut rig = with_gos_producer();
+        let id = rig.announce();
+        if aborts {
+            rig.end(id, Ending::Abort).unwrap();
+            rig.pass(500);
+        }
+        if crashes {
+            rig.crash();
+            assert_eq!(rig.return_as(A, ANNOUNCEMENT + 1), None);
+        }
+        rig.pass_seconds(10);
+        rig.tell(A, batch(0, 2));
+        rig.pass_seconds(6);
+        assert!(rig.heard(A).iter().any(|command| matches!(command, Command::CloseProducer(_))));
+        // The first refusal is lost with its connection.
+        for client in [ClientId(10), ClientId(11)] {
+            assert_eq!(rig.return_as(client, ANNOUNCEMENT + 2), FAILS_SENDS);
+        }
+        assert_eq!(rig.return_as(ClientId(11), ANNOUNCEMENT + 3), None);
+        rig.ask_all(ClientId(11), batch(2, 2));
+        assert_eq!(rig.stored(), [2]);
+    }
+}
+
+#[test]
+fn a_plain_batch_waits_only_for_the_sends_that_were_announced_before_it() {
+    let mut rig = with_gos_producer();
+    rig.greet_as_go(B);
+    rig.produce(B, producer("unbatched"));
+    let id = rig.announce();
+    assert_eq!(rig.ask_all(A, batch(0, 2)), []);
+    rig.pass(1);
+    rig.announce();
+    rig.ask_all(B, send_in(id, send("unbatched", 7)));
+    assert_eq!(rig.stored(), [7, 0]);
+}
+
+#[test]
+fn a_batch_under_the_label_of_a_committed_transaction_may_hide_a_message_too() {
+    let mut rig = with_gos_producer();
+    let [open, committed] = [0, 1].map(|number| {
+        let id = rig.announce();
+        rig.ask_all(A, send_in(id, batch(number, 1)));
+        id
+    });
+    rig.end(committed, Ending::Commit).unwrap();
+    rig.ask_all(A, send_in(committed, batch(2, 2)));
+    assert_eq!(rig.stored(), [0, 1]);
+    rig.end(open, Ending::Commit).unwrap();
+    rig.pass(100);
+    assert_eq!(rig.stored(), [0, 1, 2]);
+}
+
+#[test]
+fn a_worker_that_dies_after_its_announcement_fails_no_batch_that_cannot_be_its_own() {
+    for excuse in ["java", "property", "new", "counter", "late"] {
+        let mut rig = Rig::new();
+        let mut client = A;
+        if excuse != "java" {
+            rig.greet_as_go(A);
+        }
+        let value = (excuse == "property").to_string();
+        let properties = vec![KeyValue { key: "unmixed-batches".into(), value }];
+        rig.produce(A, Producer { properties, ..producer("p") });
+        let id = rig.announce();
+        match excuse {
+            "new" => drop(rig.produce(A, producer("p"))),
+            "counter" => {
+                rig.tell(A, batch(0, 2));
+                rig.pass_seconds(4);
+                client = B;
+                assert_eq!(rig.return_as(B, ANNOUNCEMENT - 1), None);
+            }
+            "late" => {
+                rig.end(id, Ending::Abort).unwrap();
+                rig.pass_seconds(92);
+                rig.crash();
+                assert_eq!(rig.return_as(A, ANNOUNCEMENT + 1), None);
+            }
+            _ => {}
+        }
+        rig.ask_all(client, batch(0, 2));
+        assert_eq!(rig.stored(), [0], "{excuse}");
+    }
+}
