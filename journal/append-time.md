@@ -45,18 +45,12 @@ So the timeline dates these entries by the takeover as before, and a short list 
 - A message's life may begin up to an eighth of the limit before its receipt. It used to begin at its confirmation.
 - A resend strikes off the later recovered entries too, since a cursor's floor moves only over a prefix. If another producer's among them had been acknowledged, it lives on by the length of the outage.
   Striking off single entries needs a subscription to drop around them, and then to wait for a pipeline of resends that come one by one. We preferred a late message to a lost one.
-- If the outage was longer than the limit, another producer has published since, and the resend comes later than that eighth, it is acknowledged although it has expired. Before, it had the whole limit to come in.
+- If the outage was longer than the limit, another producer has published since, and the resend comes later than that eighth, it finds its message expired. Before, it had the whole limit to come in.
 
 ## A late resend
 
-No answer to it keeps every promise. The successor cannot tell whether the entry had its receipt, so it may not deliver it before a resend comes. It cannot hold the later messages back for long, or those expire unseen,
-as they could when a resend had the whole limit. So some resend comes after a later message was delivered. Then:
-
-- To deliver the entry now breaks the topic's order.
-- To store it again gives readers two copies, and so too a consumer that had it before the crash.
-- To refuse it calls a message lost that readers can see. Go's client also repeats a refused send, and sends nothing else meanwhile.
-
-So it gets its receipt, and its expiry is counted like any other. This is by reasoning; none of the three was built.
+The successor cannot tell whether the entry had its receipt, so it may not deliver it before a resend comes. It cannot hold the later messages back for long, or those expire unseen,
+as they could when a resend had the whole limit. So some resend comes after a later message was delivered. [That one is refused](bugs/a-late-resend-got-a-receipt-for-an-expired-message.md).
 
 ## A wrong guess
 

@@ -3,6 +3,8 @@
 import contextlib
 import os
 import signal
+import subprocess
+import sys
 import time
 
 import pulsar
@@ -25,7 +27,10 @@ def received(cluster):
     consumer, texts = subscribe(cluster), []
     with contextlib.suppress(pulsar.Timeout):
         while True:
-            texts.append(consumer.receive(3000).data().decode())
+            message = consumer.receive(3000)
+            texts.append(message.data().decode())
+            consumer.acknowledge(message)
+    consumer.close()
     return texts
 
 
@@ -75,6 +80,49 @@ def first_receipt_after_a_long_outage(site):
     require(connection.read().kind == wire.SEND_RECEIPT, "the resend got no receipt")
     texts = received(cluster)
     return texts == ["scan"], f"of a message that had just been acknowledged, the subscription got {texts}"
+
+
+SENDER = """
+import pulsar, sys
+client = pulsar.Client(sys.argv[1], logger=pulsar.FileLogger(pulsar.LoggerLevel.Info, sys.argv[3]))
+producer = client.create_producer(sys.argv[2], send_timeout_millis=0)
+print("ready", flush=True)
+for line in sys.stdin:
+    producer.send_async(line.strip().encode(), lambda result, _: print(result.name, flush=True))
+    print("sent", flush=True)
+"""
+
+
+@case
+def resend_after_its_message_expired(site):
+    """Python resends only once its message has expired unseen, behind another producer's. Control: it resends at once."""
+    cluster = Cluster(site)
+    cluster.admin("POST", TTL, TTL_SECONDS)
+    subscribe(cluster).close()
+    owner = cluster.owner()
+    url = "pulsar://" + ",".join(f"127.0.0.1:{port}" for port in cluster.ports)
+    command = [sys.executable, "-c", SENDER, url, TOPIC, site.folder / "sender.log"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as sender:
+        try:
+            require(sender.stdout.readline() == "ready\n", "the producer did not attach")
+            cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+            print("scan", file=sender.stdin, flush=True)
+            sender.stdout.readline()
+            time.sleep(0.3)
+            if not CONTROL:
+                sender.send_signal(signal.SIGSTOP)
+            outage(cluster, owner)
+            if not CONTROL:
+                cluster.publish(["other"])
+                require(received(cluster) == ["other"], "the later message was not delivered")
+            sender.send_signal(signal.SIGCONT)
+            result, texts = sender.stdout.readline().strip(), received(cluster)
+            print("next", file=sender.stdin, flush=True)
+            goes_on = "Ok" in sender.stdout.readline() + sender.stdout.readline()
+        finally:
+            sender.kill()
+    is_honest = result != "Ok" or "scan" in texts
+    return is_honest and goes_on, f"the send ended as {result}, the subscription got {texts}, and the next succeeded: {goes_on}"
 
 
 @case

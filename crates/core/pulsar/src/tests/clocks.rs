@@ -1,7 +1,7 @@
 //! Producers whose clocks are wrong.
 
 use ledger::WallTime;
-use pulsar_wire::{AckId, Command, MessageId, Seek, SubType, Subscribe};
+use pulsar_wire::{AckId, Command, Connect, MessageId, Producer, Seek, ServerError, SubType, Subscribe};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use records::Retention;
@@ -208,17 +208,56 @@ fn a_new_message_waits_only_briefly_for_the_resend_of_one_that_has_outlived_the_
     }
 }
 
-#[test]
-#[should_panic(expected = "it is acknowledged, and has expired unseen")]
-fn known_issue_a_late_resend_after_a_long_outage_is_delivered() {
+/// Message 1 has expired unseen, and a later one has been delivered, when a client of this version resends it.
+fn resend_too_late(version: &str, crashes: bool) -> (Rig, Vec<Command>) {
     let mut rig = after_an_outage(HOUR);
     rig.consume(A, subscribe(SubType::Exclusive), 10);
     rig.produce(C, producer("other"));
     rig.ask(C, send("other", 7));
     rig.wait(8_000);
+    assert_eq!(rig.received(A), [7]);
+    if crashes {
+        rig.wait(1_000);
+        rig.crash();
+    }
+    rig.greet(B, &Connect { client_version: version.into(), protocol_version: 21, ..Connect::default() });
+    rig.produce(B, Producer { epoch: 1, ..producer("p") });
+    let heard = rig.ask(B, send("p", 1));
+    (rig, heard)
+}
+
+#[test]
+fn the_resend_of_a_message_that_has_expired_unseen_fails_and_its_producer_goes_on() {
+    let clients =
+        [("Pulsar-Java-v4.0.7", ServerError::NotAllowed), ("Pulsar-CPP-v3.7.1", ServerError::Checksum)];
+    for (version, expected) in clients {
+        for crashes in [false, true] {
+            let (mut rig, heard) = resend_too_late(version, crashes);
+            assert!(matches!(&heard[0], Command::SendError(it) if it.error() == expected), "{heard:?}");
+            rig.produce(B, Producer { epoch: 2, ..producer("p") });
+            rig.ask(B, send("p", 2));
+            assert_eq!(rig.stored(), [0, 1, 7, 2]);
+        }
+    }
+}
+
+#[test]
+fn the_late_resend_of_a_recovered_message_that_was_acked_gets_its_receipt() {
+    let mut rig = after_an_outage(20_000);
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    let last = rig.messages(A)[1].1.message_id;
+    rig.ask(A, cumulative(last));
+    rig.fill(1);
+    (0..10).for_each(|_| rig.wait(10_000));
     resend(&mut rig);
-    rig.wait(1_000);
-    assert!(rig.received(A).contains(&1), "it is acknowledged, and has expired unseen");
+}
+
+/// Its client cannot be told to fail a send.
+#[test]
+#[should_panic(expected = "it is acknowledged, and has expired unseen")]
+fn known_issue_gos_late_resend_after_a_long_outage_gets_no_receipt() {
+    let (_, heard) = resend_too_late("Pulsar-Go-v0.21.0", false);
+    assert!(!matches!(heard[0], Command::SendReceipt(_)), "it is acknowledged, and has expired unseen");
 }
 
 #[test]

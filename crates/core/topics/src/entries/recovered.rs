@@ -3,7 +3,9 @@
 //! Their owner may have acknowledged them, and then their life began at those times. Or it died first, and a resend will
 //! be acknowledged now, which must not be for a message that has expired undelivered. The disks are the same either way.
 //! So the [timeline](super::Timeline) dates them by the takeover, and this list has them expire sooner unless a resend
-//! strikes them off. See `journal/append-time.md`.
+//! strikes them off. One that comes too late for that is refused. See `journal/append-time.md`.
+
+use std::ops::Range;
 
 use ledger::WallTime;
 
@@ -18,6 +20,8 @@ pub struct Recovered {
     marks: Vec<(Offset, WallTime)>,
     /// The first entry that the latest takeover with any has found. A resend of an earlier one strikes nothing off.
     first: Offset,
+    /// The latest of them that a subscription has dropped for their age. It outlives their marks.
+    dropped: Range<Offset>,
     is_unsaved: bool,
 }
 
@@ -57,6 +61,40 @@ impl Recovered {
         true
     }
 
+    /// Whether there are none.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.marks.is_empty()
+    }
+
+    /// A time to live is about to drop these entries. Returns the record to save, if any of them is here.
+    pub fn note_drop(&mut self, offsets: Range<Offset>) -> Option<Record> {
+        let mut own = offsets.start.max(self.first)..offsets.end.min(self.marks.last()?.0);
+        if own.is_empty() || own.end <= self.dropped.end {
+            return None;
+        }
+        if self.dropped.end > self.first {
+            own.start = self.dropped.start;
+        }
+        self.dropped = own;
+        self.save_dropped()
+    }
+
+    /// Whether a time to live has dropped the entry at `offset`, perhaps before anybody could have had it.
+    pub fn was_dropped(&self, offset: Offset) -> bool {
+        self.dropped.contains(&offset)
+    }
+
+    /// The record of what was dropped, unless nothing was.
+    pub fn save_dropped(&self) -> Option<Record> {
+        (!self.dropped.is_empty())
+            .then(|| Record::Entries(EntriesRecord::RecoveredDropped(self.dropped.clone())))
+    }
+
+    pub fn load_dropped(&mut self, offsets: Range<Offset>) {
+        self.dropped = offsets;
+    }
+
     /// Forgets the marks that are no longer `wanted`, which is given each one's offset and the earliest time that an
     /// entry of it may have. A successor that still has them is no worse off.
     pub fn retain(&mut self, wanted: impl Fn(Offset, WallTime) -> bool) {
@@ -74,8 +112,9 @@ impl Recovered {
         (!self.marks.is_empty()).then(|| self.record())
     }
 
-    pub fn load(first: Offset, marks: Vec<(Offset, WallTime)>) -> Self {
-        Self { marks, first, is_unsaved: false }
+    pub fn load(&mut self, first: Offset, marks: Vec<(Offset, WallTime)>) {
+        self.first = first;
+        self.marks = marks;
     }
 
     fn record(&self) -> Record {

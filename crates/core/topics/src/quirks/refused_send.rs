@@ -1,6 +1,6 @@
 //! A producer whose send is refused for good never attaches again, and does not fail that send either.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go, in every release. Java before 2.8 repeats such a send, and so does C++ unless it is called damaged.
 //! - Timers: none.
 //! - Bug: `journal/bugs/refused-send-ended-a-go-producer.md`.
 
@@ -11,6 +11,17 @@ impl Client {
     /// Whether it brings a refused send again until that times out, and meanwhile sends nothing else.
     pub fn repeats_refused_sends(&self) -> bool {
         self.habits.dies_of_a_refused_send
+    }
+
+    /// The refusal at which it reports a send as failed, and goes on with the next.
+    pub fn refusal_that_fails_a_send(&self) -> Option<RefusalKind> {
+        if self.habits.fails_damaged_sends {
+            Some(RefusalKind::Damaged)
+        } else if self.habits.dies_of_a_refused_send || self.habits.repeats_forbidden_sends {
+            None
+        } else {
+            Some(RefusalKind::NotAllowed)
+        }
     }
 
     /// The refusal of a send, in a form that this client survives.

@@ -23,6 +23,8 @@ pub enum EntriesRecord {
     ChunksFrom(u64),
     /// The topic is deleted, and no generation of the state after this one has its name.
     NamedUntil(GenerationId),
+    /// The entries of `Recovered` that a time to live has dropped. It replaces the last such record.
+    RecoveredDropped(Range<u64>),
 }
 
 /// All that the ids of one ledger's entries are made from.

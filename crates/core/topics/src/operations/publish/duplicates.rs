@@ -6,12 +6,12 @@ use message::Metadata;
 
 use super::incoming::Incoming;
 use super::refusals::{fail_send, resume};
-use crate::api::{Address, Event, Events, RefusalKind};
+use crate::api::{Address, ClientId, Event, Events, RefusalKind};
 use crate::deduplication::{NameId, Verdict};
 use crate::log::{Action, Resend};
 use crate::operations::{detach, postponed_receipts, retention};
 use crate::shard::Shard;
-use crate::shared::Context;
+use crate::shared::{Context, Shared};
 
 /// Does what the verdict on a send calls for, instead of storing it.
 #[inline(never)]
@@ -30,6 +30,14 @@ pub fn carry_out(
             probe::reached("publish: a duplicate");
             cx.shared.stats.duplicates += 1;
             let is_early_chunk = metadata.chunk.is_some_and(|chunk| !chunk.is_last());
+            if topic.entries.recovered.was_dropped(offset)
+                && !is_early_chunk
+                && let Some(kind) = failure_for(address.client, metadata, cx.shared)
+            {
+                let message = "this message was stored before an outage, and its time to live has run out since; \
+                               publish it anew if it is still wanted";
+                return fail_send(shard, address, send, kind.because(message), cx);
+            }
             if is_early_chunk {
                 // That tells a detach that receipts may be held.
                 topic.producers.uploads.get_or_insert_default();
@@ -82,6 +90,12 @@ pub fn carry_out(
             fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
         }
     }
+}
+
+/// The refusal that makes a send fail, if any does. A replicator or a device would bring it again for ever.
+fn failure_for(client: ClientId, metadata: &Metadata, shared: &Shared) -> Option<RefusalKind> {
+    let is_insistent = metadata.is_replicated || client == ClientId::DEVICES;
+    shared.connections.client(client).refusal_that_fails_a_send().filter(|_| !is_insistent)
 }
 
 /// A send that is not stored shows a successor nothing, unless it is resent. So if it has changed its name's count, its
