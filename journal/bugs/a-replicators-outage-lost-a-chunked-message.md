@@ -11,8 +11,11 @@ Time in which that replicator is silent counts only against a week, whatever oth
 
 **Cost.** A message that was abandoned at its origin holds up its topic's retention for that long. The record `Uploads` has one more field.
 
+**A second fix.** The week does not run while no whole message follows the first chunk, unless the topic is in a feed. So a topic that only its replicator writes to outlasts any outage, at the cost of the ledgers with those chunks.
+And replicators are sure of half the topic's places for unfinished messages. Before, other producers' abandoned ones could push theirs out.
+
 **What remains.** A replicator that has been removed in mid-message looks like one that is away. To wait for ever would let the topic fill the disks, so some outage
-must be too long. For the same reason a topic keeps 1,024 unfinished messages at most, and 32 in an overdrawn namespace.
+must be too long. For the same reason replicators are sure of only 512 unfinished messages a topic, and 32 in an overdrawn namespace.
 Each subscription that passes over such a message counts a drop by `retention` (`a_message_that_is_passed_over_for_want_of_its_first_chunks_is_counted`).
 
 **An attempt that was undone.** We let a replicated message wait without a limit. It then survived a pause of eight days. But a ledger can go only after all earlier ones, so one first chunk whose replicator had been removed
@@ -21,5 +24,5 @@ a week's outage. `a_replicator_that_is_removed_between_two_chunks_does_not_hold_
 
 To keep the chunks apart from their topic would only put that off. Abandoned messages never end, so whatever holds them fills up, and must then drop one that may yet be finished, or refuse the replicator for good.
 
-**Tests.** `a_replicator_may_pause_for_days_between_two_chunks`, `a_message_that_its_replicator_has_passed_over_for_hours_holds_up_the_retention_no_longer`, and for what
+**Tests.** `a_replicator_may_pause_for_weeks_between_two_chunks_if_the_topic_takes_nothing_else`, `the_unfinished_messages_of_producers_and_of_replicators_do_not_crowd_each_other_out`, `a_replicator_may_pause_for_days_between_two_chunks`, `a_message_that_its_replicator_has_passed_over_for_hours_holds_up_the_retention_no_longer`, and for what
 remains `known_issue_a_replicator_may_pause_for_over_a_week_between_two_chunks`.

@@ -877,15 +877,45 @@ fn a_message_that_its_replicator_has_passed_over_for_hours_holds_up_the_retentio
 }
 
 #[test]
+fn a_replicator_may_pause_for_weeks_between_two_chunks_if_the_topic_takes_nothing_else() {
+    for interrupt in interruptions() {
+        assert!(survives_a_replicators_pause(15 * 24 * 60, None, interrupt));
+    }
+}
+
+#[test]
+fn the_unfinished_messages_of_producers_and_of_replicators_do_not_crowd_each_other_out() {
+    for is_replicated in [true, false] {
+        let mut rig = keeping_nothing();
+        rig.disconnect(A);
+        rig.produce(CAMERA, producer("far"));
+        let part = |uuid: &[u8], is_replicated, index: u32, number| {
+            let chunk = Some(Chunk { uuid, index, count: 2 });
+            let origin: &[u8] = if is_replicated { b"east" } else { b"" };
+            send_with(&Metadata { is_replicated, origin, chunk, ..metadata("far", number) }, number)
+        };
+        rig.ask(CAMERA, part(b"u", is_replicated, 0, 0));
+        rig.roll();
+        for number in 2..1_200_u64 {
+            rig.ask(CAMERA, part(number.to_string().as_bytes(), !is_replicated, 0, number));
+        }
+        rig.consume(A, subscribe(SubType::Exclusive), 10_000);
+        (0..3).for_each(|_| rig.wait(10_000));
+        rig.ask(CAMERA, part(b"u", is_replicated, 1, 1));
+        assert_eq!(rig.received(A), [0, 1], "replicated: {is_replicated}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "it is acknowledged, and never delivered")]
 fn known_issue_a_replicator_may_pause_for_over_a_week_between_two_chunks() {
     assert!(
-        survives_a_replicators_pause(8 * 24 * 60, None, |_| {}),
+        survives_a_replicators_pause(8 * 24 * 60, Some(b"west"), |_| {}),
         "it is acknowledged, and never delivered"
     );
 }
 
-/// For eight days the broker sees what it sees in the test above.
+/// The broker cannot tell it from the replicator of the test above.
 #[test]
 fn a_replicator_that_is_removed_between_two_chunks_does_not_hold_up_the_retention_for_ever() {
     let mut rig = keeping_nothing();

@@ -23,7 +23,7 @@ use crate::stored::{EntriesRecord, Record, SavedUpload};
 /// Beyond this many, the upload that has waited longest is given up, and its last chunk will be refused. A feed can refuse
 /// none, so it keeps that upload's entries by a crossing whose end is [`UNKNOWN`].
 const UPLOADS_MAX: usize = 1024;
-/// The same, for a namespace that has overdrawn its memory.
+/// The same in a namespace that has overdrawn its memory, for replicators and again for other producers.
 const UPLOADS_MAX_OVERDRAWN: usize = 32;
 /// The end of a crossing that stands for uploads which a feed no longer follows one by one. There is at most one such.
 const UNKNOWN: Offset = Offset::MAX;
@@ -39,6 +39,12 @@ struct Upload {
     /// The attachment that sent its latest chunk, if that was to this owner.
     sender: Option<Handle>,
     idle: Idle,
+}
+
+impl Upload {
+    fn is_replicated(&self) -> bool {
+        self.next.origin.is_some()
+    }
 }
 
 /// For how long an upload has waited for its next chunk, under this owner.
@@ -104,8 +110,18 @@ impl Series {
     }
 
     /// Call it after each [`Self::advance`]. Returns the upload for which there is no room.
+    /// Replicators and other producers are each sure of half, since only the others can be told that a message has failed.
     fn shed(&mut self) -> Option<Upload> {
-        (self.0.len() > UPLOADS_MAX).then(|| self.0.remove(0))
+        if self.0.len() <= UPLOADS_MAX {
+            return None;
+        }
+        let are_most_replicated = self.count(true) > UPLOADS_MAX / 2;
+        let oldest = self.0.iter().position(|upload| upload.is_replicated() == are_most_replicated)?;
+        Some(self.0.remove(oldest))
+    }
+
+    fn count(&self, is_replicated: bool) -> usize {
+        self.0.iter().filter(|upload| upload.is_replicated() == is_replicated).count()
     }
 }
 
@@ -255,6 +271,16 @@ impl Uploads {
         self.confirmed.0.iter().map(|upload| upload.first).min()
     }
 
+    /// A replicator's silence does not count while no whole message follows its upload, which then holds up nothing.
+    pub fn excuse_silence(&mut self, chain: &Chain, now: Time) {
+        let whole_end = self.whole_end(chain.stored_end());
+        for upload in &mut self.confirmed.0 {
+            if upload.is_replicated() && upload.first >= whole_end {
+                upload.idle.seen = upload.idle.seen.map(|(_, last)| (now, last));
+            }
+        }
+    }
+
     /// Gives up the uploads that have been idle under this owner for as long as a producer is remembered, or for less if
     /// they begin before `unwanted_end`. Forgets what lies before `start`. Returns whether there is anything to save.
     ///
@@ -265,7 +291,7 @@ impl Uploads {
         self.confirmed.0.retain_mut(|upload| {
             let idle = upload.idle.count(now);
             let memory = Duration::from_secs(tuning.producer_memory_seconds);
-            let is_awaited = if upload.next.origin.is_some() {
+            let is_awaited = if upload.is_replicated() {
                 upload.idle.passed_over < memory
                     && idle < Duration::from_secs(tuning.replicator_pause_seconds)
             } else if upload.first < unwanted_end {
@@ -338,11 +364,10 @@ impl Uploads {
     /// Brings what its namespace pays for it up to date. If that cannot pay, the oldest uploads are given up,
     /// but a feed's only once their sources have.
     pub fn settle(&mut self, is_of_feed: bool, account: impl FnOnce() -> Account) {
-        let charge = self.charge.get_or_insert_with(|| account().charge(0));
+        let mut charge = self.charge.take().unwrap_or_else(|| account().charge(0));
         if charge.account().is_overdrawn() && !is_of_feed {
-            let excess = self.confirmed.0.len().saturating_sub(UPLOADS_MAX_OVERDRAWN);
-            let gives_up = |it: &mut Upload| self.appended.as_mut().is_none_or(|all| all.give_up(&it.next));
-            self.is_changed[0] |= self.confirmed.0.extract_if(..excess, gives_up).count() > 0;
+            self.give_up_excess(false);
+            self.give_up_excess(true);
         }
         for series in std::iter::once(&mut self.confirmed).chain(&mut self.appended) {
             if series.0.capacity() > 4 * series.0.len().max(1) {
@@ -350,6 +375,19 @@ impl Uploads {
             }
         }
         charge.set(2 * self.confirmed.0.capacity() * size_of::<Upload>());
+        self.charge = Some(charge);
+    }
+
+    fn give_up_excess(&mut self, is_replicated: bool) {
+        let mut excess = self.confirmed.count(is_replicated).saturating_sub(UPLOADS_MAX_OVERDRAWN);
+        let gives_up = |upload: &mut Upload| {
+            if excess == 0 || upload.is_replicated() != is_replicated {
+                return false;
+            }
+            excess -= 1;
+            self.appended.as_mut().is_none_or(|all| all.give_up(&upload.next))
+        };
+        self.is_changed[0] |= self.confirmed.0.extract_if(.., gives_up).count() > 0;
     }
 
     /// The records for a snapshot.
