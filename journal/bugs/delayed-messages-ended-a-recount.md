@@ -5,8 +5,12 @@
 **Cause.** Under Pulsar's deduplication, a recount was over once a send that followed a pong had had its receipt read, since that send would have flushed any older batch. A delayed message flushes nothing.
 The old batch then came with its high ID, which closed every gap below it, and the recounted messages were dropped as repeats.
 
-**Fix.** During a recount, only a send that is not delayed counts as that flush, for 5 s by the client's clock. At first there was no such bound, and an independent test found that a producer of nothing but delayed messages then had every repeat stored.
+**First fix.** During a recount, only a send that was not delayed counted as that flush, for 5 s by the client's clock. Without that bound a producer of nothing but delayed messages had every repeat stored.
+With it, a batch that stayed open for seven seconds still cost 120 of 571 messages.
 
-**What is left.** A batching delay of over 5 s can still meet the loss, and a delayed message that is repeated within those 5 s is stored twice.
+**Fix.** A delayed message that follows a pong ends the recount, and its publish time is saved. A batch has the time of its first message, so one that is no younger may be from before the recount. It is stored, and its IDs count for nothing.
 
-**Test.** `delayed_messages_that_overtake_python_s_old_batch_do_not_end_the_recount`.
+**What is left.** A repeat is stored until the producer has shown that it has read a receipt, since a recount sends the same frames. On a partition that is added while its client sends, a delayed message can be dropped if it is
+the first to overtake a batch that has been open for over 5 s.
+
+**Tests.** `python_s_batch_from_before_a_recount_may_stay_open_for_any_time` and its neighbours, and the case `producers/python-counts-again-behind-a-long-batch`.

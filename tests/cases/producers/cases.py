@@ -6,7 +6,7 @@ import threading
 import time
 
 import wire
-from harness import CONTROL, Cluster, require, wait_until
+from harness import CONTROL, Cluster, http, require, wait_until
 from stage import TOPIC, Stage
 
 SECONDS = 300
@@ -252,6 +252,30 @@ def python_counts_again_after_timeouts(stage, **options):
 @case
 def python_batches_count_again_after_timeouts(stage):
     return python_counts_again_after_timeouts(stage, name="billing", batch=1)
+
+
+@case
+def python_counts_again_behind_a_long_batch(stage):
+    """A batch stays open across a restart, and for seven seconds of delayed messages. Control: there is no restart."""
+    stage.start()
+    stage.turn_on_deduplication()
+    client = stage.client("python")
+    client.do("create", "p", topic=TOPIC, name="billing", batch=1, linger=600_000)
+    client.do("send", "p", count=200)
+    if not CONTROL:
+        stage.kill()
+        stage.start()
+    is_attached = lambda: "billing" in str(http(stage.at(f"admin/v2/{TOPIC.replace('://', '/')}/stats"))[1])
+    require(wait_until(is_attached, 60, 0.1), "the producer did not attach again")
+    client.do("send", "p", first=200, delayed=1)
+    client.await_outcomes(1)
+    client.do("send", "p", first=201, count=70, delayed=1, gap=100)
+    for first in range(271, 571, 10):
+        client.do("flush", "p")
+        client.do("send", "p", first=first, count=10)
+    client.do("flush", "p")
+    client.await_outcomes(571)
+    return expect_all_read(client.acked, stage.read())
 
 
 @case

@@ -272,7 +272,7 @@ pub struct SavedCount {
     pub gaps: SmallVec<[Range<u64>; 1]>,
 }
 
-/// Gaps that are no longer kept, because no send had ever come for one.
+/// Gaps that are no longer kept, because no send had ever come for one, or their client has counted anew.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GivenUp {
     /// Where the first began.

@@ -962,6 +962,39 @@ fn delayed_messages_that_overtake_python_s_old_batch_do_not_end_the_recount() {
     assert_eq!(rig.send_frames(A, [batch([7, 8], 0, 2)]), [true]);
 }
 
+/// Sends a delayed message, and has its receipt read.
+fn send_delayed(rig: &mut Rig, number: u64, publish_time: u64) {
+    rig.ask(A, send_with(&Metadata { deliver_at: Some(1), publish_time, ..metadata("p", number) }, number));
+    answer_pings(rig);
+}
+
+#[test]
+fn python_s_batch_from_before_a_recount_may_stay_open_for_any_time() {
+    for (old_number, crashes) in [(90, false), (90, true), (2, false), (2, true)] {
+        let mut rig = attached(PYTHON);
+        fail_over(&mut rig, 0);
+        (0..6).for_each(|number| send_delayed(&mut rig, number, 10_000 * (number + 1)));
+        if crashes {
+            fail_over(&mut rig, 1_000);
+        }
+        assert_eq!(rig.send_frames(A, [batch([old_number, old_number + 1], 0, 1)]), [true]);
+        for number in (6..100).step_by(2) {
+            assert_eq!(rig.send_frames(A, [batch([number, number + 1], 0, 70_000)]), [true], "{number}");
+        }
+        assert_eq!(rig.send_frames(A, [batch([8, 9], 0, 70_001)]), [false]);
+    }
+}
+
+#[test]
+fn python_s_repeat_of_a_delayed_message_is_dropped_once_it_has_read_a_receipt() {
+    let mut rig = attached(PYTHON);
+    fail_over(&mut rig, 0);
+    for (publish_time, number) in (0..).zip([0, 1, 2, 2, 3, 2]) {
+        send_delayed(&mut rig, number, publish_time);
+    }
+    assert_eq!(rig.stored(), [0, 1, 2, 3]);
+}
+
 #[test]
 fn python_s_delayed_messages_are_spared_only_while_they_may_overtake_an_added_partitions_first_batch() {
     for (publish_time, stored) in [(100, 2), (6_000, 1)] {

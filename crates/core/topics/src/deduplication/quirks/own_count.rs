@@ -1,7 +1,7 @@
 //! The sequence numbers that a client gives by itself to new messages, although a higher one is stored.
 //!
 //! - Client: Go, C++ (and so Python and Node.js) and pulsar-rs, in every release; [`Counting`] says how each counts.
-//! - Timers: a receipt is doubted after two housekeepings. A batch is taken to stay open for 5 s at most.
+//! - Timers: a receipt is doubted after two housekeepings. An added partition's first batch is taken to stay open for 5 s at most.
 //! - Bug: `journal/bugs/clients-own-numbers-were-dropped.md`, `journal/bugs/python-left-out-a-zero.md`, `journal/bugs/old-python-counted-again.md`.
 //!
 //! Pulsar's rule takes every such message for a duplicate. No application asks for that, since it never chose those
@@ -26,7 +26,7 @@ use crate::stored::{GivenUp, PossibleZero, QuirkRecord, Record, Recount, SavedCo
 /// that were made before that.
 const GAPS_MAX: usize = 2_048;
 
-/// For how long delayed messages are taken to overtake one open batch, by the client's clock. By default it is 10 ms.
+/// For how long delayed messages are taken to overtake an added partition's first batch, by the client's clock. By default it is 10 ms.
 const BATCH_OPEN_MILLIS_MAX: u64 = 5_000;
 
 /// Where one producer's count stands.
@@ -43,6 +43,8 @@ struct Gaps {
     /// It is 0 once the producer has repeated one of them, if the gaps begin no earlier.
     earlier_end: u64,
     given_up: Option<GivenUp>,
+    /// Whether only delayed messages have come since a recount. It is not saved, and only guards against a clock's step.
+    awaits_batch: bool,
     /// The message whose number [may be given back](Count::note_repeat), or has been and is still unused.
     possible_zero: Option<PossibleZero>,
     /// The state ledger knows of no gap that begins here or later.
@@ -84,6 +86,7 @@ impl Gaps {
             is_vague: false,
             earlier_end: 0,
             given_up: None,
+            awaits_batch: false,
             possible_zero: None,
             unsaved_from: Some(0),
         }
@@ -103,6 +106,29 @@ impl Gaps {
         let Metadata { sequence_id, publish_time, .. } = *metadata;
         self.find(sequence_id).is_some()
             || self.given_up.is_some_and(|it| sequence_id >= it.from && publish_time <= it.publish_time)
+    }
+
+    /// Whether this is a delayed message, and so may have passed a batch that was open at a recount.
+    fn is_overtaken_by(&self, metadata: &Metadata) -> bool {
+        metadata.deliver_at.is_some() && matches!(self.recount, Recount::UnderWay | Recount::IfItSendsZero)
+    }
+
+    /// This delayed message ends a recount, so its client counts on from here. It may have overtaken a batch with any
+    /// numbers, which is known by its date however long it stays open.
+    fn count_on_from(&mut self, delayed: &Metadata) {
+        let number = delayed.sequence_id.min(NUMBERS_END);
+        let lower = self.ranges.partition_point(|gap| gap.end < number);
+        let start = self.ranges.get(lower).map_or(number, |gap| gap.start.min(number));
+        self.ranges.truncate(lower);
+        self.ranges.push(start..u64::MAX);
+        self.given_up = Some(GivenUp { from: 0, publish_time: delayed.publish_time });
+        self.awaits_batch = true;
+    }
+
+    /// Whether this is such a batch. Its client may yet give its numbers again.
+    fn predates_recount(&self, metadata: &Metadata) -> bool {
+        let is_old = self.given_up.is_some_and(|it| it.from == 0 && metadata.publish_time <= it.publish_time);
+        metadata.deliver_at.is_none() && (is_old || self.awaits_batch)
     }
 
     /// Whether this send shows that its producer may be counting its first numbers twice: a 0 follows another number.
@@ -129,6 +155,10 @@ impl Gaps {
     fn advance(&mut self, counting: Counting, metadata: &Metadata, body: &Body) {
         let first = metadata.sequence_id;
         if counting == Counting::FromZero || self.recount == Recount::UnderWay || first >= NUMBERS_END {
+            return;
+        }
+        if counting == Counting::Recounting && self.predates_recount(metadata) {
+            self.awaits_batch = false;
             return;
         }
         let is_first_of_run = self.earlier_end > 1 && first == self.earlier_end && first == self.open_end();
@@ -212,7 +242,8 @@ impl Count {
             Gaps::from(end, if may_recount { Recount::Possible } else { Recount::Over })
         } else if may_recount {
             let lowest = known.and_then(|gaps| gaps.ranges.first());
-            Gaps::from(lowest.map_or(end, |gap| gap.start.min(end)), Recount::UnderWay)
+            let gaps = Gaps::from(lowest.map_or(end, |gap| gap.start.min(end)), Recount::UnderWay);
+            Gaps { given_up: known.and_then(|gaps| gaps.given_up), ..gaps }
         } else {
             return known.is_none().then(|| Self::midway(counting, end, true));
         };
@@ -252,11 +283,10 @@ impl Count {
             || (messages > 1 && may_hold_new(body.batched_sequence_ids(metadata)))
     }
 
-    /// Whether this is a delayed message, and so may have passed the open batch in which a recount begins.
+    /// Whether it may have passed the open batch that would show a recount.
     fn may_overtake_recount(&self, metadata: &Metadata) -> bool {
-        metadata.deliver_at.is_some()
+        self.accepted.is_overtaken_by(metadata)
             && self.flushed_by.is_none()
-            && matches!(self.accepted.recount, Recount::UnderWay | Recount::IfItSendsZero)
             && self
                 .batch_begun_by
                 .is_none_or(|begun| metadata.publish_time.saturating_sub(begun) <= BATCH_OPEN_MILLIS_MAX)
@@ -311,16 +341,18 @@ impl Count {
     /// Counts a send that is to be stored, and that makes `unconfirmed` such sends.
     pub fn accept(&mut self, metadata: &Metadata, body: &Body, receipts: Tally, unconfirmed: u32) {
         self.accepted.note_zero(metadata, body);
-        if receipts.read > 0 {
-            self.batch_begun_by.get_or_insert(metadata.publish_time);
-        } else if self.accepted.recount == Recount::IfItSendsZero {
+        if self.accepted.recount == Recount::IfItSendsZero {
             self.batch_begun_by = Some(metadata.publish_time);
         }
         // A pong follows all the resends. But a batch that was begun before the recount may be written later than that.
-        if self.wants_ping() && receipts.read > 0 && !self.may_overtake_recount(metadata) {
+        if self.wants_ping() && receipts.read > 0 {
+            let overtakes = self.accepted.is_overtaken_by(metadata);
             let flushed_by = *self.flushed_by.get_or_insert(receipts.sent + u64::from(unconfirmed));
-            if receipts.read >= flushed_by || (metadata.batch_size.is_none() && metadata.deliver_at.is_none())
-            {
+            let flushes = metadata.batch_size.is_none() && metadata.deliver_at.is_none();
+            if overtakes {
+                self.accepted.count_on_from(metadata);
+            }
+            if overtakes || flushes || receipts.read >= flushed_by {
                 let recount =
                     if self.has_taken_receipt(receipts) { Recount::Over } else { Recount::Possible };
                 if std::mem::replace(&mut self.accepted.recount, recount) != recount {
@@ -355,6 +387,12 @@ impl Count {
         self.zero_ends_in = self.zero_ends_in.map(|entries| entries - 1);
         self.recount_ends_in = self.recount_ends_in.map(|entries| entries - 1);
         if self.recount_ends_in.take_if(|entries| *entries == 0).is_some() {
+            if let Some((delayed, _)) =
+                entry.as_ref().filter(|(sent, _)| self.confirmed.is_overtaken_by(sent))
+            {
+                self.confirmed.count_on_from(delayed);
+            }
+            self.confirmed.given_up = self.accepted.given_up;
             self.confirmed.recount = self.accepted.recount;
             self.confirmed.touch(0);
         }
@@ -490,6 +528,7 @@ impl Count {
             is_vague,
             earlier_end,
             given_up,
+            awaits_batch: false,
             possible_zero: None,
             unsaved_from: None,
         };
