@@ -8,6 +8,8 @@
 
 **Fix.** Brokers save the set and its time in etcd. One that has no keys, and has failed to fetch any, takes those, if they are its provider's, for what is left of their day.
 
+A review then found that a slow broker's older set could replace a newer one. The later fetch now wins, unless its time is yet to come (`an_older_set_of_keys_replaces_no_newer_one`).
+
 **Cost.** The format `metadata` has the new key `provider-keys`, which is written when the keys change and every ten minutes. No copy is kept of it. A restored etcd can bring back a set that is up to a day old, which counts only while the provider is away.
 Storage nodes and members still forget the keys, which closes only their metrics to the provider's tokens.
 

@@ -12,6 +12,6 @@ pub struct ProviderKeys {
     pub keys_url: Option<String>,
     /// The JSON Web Key Set.
     pub set: String,
-    /// When the provider gave it out.
+    /// When the provider was asked for it.
     pub fetched_at: WallTime,
 }

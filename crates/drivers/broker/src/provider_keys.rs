@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use metadata::{Client, provider_keys};
 use tokio::time::sleep;
-use transport::credentials;
+use transport::{Clock, credentials};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -12,10 +12,11 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub async fn exchange(client: Client) {
     let Some(credentials) = credentials::installed() else { return };
     let mut saved = None;
+    let clock = || Clock::start().now().wall;
     loop {
         let keys = credentials.token_keys();
         if let Some(fresh) = credentials.fresh_provider_keys() {
-            if saved != Some(fresh.fetched_at) && provider_keys::save(&client, &fresh).await.is_ok() {
+            if saved != Some(fresh.fetched_at) && provider_keys::save(&client, &fresh, clock).await.is_ok() {
                 saved = Some(fresh.fetched_at);
             }
         } else if keys.provider.is_some()

@@ -137,6 +137,7 @@ impl Fetcher {
 
     fn attempt(&mut self, provider: &Provider) -> Option<PublishedKeys> {
         IS_KEY_WANTED.store(false, Ordering::Relaxed);
+        let asked_at = Clock::start().now().wall;
         let fetched = self.fetch(provider);
         self.tried_at = Some(Instant::now());
         self.fault =
@@ -148,7 +149,7 @@ impl Fetcher {
             issuer: provider.issuer.clone(),
             keys_url: provider.keys_url.clone(),
             set: String::from_utf8_lossy(&set).into(),
-            fetched_at: Clock::start().now().wall,
+            fetched_at: asked_at,
         }));
         Some(keys)
     }
