@@ -4,11 +4,17 @@
 
 **Cause.** The deletion cleared the source's own versions, so its 0 became the feed's 0. The producer made the topic anew, and resent messages that named the old one.
 
-**Fix.** A deleted source's versions are kept, set aside: they decode and are translated, and the new topic's history begins empty. They go with their namespace. For the same reason, deleting the schemas of a feed that exists now only retires them.
+**Fix.** A deleted source's versions are kept, set aside: they decode and are translated, and the new topic's history begins empty. For the same reason, deleting the schemas of a feed that exists now only retires them.
 An independent test of clients then followed our own advice to delete a deleted feed's schemas by force, and a source's backlog was read with its fields swapped. That is refused while the feed has a source.
 
 **Test.** `a_number_keeps_its_meaning_when_its_source_or_its_feeds_schemas_are_deleted`, and the case `feeds/version-outlives-its-sources-deletion`.
 
-## What is left
+## Plain topics
 
-A topic outside any feed still gives its numbers out again after a deletion, as Pulsar's does. The case `feeds/version-outlives-a-plain-topics-deletion` shows it. Keeping every deleted topic's versions would use up the quota of a namespace whose topics come and go.
+A topic outside any feed gave its numbers out again too, as Pulsar's does, and so did a forced deletion of the schemas of a topic that exists. Both now set the versions aside in the same way.
+A schema that comes back gets its old number. Former versions give up their room to new ones, and set no rule for a later feed.
+
+To keep them for ever would fill etcd where topics come and go. So those of a name that no topic has go after a day or two, or when the namespace's quota would refuse another schema (`schemas/leftovers.rs`).
+A resend carries only a number, so a broker that has forgotten cannot tell it from a new producer's. Numbers that never repeat in a namespace would need no memory, but programs expect a new topic's first version to be 0.
+
+**Tests.** `a_number_keeps_its_meaning_when_a_plain_topic_or_its_schemas_are_deleted` and the three after it, and the case `feeds/version-outlives-a-plain-topics-deletion`.

@@ -11,6 +11,8 @@ use crate::{Schema, SchemaVersion};
 
 /// Few enough that one transaction can delete them all.
 const VERSIONS_MAX: usize = 120;
+/// Of all the topics that have had one name. Few enough that their index stays a small record.
+const NUMBERS_MAX: usize = 4096;
 const BYTES_MAX: usize = 256 << 10;
 /// An empty property counts as two bytes, and takes 48 in memory.
 const PROPERTIES_MAX: usize = 1024;
@@ -60,10 +62,36 @@ impl SchemaIndex {
 
     /// Whether its versions have outlived their topic.
     pub fn is_of_deleted_topic(&self) -> bool {
-        self.versions.live().all(|(version, _)| self.aside.get(&version) == Some(&Aside::Former))
+        self.versions.live().all(|(version, _)| self.is_former(version))
     }
 
-    /// Adds a version for this topic, if there is room. Guests may take half of it.
+    /// What is left when its topic is deleted: every number keeps its meaning, and the history is empty.
+    pub fn after_deletion(&self) -> Self {
+        if self.versions.0.len() > NUMBERS_MAX {
+            return Self::default();
+        }
+        let aside = (0..self.versions.0.len() as SchemaVersion).map(|version| (version, Aside::Former));
+        Self { versions: self.versions.clone(), aside: aside.collect(), ..Self::default() }
+    }
+
+    /// What is left when every version is retired.
+    pub fn retired(&self) -> Self {
+        let mut aside = self.aside.clone();
+        aside.retain(|_, reason| *reason == Aside::Former);
+        Self { versions: Versions(vec![None; self.versions.0.len()]), aside, ..Self::default() }
+    }
+
+    /// Whether a version is that of a topic which has been deleted.
+    pub fn is_former(&self, version: SchemaVersion) -> bool {
+        self.aside.get(&version) == Some(&Aside::Former)
+    }
+
+    /// Whether a version could be added without a former one's giving way.
+    pub fn has_spare_room(&self, new: Summary) -> bool {
+        self.versions.0.len() < VERSIONS_MAX && self.versions.with(new).fit()
+    }
+
+    /// Adds a version for this topic, if there is room. Guests may take half of it, and former versions give theirs up.
     pub fn add(&mut self, topic: &str, new: Summary, aside: Option<Aside>) -> Result<SchemaVersion, Refusal> {
         if aside == Some(Aside::Guest) {
             let guests =
@@ -77,7 +105,17 @@ impl SchemaIndex {
             }
         }
         let version = self.versions.0.len() as SchemaVersion;
-        self.versions = self.versions.with(topic, new)?;
+        if (0..version).filter(|&earlier| !self.is_former(earlier)).count() >= VERSIONS_MAX {
+            return Err(unfit(topic, format!("it has {VERSIONS_MAX} versions already")));
+        }
+        let mut versions = self.versions.with(new);
+        while !versions.fit() {
+            let Some((oldest, _)) = versions.live().find(|&(earlier, _)| self.is_former(earlier)) else {
+                return Err(unfit(topic, format!("its versions may have {TOPIC_BYTES_MAX} bytes in all")));
+            };
+            versions.0[oldest as usize] = None;
+        }
+        self.versions = versions;
         self.tracked += 1;
         self.aside.extend(aside.map(|aside| (version, aside)));
         Ok(version)
@@ -97,16 +135,13 @@ impl Versions {
             .filter_map(|(version, summary)| Some((version as SchemaVersion, (*summary)?)))
     }
 
-    /// These versions and one more, if the topic has room for it.
-    pub fn with(&self, topic: &str, new: Summary) -> Result<Self, Refusal> {
-        if self.0.len() >= VERSIONS_MAX {
-            return Err(unfit(topic, format!("it has {VERSIONS_MAX} versions already")));
-        }
-        let versions = Self([&self.0[..], &[Some(new)]].concat());
-        if versions.live().map(|(_, summary)| summary.bytes as usize).sum::<usize>() > TOPIC_BYTES_MAX {
-            return Err(unfit(topic, format!("its versions may have {TOPIC_BYTES_MAX} bytes in all")));
-        }
-        Ok(versions)
+    fn with(&self, new: Summary) -> Self {
+        Self([&self.0[..], &[Some(new)]].concat())
+    }
+
+    fn fit(&self) -> bool {
+        let bytes: usize = self.live().map(|(_, summary)| summary.bytes as usize).sum();
+        self.live().count() <= VERSIONS_MAX && bytes <= TOPIC_BYTES_MAX
     }
 }
 

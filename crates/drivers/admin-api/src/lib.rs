@@ -90,7 +90,8 @@ pub async fn attend(broker: Arc<dyn Broker>) {
         broker.pauses().watch(),
         publishing::close_idle_links(),
         surroundings::end_abandoned_deletions(&*broker),
-        skip::forget_old_notes(&*broker)
+        skip::forget_old_notes(&*broker),
+        schemas::forget_those_of_deleted_topics(&*broker)
     );
 }
 

@@ -1,17 +1,19 @@
 //! Reading, uploading and deleting a topic's schemas.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use axum::Json;
 use axum::http::StatusCode;
-use metadata::catalogue::{namespaces, schemas};
+use metadata::catalogue::{deletions, namespaces, schemas};
 use records::catalogue::SchemaUse;
 use records::{Reach, Schema, SchemaVersion};
 use security::Right;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
-use crate::api::{Answer, Api};
+use crate::api::{Answer, Api, Broker};
 use crate::failure::Failure;
 use crate::input::{Body, Query};
 use crate::path::Names;
@@ -20,6 +22,8 @@ use crate::topics::Force;
 
 /// Its definition is binary, and Pulsar translates it for HTTP.
 const KEY_VALUE: &str = "KEY_VALUE";
+/// Four times as long as a producer is remembered by default.
+const KEPT_AFTER_DELETION: Duration = Duration::from_secs(24 * 60 * 60);
 
 pub fn routes() -> Routes {
     let at = |rest: &str| format!("/admin/v2/schemas/{{tenant}}/{{namespace}}/{{topic}}/{rest}");
@@ -89,7 +93,7 @@ async fn check(
     Ok((StatusCode::ACCEPTED, Json(json!({ "compatibility": verdict, "schemaCompatibilityStrategy": rule }))))
 }
 
-/// Messages name their schema by version, so only with force are the numbers given out again.
+/// Messages name their schema by version, so the numbers are given out again only with force, and once the topic is gone.
 async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Answer {
     let path = names.topic.path();
     let (version, _) = schemas::get(&api.store, &path, None).await?;
@@ -121,4 +125,17 @@ pub fn not_over_http(kind: &str) -> Failure {
         StatusCode::NOT_IMPLEMENTED,
         format!("schemas of type {kind} do not go over HTTP; use a client with a pulsar:// URL"),
     )
+}
+
+/// Frees the schemas of the topics that were deleted long ago, and have not come back.
+pub async fn forget_those_of_deleted_topics(broker: &dyn Broker) {
+    let mut earlier = None;
+    loop {
+        sleep(KEPT_AFTER_DELETION).await;
+        let Some(store) = broker.catalogue().map(|catalogue| catalogue.share("")) else { continue };
+        if let Some(until) = earlier {
+            let _ = schemas::forget_deleted(&store, "", until).await;
+        }
+        earlier = deletions::now(&store).await.ok().or(earlier);
+    }
 }

@@ -100,9 +100,9 @@ pub async fn adopt_schemas(
         if !standing.reads[2 * place + 1].is_empty() {
             return Err(Refusal::NotNow(format!("{path} is being deleted")).into());
         }
-        let SchemaIndex { versions, .. } = index.decode()?;
-        if let Some(partitions) = standing.record::<u32>(2 * place)?.filter(|_| !versions.0.is_empty()) {
-            let translation = adoption.translation(store, path, versions).await?;
+        let own: SchemaIndex = index.decode()?;
+        if let Some(partitions) = standing.record::<u32>(2 * place)?.filter(|_| !own.versions.0.is_empty()) {
+            let translation = adoption.translation(store, path, own).await?;
             older.push(OlderTopic { path: path.into(), partitions: partitions.value, translation });
         }
     }

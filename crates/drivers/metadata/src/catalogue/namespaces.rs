@@ -10,12 +10,11 @@ use ledger::Revision;
 use records::catalogue::Refusal;
 use records::quota::Amounts;
 use records::usage::STRIPES;
-use records::versions::SchemaIndex;
 use records::{DEFAULT_NAMESPACE, Policies, Tenant, namespace_of};
 
 use super::listing::{Pages, TopicPages};
 use super::usage::Account;
-use super::{CatalogueStore, Failure, grants, topics};
+use super::{CatalogueStore, Failure, grants, schemas};
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::limits;
 use crate::{Record, key};
@@ -159,15 +158,8 @@ pub async fn remove(store: &impl CatalogueStore, namespace: &str, asked: Revisio
             let reason = format!("the namespace {namespace} still has topics, such as {topic}");
             return Err(Refusal::Conflict(reason).into());
         }
-        // A schema can be uploaded for a topic that is never created, and a feed's source leaves its own behind.
-        let mut orphans = Pages::under(key::schema_index(&format!("{namespace}/")));
-        while let Some(page) = orphans.next(store).await? {
-            for item in page.iter() {
-                if item.revision <= asked || item.decode::<SchemaIndex>()?.is_of_deleted_topic() {
-                    topics::remove_orphan(store, &item.key[key::SCHEMA_INDEXES.len()..]).await?;
-                }
-            }
-        }
+        // A schema can be uploaded for a topic that is never created, and a deleted topic leaves its own behind.
+        schemas::forget_with_namespace(store, namespace, asked).await?;
         let account = Account::read(store, namespace).await?;
         if account.usage.used() != Amounts::default() {
             return Err(

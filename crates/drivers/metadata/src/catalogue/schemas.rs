@@ -5,6 +5,7 @@ mod admission;
 mod adoption;
 mod index;
 mod kept;
+mod leftovers;
 mod recognition;
 #[cfg(test)]
 mod tests;
@@ -12,19 +13,21 @@ mod tests;
 use std::collections::BTreeSet;
 
 use records::catalogue::Refusal;
-use records::partitions::partition_of;
-use records::versions::{Aside, SchemaIndex};
+use records::versions::Aside;
 use records::{Schema, SchemaVersion, namespace_of};
 
 pub(super) use self::admission::check_nothing_is_added;
 pub use self::admission::{admit, is_compatible};
 pub(super) use self::adoption::{Adoption, check_room, translation};
 use self::index::Index;
+use self::kept::change_of;
 pub(super) use self::kept::{Kept, may_name_partition};
+pub use self::leftovers::forget_deleted;
+pub(super) use self::leftovers::forget_with_namespace;
 pub(super) use self::recognition::recognise;
 use super::{CatalogueStore, Failure, feed_record};
 use crate::key;
-use crate::kv::{Op, Store};
+use crate::kv::Store;
 
 /// The versions that an administrator is shown: a feed's are all of its family's, and a source's are no other source's.
 fn shown(index: &Index) -> BTreeSet<SchemaVersion> {
@@ -90,14 +93,14 @@ async fn deletable(store: &impl Store, topic: &str) -> Result<Kept, Failure> {
 pub async fn retire(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
     loop {
         let kept = deletable(store, topic).await?;
-        if store.commit(namespace_of(topic), kept.clear(kept.index.versions.0.len())).await? {
+        if store.commit(namespace_of(topic), kept.replace(kept.index.retired(), change_of([]))).await? {
             return Ok(());
         }
     }
 }
 
-/// Forgets every version. The numbers will be given out again, so no message should still name one. Those of a feed that
-/// exists are only retired, since its sources go on translating to them.
+/// Ends the history. The numbers are freed only if no topic has the name, since its messages may name them. Those of a feed that
+/// exists are retired, since its sources go on translating to them.
 pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
     loop {
         let kept = deletable(store, topic).await?;
@@ -110,16 +113,14 @@ pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
             );
             return Err(Refusal::Conflict(reason).into());
         }
-        let mut change = kept.clear(0);
-        if kept.name == topic
-            && partition_of(topic).is_some()
-            && store.get::<u32>(key::topic(topic)).await?.is_some()
-        {
-            // Without an index it would take its namesake's.
-            change.txn.then.pop();
-            change.txn.then.push(Op::put(key::schema_index(topic), &SchemaIndex::default()));
-        }
-        if store.commit(namespace_of(topic), change).await? {
+        let is_done = if store.get::<u32>(key::topic(&kept.name)).await?.is_none() {
+            leftovers::forget(store, &kept).await?
+        } else {
+            let change = kept.replace(kept.index.after_deletion(), change_of([]));
+            // Without an index, a topic that is named like a partition would take its namesake's.
+            kept.index.versions.0.is_empty() || store.commit(namespace_of(topic), change).await?
+        };
+        if is_done {
             return Ok(());
         }
     }

@@ -324,7 +324,7 @@ pub async fn update_retention(
     }
 }
 
-/// Forgets a topic, its schemas, its properties and its limits, and refunds them. Its owners must have deleted its
+/// Forgets a topic, its properties and its limits, and refunds them. Its schemas are set aside. Its owners must have deleted its
 /// messages. If that ends a `deletion` which is no longer recorded, it does nothing.
 pub async fn remove(
     store: &impl CatalogueStore,
@@ -366,7 +366,7 @@ pub async fn remove(
             charge = charge - cost_of_properties(topic, &properties.value);
         }
         let is_done = if charge == Amounts::default() {
-            intent.is_none() || store.transact(txn).await?.guards_held
+            store.transact(txn).await?.guards_held
         } else {
             store.commit(namespace_of(topic), Change { txn, charge }).await?
         };
@@ -374,13 +374,6 @@ pub async fn remove(
             return Ok(());
         }
     }
-}
-
-/// Forgets the schemas that are kept under a name, unless it has become a topic's or their index has changed.
-pub(super) async fn remove_orphan(store: &impl CatalogueStore, name: &str) -> Result<(), Failure> {
-    let Change { txn, charge } = Kept::read(store, name).await?.clear(0);
-    let txn = txn.guarded(key::topic(name), Revision::ABSENT);
-    store.commit(namespace_of(name), Change { txn, charge }).await.map(drop)
 }
 
 fn missing(topic: &str) -> Failure {

@@ -23,12 +23,15 @@ struct Offer<'a> {
     index: Index,
     /// The version that it is already, though perhaps only for other sources.
     found: Option<SchemaVersion>,
+    /// The version that it was in a deleted topic.
+    former: Option<SchemaVersion>,
 }
 
 impl<'a> Offer<'a> {
     async fn new(store: &impl CatalogueStore, topic: &str, schema: &'a Schema) -> Result<Self, Failure> {
         let (summary, index) = (summarize(store, topic, schema).await?, Index::of_topic(store, topic).await?);
-        Ok(Self { found: index.find(store, schema, summary).await?, schema, summary, index })
+        let former = index.find_among(index.standing(Some(Aside::Former)), store, schema, summary).await?;
+        Ok(Self { found: index.find(store, schema, summary).await?, former, schema, summary, index })
     }
 
     /// The inner error says why the topic cannot take it.
@@ -76,13 +79,13 @@ impl<'a> Offer<'a> {
 
     /// The change that makes it the topic's latest, and its version then.
     fn enter(&self, topic: &str, reach: Reach) -> Result<(Change, SchemaVersion), Refusal> {
-        let Self { schema, summary, index, found } = self;
+        let Self { schema, summary, index, found, former } = self;
         let (mut family, mut change, own_count) =
             (index.family.index.clone(), change_of([]), index.own_count());
         let (may_share, source, history) = (self.may_share(reach), index.source(), index.history());
-        let in_family = match *found {
-            Some(version) if source.is_some() || !may_share => version - own_count,
-            Some(version) if history.last() < Some(&version) => {
+        let in_family = match found.or(*former) {
+            Some(version) if found.is_some() && (source.is_some() || !may_share) => version - own_count,
+            Some(version) if may_share && history.last() < Some(&version) => {
                 family.aside.remove(&(version - own_count));
                 version - own_count
             }

@@ -1,7 +1,7 @@
 //! Adding the versions that a topic had of its own to those of its feed, whether or not they are compatible.
 
 use records::catalogue::Refusal;
-use records::versions::{Aside, SchemaIndex, Versions};
+use records::versions::{Aside, SchemaIndex};
 use records::{Layout, feed};
 
 use super::index::Index;
@@ -16,7 +16,7 @@ const RETIRED: u32 = u32::MAX;
 
 /// Remembers the histories that it has seen. A fleet's topics have only a few between them.
 #[derive(Default)]
-pub struct Adoption(Vec<(Versions, Vec<u32>)>);
+pub struct Adoption(Vec<(SchemaIndex, Vec<u32>)>);
 
 impl Adoption {
     /// The [`translation`] of a topic whose own versions are these.
@@ -24,13 +24,13 @@ impl Adoption {
         &mut self,
         store: &impl CatalogueStore,
         topic: &str,
-        own: Versions,
+        own: SchemaIndex,
     ) -> Result<Vec<u32>, Failure> {
         if let Some((_, known)) = self.0.iter().find(|(history, _)| *history == own) {
             return Ok(known.clone());
         }
         let (numbers, do_digests_tell) = adopt(store, topic, Index::of_topic(store, topic).await?).await?;
-        if do_digests_tell && numbers.len() == own.0.len() {
+        if do_digests_tell && numbers.len() == own.versions.0.len() {
             self.0.push((own, numbers.clone()));
         }
         Ok(numbers)
@@ -39,12 +39,13 @@ impl Adoption {
 
 /// Refuses a feed that could not take all of its sources' schemas. Once it had begun to, none of them could add another.
 pub async fn check_room(store: &impl CatalogueStore, feed: &str) -> Result<(), Failure> {
-    let (mut pages, mut all) = (Pages::under(key::schema_index(feed::prefix(feed))), Versions::default());
+    let (mut pages, mut all) = (Pages::under(key::schema_index(feed::prefix(feed))), SchemaIndex::default());
     while let Some(page) = pages.next(store).await? {
         for item in page.iter().filter(|item| feed::covers(feed, &item.key[key::SCHEMA_INDEXES.len()..])) {
-            for (_, summary) in item.decode::<SchemaIndex>()?.versions.live() {
-                if all.live().all(|(_, known)| known.digest != summary.digest) {
-                    all = all.with(feed, summary).map_err(|_| {
+            let index = item.decode::<SchemaIndex>()?;
+            for (_, summary) in index.versions.live().filter(|&(version, _)| !index.is_former(version)) {
+                if all.versions.live().all(|(_, known)| known.digest != summary.digest) {
+                    all.add(feed, summary, None).map_err(|_| {
                         Refusal::OverLimit(format!("the topics of {feed} have more different schemas than one feed can; choose a longer prefix"))
                     })?;
                 }
@@ -77,16 +78,26 @@ async fn adopt(
             continue;
         };
         do_digests_tell &= !Layout::matters_for(&schema);
-        if let Some(shared) = index.find_among(index.of_family(), store, &schema, summary).await? {
-            numbers.push((shared - index.own_count()) as u32);
-            continue;
+        // A deleted topic's versions set no rule for the feed.
+        let is_former = index.aside(version) == Some(Aside::Former);
+        let (mut family, mut change) = (index.family.index.clone(), change_of([]));
+        match index.find_among(index.decodable(), store, &schema, summary).await? {
+            Some(shared) if is_former || index.aside(shared) != Some(Aside::Former) => {
+                numbers.push((shared - index.own_count()) as u32);
+                continue;
+            }
+            Some(shared) => drop(family.aside.insert(shared - index.own_count(), Aside::Adopted)),
+            None if is_former && !family.has_spare_room(summary) => {
+                numbers.push(RETIRED);
+                continue;
+            }
+            None => {
+                let aside = if is_former { Aside::Former } else { Aside::Adopted };
+                let key = key::schema(&index.family.name, family.add(topic, summary, Some(aside))?);
+                change.txn.then.push(Op::put(key, &schema));
+            }
         }
-        let mut family = index.family.index.clone();
-        let put = Op::put(
-            key::schema(&index.family.name, family.add(topic, summary, Some(Aside::Adopted))?),
-            &schema,
-        );
-        index.commit(store, index.family.replace(family, change_of([put]))).await?;
+        index.commit(store, index.family.replace(family, change)).await?;
         index = Index::of_topic(store, topic).await?;
     }
     // It may have been deleted meanwhile.

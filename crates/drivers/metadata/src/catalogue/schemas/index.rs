@@ -5,12 +5,14 @@
 //! *history*: what it has used itself, or else what the family shares. So no stranger's schema is ever taken for its own.
 
 use ledger::Revision;
+use records::catalogue::Refusal;
 use records::versions::{Aside, Summary};
 use records::{Compatibility, Layout, Schema, SchemaVersion, compatibility, namespace_of};
 
 use super::kept::Kept;
+use super::leftovers::forget_deleted;
 use crate::catalogue::usage::Change;
-use crate::catalogue::{CatalogueStore, Failure, feed_record};
+use crate::catalogue::{CatalogueStore, Failure, deletions, feed_record};
 use crate::key;
 use crate::kv::Store;
 
@@ -62,14 +64,19 @@ impl Index {
         kept.index.aside.get(&version).copied()
     }
 
-    /// The family's versions that have not been retired.
-    pub fn of_family(&self) -> Vec<SchemaVersion> {
+    /// The family's versions that have not been retired, with the former ones.
+    pub fn decodable(&self) -> Vec<SchemaVersion> {
         self.family.index.versions.live().map(|(version, _)| version + self.own_count()).collect()
+    }
+
+    /// Those of them that are no deleted topic's.
+    pub fn of_family(&self) -> Vec<SchemaVersion> {
+        self.decodable().into_iter().filter(|&version| self.aside(version) != Some(Aside::Former)).collect()
     }
 
     /// Those of them that are set aside for this reason, or else those that the family shares.
     pub fn standing(&self, aside: Option<Aside>) -> Vec<SchemaVersion> {
-        self.of_family().into_iter().filter(|&version| self.aside(version) == aside).collect()
+        self.decodable().into_iter().filter(|&version| self.aside(version) == aside).collect()
     }
 
     /// What a source has used itself, in order. It is empty while the source simply follows its feed.
@@ -172,6 +179,12 @@ impl Index {
     ) -> Result<bool, Failure> {
         let namespace = namespace_of(&self.family.name);
         let txn = txn.guarded(key::feeds(namespace), self.feeds_revision);
-        store.commit(namespace, Change { txn, charge }).await
+        let verdict = store.commit(namespace, Change { txn, charge }).await;
+        if let Err(Failure::Refused(Refusal::OverLimit(_))) = verdict
+            && forget_deleted(store, &format!("{namespace}/"), deletions::now(store).await?).await?
+        {
+            return Ok(false);
+        }
+        verdict
     }
 }

@@ -3,7 +3,7 @@
 use ledger::Revision;
 use records::partitions::partition_of;
 use records::quota::Amounts;
-use records::versions::{Aside, SchemaIndex, Versions};
+use records::versions::SchemaIndex;
 use records::{TopicPath, namespace_of};
 
 use crate::catalogue::listing::Pages;
@@ -15,7 +15,7 @@ use crate::kv::{Op, Store, Txn, revision_of};
 /// One name's index, as it was read.
 pub struct Kept {
     pub name: TopicPath,
-    revision: Revision,
+    pub revision: Revision,
     pub index: SchemaIndex,
 }
 
@@ -69,24 +69,21 @@ impl Kept {
 
     /// Their part in the deletion of their topic.
     pub async fn at_deletion(&self, store: &impl CatalogueStore) -> Result<Change, Failure> {
-        if self.index.versions.0.is_empty() {
-            return Ok(self.clear(0));
-        }
         let (feeds, _) = feed_record::read(store, namespace_of(&self.name)).await?;
-        if self.is_shared(store, &feeds).await? {
+        if !self.index.versions.0.is_empty() && self.is_shared(store, &feeds).await? {
             return Ok(change_of([]));
         }
-        if feeds.family_of(&self.name).is_none() {
-            return Ok(self.clear(0));
-        }
-        // Without them, the numbers in its producers' resends would be taken for the feed's.
-        let versions = self.index.versions.clone();
-        let aside = versions.live().map(|(version, _)| (version, Aside::Former)).collect();
-        Ok(self.replace(SchemaIndex { versions, aside, ..SchemaIndex::default() }, change_of([])))
+        // A producer can outlive its topic, and its resends name the numbers that it was given.
+        Ok(self.replace(self.index.after_deletion(), change_of([])))
     }
 
-    /// Adds to a change that the index is replaced.
+    /// Adds to a change that the index is replaced, and that the versions are deleted which it no longer has.
     pub(super) fn replace(&self, index: SchemaIndex, Change { mut txn, charge }: Change) -> Change {
+        for (version, _) in self.index.versions.live() {
+            if index.versions.0.get(version as usize).is_none_or(Option::is_none) {
+                txn.then.push(Op::Delete(key::schema(&self.name, version)));
+            }
+        }
         let key = key::schema_index(&self.name);
         let is_empty = index == SchemaIndex::default();
         txn.then.push(if is_empty { Op::Delete(key.clone()) } else { Op::put(key.clone(), &index) });
@@ -94,12 +91,9 @@ impl Kept {
         Change { txn: txn.guarded(key, self.revision), charge }
     }
 
-    /// Deletes every version, and leaves the first `numbers_kept` retired.
-    pub fn clear(&self, numbers_kept: usize) -> Change {
-        let deletes =
-            self.index.versions.live().map(|(version, _)| Op::Delete(key::schema(&self.name, version)));
-        let index = SchemaIndex { versions: Versions(vec![None; numbers_kept]), ..SchemaIndex::default() };
-        self.replace(index, change_of(deletes))
+    /// Deletes every version, and frees its number.
+    pub fn clear(&self) -> Change {
+        self.replace(SchemaIndex::default(), change_of([]))
     }
 }
 

@@ -4,11 +4,13 @@ use ledger::{ClusterId, ClusterSettings};
 use records::Compatibility;
 use records::Reach;
 use records::catalogue::SchemaUse::{self, Read, Write};
+use records::versions::SchemaIndex;
 use serde_json::json;
 
 use super::*;
 use crate::MemoryStore;
-use crate::catalogue::{feeds, topics};
+use crate::catalogue::{deletions, feeds, quota, topics};
+use crate::kv::Op;
 
 const FEED: &str = "public/default/v-*";
 const ONE: &str = "public/default/v-1";
@@ -162,4 +164,88 @@ async fn a_source_keeps_the_latest_schema_that_an_earlier_build_gave_it() {
         store.transact(crate::kv::Txn::of([put])).await.unwrap();
     }
     assert_eq!(get(&store, ONE, None).await, Ok((2, avro("pw"))));
+}
+
+#[tokio::test]
+async fn a_number_keeps_its_meaning_when_a_plain_topic_or_its_schemas_are_deleted() {
+    for deletes_topic in [true, false] {
+        let store = store();
+        let delete = async || match deletes_topic {
+            true => topics::remove(&store, ONE, None).await.unwrap(),
+            false => remove(&store, ONE).await.unwrap(),
+        };
+        write(&store, ONE, "wp").await.unwrap();
+        delete().await;
+        assert_eq!((latest(&store, ONE).await, versions(&store, ONE).await), (None, Ok(Vec::new())));
+        assert!(
+            version_of(&store, ONE, &avro("wp")).await.is_err() && check_untyped(&store, ONE).await.is_ok()
+        );
+        assert!(check_nothing_is_added(&store, ONE, &avro("wp"), Write, Reach::ALL).await.is_err());
+        assert_eq!(write(&store, ONE, "wp").await, Some(0));
+
+        delete().await;
+        assert_eq!(bring(&store, ONE, "W", Read, Reach::ALL).await, Some(1));
+        assert_eq!(get(&store, ONE, Some(0)).await, Ok((0, avro("wp"))));
+        assert_eq!(versions(&store, ONE).await, Ok(vec![(1, avro("W"))]));
+        assert_eq!(
+            write(&store, ONE, "wp").await,
+            None,
+            "the new topic's rule holds for a former schema too"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_topic_that_is_made_anew_has_room_for_all_its_own_versions() {
+    let store = store();
+    for life in ["", "0", "1"] {
+        let mut taken = 0;
+        for fields in many() {
+            let mut schema = avro(&fields);
+            schema.definition =
+                String::from_utf8_lossy(&schema.definition).replace("Scan", &format!("Scan{life}")).into();
+            taken +=
+                admit(&store, ONE, &schema, Write, Compatibility::Full, Reach::ALL).await.is_ok() as usize;
+        }
+        assert_eq!(taken, 120);
+        topics::remove(&store, ONE, None).await.unwrap();
+    }
+    remove(&store, ONE).await.unwrap();
+    assert_eq!(quota::report(&store, "public/default").await.unwrap().used, Default::default());
+    assert_eq!(store.get::<Schema>(key::schema(ONE, 0)).await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_deleted_topics_schemas_go_in_time_or_when_their_room_is_needed() {
+    let store = store();
+    for topic in [ONE, TWO, THREE] {
+        write(&store, topic, "wp").await.unwrap();
+    }
+    for topic in [ONE, THREE] {
+        topics::remove(&store, topic, None).await.unwrap();
+    }
+    topics::create(&store, THREE, 0).await.unwrap();
+    let yesterday = deletions::now(&store).await.unwrap();
+    topics::remove(&store, TWO, None).await.unwrap();
+    let is_kept = async |topic| get(&store, topic, Some(0)).await.is_ok();
+    forget_deleted(&store, "", yesterday).await.unwrap();
+    assert_eq!([is_kept(ONE).await, is_kept(TWO).await, is_kept(THREE).await], [false, true, true]);
+
+    let used = quota::report(&store, "public/default").await.unwrap().used.schema_bytes;
+    quota::update(&store, "public/default", |quota| quota.schema_bytes = used).await.unwrap();
+    assert_eq!(write(&store, ONE, "w").await, Some(0));
+    assert_eq!([is_kept(TWO).await, is_kept(THREE).await], [false, true]);
+    assert_eq!(write(&store, ONE, "wp").await, None);
+}
+
+#[tokio::test]
+async fn a_topic_that_was_deleted_before_a_feed_sets_no_rule_for_it() {
+    let store = store();
+    write(&store, ONE, "W").await.unwrap();
+    topics::remove(&store, ONE, None).await.unwrap();
+    declare(&store).await;
+    assert_eq!(translation(&store, ONE).await, Ok(vec![0]));
+    assert_eq!((get(&store, FEED, Some(0)).await, latest(&store, FEED).await), (Ok((0, avro("W"))), None));
+    assert_eq!(bring(&store, FEED, "w", Read, Reach::ALL).await, Some(1));
+    assert_eq!((write(&store, ONE, "w").await, write(&store, TWO, "W").await), (Some(2), None));
 }
