@@ -9,7 +9,7 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 
 | Seed | What the checker says | What its replay shows |
 |---|---|---|
-| 9300000026957 | A device's will comes twice. | **The cause has not been found.** |
+| 9300000026957 | A device's will comes twice. | [A release overtook its ack](a-release-overtook-its-ack.md), which is mended. |
 | 9300000012067, 9300000064270, 9300000088324 | A feed's subscription is still owed a message. | Read budgets of 109 to 119 bytes, and deliveries among the last events, as in the family below. No control has been run. |
 
 ## The settings give too little

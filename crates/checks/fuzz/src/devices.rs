@@ -192,6 +192,7 @@ fn any_packet(rig: &Rig, device: &Device, choices: &mut Choices) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     mod deliveries;
+    mod large;
     mod sessions;
 
     use v5::{DisconnectReasonCode as Code, Packet};
@@ -205,7 +206,14 @@ mod tests {
             rig.tick(None);
         }
         let own = rig.port.packets.extract_if(.., |(to, _)| *to == client);
-        own.map(|(_, bytes)| Packet::decode(&bytes).unwrap().unwrap()).collect()
+        let bytes = own.map(|(_, part)| part).collect::<Vec<_>>().concat();
+        let (mut packets, mut rest) = (Vec::new(), &bytes[..]);
+        while !rest.is_empty() {
+            let packet = Packet::decode(rest).unwrap().expect("no packet is cut short");
+            rest = &rest[packet.encode_len().unwrap()..];
+            packets.push(packet);
+        }
+        packets
     }
 
     fn connected(rig: &mut Rig, id: &str, expiry_seconds: u32) -> ClientId {

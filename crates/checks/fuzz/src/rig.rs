@@ -7,7 +7,7 @@ use lane::turn::{Closing, Driver};
 use lane::{ClientId, LaneConfig, LinkId, Peers, Server, Tuning};
 use ledger::Standing;
 use ledger::Time;
-use ledger::meta::{MetaId, MetaRequest};
+use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{ReadId, Reply, Request};
 use ledger::roll_call::Roll;
 use ledger::{
@@ -219,7 +219,7 @@ impl Rig {
                 return;
             }
             while let Some((id, request)) = self.port.meta_requests.pop_front() {
-                self.input(Input::Cluster(lane::Input::Meta(id, self.meta.request(BROKER, request))));
+                self.input(Input::Cluster(lane::Input::Meta(id, self.ask_meta(request))));
             }
             while let Some((id, question)) = self.port.questions.pop_front() {
                 let answer = metadata::at_once(metadata::catalogue::answer(&self.meta, question));
@@ -241,6 +241,18 @@ impl Rig {
             }
         }
         panic!("the lane never comes to rest");
+    }
+
+    /// The node copies no volume, but is said to have. So merges come into force, and their pages can never be read.
+    fn ask_meta(&self, request: MetaRequest) -> MetaReply {
+        let is_for_draft = matches!(request, MetaRequest::ReadDraft(_));
+        let mut reply = self.meta.request(BROKER, request);
+        if let (true, MetaReply::Closed(drafts)) = (is_for_draft, &mut reply) {
+            for draft in drafts {
+                draft.vouched.insert(0);
+            }
+        }
+        reply
     }
 
     fn forge(&self, reply: &mut Reply, choices: &mut Choices) {

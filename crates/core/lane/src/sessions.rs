@@ -44,6 +44,9 @@ pub trait Sessions {
         false
     }
 
+    /// A connection that was congested has room again.
+    fn on_drained(&mut self, _client: ClientId) {}
+
     /// The connections that need wait no longer.
     #[inline(always)]
     fn take_relieved(&mut self) -> Vec<ClientId> {

@@ -4,6 +4,7 @@
 //! could keep a thread busy for long. So could many empty blocks, for each of which a codec builds its tables anew.
 
 use std::borrow::Cow;
+use std::task::Poll;
 
 use miniz_oxide::inflate::TINFLStatus;
 use miniz_oxide::inflate::core::{DecompressorOxide, inflate_flags};
@@ -31,7 +32,14 @@ impl Body {
         uncompressed(metadata, self.payload().ok()?)
     }
 
-    /// The same, however much it grows. The caller must pay for its [size](Self::unpacked_size).
+    /// About what it takes once it is [decompressed](Self::fully_uncompressed).
+    pub fn unpacked_size(&self) -> usize {
+        let compressed = self.metadata().ok().filter(|metadata| metadata.compression != 0);
+        let claimed = compressed.map_or(0, |metadata| metadata.uncompressed_size as usize);
+        self.bytes.len() + if claimed <= UNCOMPRESSED_BYTES_MAX { claimed } else { 0 }
+    }
+
+    /// Like [`Self::uncompressed`], however much it grows. The caller must pay for its [size](Self::unpacked_size).
     pub fn fully_uncompressed(&self, metadata: &Metadata) -> Option<Cow<'_, [u8]>> {
         uncompressed_within(metadata, self.payload().ok()?, UNCOMPRESSED_BYTES_MAX)
     }
@@ -56,55 +64,104 @@ fn uncompressed_within<'a>(
     if metadata.chunk.is_some() || size > bytes_max {
         return None;
     }
-    decompress(metadata.compression, payload, size).filter(|plain| plain.len() == size).map(Cow::from)
-}
-
-/// It stops soon after `size` bytes.
-pub(crate) fn decompress(compression: u32, payload: &[u8], size: usize) -> Option<Vec<u8>> {
-    let blocks_max = BLOCKS_ASSURED + size / BYTES_PER_BLOCK;
-    if compression == ZSTD {
-        return decompress_zstd(payload, size, blocks_max);
-    }
-    let mut plain = vec![0; size];
-    let length = match compression {
-        LZ4 => lz4_flex::block::decompress_into(payload, &mut plain).ok()?,
-        ZLIB => decompress_zlib(payload, &mut plain, blocks_max)?,
-        SNAPPY => snap::raw::Decoder::new().decompress(payload, &mut plain).ok()?,
-        _ => return None,
-    };
-    plain.truncate(length);
-    Some(plain)
-}
-
-fn decompress_zlib(mut input: &[u8], plain: &mut [u8], blocks_max: usize) -> Option<usize> {
-    let flags = inflate_flags::TINFL_FLAG_PARSE_ZLIB_HEADER
-        | inflate_flags::TINFL_FLAG_USING_NON_WRAPPING_OUTPUT_BUF
-        | inflate_flags::TINFL_FLAG_STOP_ON_BLOCK_BOUNDARY;
-    let (mut decoder, mut length) = (DecompressorOxide::new(), 0);
-    for _ in 0..blocks_max {
-        let (status, read, written) =
-            miniz_oxide::inflate::core::decompress(&mut decoder, input, plain, length, flags);
-        (input, length) = (input.get(read..)?, length + written);
-        match status {
-            TINFLStatus::BlockBoundary => {}
-            // Java's client flushes its stream, and does not end it.
-            TINFLStatus::Done | TINFLStatus::FailedCannotMakeProgress => return Some(length),
-            _ => break,
+    let mut decompressor = Decompressor::new(metadata.compression, size);
+    loop {
+        if let Poll::Ready(plain) = decompressor.step(payload, size + 1) {
+            return plain.map(Cow::from);
         }
     }
-    None
 }
 
-/// A stream would decode a whole window ahead, however little is read from it.
-fn decompress_zstd(mut input: &[u8], size: usize, blocks_max: usize) -> Option<Vec<u8>> {
-    let mut decoder = FrameDecoder::new();
-    decoder.init(&mut input).ok()?;
-    let blocks = std::iter::successors(Some(input), |blocks| next_zstd_block(blocks));
-    if blocks.take(blocks_max + 1).count() > blocks_max {
-        return None;
+/// One payload's decompression. It stops soon after the size that is claimed.
+pub(crate) struct Decompressor {
+    compression: u32,
+    size: usize,
+    blocks_left: usize,
+    /// The sum of its steps.
+    asked: usize,
+    /// How much of the payload has been read, and what has come of that.
+    read: usize,
+    plain: Vec<u8>,
+    zlib: Option<Box<DecompressorOxide>>,
+    zstd: Option<Box<FrameDecoder>>,
+}
+
+impl Decompressor {
+    pub fn new(compression: u32, size: usize) -> Self {
+        let blocks_left = BLOCKS_ASSURED + size / BYTES_PER_BLOCK;
+        Self { compression, size, blocks_left, asked: 0, read: 0, plain: Vec::new(), zlib: None, zstd: None }
     }
-    let is_finished = decoder.decode_blocks(input, BlockDecodingStrategy::UptoBytes(size + 1)).ok()?;
-    decoder.collect().filter(|_| is_finished)
+
+    /// Goes on for about so many `bytes`, and ends with `None` if the payload is malformed or has another size. LZ4 and
+    /// Snappy take one step: their libraries cannot pause, and are several times as fast.
+    pub fn step(&mut self, payload: &[u8], bytes: usize) -> Poll<Option<Vec<u8>>> {
+        // Zstandard keeps a window back, so what has come out does not show that it has gone too far.
+        let bytes = bytes.min(self.size + 1 - self.asked);
+        self.asked += bytes;
+        let is_finished = match self.compression {
+            ZLIB => self.step_zlib(payload, bytes),
+            ZSTD => self.step_zstd(payload, bytes),
+            LZ4 => self.fill(|plain| lz4_flex::block::decompress_into(payload, plain).ok()),
+            SNAPPY => self.fill(|plain| snap::raw::Decoder::new().decompress(payload, plain).ok()),
+            _ => None,
+        };
+        match is_finished {
+            Some(false) if self.asked <= self.size => Poll::Pending,
+            Some(true) if self.plain.len() == self.size => Poll::Ready(Some(std::mem::take(&mut self.plain))),
+            _ => Poll::Ready(None),
+        }
+    }
+
+    fn fill(&mut self, decompress: impl FnOnce(&mut [u8]) -> Option<usize>) -> Option<bool> {
+        self.plain = vec![0; self.size];
+        let length = decompress(&mut self.plain)?;
+        self.plain.truncate(length);
+        Some(true)
+    }
+
+    fn step_zlib(&mut self, payload: &[u8], bytes: usize) -> Option<bool> {
+        let flags = inflate_flags::TINFL_FLAG_PARSE_ZLIB_HEADER
+            | inflate_flags::TINFL_FLAG_USING_NON_WRAPPING_OUTPUT_BUF
+            | inflate_flags::TINFL_FLAG_STOP_ON_BLOCK_BOUNDARY;
+        let (decoder, mut length) = (self.zlib.get_or_insert_default(), self.plain.len());
+        self.plain.reserve_exact(self.size - length);
+        self.plain.resize(self.size.min(length + bytes), 0);
+        loop {
+            let input = payload.get(self.read..)?;
+            let (status, read, written) =
+                miniz_oxide::inflate::core::decompress(decoder, input, &mut self.plain, length, flags);
+            self.read += read;
+            length += written;
+            match status {
+                TINFLStatus::BlockBoundary if self.blocks_left > 1 => self.blocks_left -= 1,
+                TINFLStatus::HasMoreOutput if length < self.size => return Some(false),
+                // Java's client flushes its stream, and does not end it.
+                TINFLStatus::Done | TINFLStatus::FailedCannotMakeProgress => {
+                    self.plain.truncate(length);
+                    return Some(true);
+                }
+                _ => return None,
+            }
+        }
+    }
+
+    /// A stream would decode a whole window ahead, however little is read from it.
+    fn step_zstd(&mut self, payload: &[u8], bytes: usize) -> Option<bool> {
+        let mut input = &payload[self.read..];
+        let decoder = self.zstd.get_or_insert_default();
+        if self.read == 0 {
+            decoder.init(&mut input).ok()?;
+            let blocks = std::iter::successors(Some(input), |blocks| next_zstd_block(blocks));
+            if blocks.take(self.blocks_left + 1).count() > self.blocks_left {
+                return None;
+            }
+            self.plain.reserve_exact(self.size);
+        }
+        let is_finished = decoder.decode_blocks(&mut input, BlockDecodingStrategy::UptoBytes(bytes)).ok()?;
+        self.read = payload.len() - input.len();
+        decoder.collect_to_writer(&mut self.plain).ok()?;
+        Some(is_finished)
+    }
 }
 
 /// A block's header has one bit for whether it is the last, two for its kind, and then its size. A run is one byte long.

@@ -1,17 +1,10 @@
 //! Messages that come from devices or go to them, which know nothing of batches or of this layout.
 
-use std::borrow::Cow;
-
-use bytes::Bytes;
-
-use crate::compression::{UNCOMPRESSED_BYTES_MAX, decompress};
-use crate::fields::{Fields, Value, put_bytes, put_number, put_sized, split_sized, without};
-use crate::metadata::{
-    BATCHED_PARTITION_KEY, BATCHED_PROPERTIES, DEVICE_STAMP, PARTITION_KEY, PUBLISH_TIME, payload_size, split,
-};
+use crate::fields::{Fields, Value, put_bytes, put_number, put_sized, without};
+use crate::metadata::{DEVICE_STAMP, PUBLISH_TIME, split};
 use crate::{Body, Metadata};
 
-const PROPERTIES: u64 = 4;
+pub(crate) const PROPERTIES: u64 = 4;
 const EVENT_TIME: u64 = 12;
 
 /// What a topic's owner adds to a device's message. A takeover learns from it alone what the device has had stored.
@@ -41,16 +34,18 @@ impl Body {
         let mut bytes = Vec::with_capacity(4 + metadata.size_hint() + payload.len());
         put_sized(&mut bytes, |out| {
             metadata.write(out);
-            let mut pair = Vec::new();
-            for (name, value) in properties {
-                pair.clear();
-                put_bytes(1, name.as_bytes(), &mut pair);
-                put_bytes(2, value.as_bytes(), &mut pair);
-                put_bytes(PROPERTIES, &pair, out);
-            }
+            put_properties(properties, out);
         });
         bytes.extend_from_slice(payload);
         Self::new(bytes.into())
+    }
+
+    /// The same message, with further properties.
+    pub(crate) fn with_properties<'a>(
+        &self,
+        properties: impl IntoIterator<Item = (&'a str, &'a str)>,
+    ) -> Self {
+        self.with_field(|out| put_properties(properties, out))
     }
 
     /// The same message, with a stamp.
@@ -103,91 +98,21 @@ impl Body {
         let (level, packet_id) = (level.try_into().ok()?, packet_id.try_into().ok()?);
         Some(DeviceStamp { guest, epoch, sequence, level, packet_id, is_retained: is_retained != 0 })
     }
-
-    /// About what it takes once it is [unpacked](Self::unpacked).
-    pub fn unpacked_size(&self) -> usize {
-        let compressed = self.metadata().ok().filter(|metadata| metadata.compression != 0);
-        let claimed = compressed.map_or(0, |metadata| metadata.uncompressed_size as usize);
-        self.bytes.len() + if claimed <= UNCOMPRESSED_BYTES_MAX { claimed } else { 0 }
-    }
-
-    /// Like [`Self::unpacked`], but an entry that is no batch is left as it is. Its key can be read all the same.
-    pub fn unbatched(&self) -> Unpacked {
-        if self.metadata().is_ok_and(|metadata| metadata.batch_size.is_none()) {
-            return Unpacked { single: Some(self.clone()), ..Unpacked::default() };
-        }
-        self.unpacked()
-    }
-
-    /// Its messages, each as an uncompressed entry of its own. There are none if it is a chunk, encrypted, malformed or
-    /// too large. It may grow by any factor, so the caller must have room for its [size](Self::unpacked_size).
-    pub fn unpacked(&self) -> Unpacked {
-        let Some(metadata) =
-            self.metadata().ok().filter(|metadata| metadata.chunk.is_none() && !metadata.is_encrypted)
-        else {
-            return Unpacked::default();
-        };
-        let (stored, size) = (self.payload().unwrap_or_default(), metadata.uncompressed_size as usize);
-        let payload = match metadata.compression {
-            0 => Some(Cow::from(stored)),
-            _ if size > UNCOMPRESSED_BYTES_MAX => None,
-            codec => decompress(codec, stored, size).filter(|plain| plain.len() == size).map(Cow::from),
-        };
-        let Some(payload) = payload else { return Unpacked::default() };
-        let single = match metadata {
-            Metadata { batch_size: Some(_), publish_time, .. } => {
-                return Unpacked { single: None, batch: payload.into_owned().into(), publish_time };
-            }
-            Metadata { compression: 0, .. } => self.clone(),
-            _ => Self::join(&[split(&self.bytes).unwrap_or_default().0], &payload),
-        };
-        Unpacked { single: Some(single), ..Unpacked::default() }
-    }
 }
 
-/// What is left of [`Body::unpacked`]. Only the key, the properties, the time and the payload of each can be relied on.
-#[derive(Debug, Default)]
-pub struct Unpacked {
-    single: Option<Body>,
-    batch: Bytes,
-    publish_time: u64,
-}
-
-impl Unpacked {
-    /// The size of what is left of a batch.
-    pub fn bytes(&self) -> usize {
-        self.batch.len()
-    }
-}
-
-impl Iterator for Unpacked {
-    type Item = Body;
-
-    fn next(&mut self) -> Option<Body> {
-        if self.batch.is_empty() {
-            return self.single.take();
-        }
-        let (header, rest) = split_sized(&self.batch)?;
-        let (payload, rest) = rest.split_at_checked(payload_size(header)?)?;
-        let mut metadata = Vec::new();
-        put_number(PUBLISH_TIME, self.publish_time, &mut metadata);
-        for field in Fields::new(header) {
-            match field.ok()? {
-                (BATCHED_PROPERTIES, Value::Bytes(pair)) => put_bytes(PROPERTIES, pair, &mut metadata),
-                (BATCHED_PARTITION_KEY, Value::Bytes(key)) => put_bytes(PARTITION_KEY, key, &mut metadata),
-                _ => {}
-            }
-        }
-        let message = Body::join(&[&metadata], payload);
-        self.batch = self.batch.slice(self.batch.len() - rest.len()..);
-        Some(message)
+fn put_properties<'a>(properties: impl IntoIterator<Item = (&'a str, &'a str)>, out: &mut Vec<u8>) {
+    let mut pair = Vec::new();
+    for (name, value) in properties {
+        pair.clear();
+        put_bytes(1, name.as_bytes(), &mut pair);
+        put_bytes(2, value.as_bytes(), &mut pair);
+        put_bytes(PROPERTIES, &pair, out);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::append_to_batch;
 
     #[test]
     fn a_stamp_is_read_back_and_can_be_removed() {
@@ -199,15 +124,5 @@ mod tests {
         assert_eq!((plain.device_stamp(), stamped.device_stamp()), (None, Some(stamp)));
         assert_eq!(stamped.without_device_stamp(), plain);
         assert_eq!(stamped.properties()[0].value, "7");
-    }
-
-    #[test]
-    fn a_batch_is_unpacked_into_its_messages() {
-        let mut batch = Vec::new();
-        append_to_batch(b"one", &mut batch);
-        append_to_batch(b"", &mut batch);
-        let body = Body::compose(&Metadata { batch_size: Some(2), ..Metadata::default() }, &batch);
-        let payloads: Vec<_> = body.unpacked().map(|message| message.payload().unwrap().to_vec()).collect();
-        assert_eq!(payloads, [&b"one"[..], b""]);
     }
 }

@@ -17,10 +17,11 @@ mod source;
 mod thinning;
 mod token;
 mod transaction;
+mod unpacking;
 
 pub use body::{Body, KeyValue};
 pub use claims::FalseClaim;
-pub use device::{DeviceStamp, Unpacked};
+pub use device::DeviceStamp;
 pub use fields::Malformed;
 pub use key_hash::{KEY_SLOTS, key_hash, key_slot};
 pub use metadata::{
@@ -29,3 +30,4 @@ pub use metadata::{
 pub use thinning::{Batched, append_keyed_to_batch};
 pub use token::with_token;
 pub use transaction::TransactionId;
+pub use unpacking::{Plain, Unpacking};

@@ -126,6 +126,21 @@ impl Version {
             },
         }
     }
+
+    /// All that comes before a payload of this size. The packet itself must have none.
+    pub fn encode_head(self, publish: v5::Publish, payload_bytes: usize) -> Option<Vec<u8>> {
+        let packet = self.encode(publish.into())?;
+        let (&first, rest) = packet.as_ref().split_first()?;
+        let (length, rest) = split_length(rest)?;
+        let (mut head, mut length) = (vec![first], length + payload_bytes);
+        while length >= 0x80 {
+            head.push(length as u8 | 0x80);
+            length >>= 7;
+        }
+        head.push(length as u8);
+        // A length has four bytes at most.
+        (head.len() <= 5).then(|| [&head, rest].concat())
+    }
 }
 
 /// The codec's release 0.4 writes a refusal as 3, where the standard has 0x80.

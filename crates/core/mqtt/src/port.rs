@@ -10,7 +10,7 @@ pub type KeySource = Box<dyn Fn() -> Arc<TokenKeys> + Send + Sync>;
 
 /// What a driver does for MQTT. Anything that is sent to a closed connection is dropped.
 pub trait Devices {
-    /// Queues a packet.
+    /// Queues a packet, or the next part of one.
     fn send_packet(&mut self, client: ClientId, packet: &[u8]);
 
     /// Whether a message of this size may be queued now.

@@ -128,6 +128,10 @@ impl Sessions for Mqtt {
         self.edges.must_wait(client, work)
     }
 
+    fn on_drained(&mut self, client: ClientId) {
+        self.edges.on_drained(client);
+    }
+
     fn take_relieved(&mut self) -> Vec<ClientId> {
         mem::take(&mut self.edges.relieved)
     }

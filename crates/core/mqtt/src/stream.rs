@@ -50,6 +50,11 @@ impl<T: Clone> Stream<T> {
         self.unconfirmed.is_empty()
     }
 
+    /// What the other side is not known to have.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &T> {
+        self.unconfirmed.iter()
+    }
+
     /// Has the next segment sent even if it is empty.
     pub fn show_life(&mut self) {
         self.owes_word = true;

@@ -83,6 +83,7 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
                 self.lane.client_opened(client);
             }
             ServerInput::ClientDrained(client) => {
+                self.second.on_drained(client);
                 let (lane, wires) = &mut self.wired(driver);
                 lane.client_drained(client, wires)
             }

@@ -114,6 +114,7 @@ impl Connection {
     pub fn must_wait(&self, work: Work) -> bool {
         !matches!(self.phase, Phase::Open)
             || self.pending.is_some()
+            || self.links.socket.has_many_replies()
             || (work == Work::Publish && self.publishing.is_full())
     }
 
@@ -296,9 +297,9 @@ impl Connection {
         }
     }
 
-    fn restart_run(&mut self, index: usize, cx: &Cx) {
+    fn restart_run(&mut self, index: usize, cx: &mut Cx) {
         probe::reached("devices: a run of deliveries is begun again");
-        self.deliveries.drop_unsent(index);
+        self.deliveries.drop_unsent(index, &cx.lane.delivery_account(&self.links.me.session.namespace));
         self.links.all[index].begin_run(cx.lane);
     }
 
@@ -328,6 +329,11 @@ impl Connection {
             return Err(
                 Refusal::new(Code::AdministrativeAction, "the namespace's mqtt_levels has changed").into()
             );
+        }
+        if self.deliveries.is_in_the_way() {
+            let reason =
+                "a large message has outlasted its topic's owner, and memory is short; connect again";
+            return Err(Refusal::new(Code::ServerBusy, reason).into());
         }
         if self.hold.has_lapsed(is_in_doubt, now.time) {
             let reason = "this broker is cut off from etcd and from the session; connect to another";

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use budget::{Account, Charge};
+use bytes::Bytes;
 use mqtt_proto::v5::Publish;
 use mqtt_proto::{Pid, QosPid};
 use smol_str::SmolStr;
@@ -30,9 +32,22 @@ pub struct Deliveries {
     pub receive_max: usize,
     pub aliases_max: usize,
     aliases: Vec<SmolStr>,
-    /// Each with the index of its link. The topics bound them, and pay for them.
-    unsent: VecDeque<(usize, Offer)>,
+    /// Each with the index of its link, and its slices. The topics bound them, and pay for them.
+    unsent: VecDeque<(usize, Offer, Vec<Bytes>)>,
+    leaving: Option<Box<Leaving>>,
     in_flight: BTreeMap<u16, (usize, Step)>,
+}
+
+/// A large message that its socket has begun to write.
+struct Leaving {
+    /// That of its link.
+    index: usize,
+    /// Its slices may share their memory, so all of that is held until the last has left.
+    bytes: usize,
+    /// At level 0, its topic is then told that it is taken.
+    unanswered: Option<Place>,
+    /// Present once its run is over, and its topic pays no more.
+    charge: Option<Charge>,
 }
 
 /// How far a delivery has come.
@@ -55,13 +70,17 @@ fn answer(index: usize, answer: Answer, links: &mut Links) {
     }
 }
 
-/// The edge holds this offer no longer.
-fn free(index: usize, offer: &Offer, links: &mut Links) {
+/// The edge holds so much of its offers no longer.
+fn free(index: usize, bytes: usize, links: &mut Links) {
     let Some(run) = links.all[index].run() else { return };
-    run.freed += offer.entry.len();
+    run.freed += bytes;
     if run.freed >= FREED_BYTES_MIN {
         run.stream.push(Answer::Freed(std::mem::take(&mut run.freed) as u64));
     }
+}
+
+fn bytes_of(offer: &Offer, slices: &[Bytes]) -> usize {
+    offer.entry.len() + slices.iter().map(Bytes::len).sum::<usize>()
 }
 
 impl Deliveries {
@@ -71,31 +90,48 @@ impl Deliveries {
             aliases_max,
             aliases: Vec::new(),
             unsent: VecDeque::new(),
+            leaving: None,
             in_flight: BTreeMap::new(),
         }
     }
 
     pub fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
+        !self.unsent.is_empty() || self.leaving.is_some()
     }
 
     /// The run of the link with this index is over.
-    pub fn drop_unsent(&mut self, index: usize) {
-        self.unsent.retain(|(link, _)| *link != index);
+    pub fn drop_unsent(&mut self, index: usize, account: &Account) {
+        self.unsent.retain(|(link, ..)| *link != index);
+        if let Some(leaving) = self.leaving.as_mut().filter(|leaving| leaving.index == index) {
+            leaving.charge = Some(account.charge(leaving.bytes));
+        }
+    }
+
+    /// Whether it holds a message that no topic bounds, while others lack memory.
+    pub fn is_in_the_way(&self) -> bool {
+        let charge = self.leaving.as_ref().and_then(|leaving| leaving.charge.as_ref());
+        charge.is_some_and(|charge| charge.account().room() == 0)
     }
 
     pub fn on_parcel(&mut self, index: usize, parcel: Parcel, links: &mut Links, cx: &mut Cx) {
         match parcel {
+            Parcel::Slice(slice) => {
+                if let Some(run) = links.all[index].run() {
+                    run.slices.push(slice);
+                }
+            }
             Parcel::Offer(offer) => {
+                let slices =
+                    links.all[index].run().map(|run| std::mem::take(&mut run.slices)).unwrap_or_default();
                 let id = packet_id(offer.level == 2, index, offer.number, links);
                 match id.and_then(|id| self.in_flight.get(&id.value())).map(|&(_, step)| step) {
                     Some(Step::Sent(place)) if place == offer.place => {}
                     Some(Step::Received(place)) if place == offer.place => {
                         answer(index, Answer::Taken(place), links)
                     }
-                    _ => return self.unsent.push_back((index, offer)),
+                    _ => return self.unsent.push_back((index, offer, slices)),
                 }
-                free(index, &offer, links);
+                free(index, bytes_of(&offer, &slices), links);
             }
             // It must not wait behind messages, which may be waiting for the room that it makes.
             Parcel::Release(number) => {
@@ -135,7 +171,9 @@ impl Deliveries {
 
     /// Sends messages in order, until one has to wait for room or for its packet ID.
     pub fn send(&mut self, links: &mut Links, cx: &mut Cx) {
-        while let Some(&(index, ref offer)) = self.unsent.front() {
+        while self.write_on(links, cx)
+            && let Some(&(index, ref offer, _)) = self.unsent.front()
+        {
             let Some(pid) = packet_id(offer.level == 2, index, offer.number, links) else { return };
             let is_free =
                 self.in_flight.len() < self.receive_max && !self.in_flight.contains_key(&pid.value());
@@ -143,26 +181,49 @@ impl Deliveries {
             {
                 return;
             }
-            let (_, offer) = self.unsent.pop_front().expect("it has just been seen");
-            match self.write(index, &offer, pid, links, cx) {
+            let (_, offer, slices) = self.unsent.pop_front().expect("it has just been seen");
+            let bytes = bytes_of(&offer, &slices);
+            match self.write(index, (&offer, slices), pid, links, cx) {
                 Ok(()) if offer.level > 0 => {
                     _ = self.in_flight.insert(pid.value(), (index, Step::Sent(offer.place)))
                 }
+                Ok(()) if links.socket.is_within_packet() => {}
                 Ok(()) => answer(index, Answer::Taken(offer.place), links),
                 Err(reason) => answer(index, Answer::Dropped(offer.place, reason), links),
             }
-            free(index, &offer, links);
+            if links.socket.is_within_packet() {
+                let unanswered = (offer.level == 0).then_some(offer.place);
+                self.leaving = Some(Box::new(Leaving { index, bytes, unanswered, charge: None }));
+            } else {
+                free(index, bytes, links);
+            }
         }
         self.unsent.shrink_to(4);
+    }
+
+    /// Goes on with a large message. Returns whether the next may begin.
+    fn write_on(&mut self, links: &mut Links, cx: &mut Cx) -> bool {
+        let Some(leaving) = &self.leaving else { return true };
+        let has_moved = links.socket.write_on(cx.driver);
+        let is_over = !links.socket.is_within_packet();
+        if leaving.charge.is_none() && has_moved {
+            // Even with nothing freed, this shows the topic that the device is reading.
+            answer(leaving.index, Answer::Freed(if is_over { leaving.bytes as u64 } else { 0 }), links);
+            if let Some(place) = leaving.unanswered.filter(|_| is_over) {
+                answer(leaving.index, Answer::Taken(place), links);
+            }
+        }
+        self.leaving.take_if(|_| is_over);
+        is_over
     }
 
     /// Sends a message, unless it may have had its one chance at level 0. The error says why it can never be sent.
     fn write(
         &mut self,
         index: usize,
-        offer: &Offer,
+        (offer, slices): (&Offer, Vec<Bytes>),
         pid: Pid,
-        links: &Links,
+        links: &mut Links,
         cx: &mut Cx,
     ) -> Result<(), DropReason> {
         let dup =
@@ -183,8 +244,15 @@ impl Deliveries {
         let Ok(topic_name) = (if known.is_some() { "" } else { offer.name.as_str() }).try_into() else {
             return Err(DropReason::Undeliverable);
         };
+        // Only the end of a payload with slices has been looked at.
+        properties.payload_is_utf8.take_if(|_| !slices.is_empty());
         let publish = Publish { dup, retain: offer.is_retained, qos_pid, topic_name, payload, properties };
-        if !links.socket.send(publish, cx.driver) {
+        let is_sent = if slices.is_empty() {
+            links.socket.send(publish, cx.driver)
+        } else {
+            links.socket.begin(publish, slices, cx.driver)
+        };
+        if !is_sent {
             return Err(DropReason::Undeliverable);
         }
         if alias != known {

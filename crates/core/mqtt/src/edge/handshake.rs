@@ -52,16 +52,12 @@ impl Age {
 }
 
 pub fn socket_for(client: ClientId, version: Version, connect: &Connect) -> Socket {
-    Socket {
-        client,
-        version,
-        packet_bytes_max: connect
-            .properties
-            .max_packet_size
-            .filter(|&size| size > 0)
-            .map_or(usize::MAX, |size| size as usize),
-        wants_reasons: connect.properties.request_problem_info != Some(false),
+    let mut socket = Socket::new(client, version);
+    if let Some(size @ 1..) = connect.properties.max_packet_size {
+        socket.packet_bytes_max = size as usize;
     }
+    socket.wants_reasons = connect.properties.request_problem_info != Some(false);
+    socket
 }
 
 /// The password is the token.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use lane::Lane;
 use ledger::{Epoch, ShardId, Time};
 use records::TopicName;
@@ -96,6 +97,8 @@ pub struct Run {
     pub stream: Stream<Answer>,
     /// The size of the entries that have left the edge, and that the topic still pays for.
     pub freed: usize,
+    /// What has come of the next offer's payload.
+    pub slices: Vec<Bytes>,
 }
 
 impl Run {
@@ -193,6 +196,7 @@ impl Link {
             starting: Retry::default(),
             stream: Stream::default(),
             freed: 0,
+            slices: Vec::new(),
         });
     }
 

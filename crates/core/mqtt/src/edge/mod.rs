@@ -137,6 +137,10 @@ impl Edges {
         must_wait
     }
 
+    pub fn on_drained(&mut self, client: ClientId) {
+        self.stir(client);
+    }
+
     pub fn excuse(&mut self, client: ClientId, now: Time, driver: &mut dyn Devices) -> bool {
         let Some(seat) = self.open.get_mut(client) else { return false };
         if let Some(connection) = &mut seat.connection {
@@ -176,18 +180,12 @@ impl Edges {
             let is_mqtt = matches!(fault, Fault::Version);
             let refusal = Refusal::from(fault);
             if is_mqtt {
-                let socket = Socket {
-                    client,
-                    version: Version::V3,
-                    packet_bytes_max: usize::MAX,
-                    wants_reasons: false,
-                };
-                socket.refuse(&refusal, false, cx.driver);
+                Socket::new(client, Version::V3).refuse(&refusal, false, cx.driver);
             }
             refusal
         })?;
         let seat = self.open.get_mut(client).expect("it has just sent a packet");
-        let socket = handshake::socket_for(client, version, &connect);
+        let [socket, mut for_refusal] = [(); 2].map(|()| handshake::socket_for(client, version, &connect));
         let deliveries = Deliveries::new(
             connect.properties.receive_max.unwrap_or(u16::MAX).into(),
             connect.properties.topic_alias_max.unwrap_or(0).into(),
@@ -201,7 +199,7 @@ impl Edges {
         let applicant = pass
             .transpose()
             .and_then(|pass| Applicant::new(socket, connect, pass, age, self.message_bytes_max, cx))
-            .inspect_err(|refusal| socket.refuse(refusal, false, cx.driver))?;
+            .inspect_err(|refusal| for_refusal.refuse(refusal, false, cx.driver))?;
         seat.connection = Some(Box::new(Connection::new(applicant, deliveries, cx.lane.now().time)));
         self.stir(client);
         Ok(())
@@ -224,10 +222,13 @@ impl Edges {
 
     fn hang_up(&mut self, client: ClientId, end: End, cx: &mut Cx) {
         let mut is_told = false;
-        if let (Some(seat), End::Refused(refusal) | End::CutShort(refusal)) = (self.open.get(client), &end) {
-            if let Some(connection) = &seat.connection {
-                connection.links.socket.refuse(refusal, connection.has_connack(), cx.driver);
-                is_told = connection.has_connack() && connection.links.socket.version == Version::V5;
+        if let (Some(seat), End::Refused(refusal) | End::CutShort(refusal)) =
+            (self.open.get_mut(client), &end)
+        {
+            if let Some(connection) = &mut seat.connection {
+                let has_connack = connection.has_connack();
+                connection.links.socket.refuse(refusal, has_connack, cx.driver);
+                is_told = has_connack && connection.links.socket.version == Version::V5;
             }
             // A device of version 3.1.1 cannot be told.
             if self.log_rate.allows(cx.lane.now().time) {

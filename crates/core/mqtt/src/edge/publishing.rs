@@ -175,7 +175,7 @@ impl Publishing {
         self.answer(links, cx);
     }
 
-    fn answer(&mut self, links: &Links, cx: &mut Cx) {
+    fn answer(&mut self, links: &mut Links, cx: &mut Cx) {
         let is_due = |owed: &mut Owed| match owed.outcome {
             Ok(Progress(index, stored)) => {
                 links.all[usize::from(index)].settled >= stored || probe::planted(Bug::EdgeAnswersAtOnce)

@@ -1,5 +1,8 @@
 //! Writing to one device, and telling it why it is refused.
 
+use std::collections::VecDeque;
+
+use bytes::Bytes;
 use lane::{ClientId, Lane};
 use mqtt_proto::v5::{self, ConnectReasonCode, DisconnectReasonCode, Packet};
 use topics::devices::Objection;
@@ -9,6 +12,8 @@ use crate::port::Devices;
 
 /// A reason is cut to this length, since it may quote a name.
 const REASON_CHARS_MAX: usize = 300;
+/// A device is left unread while its replies wait behind a large packet, and take this much.
+const REPLIES_BYTES_MAX: usize = 16 << 10;
 
 /// What a connection has for the length of one call.
 pub struct Cx<'a> {
@@ -70,7 +75,7 @@ impl From<Fault> for Refusal {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub struct Socket {
     pub client: ClientId,
     pub version: Version,
@@ -78,20 +83,83 @@ pub struct Socket {
     pub packet_bytes_max: usize,
     /// Whether it takes reasons in words in its acknowledgements.
     pub wants_reasons: bool,
+    unwritten: Option<Box<Unwritten>>,
+}
+
+/// The rest of a packet that is too large for the driver's buffers, and the packets that must wait until it has left.
+#[derive(Debug)]
+struct Unwritten {
+    slices: VecDeque<Bytes>,
+    replies: Vec<u8>,
 }
 
 impl Socket {
+    pub fn new(client: ClientId, version: Version) -> Self {
+        Self { client, version, packet_bytes_max: usize::MAX, wants_reasons: false, unwritten: None }
+    }
+
     /// Returns false if the packet is too large for the device, and has not been sent.
-    pub fn send(&self, packet: impl Into<Packet>, driver: &mut dyn Devices) -> bool {
+    pub fn send(&mut self, packet: impl Into<Packet>, driver: &mut dyn Devices) -> bool {
         let bytes = self.version.encode(packet.into());
         let bytes =
             bytes.as_ref().map(AsRef::as_ref).filter(|bytes: &&[u8]| bytes.len() <= self.packet_bytes_max);
-        bytes.inspect(|bytes| driver.send_packet(self.client, bytes)).is_some()
+        let Some(bytes) = bytes else { return false };
+        match &mut self.unwritten {
+            Some(unwritten) => unwritten.replies.extend_from_slice(bytes),
+            None => driver.send_packet(self.client, bytes),
+        }
+        true
+    }
+
+    /// The same for a message whose payload begins with the slices in `front`. It leaves by [`Self::write_on`].
+    pub fn begin(
+        &mut self,
+        mut publish: v5::Publish,
+        mut front: Vec<Bytes>,
+        driver: &mut dyn Devices,
+    ) -> bool {
+        front.push(std::mem::take(&mut publish.payload));
+        let bytes = front.iter().map(Bytes::len).sum();
+        let head = self.version.encode_head(publish, bytes);
+        let Some(head) = head.filter(|head| head.len() + bytes <= self.packet_bytes_max) else {
+            return false;
+        };
+        driver.send_packet(self.client, &head);
+        let earlier =
+            self.unwritten.replace(Box::new(Unwritten { slices: front.into(), replies: Vec::new() }));
+        assert!(earlier.is_none(), "no packet begins inside another");
+        true
+    }
+
+    /// Writes as much of that payload as there is room for, and returns whether there was any.
+    pub fn write_on(&mut self, driver: &mut dyn Devices) -> bool {
+        let Some(unwritten) = &mut self.unwritten else { return false };
+        let mut has_moved = false;
+        while let Some(slice) =
+            unwritten.slices.pop_front_if(|slice| driver.has_room(self.client, slice.len()))
+        {
+            driver.send_packet(self.client, &slice);
+            has_moved = true;
+        }
+        if unwritten.slices.is_empty() {
+            driver.send_packet(self.client, &unwritten.replies);
+            self.unwritten = None;
+        }
+        has_moved
+    }
+
+    pub fn is_within_packet(&self) -> bool {
+        self.unwritten.is_some()
+    }
+
+    pub fn has_many_replies(&self) -> bool {
+        self.unwritten.as_ref().is_some_and(|unwritten| unwritten.replies.len() >= REPLIES_BYTES_MAX)
     }
 
     /// Lets no further packet leave.
     pub fn mute(&mut self) {
         self.packet_bytes_max = 0;
+        self.unwritten = None;
     }
 
     /// The words for a packet that has `other_bytes`, if they fit.
@@ -102,7 +170,7 @@ impl Socket {
     }
 
     /// Sends the last packet of a connection, which is a `CONNACK` unless it has had one.
-    pub fn refuse(&self, refusal: &Refusal, is_connected: bool, driver: &mut dyn Devices) {
+    pub fn refuse(&mut self, refusal: &Refusal, is_connected: bool, driver: &mut dyn Devices) {
         let reason_string = self.words(refusal, 0);
         if is_connected {
             let code =

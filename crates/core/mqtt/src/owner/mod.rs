@@ -1,5 +1,6 @@
 //! What a topic's owner does for devices. This file takes each note to the part that it concerns.
 
+mod chunks;
 mod client;
 mod guests;
 mod inlets;

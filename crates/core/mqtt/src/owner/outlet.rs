@@ -2,12 +2,14 @@
 //! another, which starts from what is saved.
 //!
 //! A message at level 2 is delivered once because its number is saved before it is offered, and because its ack is saved,
-//! in one commit with the receipt, before the device is told to release that number.
+//! no later than the receipt, before the device is told to release that number.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::task::{Poll, ready};
 
 use budget::Charge;
+use bytes::Bytes;
 use lane::{Lane, Protocol};
 use ledger::{ShardId, Time};
 use message::Body;
@@ -18,7 +20,7 @@ use topics::devices::{
 };
 use topics::stored::{GuestRecord, Handing};
 use topics::transactions::Letter;
-use topics::{DeviceStore, DropReason, Guest};
+use topics::{Attachment, DeviceStore, DropReason, Guest};
 
 use super::client::address_of;
 use super::tap::{Drawn, Tap, WINDOW_MAX};
@@ -30,11 +32,25 @@ use crate::stream::{NUMBERS, Stream};
 
 /// No more is offered while so many messages, or so many bytes, have not been taken.
 const OFFERED_MAX: (usize, usize) = (128, 1 << 20);
+/// A large payload goes in slices of this size, and no more goes while so much is unconfirmed. All that may be repeated.
+const SLICE_BYTES: usize = 128 << 10;
+const UNCONFIRMED_BYTES_MAX: usize = 2 << 20;
 /// After looking at so many messages, it lets the lane's other work go first.
 const DRAWS_PER_TURN: usize = 512;
 
 /// Its guest, its topic or one of its taps has gone.
 pub struct Broken;
+
+/// What has come of looking for the next message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Look {
+    /// It has been offered, or passed over.
+    Done,
+    /// It is being unpacked.
+    Busy,
+    /// There is none, or no room for it.
+    Idle,
+}
 
 pub struct Outlet {
     pub topic: TopicName,
@@ -48,20 +64,32 @@ pub struct Outlet {
     pub heard_at: Time,
     pub stream: Stream<Parcel>,
     pub taps: Vec<Tap>,
-    /// The messages that the device has yet to take, each with its size, and at level 2 its number.
-    offered: BTreeMap<Place, (usize, Option<u16>)>,
+    /// The messages that the device has yet to take.
+    offered: BTreeMap<Place, Offered>,
     offered_bytes: usize,
     /// What its edge may still hold. Memory does not wait for a device that is slow to answer.
     at_edge: usize,
     /// When its device last took anything, or it held nothing.
     moved_at: Time,
-    /// Those that an earlier run has offered at level 2, and that this one has yet to meet.
-    inherited: BTreeMap<Place, u16>,
+    /// The numbers of those at level 2 that are not on offer: an earlier run has offered them, or their acks have yet to count.
+    unsettled: BTreeMap<Place, u16>,
     /// An earlier run may have offered the entries before this offset, and so many of the retained messages.
     began_at: (u64, usize),
+    /// Whether a retained message was still to be offered when it last looked.
+    owes_retained: bool,
     next_number: u16,
     saves: Saves,
     charge: Charge,
+}
+
+struct Offered {
+    bytes: usize,
+    /// Present at level 2.
+    number: Option<u16>,
+    /// Whether an earlier run has given it that number.
+    is_inherited: bool,
+    /// The tap that it was drawn from. A later one on the same subscription draws it anew, and keeps its own count.
+    tap: Option<Attachment>,
 }
 
 /// Keeps parcels in order while some of them wait for the state ledger.
@@ -96,10 +124,10 @@ impl Outlet {
         let guest = store.guest(number).expect("it has just been found");
         // A deposed owner must say nothing from its memory.
         let mut saves = Saves { is_needed: true, ..Saves::default() };
-        let mut inherited = BTreeMap::new();
+        let mut unsettled = BTreeMap::new();
         for (&number, &handing) in &guest.handing {
             if let Handing::Offered(place) = handing {
-                inherited.insert(place, number);
+                unsettled.insert(place, number);
             }
         }
         for &number in &guest.received {
@@ -122,7 +150,8 @@ impl Outlet {
             offered_bytes: 0,
             at_edge: 0,
             moved_at: store.now().time,
-            inherited,
+            unsettled,
+            owes_retained: false,
             next_number: 0,
             saves,
             charge: account.charge(0),
@@ -162,15 +191,22 @@ impl Outlet {
             match answer {
                 // If it is not on offer, it was in an earlier run, and the edge will answer its next offer too.
                 Answer::Taken(place) | Answer::Dropped(place, _) => {
-                    if let Some((bytes, number)) = self.offered.remove(&place) {
-                        self.offered_bytes -= bytes;
-                        if let Answer::Dropped(_, reason) = answer
-                            && let Some(tap) = self.taps.iter().find(|tap| tap.source == place.source)
-                        {
-                            self.store(lane)?.note_drop(&tap.subscription, reason, 1);
+                    let Some(Offered { bytes, mut number, is_inherited, tap }) = self.offered.remove(&place)
+                    else {
+                        continue;
+                    };
+                    self.offered_bytes -= bytes;
+                    if let Answer::Dropped(_, reason) = answer {
+                        let store = &mut self.store(lane)?;
+                        if let Some(tap) = self.taps.iter().find(|own| Some(own.consumer) == tap) {
+                            store.note_drop(&tap.subscription, reason, 1);
                         }
-                        self.finish(place, number, lane, out)?;
+                        // Some clients hang up at the release of a number that they have never been sent.
+                        if let Some(unused) = number.take_if(|_| !is_inherited) {
+                            store.change_guest(self.guest, GuestRecord::Handing(unused, None));
+                        }
                     }
+                    self.finish((place, tap), number, lane, out)?;
                 }
                 Answer::Freed(bytes) => self.at_edge = self.at_edge.saturating_sub(bytes as usize),
                 Answer::Released(number) => {
@@ -188,21 +224,47 @@ impl Outlet {
     /// Makes sure that a message does not come again, and then has its number released.
     fn finish(
         &mut self,
-        place: Place,
+        (place, tap): (Place, Option<Attachment>),
         number: Option<u16>,
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) -> Result<(), Broken> {
         if place.source == Source::Retained {
             self.store(lane)?.change_guest(self.guest, GuestRecord::Paid(place.offset));
-        } else if let Some(tap) = self.taps.iter_mut().find(|tap| tap.source == place.source) {
+        } else if let Some(tap) = self.taps.iter_mut().find(|own| Some(own.consumer) == tap) {
             tap.finish(place, lane, out);
             // The ack has not counted if the consumer had gone, or has been sent away for it.
             if !lane.has_route(address_of(tap.consumer)) {
                 return Err(Broken);
             }
         }
-        number.map_or(Ok(()), |number| self.release(number, lane))
+        let Some(number) = number else { return Ok(()) };
+        if place.source == Source::Retained {
+            return self.release(number, lane);
+        }
+        self.unsettled.insert(place, number);
+        self.release_acked(lane)
+    }
+
+    /// Releases the numbers of messages that will never come again, among them those that an operator has dropped. Only
+    /// the cursor shows that: an ack may wait, as for a volume's page, and be lost with this owner.
+    fn release_acked(&mut self, lane: &mut Lane) -> Result<(), Broken> {
+        let first = Place { source: Source::Own, offset: 0, index: 0 };
+        while let Some((&place, &number)) = self.unsettled.range(first..).next() {
+            let store = self.store(lane)?;
+            if store.has_unacked(&store.guest(self.guest).ok_or(Broken)?.name, place.offset..place.offset + 1)
+            {
+                break;
+            }
+            self.unsettled.remove(&place);
+            self.release(number, lane)?;
+        }
+        Ok(())
+    }
+
+    /// Whether it must be served again soon, even if nothing is heard.
+    pub fn is_waiting(&self) -> bool {
+        !self.stream.is_confirmed() || !self.unsettled.is_empty() || self.owes_retained
     }
 
     fn release(&mut self, number: u16, lane: &mut Lane) -> Result<(), Broken> {
@@ -214,12 +276,11 @@ impl Outlet {
 
     /// Offers what it can, and sends what is due. Returns whether it has more to do at once.
     pub fn serve(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Result<bool, Broken> {
-        let mut draws = 0;
-        while draws < DRAWS_PER_TURN && self.offer_next(lane, out)? {
+        self.release_acked(lane)?;
+        let (mut look, mut draws) = (Look::Done, 0);
+        while look == Look::Done && draws < DRAWS_PER_TURN {
+            look = self.offer_next(lane, out)?;
             draws += 1;
-        }
-        if self.taps.iter().all(|tap| tap.source != Source::Own) {
-            self.give_up_before(Place { source: Source::Own, offset: u64::MAX, index: 0 }, lane)?;
         }
         for index in 0..self.taps.len() {
             if let messages @ 1.. = mem::take(&mut self.taps[index].unreadable) {
@@ -234,7 +295,7 @@ impl Outlet {
             self.moved_at = lane.now().time;
         }
         self.charge
-            .set(self.offered_bytes.min(self.at_edge) + self.taps.iter().map(|tap| tap.bytes).sum::<usize>());
+            .set(self.offered_bytes.min(self.at_edge) + self.taps.iter().map(Tap::bytes).sum::<usize>());
         for tap in &mut self.taps {
             tap.grant(self.charge.account().room() > 0, lane, out);
         }
@@ -246,53 +307,71 @@ impl Outlet {
             let letter = Letter::Device(Addressee::Lane(lane.id()), Box::new(note));
             self.store(lane)?.post_when_durable(letter);
         }
-        while let Some((_, parcel)) = self.saves.waiting.pop_front_if(|(save, _)| *save <= self.saves.done) {
-            self.stream.push(parcel);
-        }
+        self.pass_parcels_on(lane.now().time);
         if let Some(segment) = self.stream.next_segment(lane.now().time) {
             lane.post(
                 self.asker.answer(&self.topic, TopicNews::Parcels { run: self.run, key: self.key, segment }),
             );
         }
-        Ok(draws == DRAWS_PER_TURN)
+        Ok(look != Look::Idle)
     }
 
-    /// Offers the next message, or passes over it. Returns false if there is none, or no room for it.
-    fn offer_next(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Result<bool, Broken> {
+    fn pass_parcels_on(&mut self, now: Time) {
+        if self.saves.waiting.is_empty() {
+            return;
+        }
+        let mut bytes: usize = self.stream.unconfirmed().map(Parcel::bytes).sum();
+        while bytes < UNCONFIRMED_BYTES_MAX
+            && let Some((_, parcel)) = self.saves.waiting.pop_front_if(|(save, _)| *save <= self.saves.done)
+        {
+            if let Parcel::Slice(_) = parcel {
+                self.moved_at = now;
+            }
+            bytes += parcel.bytes();
+            self.stream.push(parcel);
+        }
+    }
+
+    /// Offers the next message, or passes over it.
+    fn offer_next(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Result<Look, Broken> {
         let store = self.store(lane)?;
         let guest = store.guest(self.guest).ok_or(Broken)?;
         let is_full = self.offered.len() >= OFFERED_MAX.0 || self.offered_bytes >= OFFERED_MAX.1;
         if is_full || guest.handing.len() >= NUMBERS.into() {
-            return Ok(false);
+            return Ok(Look::Idle);
         }
         let mut owed = guest.owed.iter().map(|&offset| Place { source: Source::Retained, offset, index: 0 });
-        let (place, offer) = if let Some(place) = owed.find(|place| !self.offered.contains_key(place)) {
+        let owed = owed.find(|place| !self.offered.contains_key(place));
+        self.owes_retained = owed.is_some();
+        let (place, tap, offer, front) = if let Some(place) = owed
+            && !self.is_any_queued_before(place.offset, guest, &store)
+        {
             // If it has been replaced, the subscription brings what has replaced it.
             let body = store.retained().at(place.offset).cloned().map(body_of);
             let offer = body.and_then(|body| self.offer_of(place, &body, guest));
             self.began_at.1 = self.began_at.1.saturating_sub(1);
-            (place, offer)
+            (place, None, offer, Vec::new())
         } else {
-            if self.taps.len() > 1 {
-                self.taps.rotate_left(1);
-            }
-            let Some(Drawn { place, body, is_alone }) =
-                self.taps.iter_mut().find_map(|tap| tap.draw(lane, out))
-            else {
-                return Ok(false);
+            let Drawn { place, tap, message, is_alone } = match self.draw(lane, out) {
+                Poll::Ready(Some(drawn)) => drawn,
+                Poll::Ready(None) => return Ok(Look::Idle),
+                Poll::Pending => return Ok(Look::Busy),
             };
-            self.give_up_before(place, lane)?;
-            let offer = self.offer_of(place, &body, self.store(lane)?.guest(self.guest).ok_or(Broken)?);
             let offer =
-                offer.and_then(|offer| Some(Offer { entry: self.unpack(place, &body)?.bytes, ..offer }));
+                self.offer_of(place, &message.entry, self.store(lane)?.guest(self.guest).ok_or(Broken)?);
             // The parts of a batch are acked only at its end or the run's, so they may come again.
+            let level_max = if is_alone { 2 } else { 1 };
             (
                 place,
-                offer.map(|offer| Offer { level: offer.level.min(if is_alone { 2 } else { 1 }), ..offer }),
+                Some(tap),
+                offer.map(|offer| Offer { level: offer.level.min(level_max), ..offer }),
+                message.front,
             )
         };
-        let inherited = self.inherited.remove(&place);
-        let Some(mut offer) = offer else { return self.finish(place, inherited, lane, out).map(|()| true) };
+        let inherited = self.unsettled.remove(&place);
+        let Some(mut offer) = offer else {
+            return self.finish((place, tap), inherited, lane, out).map(|()| Look::Done);
+        };
         let number = match inherited {
             None if offer.level == 2 => Some(self.assign_number(place, lane)?),
             inherited => inherited,
@@ -300,27 +379,51 @@ impl Outlet {
         if let Some(number) = number {
             offer = Offer { level: 2, number, may_repeat: inherited.is_some(), ..offer };
         }
-        self.offered_bytes += offer.entry.len();
-        self.at_edge += offer.entry.len();
-        self.offered.insert(place, (offer.entry.len(), number));
-        self.saves.push(Parcel::Offer(offer));
-        Ok(true)
-    }
-
-    fn unpack(&mut self, place: Place, body: &Body) -> Option<Body> {
-        let plain = body.unpacked().next();
-        if plain.is_none() {
-            self.taps.iter_mut().find(|tap| tap.source == place.source)?.unreadable += 1;
+        let bytes = offer.entry.len() + front.iter().map(Bytes::len).sum::<usize>();
+        self.offered_bytes += bytes;
+        self.at_edge += bytes;
+        if let Some(earlier) =
+            self.offered.insert(place, Offered { bytes, number, is_inherited: inherited.is_some(), tap })
+        {
+            self.offered_bytes -= earlier.bytes;
         }
-        plain
+        for piece in front {
+            for slice in piece.chunks(SLICE_BYTES) {
+                self.saves.push(Parcel::Slice(piece.slice_ref(slice)));
+            }
+        }
+        self.saves.push(Parcel::Offer(offer));
+        Ok(Look::Done)
     }
 
-    /// Releases the numbers of messages that will never come again, such as those that an operator has dropped.
-    fn give_up_before(&mut self, next: Place, lane: &mut Lane) -> Result<(), Broken> {
-        let passed = Place { offset: 0, index: 0, ..next }..next;
-        let numbers: Vec<_> =
-            self.inherited.extract_if(passed, |_, _| true).map(|(_, number)| number).collect();
-        numbers.into_iter().try_for_each(|number| self.release(number, lane))
+    /// Whether its queue may have a message from before this offset. A retained one must not overtake that, or the device
+    /// would end on the older state.
+    fn is_any_queued_before(&self, offset: u64, guest: &Guest, store: &DeviceStore) -> bool {
+        let Some(tap) = self.taps.iter().find(|tap| tap.source == Source::Own) else { return false };
+        let starts =
+            guest.filters.iter().filter(|(filter, _)| !is_shared(&filter.text)).map(|&(_, from)| from);
+        starts
+            .min()
+            .is_some_and(|start| store.has_unacked(&tap.subscription, start.max(tap.drawn_end)..offset))
+    }
+
+    /// The next message of any tap. They take turns.
+    fn draw(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Poll<Option<Drawn>> {
+        if self.taps.len() > 1 {
+            self.taps.rotate_left(1);
+        }
+        for index in 0..self.taps.len() {
+            if let Some((place, body)) = self.taps[index].next_packed()
+                && let Ok(store) = self.store(lane)
+                && store.guest(self.guest).is_some_and(|guest| self.offer_of(place, body, guest).is_none())
+            {
+                self.taps[index].leave_packed();
+            }
+            if let Some(drawn) = ready!(self.taps[index].draw(lane, out)) {
+                return Poll::Ready(Some(drawn));
+            }
+        }
+        Poll::Ready(None)
     }
 
     fn assign_number(&mut self, place: Place, lane: &mut Lane) -> Result<u16, Broken> {

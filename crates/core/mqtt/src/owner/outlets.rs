@@ -181,15 +181,14 @@ impl Outlets {
             let held = outlet.held_bytes();
             let served = outlet.serve(lane, out);
             let freed = held.saturating_sub(outlet.held_bytes());
-            let (is_confirmed, waited) =
-                (outlet.stream.is_confirmed(), outlet.stream.retry.waited(lane.now().time));
+            let (is_waiting, waited) = (outlet.is_waiting(), outlet.stream.retry.waited(lane.now().time));
             self.freed += freed;
             if !matches!(served, Ok(true)) {
                 self.awake.remove(&guest);
             }
             if served.is_err() || waited > UNCONFIRMED_MAX {
                 self.end(guest, lane, out);
-            } else if !is_confirmed {
+            } else if is_waiting {
                 self.unconfirmed.insert(guest);
             }
         }

@@ -1,15 +1,18 @@
 //! A *tap* is the consumer by which one subscription's messages reach one guest.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::task::{Poll, ready};
 
 use lane::{Lane, Protocol};
-use message::{Body, Unpacked};
+use message::{Body, Plain, Unpacking};
 use smol_str::SmolStr;
 use topics::devices::{Place, Source};
 use topics::{
     Ack, Attachment, ConsumerOptions, EntryPart, MessageId, Request, Role, StartAt, SubscriptionKind,
 };
 
+use super::chunks::Chunks;
 use crate::names::is_shared;
 
 /// A tap asks for up to so many messages at a time, and for fewer if they would take more than so many bytes.
@@ -28,7 +31,10 @@ pub struct Tap {
     /// The entries that are not acked, by their offsets.
     open: BTreeMap<u64, Open>,
     /// What those that have arrived take, once they are unpacked.
-    pub bytes: usize,
+    bytes: usize,
+    chunks: Chunks,
+    /// The offset after the last entry of which all has been drawn.
+    pub drawn_end: u64,
     /// How many messages it wants at a time. It begins with one, since they may be large.
     window: usize,
     /// The permits that it has granted, less the messages that it is done with.
@@ -41,13 +47,19 @@ struct Arrival {
     offset: u64,
     body: Body,
     bytes: usize,
+    /// If it is a last chunk, the others. `None` if they have been let go.
+    earlier: Option<Vec<Body>>,
+    /// Whether it is sent as one message, which is not stored as it is sent.
+    is_packed: bool,
     /// What is left of it, and the index of the first of that.
-    rest: Option<(Unpacked, u32)>,
+    rest: Option<(Unpacking, u32)>,
 }
 
 struct Open {
     id: MessageId,
+    /// An encrypted batch is one message, but has cost a permit for each that it holds.
     messages: u32,
+    permits: u32,
     /// How many of those have been handed out and not finished, and one more until all have been handed out.
     unfinished: u32,
     /// One bit for each that is still needed. It is empty while all are.
@@ -74,8 +86,8 @@ impl Open {
 /// One message out of a tap. It must be [finished](Tap::finish).
 pub struct Drawn {
     pub place: Place,
-    /// One that was in no batch is still packed, since most devices do not want it.
-    pub body: Body,
+    pub tap: Attachment,
+    pub message: Plain,
     pub is_alone: bool,
 }
 
@@ -116,35 +128,74 @@ impl Tap {
             arrived: VecDeque::new(),
             open: BTreeMap::new(),
             bytes: 0,
+            chunks: Chunks::default(),
+            drawn_end: 0,
             window: 1,
             granted: 0,
             unreadable: 0,
         }
     }
 
-    pub fn arrive(&mut self, id: MessageId, offset: u64, body: Body, unacked: Vec<i64>) {
-        let messages = body.metadata().map_or(1, |metadata| metadata.message_count());
-        if self.open.contains_key(&offset) {
-            self.granted -= i64::from(messages);
-            return;
-        }
-        let bytes = body.unpacked_size();
-        let fitting = WINDOW_MAX.1 * messages as usize / bytes.max(1);
-        self.window = (2 * self.window).min(fitting).clamp(1, WINDOW_MAX.0);
-        self.bytes += bytes;
-        self.open.insert(offset, Open { id, messages, unfinished: 1, unacked });
-        self.arrived.push_back(Arrival { offset, body, bytes, rest: None });
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.chunks.bytes()
     }
 
-    /// The next message, in the subscription's order.
-    pub fn draw(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Option<Drawn> {
-        loop {
-            let Arrival { offset, body, bytes, rest } = self.arrived.front_mut()?;
-            let (unpacked, index) = rest.get_or_insert_with(|| (body.unbatched(), 0));
+    pub fn arrive(&mut self, id: MessageId, offset: u64, body: Body, unacked: Vec<i64>) {
+        let metadata = body.metadata().unwrap_or_default();
+        let permits = metadata.message_count();
+        if let Some(chunk) = metadata.chunk.filter(|chunk| !chunk.is_last()) {
+            self.granted -= i64::from(permits);
+            return self.chunks.add(chunk.index, &body, &metadata);
+        }
+        let chunks = mem::take(&mut self.chunks);
+        if self.open.contains_key(&offset) {
+            self.granted -= i64::from(permits);
+            return;
+        }
+        let (bytes, earlier) = match metadata.chunk {
+            Some(chunk) => (chunks.bytes().max(body.bytes.len()), chunks.before(chunk.index)),
+            None => (body.size_for_device(), Some(Vec::new())),
+        };
+        let fitting = WINDOW_MAX.1 * permits as usize / bytes.max(1);
+        self.window = (2 * self.window).min(fitting).clamp(1, WINDOW_MAX.0);
+        self.bytes += bytes;
+        let (messages, unacked) = if metadata.is_encrypted { (1, Vec::new()) } else { (permits, unacked) };
+        let is_packed = metadata.is_encrypted
+            || metadata.chunk.is_some()
+            || (metadata.compression != 0 && metadata.batch_size.is_none());
+        self.open.insert(offset, Open { id, messages, permits, unfinished: 1, unacked });
+        self.arrived.push_back(Arrival { offset, body, bytes, earlier, is_packed, rest: None });
+    }
+
+    /// The next message, if it would cost something to unpack. Its key can be read all the same.
+    pub fn next_packed(&self) -> Option<(Place, &Body)> {
+        let next = self.arrived.front().filter(|next| next.is_packed && next.rest.is_none())?;
+        Some((Place { source: self.source, offset: next.offset, index: 0 }, &next.body))
+    }
+
+    /// Has that message drawn as it is, since the device does not want it.
+    pub fn leave_packed(&mut self) {
+        let next = self.arrived.front_mut().expect("it has just been seen");
+        // An encrypted batch shows only its first message's key, and the device may have wanted the others.
+        self.unreadable += u64::from(self.open[&next.offset].permits - 1);
+        next.rest = Some((Unpacking::untouched(next.body.clone()), 0));
+    }
+
+    /// The next message, in the subscription's order. A large one is pending for some turns.
+    pub fn draw(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Poll<Option<Drawn>> {
+        while let Some(Arrival { offset, body, bytes, earlier, rest, .. }) = self.arrived.front_mut() {
+            let unpack = |earlier| Unpacking::new(body.clone(), earlier);
+            let (unpacking, index) =
+                rest.get_or_insert_with(|| (earlier.take().map(unpack).unwrap_or_default(), 0));
             let (offset, open) =
                 (*offset, self.open.get_mut(offset).expect("an entry is open from its arrival"));
             let place = Place { source: self.source, offset, index: *index };
-            let drawn = unpacked.next().map(|body| Drawn { place, body, is_alone: open.messages == 1 });
+            let drawn = ready!(unpacking.poll_next()).map(|message| Drawn {
+                place,
+                tap: self.consumer,
+                message,
+                is_alone: open.messages == 1,
+            });
             if drawn.is_none() {
                 self.unreadable += u64::from(open.messages.saturating_sub(*index));
             }
@@ -155,12 +206,14 @@ impl Tap {
             if is_last {
                 self.bytes -= *bytes;
                 self.arrived.pop_front();
+                self.drawn_end = offset + 1;
                 self.let_go(offset, lane, out);
             }
             if drawn.is_some() {
-                return drawn;
+                return Poll::Ready(drawn);
             }
         }
+        Poll::Ready(None)
     }
 
     /// One message of this entry is needed no more. With the last, the entry is acked.
@@ -174,9 +227,9 @@ impl Tap {
     fn let_go(&mut self, offset: u64, lane: &mut Lane, out: &mut impl Protocol) {
         let Some(open) = self.open.get_mut(&offset) else { return };
         open.unfinished -= 1;
-        if let Open { id, messages, unfinished: 0, .. } = *open {
+        if let Open { id, permits, unfinished: 0, .. } = *open {
             self.open.remove(&offset);
-            self.granted -= i64::from(messages);
+            self.granted -= i64::from(permits);
             self.ack(EntryPart { id, unacked: Vec::new() }, lane, out);
         }
     }

@@ -77,7 +77,7 @@ pub enum DropReason {
     Retention,
     /// An operator gave them up, with the disks that had them.
     Lost,
-    /// A device could not be sent them, since they are too large, chunked or encrypted.
+    /// A device could not be sent them, since they are too large, malformed, or hidden in an encrypted batch.
     Undeliverable,
 }
 

@@ -307,12 +307,18 @@ pub enum Parcel {
     Offer(Offer),
     /// The message that had this number at level 2 will not come again.
     Release(u16),
+    /// A piece of the next offer's payload. They come in order, and before what its entry holds.
+    Slice(Bytes),
 }
 
 impl Parcel {
     /// The size of its message.
     pub fn bytes(&self) -> usize {
-        if let Self::Offer(offer) = self { offer.name.len() + offer.entry.len() } else { 0 }
+        match self {
+            Self::Offer(offer) => offer.name.len() + offer.entry.len(),
+            Self::Release(_) => 0,
+            Self::Slice(slice) => slice.len(),
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Changing what a topic keeps for devices. Every change is a record, which is written and applied in one step.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -107,6 +108,12 @@ impl<'a> DeviceStore<'a> {
     /// The offset of an entry that has just been delivered.
     pub fn offset_of(&self, id: MessageId) -> Option<u64> {
         self.shard.table[self.ledger].entries.chain.find(id).ok()
+    }
+
+    /// Whether a subscription of this name has yet to count an ack of any of these entries.
+    pub fn has_unacked(&self, subscription: &str, offsets: Range<Offset>) -> bool {
+        let subscription = self.shard.table[self.ledger].subscriptions.named(subscription);
+        subscription.is_some_and(|subscription| subscription.cursor.next_unacked(offsets.start) < offsets.end)
     }
 
     /// A number that nobody can guess.

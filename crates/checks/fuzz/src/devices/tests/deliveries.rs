@@ -134,36 +134,60 @@ fn one_subscribe_compares_only_so_many_retained_names() {
     }
 }
 
+/// The next owner would deliver the message again, under another packet ID.
 #[test]
-#[should_panic(expected = "the chunked message is dropped")]
-fn known_issue_a_device_is_sent_a_chunked_message() {
-    use ::message::{Body, Chunk, Metadata};
-    use pulsar_wire::{Command, Frame, Producer, SendMessage};
-
-    let mut rig = Rig::new(Tuning::default());
-    let truck = connected(&mut rig, "truck", 0);
+fn a_message_is_not_released_while_its_ack_waits_for_a_volume_s_page() {
+    let mut tuning = Tuning::default();
+    tuning.log.roll_age_seconds = 1;
+    tuning.log.merge_above_generations = 1;
+    tuning.topics.tail_cache_bytes = 0;
+    let mut rig = Rig::new(tuning);
+    let truck = connected(&mut rig, "truck", 3600);
     exchange(&mut rig, truck, subscription("orders"));
-    let service = rig.connect(21);
-    rig.port.listener = Some(service);
-    let topic = "persistent://public/default/mqtt".into();
-    rig.send(service, Producer { topic, producer_name: Some("p".into()), ..Producer::default() });
-    let mut count = payloads(&exchange(&mut rig, truck, Vec::new())).len();
-    let part = |index| Some(Chunk { uuid: b"p-1", index, count: 2 });
-    for (sequence_id, chunk, chunked_bytes) in [(0, None, 0), (1, part(0), 8), (1, part(1), 8)] {
-        let metadata = Metadata {
-            producer_name: "p",
-            partition_key: Some(b"orders"),
-            sequence_id,
-            chunk,
-            chunked_bytes,
-            ..Metadata::default()
-        };
-        let command = SendMessage { sequence_id, ..SendMessage::default() }.into();
-        rig.port.heard.clear();
-        rig.send(service, Frame { command, body: Some(Body::compose(&metadata, b"scan")) });
-        count += payloads(&exchange(&mut rig, truck, Vec::new())).len();
-        assert!(rig.port.heard.iter().any(|command| matches!(command, Command::SendReceipt(_))));
+    // The page of a cursor's first unacked entry is kept.
+    for _ in 0..20 {
+        publish(&mut rig, message(1, "orders", 1));
     }
-    assert!(count > 0, "not even the plain message comes");
-    assert_eq!(count, 2, "the chunked message is dropped");
+    publish(&mut rig, v5::Publish { qos_pid: QosPid::Level2(Pid::default()), ..message(1, "orders", 1) });
+    let id = ids(&exchange(&mut rig, truck, Vec::new()))[20];
+    for _ in 0..60 {
+        publish(&mut rig, message(1, "orders", 1));
+    }
+    assert!(rig.server.lane.stats().topics.merges > 0);
+    let answers = exchange(&mut rig, truck, encode(v5::Pubrec::new_success(id)));
+    assert_eq!(rig.server.lane.stats().topics.acks, 0, "the ack has not had to wait");
+    assert!(!answers.iter().any(|packet| matches!(packet, Packet::Pubrel(_))), "it is released");
+}
+
+#[test]
+fn a_retained_message_does_not_overtake_the_queue() {
+    let mut rig = Rig::new(Tuning::default());
+    let board = connected(&mut rig, "board", 3600);
+    exchange(&mut rig, board, subscription("#"));
+    rig.input(Input::ClientClosed(board));
+    let truck = connected(&mut rig, "truck", 0);
+    exchange(&mut rig, truck, (1..=300).flat_map(|id| encode(message(id, "gps", 1))).collect());
+    publish(&mut rig, v5::Publish { retain: true, ..message(1, "state", 2) });
+    publish(&mut rig, v5::Publish { retain: true, qos_pid: QosPid::Level0, ..message(1, "state", 3) });
+    let (board, mut packets) = resumed(&mut rig, "board");
+    packets.extend(exchange(&mut rig, board, subscription("#")));
+    let mut states = Vec::new();
+    while !packets.is_empty() {
+        states.extend(payloads(&packets).iter().map(|payload| payload.len()).filter(|&bytes| bytes > 1));
+        let acks = ids(&packets).into_iter().flat_map(|id| encode(v5::Puback::new_success(id)));
+        packets = exchange(&mut rig, board, acks.collect());
+    }
+    assert_eq!(states, [2, 3]);
+}
+
+#[test]
+fn no_number_is_released_that_was_never_sent() {
+    let mut rig = Rig::new(Tuning::default());
+    let truck = connected(&mut rig, "truck", 3600);
+    exchange(&mut rig, truck, subscription("orders"));
+    let mut expired = v5::Publish { qos_pid: QosPid::Level2(Pid::default()), ..message(1, "orders", 1) };
+    expired.properties.message_expiry_interval = Some(0);
+    publish(&mut rig, expired);
+    assert_eq!(exchange(&mut rig, truck, Vec::new()), []);
+    assert_eq!(ids(&resumed(&mut rig, "truck").1), []);
 }

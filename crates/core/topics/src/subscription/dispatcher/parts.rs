@@ -44,7 +44,7 @@ impl Parts<'_> {
             return false;
         }
         let is_for_device = consumer.address.client == crate::api::ClientId::DEVICES;
-        let bytes = if is_for_device { entry.body.unpacked_size() } else { entry.body.bytes.len() };
+        let bytes = if is_for_device { entry.body.size_for_device() } else { entry.body.bytes.len() };
         if bytes <= SMALL_BYTES {
             return true;
         }

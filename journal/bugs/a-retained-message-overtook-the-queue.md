@@ -1,0 +1,11 @@
+# A retained message overtook the offline queue
+
+**Symptom.** A dashboard returned to a long queue and subscribed again. It got a truck's retained `online`, and then the older `offline`.
+
+**Found by** an independent test of clients.
+
+**Cause.** Retained messages went before everything else, whatever their offsets.
+
+**Fix.** One waits until the session's queue has nothing older (`Outlet::is_any_queued_before`).
+
+**Test.** `a_retained_message_does_not_overtake_the_queue`.
