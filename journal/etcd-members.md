@@ -27,6 +27,7 @@ tell that its disk is old, so every start must be doubted; yet a restart of the 
    has no vote until it has caught up.
 2. **All members report where their logs end**, read from etcd's WAL. The longest then has every committed write. Members that equal it
    start, and of those behind it fewer than a majority. The rest join by rule 1.
+   A member need not report if one that kept running [has outlived it](bugs/a-lost-rack-stopped-a-cold-start.md#the-racks-member-of-etcd).
 3. **All members report blank disks.** That is a new cluster.
 
 ## What is guaranteed

@@ -61,7 +61,6 @@ The price is that a lone failure sends nothing to the rack's other brokers, unti
 
 - A lane's stretch of [the ring](copysets.md) may hold one node of one rack and two of another. With two lanes and nine nodes, two nodes got 30% more than the mean.
 - A rack that returns after repair has given it up copies everything again, although it still has most of it.
-- A cold start of etcd still waits for all nodes but one, and so for a lost rack.
 
 With five seats over racks of seven, one, one and one nodes, a drain of a lone node never ended (seed 57115700023754 with restores, at `1e993768`). Its seat could go only where a write set would lie in one rack, and repair moves one seat at a time.
 The command now refuses to drain a rack's last node unless the others have room for a whole generation.

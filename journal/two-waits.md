@@ -25,12 +25,6 @@ A and B have the same bytes in both, and [a disk that is only seconds old cannot
 etcd and every running node have the same bytes in both. So the roll call waits for one of the two, or for `ledgerline cluster skip-absent`.
 [The roll call](roll-call.md) has the rule, and `hangs/two-absent-at-a-cold-start` shows the wait.
 
-## A whole rack is absent
-
-No receipt rests on one rack, so it seems that the roll call could do without one. But that rule follows the labels and states in etcd, and a restored etcd has the old ones.
-After the backup, an absent node may have been given another rack, or a drain may have left two racks and no limit. A generation could then have confirmed on just the absent nodes, and no running disk would show it.
-Counting racks would be safe if other nodes witnessed each such change before brokers used it, as they do a join. That needs new notes on the disks and a new model, and has not been built or tried. `racks/lost-at-a-cold-start` shows the wait.
-
-If the rack takes a member of etcd along, a restart of one more waits too. It may have come back on an old disk, and the absent member may have had the only other copy of a write. `racks/lost-with-its-member` shows that.
+If the absent nodes are all of one rack, [the roll call does not wait](bugs/a-lost-rack-stopped-a-cold-start.md).
 
 A third wait needs no operator: [a roll that meets the loss of etcd](bugs/a-roll-waits-for-etcd.md) ends when etcd returns.

@@ -231,6 +231,8 @@ def after_a_lost_rack(folder, roles, restarted):
         if not CONTROL:
             stage.kill(*zone(stage, 0, *roles))
         require(publish(stage, "one", 60) == TOPICS, "the cluster did not outlive the rack")
+        if "meta" in roles and not CONTROL:
+            wait_until(lambda: "etcd goes on without" in (stage.folder / "meta-2.log").read_text(), 15)
         stage.kill(restarted, "broker")
         stage.start(restarted, "broker")
         unserved = len(TOPICS) - len(publish(stage, "two", 30) if wait_until(lambda: stage.ready("broker"), 30) else [])

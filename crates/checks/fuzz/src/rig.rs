@@ -84,6 +84,7 @@ impl Rig {
             incarnation: storage.incarnation(),
             rack: None,
             state: StorageState::Active,
+            pledge: Default::default(),
             standing: Standing { signed: call.id, is_member: true, ..Standing::default() },
         };
         meta.register_storage(NAME, record);

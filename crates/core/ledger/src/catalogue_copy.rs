@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::racks::Racks;
 use crate::roll_call::Roll;
-use crate::{DiskId, NodeName, Replication, Revision, RollCallId, StorageRecord, StorageState};
+use crate::{DiskId, NodeName, Replication, Revision, RollCallId, StorageRecord, StorageState, racks};
 
 /// A point in the store's history. A restored store uses its revisions again, but only under another roll call.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,18 +84,19 @@ pub fn saved_up_to(
 ) -> Revision {
     let copy_of = |(name, node): (&NodeName, &StorageRecord)| {
         let saved = saved.get(name).filter(|saved| saved.disk == node.disk);
-        counts(node)
-            .then(|| (Reverse(saved.map_or(Revision::ABSENT, |saved| saved.revision)), node.rack.clone()))
+        counts(node).then(|| (Reverse(saved.map_or(Revision::ABSENT, |saved| saved.revision)), name.clone()))
     };
     let mut copies: Vec<_> = nodes.iter().filter_map(copy_of).collect();
     copies.sort();
     let disks_min = if probe::planted(Bug::OneCopyOfCatalogue) { 1 } else { replication.ack_quorum() };
     let racks_min = if Racks::of(nodes.values()).limit(replication).is_some() { 2 } else { 1 };
     let (mut reached, mut racks) = (Revision(u64::MAX), BTreeSet::new());
-    for (disks, (Reverse(revision), rack)) in (1..).zip(copies) {
-        reached = revision;
-        racks.insert(rack);
-        if disks >= disks_min && racks.len() >= racks_min {
+    for (disks, (Reverse(revision), name)) in (1..).zip(&copies) {
+        reached = *revision;
+        racks.insert(&nodes[name].rack);
+        let breaks_pledges =
+            racks::are_pledged_to_one(copies[..disks].iter().map(|(_, name)| nodes.get(name)));
+        if disks >= disks_min && racks.len() >= racks_min && !breaks_pledges {
             break;
         }
     }

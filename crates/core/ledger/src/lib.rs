@@ -19,6 +19,7 @@ pub mod lineage;
 pub mod log;
 pub mod meta;
 pub mod owner;
+pub mod pledge;
 pub mod prefetch;
 pub mod protocol;
 pub mod racks;
@@ -42,7 +43,7 @@ pub use id::{
 };
 pub use key::Key;
 pub use record::{
-    BrokerRecord, ClosedGeneration, ClusterSettings, GenerationFormat, Holder, OpenGeneration, Owner,
+    BrokerRecord, ClosedGeneration, ClusterSettings, GenerationFormat, Holder, OpenGeneration, Owner, Pledge,
     Presence, Repair, Seat, ShardRecord, Standing, StorageRecord, StorageState, Versioned,
 };
 pub use replication::{InvalidReplication, Replication, SeatSet};

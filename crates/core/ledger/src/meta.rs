@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::racks;
 use crate::record::{Archived, Fork};
 use crate::roll_call::RollCall;
 use crate::{
@@ -133,7 +134,14 @@ impl Swap {
                     && !probe::planted(probe::Bug::VouchOutlivesRestart));
             !found.has_lost(expected.disk) && (!has_copy || found.incarnation == expected.incarnation)
         };
-        found.len() == self.nodes.len() && self.nodes.iter().zip(found).all(is_unchanged)
+        // The seats were chosen without regard to a pledge that the sender had not heard of.
+        let may_break_pledge = |((_, expected), node): (&(NodeName, StorageRecord), &StorageRecord)| {
+            let in_its_rack =
+                found.iter().filter(|&other| racks::are_pledged_to_one([Some(node), Some(other)]));
+            node.pledge.rack != expected.pledge.rack && in_its_rack.count() > 1
+        };
+        let pairs = || self.nodes.iter().zip(found);
+        found.len() == self.nodes.len() && pairs().all(is_unchanged) && !pairs().any(may_break_pledge)
     }
 }
 

@@ -74,9 +74,12 @@ impl Racks {
     /// A node that names no rack may be in any, and so gets no seat under a limit. There is therefore none while most
     /// nodes are like that, or the first three of a cluster to be labelled would have to take all its writes.
     pub fn limit(&self, replication: Replication) -> Option<usize> {
-        let is_promised =
-            self.count() >= RACKS_MIN && self.labelled >= self.unlabelled && replication.ack_quorum() > 1;
-        is_promised.then(|| replication.ack_quorum() - 1)
+        self.limit_for(replication.ack_quorum())
+    }
+
+    pub(crate) fn limit_for(&self, ack_quorum: usize) -> Option<usize> {
+        let is_promised = self.count() >= RACKS_MIN && self.labelled >= self.unlabelled && ack_quorum > 1;
+        is_promised.then(|| ack_quorum - 1)
     }
 
     /// Whether a node in `rack` may be in one write set, or count towards one quorum, with nodes in the racks `beside`.
@@ -190,6 +193,12 @@ pub fn named(setting: Option<&str>) -> Option<SmolStr> {
 /// Whether traffic between nodes in these racks is known to leave one, for which clouds charge.
 pub fn are_apart(one: Rack, other: Rack) -> bool {
     one.zip(other).is_some_and(|(one, other)| one != other)
+}
+
+/// Whether there are some nodes, and all are [pledged](crate::pledge) to the same rack.
+pub fn are_pledged_to_one<'a>(nodes: impl IntoIterator<Item = Option<&'a StorageRecord>>) -> bool {
+    let mut racks = nodes.into_iter().map(|node| node?.pledge.rack.as_ref());
+    racks.next().flatten().is_some_and(|first| racks.all(|rack| rack == Some(first)))
 }
 
 /// In how many racks these nodes are, counting no further than `enough`. One that names none is in one of its own.

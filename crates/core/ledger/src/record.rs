@@ -240,6 +240,17 @@ pub struct StorageRecord {
     pub state: StorageState,
     /// Its part in roll calls.
     pub standing: Standing,
+    /// The rack in which roll calls count it.
+    pub pledge: Pledge,
+}
+
+/// A storage node's [pledge](crate::pledge) to a rack.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pledge {
+    /// The rack that it is pledged to, if any.
+    pub rack: Option<SmolStr>,
+    /// How many of its pledges have ended.
+    pub ended: u32,
 }
 
 /// How far a storage node has got in joining the cluster, and in the latest [roll call](crate::roll_call).
@@ -411,6 +422,7 @@ impl StorageRecord {
     /// The record of a node that has started as `started`, and had this one. What an operator said of a disk outlives
     /// a restart. A new disk is active and has signed nothing, and after a lost one it must join afresh.
     pub fn restarted_as(self, started: Self) -> Self {
+        let started = Self { pledge: self.pledge, ..started };
         if self.disk == started.disk {
             Self { state: self.state, standing: self.standing, ..started }
         } else if self.state == StorageState::Lost {

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::protocol::Refusal;
 use crate::roll_call::{Notes, Roll};
-use crate::{GenerationId, Incarnation, Key, RollCallId, ShardId};
+use crate::{GenerationId, Incarnation, Key, NodeName, RollCallId, ShardId};
 
 /// Bounds the table of admissions, whatever shard a request names.
 const ADMITTED_MAX: usize = 1 << 14;
@@ -137,9 +137,9 @@ impl Replica {
     }
 
     /// Takes note of a roll, as far as the rules of roll calls allow.
-    pub fn take_roll(&mut self, roll: &Roll) {
+    pub fn take_roll(&mut self, me: &NodeName, roll: &Roll) {
         let before = self.notes.clone();
-        for &key in self.notes.take(roll) {
+        for &key in self.notes.take(me, roll) {
             self.observe(key);
         }
         self.changes += u64::from(self.notes != before);
@@ -231,7 +231,7 @@ mod tests {
         let mut replica = signer_of(1);
         append(&mut replica, key(SHARD, 5), 1).unwrap();
         assert_eq!(append(&mut replica, key(SHARD, 6), 2), Err(Refusal::OtherRollCall));
-        replica.take_roll(&roll(2));
+        replica.take_roll(&"me".into(), &roll(2));
         assert_eq!(append(&mut replica, key(SHARD, 5), 1), Ok(()));
         assert_eq!(append(&mut replica, key(SHARD, 6), 1), Err(Refusal::OtherRollCall));
         assert_eq!(replica.admit(ME, key(SHARD, 6), None), Err(Refusal::OtherRollCall));

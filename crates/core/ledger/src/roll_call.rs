@@ -1,5 +1,5 @@
 //! The roll call: after a cold start of the metadata store, no shard's record is swapped until all storage nodes but
-//! Qa − 1 have compared their disks with the store.
+//! Qa − 1, or all but [one rack](crate::pledge), have compared their disks with the store.
 //!
 //! Only a store that has stopped can have been put back to an older state. Whatever a generation has confirmed is on
 //! Qa disks, so if the store has forgotten that generation, some node that signs knows of it, and stops its shard.
@@ -7,7 +7,7 @@
 //!
 //! 1. A node that has signed takes no new generation from before the roll call (see [`crate::replica`]).
 //! 2. A node never signs an earlier roll call than its last. It has the store begin a later one instead.
-//! 3. A new node gets no seats until Qa members have noted it. If the store forgets the node, they have it awaited.
+//! 3. A new node gets no seats until Qa members, not all of one rack, have noted it. If the store forgets the node, they have it awaited.
 //! 4. An empty disk signs nothing until a roll call is over. It then learns all that its predecessor could know.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,10 +15,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use probe::Bug;
 use serde::{Deserialize, Serialize};
 
+use crate::racks;
 use crate::{DiskId, GenerationId, Holder, Key, NodeName, RollCallId, StorageRecord, StorageState};
 
-/// The most joining nodes whose records one edit changes, since a transaction has a limited size.
-const JOINERS_PER_EDIT: usize = 32;
+/// The most nodes whose records one edit changes, since a transaction has a limited size.
+pub(crate) const NODES_PER_EDIT: usize = 32;
 
 /// The store's record of its latest roll call.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,9 @@ pub struct Notes {
     pub signed: RollCallId,
     /// Every node that had joined or was joining, with the disk that it joined with.
     pub nodes: BTreeMap<NodeName, DiskId>,
+    /// How many of each node's pledges have ended, or are about to. Its file has this at the end, and no other node is told.
+    #[serde(skip)]
+    pub pledges_ended: BTreeMap<NodeName, u32>,
 }
 
 /// What a storage node tells the store, once it has taken note of a [`Roll`].
@@ -113,7 +117,7 @@ pub fn advice(absent: &[NodeName]) -> String {
 
 impl Notes {
     /// Takes note of a roll. Returns the generations that the node must add to its watermarks.
-    pub fn take<'a>(&mut self, roll: &'a Roll) -> &'a [Key] {
+    pub fn take<'a>(&mut self, me: &NodeName, roll: &'a Roll) -> &'a [Key] {
         let inherited =
             roll.newest.as_deref().filter(|_| self.signed == RollCallId::NONE && roll.call.is_over);
         let may_sign =
@@ -126,6 +130,7 @@ impl Notes {
         // Until then the store may have forgotten nodes, and these notes may be the only trace of them.
         if roll.call.is_over {
             self.nodes = roll.joined().map(|(name, _, disk)| (name.clone(), disk)).collect();
+            roll.note_pledges(me, &mut self.pledges_ended);
         }
         inherited.unwrap_or_default()
     }
@@ -149,7 +154,11 @@ impl Roll {
 
     /// Whether so many are absent that they could have the only copies of a generation.
     pub fn may_miss_a_restore(&self) -> bool {
-        self.absent().len() >= self.ack_quorum
+        let absent = self.absent();
+        let signers = self.nodes.values().filter(|node| node.standing.is_member && self.is_signer(node));
+        let lacks_one_rack = racks::are_pledged_to_one(absent.iter().map(|name| self.nodes.get(name)))
+            && signers.count() >= self.ack_quorum;
+        absent.len() >= self.ack_quorum && !lacks_one_rack
     }
 
     /// Whether no node has signed although some disk could. That is how a copy of the store looks.
@@ -184,7 +193,13 @@ impl Roll {
         }
         let signs = notes.signed == self.call.id;
         let forgotten = if signs && !self.call.is_over { self.forgotten(notes) } else { Vec::new() };
-        if !forgotten.is_empty() {
+        let mut pledges = if signs { self.end_pledges(signature) } else { Vec::new() };
+        if pledges.is_empty() && self.call.is_over {
+            pledges = self.make_pledges();
+        }
+        if !pledges.is_empty() {
+            Some(Edit::Nodes(pledges))
+        } else if !forgotten.is_empty() {
             probe::reached("roll call: awaits a node that the store has forgotten");
             Some(Edit::Await(forgotten))
         } else if signs && own.standing.signed != self.call.id {
@@ -195,7 +210,7 @@ impl Roll {
         } else if !self.call.is_over {
             self.has_heard_enough(&signer.node).then_some(Edit::End)
         } else {
-            let most = if self.is_being_founded() { 1 } else { JOINERS_PER_EDIT };
+            let most = if self.is_being_founded() { 1 } else { NODES_PER_EDIT };
             let is_witness = signs && signature.is_saved && own.standing.is_member && self.is_signer(own);
             let joiners = self.joiners().filter_map(|(name, joiner)| {
                 let is_noted = is_witness && notes.nodes.get(name).copied() == joiner.standing.joined_with;
@@ -231,7 +246,11 @@ impl Roll {
         let mut after = joiner.clone();
         after.standing.witnesses.extend(witness.cloned());
         let needed = self.ack_quorum.min(self.members());
-        if after.standing.witnesses.len() >= needed || probe::planted(Bug::JoinsAreNotWitnessed) {
+        let witnesses = || after.standing.witnesses.iter().map(|name| self.nodes.get(name));
+        let needs_another_rack = racks::are_pledged_to_one(witnesses())
+            && witnesses().flatten().any(|witness| self.has_member_outside(witness));
+        if (witnesses().count() >= needed && !needs_another_rack) || probe::planted(Bug::JoinsAreNotWitnessed)
+        {
             after.standing.make_member();
         }
         (after != *joiner).then_some(after)

@@ -49,6 +49,7 @@ fn roster(nodes: &[&str]) -> Roster {
                 incarnation,
                 rack,
                 state,
+                pledge: Default::default(),
                 standing: Default::default(),
             },
         );

@@ -255,6 +255,9 @@ pub enum Bug {
     /// A new node gets seats although no member has noted it.
     #[strum(props(caught_by = "catches_a_join_without_witnesses"))]
     JoinsAreNotWitnessed,
+    /// A roll call goes by the racks that a restored store remembers.
+    #[strum(props(caught_by = "a_roll_call_waits_for_a_rack_that_could_confirm_alone_in_the_lost_history"))]
+    TrustRestoredPledges,
     /// A node whose disk is empty signs a roll call that is under way.
     #[strum(props(caught_by = "catches_an_emptied_disk_that_signs"))]
     EmptiedDiskSigns,

@@ -97,8 +97,16 @@ fn server(port: &mut Port) -> Server<Pulsar> {
     };
     let state = StorageState::Active;
     let standing = ledger::Standing { is_member: true, ..Default::default() };
-    let storage =
-        StorageRecord { address: "a".into(), http_port: 0, disk, incarnation, rack: None, state, standing };
+    let storage = StorageRecord {
+        address: "a".into(),
+        http_port: 0,
+        disk,
+        incarnation,
+        rack: None,
+        state,
+        standing,
+        pledge: Default::default(),
+    };
     let changes = [
         Change::Broker("me".into(), Some(broker)),
         Change::Storage("a".into(), Some(storage)),

@@ -134,6 +134,7 @@ impl Broker {
             incarnation: RUN,
             rack: None,
             state,
+            pledge: Default::default(),
             standing,
         };
         self.hear(Change::Storage("s".into(), Some(record)));

@@ -80,6 +80,7 @@ fn records() -> Vec<Change> {
             incarnation: RECORDED,
             rack: None,
             state,
+            pledge: Default::default(),
             standing: Standing { is_member: true, ..Default::default() },
         };
         Change::Storage(node.into(), Some(record))

@@ -10,7 +10,7 @@
 //! | 4 | CRC32C of the cluster, the version and all that follows |
 //! | 8 | the number of the save, which picks the file |
 //! | 4 | the length of the rest |
-//! | the rest | the notes and the watermarks, in postcard |
+//! | the rest | the notes, the watermarks, and the ended pledges if there are any, in postcard |
 //!
 //! Every version keeps the first twenty bytes, so that any build can tell another version's file from a damaged one.
 
@@ -159,7 +159,11 @@ impl Save {
 }
 
 fn encode(cluster: ClusterId, number: u64, contents: &Contents) -> Vec<u8> {
-    let rest = postcard::to_stdvec(contents).expect("writing to memory cannot fail");
+    let mut rest = postcard::to_stdvec(contents).expect("writing to memory cannot fail");
+    let (Notes { pledges_ended, .. }, _) = contents;
+    if !pledges_ended.is_empty() {
+        rest = postcard::to_extend(pledges_ended, rest).expect("writing to memory cannot fail");
+    }
     let mut fields = Vec::with_capacity(HEADER_BYTES + rest.len());
     fields.put_u64_le(number);
     fields.put_u32_le(rest.len() as u32);
@@ -190,7 +194,11 @@ fn decode(cluster: ClusterId, bytes: &[u8]) -> Result<Option<(u64, Contents)>, U
         return Ok(None);
     }
     DATA_DIRECTORY.check(version)?;
-    Ok(Some((number, DATA_DIRECTORY.decode(&bytes[HEADER_BYTES..end])?)))
+    let ((mut notes, keys), rest): (Contents, _) = DATA_DIRECTORY.take(&bytes[HEADER_BYTES..end])?;
+    if !rest.is_empty() {
+        notes.pledges_ended = DATA_DIRECTORY.decode(rest)?;
+    }
+    Ok(Some((number, (notes, keys))))
 }
 
 fn checksum(cluster: ClusterId, version: u8, fields: &[u8]) -> u32 {
@@ -209,7 +217,12 @@ mod tests {
         let bytes = encode(ClusterId(4), 5, &contents);
         golden.heading(&format!("The files {FILES:?}"));
         golden.bytes(format!("Save 5 of cluster 4, with {contents:?}"), &bytes);
+        let mut longer = contents.clone();
+        longer.0.pledges_ended = golden::sample();
+        let longer_bytes = encode(ClusterId(4), 5, &longer);
+        golden.bytes(format!("The same, with the ended pledges {:?}", longer.0.pledges_ended), &longer_bytes);
         golden.check();
+        assert_eq!(decode(ClusterId(4), &longer_bytes), Ok(Some((5, longer))));
         assert_eq!(decode(ClusterId(4), &bytes), Ok(Some((5, contents))));
         assert_eq!(decode(ClusterId(5), &bytes), Ok(None));
         assert_eq!(decode(ClusterId(4), &bytes[..bytes.len() - 1]), Ok(None));

@@ -3,7 +3,7 @@
 //! The invariant: every majority of the running members includes one that has every committed write.
 //! Raft then elects nobody who lacks one. A committed write is on a majority of disks, and any minority may
 //! have forgotten it. So only when *all* have reported is the longest log sure to be whole; and of the
-//! members that are behind it, fewer than a majority may run.
+//! members that are behind it, fewer than a majority may run. One that has been [outlived](crate::absence) need not report.
 
 use std::cmp::Reverse;
 

@@ -4,6 +4,7 @@
 //! tell. So the supervisor asks the other members before every start. `admission.rs` has the rules, and
 //! `journal/etcd-members.md` explains them.
 
+mod absence;
 mod admission;
 mod config;
 mod damage;

@@ -35,7 +35,7 @@ pub(super) fn establish(config: &Config) -> Result<(), Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Report;
+    use crate::{Report, absence};
 
     #[test]
     fn golden_member() {
@@ -46,6 +46,10 @@ mod tests {
         let mut golden = golden::Golden::new(formats::NODE_API, "member");
         golden.heading("GET /member");
         golden.json::<Report>(transport::json::encode, |json| transport::json::decode(json).unwrap());
+        golden.heading(&format!("GET {}", absence::PATH));
+        golden.json::<Option<absence::Names>>(transport::json::encode, |json| {
+            transport::json::decode(json).unwrap()
+        });
         golden.check();
     }
 }

@@ -1,11 +1,13 @@
 //! What a member says of itself over HTTP: to operators, and to the other members.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use transport::status::axum::routing::get;
 use transport::status::{Metrics, Router, Status};
 
+use crate::absence::{self, Absence, Names};
 use crate::admission::Disk;
 use crate::release::Release;
 use crate::{Config, origin, wal};
@@ -31,10 +33,14 @@ pub struct Report {
     pub release: Option<Release>,
     /// It was started with `--upgrade`, and has nothing left to do.
     pub is_upgraded: bool,
+    /// The members that it knows to have no write that the others lack.
+    #[serde(default)]
+    pub outlived: Names,
 }
 
 pub struct State {
     pub config: Config,
+    pub absence: Mutex<Absence>,
     facts: Mutex<Facts>,
 }
 
@@ -59,11 +65,15 @@ pub struct Facts {
 impl State {
     pub fn new(config: Config) -> Arc<Self> {
         let facts = Facts { waiting_for: Some("its start".into()), ..Facts::default() };
-        Arc::new(Self { config, facts: Mutex::new(facts) })
+        Arc::new(Self { config, absence: Mutex::default(), facts: Mutex::new(facts) })
     }
 
     pub fn facts(&self) -> MutexGuard<'_, Facts> {
         self.facts.lock().expect("a panic ends the process")
+    }
+
+    fn absence(&self) -> Absence {
+        self.absence.lock().expect("a panic ends the process").clone()
     }
 
     pub async fn report(self: Arc<Self>) -> Report {
@@ -82,6 +92,7 @@ impl State {
             is_serving: facts.waiting_for.is_none() && !facts.is_defragmenting,
             release,
             is_upgraded: facts.is_upgraded,
+            outlived: self.absence().outlived(Instant::now()),
             cluster,
             disk: match end {
                 Ok(Ok(end)) if !facts.unusable => Disk::ending_at(end),
@@ -91,7 +102,13 @@ impl State {
     }
 
     pub fn router(self: Arc<Self>) -> Router {
+        let state = self.clone();
+        let silent = async move || {
+            let pid = state.facts().pid;
+            transport::json::encode(&pid.map(|_| state.absence().silent))
+        };
         transport::status::router(self.clone())
+            .route(absence::PATH, get(silent))
             .route(REPORT_PATH, get(move || async { transport::json::encode(&self.report().await) }))
     }
 }

@@ -21,7 +21,7 @@ use crate::recover::Way;
 use crate::release::Release;
 use crate::serving::{POLL, Upgrade, local_url, monitor};
 use crate::state::{Facts, Report, State};
-use crate::{Config, Error, Recover, damage, defragment, diagnosis, origin, wal};
+use crate::{Config, Error, Recover, absence, damage, defragment, diagnosis, origin, wal};
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// A disk on which etcd has failed is tried again, unless it is to blame and the others have let it rejoin by then.
@@ -114,6 +114,7 @@ impl Supervisor {
             Err(error) = monitor(state, local, self.new_cluster, may_share, self.upgrade) => Err(error),
             () = damage::await_proof(local, &self.others), if self.others.len() > 1 => Ok(Ending::Damaged),
             next = await_next_release(state, &self.others, release), if self.upgrade.is_some() => next,
+            never = absence::watch(&state.absence, local, &self.others), if self.others.len() > 1 => match never {},
             never = defragment::keep_small(state, local, &self.others) => match never {},
         }
     }
@@ -299,7 +300,12 @@ impl Supervisor {
 
     fn admit_without_quorum(&self, me: Report, mut reports: Vec<Report>) -> Result<Start, String> {
         let silent = |name: &&String| reports.iter().all(|report| report.name != **name);
-        if let Some(name) = self.others.keys().find(silent) {
+        let silent: Vec<_> = self.others.keys().filter(silent).collect();
+        let has_outlived_them =
+            |report: &Report| report.is_unbroken && silent.iter().all(|&name| report.outlived.contains(name));
+        if let Some(name) = silent.first()
+            && !(matches!(me.disk, Disk::Log(_)) && reports.iter().any(has_outlived_them))
+        {
             let advice =
                 advice(&me, Way::TrustDisk, &format!("{name} is gone for good and this disk is no old copy"));
             return Err(format!("a quorum of the others, or for {name} to answer{advice}"));
@@ -308,7 +314,8 @@ impl Supervisor {
         reports.push(me);
         reports.sort_by(|a, b| a.name.cmp(&b.name));
         let member = |report: &Report| Member { disk: report.disk, running: report.pid.is_some() };
-        let members: Vec<_> = reports.iter().map(member).collect();
+        let outlived = silent.iter().map(|_| Member { disk: Disk::Unusable, running: false });
+        let members: Vec<_> = reports.iter().map(member).chain(outlived).collect();
         match admission::judge(&members, reports.partition_point(|report| report.name < name)) {
             Verdict::Found => {
                 Ok(Start::Found(reports.into_iter().map(|report| (report.name, report.peer_url)).collect()))

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::catalogue_copy::Version;
 use ledger::meta::LimitsVersion;
 use ledger::roll_call::{Edit, Roll, RollCall, Signature};
-use ledger::{ClusterSettings, GenerationId, Key, NodeName, Revision, RollCallId, StorageRecord, WallTime};
+use ledger::{
+    ClusterSettings, GenerationId, Key, NodeName, Pledge, Revision, RollCallId, StorageRecord, WallTime,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::kv::{Op, Outcome, Store, Txn};
@@ -159,7 +161,7 @@ pub(crate) async fn sign(store: &impl Store, signature: &Signature, watermarks: 
     }
 }
 
-/// Goes on without the nodes that are awaited in `seen`, or that its joiners wait for. Returns false, having done
+/// Goes on without the nodes that are awaited in `seen`, or that its joiners and pledges wait for. Returns false, having done
 /// nothing more, if what is waited for has changed.
 pub async fn skip_absent(store: &impl Store, seen: &Roll) -> Result<bool, Error> {
     if !seen.call.is_over {
@@ -175,7 +177,17 @@ pub async fn skip_absent(store: &impl Store, seen: &Roll) -> Result<bool, Error>
             return Ok(false);
         }
     }
-    Ok(true)
+    for (name, _) in seen.outdated_pledges() {
+        let reading = Reading::vouched(store).await?;
+        let Some((_, node)) = reading.roll.outdated_pledges().find(|(other, _)| *other == name) else {
+            continue;
+        };
+        let freed =
+            StorageRecord { pledge: Pledge { rack: None, ended: node.pledge.ended + 1 }, ..node.clone() };
+        // One node that is freed witnesses for the rest of its rack, and may get there first.
+        reading.edit(store, Edit::Nodes(vec![(name.clone(), freed)]), 0).await?;
+    }
+    Ok(read(store).await?.outdated_pledges().next().is_none())
 }
 
 impl Reading {

@@ -107,6 +107,7 @@ impl World {
                 incarnation: Incarnation(1),
                 rack: None,
                 state: StorageState::Active,
+                pledge: Default::default(),
                 standing: Standing {
                     signed,
                     joined_with: Some(DiskId(1)),
@@ -173,7 +174,7 @@ impl World {
             reinstate::meet(&store, roll.call.id, held, self.random()).await?;
         }
         let_others_run().await;
-        disk.borrow_mut().notes.take(&roll);
+        disk.borrow_mut().notes.take(&me, &roll);
         let (signer, notes) = (Holder { node: me, disk: DiskId(1) }, disk.borrow().notes.clone());
         let signature = Signature { signer, notes, is_saved: true, random: self.random() };
         seats::answer(&store, &Question::Sign(signature.into(), Vec::new())).await.map(drop)

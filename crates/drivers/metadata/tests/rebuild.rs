@@ -35,6 +35,7 @@ fn member(rack: &str) -> StorageRecord {
         incarnation,
         rack: Some(rack.into()),
         state,
+        pledge: Default::default(),
         standing,
     }
 }

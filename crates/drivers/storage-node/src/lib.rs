@@ -124,6 +124,7 @@ async fn serve(
         incarnation: seat.incarnation,
         rack: ledger::racks::named(config.rack.as_deref()),
         state: StorageState::Active,
+        pledge: Default::default(),
         standing: Standing::default(),
     };
     let record = etcd.register_storage(&config.name, record).await.map_err(metadata_failed)?;

@@ -207,6 +207,7 @@ mod tests {
                 incarnation,
                 rack,
                 state: StorageState::Active,
+                pledge: Default::default(),
                 standing: Default::default(),
             };
             survey.records.storage.insert(name.clone(), record);

@@ -23,7 +23,10 @@ pub fn attend(store: &mut Store, which: usize, me: usize, node: &mut Node, newes
     store.records[me] = Some(small(&known.map_or(started.clone(), |known| known.restarted_as(started))));
 
     let mut replica = replica(node);
-    replica.take_roll(&Roll { newest: Some(newest.map(key).into_iter().collect()), ..roll(store) });
+    replica.take_roll(
+        &NAMES[me].into(),
+        &Roll { newest: Some(newest.map(key).into_iter().collect()), ..roll(store) },
+    );
     remember(node, &replica);
     store.is_forked |= node.watermark.is_some_and(|mark| store.lineage >> mark.index & 1 == 0);
 
@@ -51,7 +54,10 @@ pub fn take(node: &mut Node, generation: Mark, under: Call) -> bool {
 
 fn replica(node: &Node) -> Replica {
     let nodes = (0..NODES).filter_map(|other| Some((NAMES[other].into(), DiskId(node.noted[other]?.into()))));
-    let mut replica = Replica::new(Incarnation(0), Notes { signed: id(node.signed), nodes: nodes.collect() });
+    let mut replica = Replica::new(
+        Incarnation(0),
+        Notes { signed: id(node.signed), nodes: nodes.collect(), ..Notes::default() },
+    );
     node.watermark.into_iter().for_each(|mark| replica.observe(key(mark)));
     replica
 }
@@ -88,6 +94,7 @@ fn record(small: Record) -> StorageRecord {
         incarnation: Incarnation(0),
         rack: None,
         state: if small.is_lost { StorageState::Lost } else { StorageState::Active },
+        pledge: Default::default(),
         standing: Standing {
             signed: id(small.signed),
             joined_with: small.joined_with.map(|disk| DiskId(disk.into())),

@@ -68,6 +68,7 @@ pub fn may_complete(state: &State, generation: usize) -> bool {
         incarnation: Incarnation(has_restarted.into()),
         rack: None,
         state: StorageState::Active,
+        pledge: Default::default(),
         standing: Default::default(),
     };
     let swap = Swap {

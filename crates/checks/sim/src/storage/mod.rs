@@ -167,6 +167,7 @@ impl Storage {
             incarnation: seat.incarnation,
             rack: self.rack.map(rack_name),
             state: StorageState::Active,
+            pledge: Default::default(),
             standing: Default::default(),
         })
     }

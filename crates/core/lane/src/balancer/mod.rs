@@ -252,6 +252,7 @@ mod tests {
                 incarnation,
                 rack: None,
                 state: StorageState::Active,
+                pledge: Default::default(),
                 standing: Default::default(),
             };
             env.nodes.set_record(name.into(), Some(record));

@@ -171,6 +171,7 @@ mod tests {
             disk,
             incarnation,
             rack,
+            pledge: Default::default(),
             standing,
             state: StorageState::Active,
         };

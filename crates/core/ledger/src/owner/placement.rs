@@ -12,7 +12,7 @@ use super::copyset::{self, Member};
 use super::{Env, Health, Node, seating};
 use crate::protocol::Room;
 use crate::racks::{self, Rack};
-use crate::{NodeName, Seat, Standing, StorageState};
+use crate::{NodeName, Seat, Standing, StorageState, pledge};
 
 /// All lanes together may have unconfirmed at most the cluster's free space divided by this. It is large because a
 /// lane's figures can be some seconds old.
@@ -169,10 +169,16 @@ impl Env {
 
         let mut seats: Vec<_> =
             chosen.into_iter().map(|index| Some(candidates[index].seat.clone())).collect();
+        seats.resize(seats.len().max(write_quorum), None);
+        // After a change of the racks, this lasts until a node has witnessed it.
+        let pledge_of =
+            |seat: &Option<Seat>| self.nodes.get(&seat.as_ref()?.node)?.record.pledge.rack.as_ref();
+        if pledge::is_broken_by(self.replication, &Vec::from_iter(seats.iter().map(pledge_of))) {
+            return None;
+        }
         for seat in seats.iter().flatten() {
             self.nodes.get_mut(&seat.node).expect("a candidate is a known node").seats += 1;
         }
-        seats.resize(seats.len().max(write_quorum), None);
         Some(seats)
     }
 
@@ -293,6 +299,7 @@ mod tests {
                 incarnation: seat.incarnation,
                 rack: Some(name[..1].into()),
                 state: StorageState::Active,
+                pledge: Default::default(),
                 standing: Standing { is_member: true, ..Standing::default() },
             };
             env.nodes.set_record(name.into(), Some(record));

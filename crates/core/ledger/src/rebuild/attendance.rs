@@ -100,6 +100,7 @@ fn unrecorded(name: &str, disk: DiskId) -> StorageRecord {
         incarnation: Default::default(),
         rack: None,
         state: StorageState::Active,
+        pledge: Default::default(),
         standing: Standing { joined_with: Some(disk), ..Standing::default() },
     }
 }

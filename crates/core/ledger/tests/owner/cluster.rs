@@ -122,6 +122,7 @@ impl Cluster {
             incarnation,
             rack: name.split_once('/').map(|(rack, _)| rack.into()),
             state: StorageState::Active,
+            pledge: Default::default(),
             standing: Default::default(),
         };
         self.meta.register_storage(name, record);
@@ -196,6 +197,10 @@ impl Cluster {
     pub fn set_state(&mut self, name: Name, state: StorageState) {
         let record = self.meta.set_storage_state(name, state);
         self.brokers.values_mut().for_each(|broker| broker.env.nodes.set_record(name.into(), record.clone()));
+        if self.roll_call().outdated_pledges().next().is_some() {
+            Vec::from_iter(self.storage.keys().copied()).into_iter().for_each(|witness| self.sign(witness));
+            Vec::from_iter(self.brokers.keys().copied()).into_iter().for_each(|broker| self.tell(broker));
+        }
         self.run();
     }
 

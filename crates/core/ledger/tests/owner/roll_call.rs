@@ -2,7 +2,8 @@
 
 use ledger::StorageState;
 use ledger::owner::Loss;
-use metadata::{at_once, roll_call};
+use metadata::{MemoryStore, at_once, roll_call};
+use probe::Bug;
 use storage_engine::MemoryDisk;
 
 use crate::cluster::{CONTENTS, Cluster, META, Name, SWAPS};
@@ -191,4 +192,90 @@ fn the_right_store_needs_no_operator_although_the_nodes_have_signed_for_another_
     sign(&mut cluster, &["a", "a", "b"]);
     cluster.claim("new");
     assert!(cluster.is_serving("new"));
+}
+
+const RACK: [Name; 2] = ["x/1", "x/2"];
+const OTHER_RACKS: [Name; 3] = ["y/1", "y/2", "z/1"];
+
+fn in_three_racks() -> Cluster {
+    let mut cluster = Cluster::new(3, &[&RACK[..], &OTHER_RACKS].concat());
+    cluster.claim("old");
+    cluster
+}
+
+/// The store goes back to `backup`, and all nodes return but those of one rack.
+fn waits_for_the_rack(mut cluster: Cluster, backup: MemoryStore) -> bool {
+    RACK.into_iter().for_each(|node| cluster.kill(node));
+    cluster.restart_meta(backup);
+    OTHER_RACKS.into_iter().for_each(|node| cluster.start(node));
+    !cluster.roll_call().call.is_over
+}
+
+#[test]
+fn a_roll_call_does_without_one_rack_but_not_without_a_further_node() {
+    let mut cluster = in_three_racks();
+    restart(&mut cluster);
+    sign(&mut cluster, &["y/1", "z/1"]);
+    assert!(!cluster.roll_call().call.is_over);
+    cluster.sign("y/2");
+    assert!(cluster.roll_call().call.is_over);
+}
+
+#[test]
+fn a_roll_call_waits_for_a_rack_that_could_confirm_alone_in_the_lost_history() {
+    for bug in [Some(Bug::TrustRestoredPledges), None] {
+        probe::plant(bug);
+        let mut cluster = in_three_racks();
+        let backup = cluster.meta.clone();
+        for state in [StorageState::Draining, StorageState::Active] {
+            cluster.set_state("z/1", state);
+            sign(&mut cluster, &["y/1", "x/1"]);
+        }
+        assert_eq!(waits_for_the_rack(cluster, backup), bug.is_none());
+    }
+}
+
+#[test]
+fn a_change_of_racks_that_the_store_remembers_holds_no_roll_call_up() {
+    let mut cluster = in_three_racks();
+    for state in [StorageState::Draining, StorageState::Active] {
+        cluster.set_state("z/1", state);
+        sign(&mut cluster, &["y/1", "x/1"]);
+    }
+    let store = cluster.meta.clone();
+    assert!(!waits_for_the_rack(cluster, store));
+}
+
+#[test]
+fn a_rack_confirms_alone_only_after_a_witness_or_an_operators_word() {
+    let ways: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.start("z/1"),
+        |cluster| assert!(at_once(roll_call::skip_absent(&cluster.meta, &cluster.roll_call()))),
+        |cluster| OTHER_RACKS.into_iter().for_each(|node| cluster.set_state(node, StorageState::Lost)),
+    ];
+    for allow in ways {
+        let mut cluster = in_three_racks();
+        OTHER_RACKS.into_iter().for_each(|node| cluster.kill(node));
+        cluster.set_state("z/1", StorageState::Draining);
+        sign(&mut cluster, &RACK);
+        cluster.tell("old");
+        cluster.append("old", "a");
+        cluster.wait(5_000);
+        assert_eq!(cluster.confirmed("old").len(), 0);
+        allow(&mut cluster);
+        sign(&mut cluster, &RACK);
+        cluster.tell("old");
+        cluster.wait(5_000);
+        assert_eq!(cluster.confirmed("old").len(), 1);
+    }
+}
+
+#[test]
+fn one_rack_alone_witnesses_no_join() {
+    let mut cluster = in_three_racks();
+    OTHER_RACKS.into_iter().for_each(|node| cluster.kill(node));
+    cluster.start("z/2");
+    assert_eq!(cluster.roll_call().joiners().count(), 1);
+    cluster.start("y/1");
+    assert_eq!(cluster.roll_call().joiners().count(), 0);
 }

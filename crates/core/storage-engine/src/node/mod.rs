@@ -135,7 +135,7 @@ impl Node {
     /// Starts a task. Its result comes out of [`Node::poll`] as an [`Output::Maintenance`] with the same `id`.
     pub fn maintain(&mut self, id: MaintenanceId, task: Maintenance) {
         match &task {
-            Maintenance::Note(roll) => self.replica.take_roll(roll),
+            Maintenance::Note(roll) => self.replica.take_roll(&self.seat.node, roll),
             Maintenance::Drop { successor, .. } if !probe::planted(probe::Bug::DropWithoutWatermark) => {
                 self.replica.observe(*successor)
             }

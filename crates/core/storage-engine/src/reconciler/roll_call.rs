@@ -56,7 +56,14 @@ impl Attendance {
             // A join may need this node as a witness, or fewer witnesses than it did.
             News::Node(name, node) => {
                 let is_joining = !node.standing.is_member && node.standing.signed != RollCallId::NONE;
-                *name == cx.me.node || is_joining || node.state == StorageState::Lost
+                let may_change_pledges = cx.roster.record(name).is_none_or(|before| {
+                    (&before.rack, before.state, &before.pledge) != (&node.rack, node.state, &node.pledge)
+                });
+                let has_racks = node.rack.is_some() || cx.roster.racks().count() > 0;
+                *name == cx.me.node
+                    || is_joining
+                    || node.state == StorageState::Lost
+                    || (has_racks && may_change_pledges)
             }
             News::Presence(_, presence) => self.is_under_way && presence.is_none(),
             News::Generation(..) | News::Following(_) => false,

@@ -1,4 +1,4 @@
-//! `ledgerline cluster skip-absent`: goes on without the storage nodes that a roll call, or a new node, waits for.
+//! `ledgerline cluster skip-absent`: goes on without the storage nodes that a roll call, a new node or a change of racks waits for.
 
 use anyhow::{Result, bail, ensure};
 use ledger::roll_call::Roll;
@@ -56,9 +56,9 @@ fn risk(roll: &Roll) -> Option<String> {
             )
         });
     }
-    joiners(roll).map(|joiners| {
+    unwitnessed(roll).map(|nodes| {
         format!(
-            "These {joiners}.\n\
+            "These {nodes}.\n\
              Going on is harmless, unless etcd is later restored from a backup that is older than this moment. A \
              roll call might then not wait for them, and topics might be served WITHOUT SOME ACKNOWLEDGED MESSAGES. \
              So take a new backup afterwards."
@@ -66,15 +66,17 @@ fn risk(roll: &Roll) -> Option<String> {
     })
 }
 
-/// Names the new nodes that wait for witnesses, if any do.
-fn joiners(roll: &Roll) -> Option<String> {
-    let names: Vec<_> = roll.joiners().map(|(name, _)| name).collect();
-    (!names.is_empty()).then(|| {
-        let names = listed(names);
-        format!(
-            "new storage nodes get no seats, because too few of the others are running to note them: {names}"
-        )
-    })
+/// Names the nodes that wait for witnesses, if any do.
+fn unwitnessed(roll: &Roll) -> Option<String> {
+    let joiners: Vec<_> = roll.joiners().map(|(name, _)| name).collect();
+    let pledged: Vec<_> = roll.outdated_pledges().map(|(name, _)| name).collect();
+    let (what, names) = if joiners.is_empty() {
+        ("storage nodes still count in their former racks", pledged)
+    } else {
+        ("new storage nodes get no seats", joiners)
+    };
+    (!names.is_empty())
+        .then(|| format!("{what}, because too few of the others are running to note them: {}", listed(names)))
 }
 
 /// What `cluster status` says of a roll call or a join that is waiting, if one is.
@@ -83,9 +85,8 @@ pub fn waiting(access: &Access) -> Result<Option<String>> {
     access.run(async |etcd| {
         let roll = roll_call::read(&etcd).await?;
         advice = match roll.absent()[..] {
-            [] => joiners(&roll).map(|joiners| {
-                format!("{joiners}; start the others, or see `ledgerline cluster skip-absent`")
-            }),
+            [] => unwitnessed(&roll)
+                .map(|nodes| format!("{nodes}; start the others, or see `ledgerline cluster skip-absent`")),
             ref absent => Some(ledger::roll_call::advice(absent)),
         };
         Ok(())

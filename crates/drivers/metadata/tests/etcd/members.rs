@@ -85,6 +85,25 @@ async fn an_old_disk_that_is_wrongly_trusted_loses_writes() {
     assert!(!roll.call.is_over, "the storage nodes would not be asked about the loss");
 }
 
+#[tokio::test]
+async fn a_member_restarts_even_on_an_old_disk_beside_one_that_has_outlived_the_third() {
+    let mut members = Members::start(3).await;
+    members.kill([1]).await;
+    let copy = members.copy_disk(1);
+    members.restart([1]).await;
+    write(&members, 0..50).await;
+    members.kill([0]).await;
+    let is_outlived = async || members.get(2, "/member").await.contains(r#""outlived":["meta-0"]"#);
+    eventually("the third is outlived", is_outlived).await;
+    write(&members, 50..100).await;
+    members.kill([1]).await;
+    members.replace_disk(1, Some(&copy));
+    members.restart([1]).await;
+    assert_holds(&members, 1, 0..100).await;
+    members.restart([0]).await;
+    assert_holds(&members, 0, 0..100).await;
+}
+
 /// Afterwards the quorum must need its vote.
 async fn a_follower_returns_with(disk: impl Fn(&Path) -> Option<&Path>) {
     let mut members = Members::start(3).await;

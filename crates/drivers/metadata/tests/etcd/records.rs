@@ -48,6 +48,7 @@ pub fn storage_record(disk: u64) -> StorageRecord {
         incarnation: Incarnation(1),
         rack: None,
         state: StorageState::Active,
+        pledge: Default::default(),
         standing: Standing::default(),
     }
 }
