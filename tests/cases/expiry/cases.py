@@ -161,3 +161,33 @@ def last_message_crosses_a_roll(site):
     with contextlib.suppress(pulsar.Timeout):
         is_read = reader.read_next(20_000).data() == payload
     return is_available and is_read, f"has_message_available was {is_available}, and the message was read: {is_read}"
+
+
+@case
+def message_falls_between_chunks_that_cross_a_roll(site):
+    """A size limit lets go of the ledger with a message's first chunk. Control: both chunks come after the roll."""
+    cluster, body = Cluster(site), b"chunked ".ljust(2000)
+    fields, now = [(9, 2000), (26, "big-0"), (27, 2), (28, 2000)], time.time()
+    chunks = [wire.message("big", 0, body[1000 * index :][:1000], *fields, (29, index), now=now) for index in range(2)]
+
+    def upload(epoch, sends):
+        connection, _ = cluster.attach(TOPIC, lambda connection: connection.attach(TOPIC, "big", epoch))
+        with connection:
+            require(all(answer.kind == wire.SEND_RECEIPT for answer in connection.publish(sends)), "a chunk got no receipt")
+
+    def readable():
+        reader = cluster.python_client().create_reader(TOPIC, pulsar.MessageId.earliest)
+        labels = [text.split()[0] for text in drain(reader, 2)]
+        reader.close()
+        return labels
+
+    cluster.publish(["first"])
+    upload(0, [] if CONTROL else [chunks.pop(0)])
+    cluster.restart(cluster.owner(), signal.SIGKILL)
+    cluster.publish(["before"])
+    upload(1, chunks)
+    cluster.publish(["after".ljust(1 << 20)])
+    cluster.admin("POST", "namespaces/public/default/retention", {"retentionTimeInMinutes": -1, "retentionSizeInMB": 1})
+    servers.wait_until(lambda: readable()[:1] not in ([], ["first"]), 60, "retention to take the first message")
+    labels = readable()
+    return "chunked" in labels or "before" not in labels, f"a new reader got {labels}"

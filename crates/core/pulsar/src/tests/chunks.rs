@@ -950,6 +950,31 @@ fn a_last_chunk_without_its_others_is_passed_over_at_once() {
 }
 
 #[test]
+fn retention_leaves_no_gap_where_a_message_crosses_from_a_ledger_that_it_lets_go() {
+    for interrupt in interruptions() {
+        let mut rig = Rig::new();
+        let by_age = Retention { age_seconds: Some(60), ..Retention::default() };
+        rig.shared.policies.set_retention("public/default".into(), Some(by_age));
+        rig.fill(1);
+        upload(&mut rig, &[10, 11]);
+        rig.roll();
+        rig.wait(30_000);
+        rig.fill(1);
+        upload(&mut rig, &[12]);
+        rig.fill(1);
+        rig.roll();
+        (0..8).for_each(|_| rig.wait(5_000));
+        interrupt(&mut rig);
+        rig.wait(5_000);
+        rig.consume(A, reader(MessageId::EARLIEST), 100);
+        assert_eq!(rig.received(A), [1, 10, 11, 12, 2]);
+        rig.ask(A, pulsar_wire::CloseConsumer::default());
+        (0..10).for_each(|_| rig.wait(30_000));
+        assert_eq!(rig.stored(), [0; 0]);
+    }
+}
+
+#[test]
 fn retention_leaves_all_of_a_topics_last_message_or_none() {
     let by_size = Retention { bytes: Some(1), ..Retention::default() };
     let by_age = Retention { age_seconds: Some(60), ..Retention::default() };

@@ -299,6 +299,26 @@ fn a_chunked_message_is_kept_whole_although_a_horizon_falls_inside_it() {
 }
 
 #[test]
+fn the_first_table_has_a_message_whose_first_chunk_lies_before_the_topics_start() {
+    let mut rig = Rig::new();
+    let chunk = |rig: &mut Rig, index: u32| {
+        let chunk = Some(Chunk { uuid: b"photo", index, count: 2 });
+        publish(rig, Metadata { chunk, partition_key: Some(b"p"), ..Metadata::default() }, b"x");
+    };
+    chunk(&mut rig, 0);
+    rig.roll();
+    rig.wait(120_000);
+    write(&mut rig, "a1");
+    chunk(&mut rig, 1);
+    write(&mut rig, "b1");
+    let by_age = Retention { age_seconds: Some(100), ..Retention::ALL_LIFTED };
+    rig.shared.policies.set_retention("public/default".into(), Some(by_age));
+    rig.wait(6_000);
+    compact(&mut rig);
+    assert_eq!(view(&mut rig), ["a1", "px", "px", "b1"]);
+}
+
+#[test]
 fn a_client_that_cannot_hide_placeholders_gets_the_log_or_a_refusal() {
     let mut rig = Rig::new();
     write(&mut rig, "a1,b1 a2");

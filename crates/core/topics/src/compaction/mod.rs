@@ -11,6 +11,7 @@ mod survey;
 use ledger::LedgerId;
 use ledger::log::Log;
 
+pub use self::pass::FirstChunks;
 use self::pass::{Pass, ROOM_POLL};
 use crate::api::Events;
 use crate::entries::{Chain, Offset};
@@ -73,10 +74,10 @@ pub fn uncompacted_from(tables: &[SavedTable], chain: &Chain) -> Offset {
 impl Work {
     /// Does a turn's work, and returns the table if that has finished one, with the tombstones that it lacks.
     /// `plan` is asked, with where a pass is to begin, for
-    /// about how many messages follow, and for the first chunk of any message that may yet be finished.
+    /// about how many messages follow, and for the first chunks of the messages that it will need.
     pub fn advance(
         &mut self,
-        plan: impl FnOnce(Offset) -> (u64, Offset),
+        plan: impl FnOnce(Offset) -> (u64, FirstChunks),
         round: &mut Round<impl Log, impl Events>,
     ) -> Option<(SavedTable, Deletions)> {
         let start = uncompacted_from(round.shelf?.tables, round.chain);
@@ -85,9 +86,9 @@ impl Work {
             && self.lacked_bytes <= round.cx.shared.disk_room.for_tables()
             && start < self.wanted_end.min(round.chain.readable_end())
         {
-            let (messages, first_upload) = plan(start);
+            let (messages, first_chunks) = plan(start);
             match round.cx.shared.passes.reserve(messages) {
-                Some(keys) => self.pass = Some(Box::new(Pass::new(start, keys, first_upload, round))),
+                Some(keys) => self.pass = Some(Box::new(Pass::new(start, keys, first_chunks, round))),
                 None => round.wake_after(ROOM_POLL),
             }
         }

@@ -66,25 +66,36 @@ pub struct Pass {
     deletes_older: bool,
 }
 
+/// Where the chunked messages begin that reach beyond a pass's stretch.
+#[derive(Clone, Copy, Debug)]
+pub struct FirstChunks {
+    /// Those that end in it. This is its start if none begins earlier.
+    pub straddling: Offset,
+    /// Those that may yet be finished.
+    pub unfinished: Offset,
+}
+
 impl Pass {
     /// A pass from `start` on. The shelf must have no unconfirmed block.
     pub fn new(
         start: Offset,
         keys_max: usize,
-        first_upload: Offset,
+        first_chunks: FirstChunks,
         round: &mut Round<impl Log, impl Events>,
     ) -> Self {
         let (shelf, chain) = (shelf_of(round), round.chain);
         let mut draft = Draft::default();
         draft.table.first_block = shelf.chain.stored_end();
         Self {
-            stage: Stage::Surveying { next: shelf.tables.last().map_or(start, |table| table.chunks_from) },
+            stage: Stage::Surveying {
+                next: shelf.tables.last().map_or(first_chunks.straddling, |table| table.chunks_from),
+            },
             end: if probe::planted(Bug::CompactUndecided) {
                 chain.stored_end()
             } else {
                 chain.readable_end()
             },
-            awaited_chunks: (chain.stored_end(), first_upload),
+            awaited_chunks: (chain.stored_end(), first_chunks.unfinished),
             survey: Survey::new(start, &round.cx.shared.secrets.random(), keys_max),
             draft,
             log: Fetcher::default(),
@@ -157,7 +168,7 @@ impl Pass {
 
     fn survey_entry(&mut self, next: Offset, round: &mut Round<impl Log, impl Events>) -> Option<usize> {
         // Retention may take the chunks of a message that will never be finished.
-        let offset = next.max(round.chain.start().min(self.survey.offsets().start));
+        let offset = next.max(round.chunks_held_from().min(self.survey.offsets().start));
         if offset == self.end || self.survey.is_full() {
             let (stored_end, first_upload) = self.awaited_chunks;
             let unfinished = self.survey.first_unfinished().unwrap_or(offset);

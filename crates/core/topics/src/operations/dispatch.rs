@@ -7,6 +7,7 @@ use ledger::{LedgerId, Time};
 
 use super::{quiet_eviction, retention, seek};
 use crate::api::Events;
+use crate::compaction::FirstChunks;
 use crate::cursor::Cursor;
 use crate::settings::SWEEP_INTERVAL;
 use crate::shard::Shard;
@@ -79,7 +80,9 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     let plan = |start| {
         let first_upload = topic.producers.uploads.as_ref().and_then(|uploads| uploads.first_unfinished());
         let messages = topic.sizes.unacked_in(&Cursor::default(), &(start..topic.sizes.end())).messages;
-        (messages, first_upload.unwrap_or(u64::MAX))
+        let straddling = topic.producers.uploads.as_ref().and_then(|uploads| uploads.first_straddling(start));
+        let straddling = straddling.map_or(start, |first| first.min(start));
+        (messages, FirstChunks { straddling, unfinished: first_upload.unwrap_or(u64::MAX) })
     };
     let new_table = work.and_then(|work| work.advance(plan, &mut round));
     let Round { alarm, deliveries, has_expired_any, passed_chunk, steps, .. } = round;

@@ -141,12 +141,7 @@ pub fn apply_retention(
     let start_before = shard.table[ledger].entries.chain.start();
     tidy_uploads(shard, ledger, retention, cx);
     let start = expired_start(&shard.table[ledger], retention, cx.now.wall);
-    if start > shard.table[ledger].entries.chain.start() {
-        probe::reached("retention: a topic's start moves");
-        let_go_before(shard, ledger, start, cx);
-        shard.table[ledger].entries.chain.start_at(start);
-        shard.writer.record(ledger, &Record::Entries(EntriesRecord::StartsAt(start)), cx.now);
-    }
+    move_start(shard, ledger, start, cx);
     let topic = &shard.table[ledger];
     let links = topic.entries.chain.links();
     let expired = expired_links(topic, retention, cx.now.wall);
@@ -154,14 +149,28 @@ pub fn apply_retention(
     let open = links.last().filter(|link| link.is_open(cx.log));
     let wants_roll = closed < expired || open.is_some_and(|open| is_outgrown(open, retention));
     let expired_bytes = open.filter(|_| wants_roll).map_or(0, |open| open.bytes.max(1));
-    if let Some(base) = topic.entries.chain.base_without(closed, cx.log) {
-        trim(shard, ledger, base, cx);
+    if let Some(unwanted) = topic.entries.chain.base_without(closed, cx.log) {
+        let kept_from = topic.chunks_kept_from(unwanted.offset);
+        let deleted = links[..closed].partition_point(|link| link.end <= kept_from);
+        if let Some(base) = topic.entries.chain.base_without(deleted, cx.log) {
+            trim(shard, ledger, base, cx);
+        }
+        move_start(shard, ledger, unwanted.offset, cx);
     }
     let topic = &shard.table[ledger];
     if let Some(source) = topic.source.as_ref().filter(|_| topic.entries.chain.start() > start_before) {
         feed::end::review(shard, source.feed, cx);
     }
     expired_bytes
+}
+
+fn move_start(shard: &mut Shard, ledger: LedgerId, start: Offset, cx: &mut Context<impl Log, impl Events>) {
+    if start > shard.table[ledger].entries.chain.start() {
+        probe::reached("retention: a topic's start moves");
+        let_go_before(shard, ledger, start, cx);
+        shard.table[ledger].entries.chain.start_at(start);
+        shard.writer.record(ledger, &Record::Entries(EntriesRecord::StartsAt(start)), cx.now);
+    }
 }
 
 /// Trims a shelf's closed ledgers before `start`. Returns about how many bytes of its open one lie before that.
@@ -200,7 +209,7 @@ fn tidy_uploads(
     if topic.source.is_none() {
         uploads.excuse_silence(&topic.entries.chain, cx.now.time);
     }
-    if uploads.tidy(topic.entries.chain.start(), unwanted_end, &cx.shared.tuning, cx.now.time) {
+    if uploads.tidy(&topic.entries.chain, unwanted_end, &cx.shared.tuning, cx.now.time) {
         shard.writer.touch(ledger, cx.now);
     }
     topic.settle_uploads(&mut cx.shared.budgets);

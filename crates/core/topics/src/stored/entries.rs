@@ -25,6 +25,8 @@ pub enum EntriesRecord {
     NamedUntil(GenerationId),
     /// The entries of `Recovered` that a time to live has dropped. It replaces the last such record.
     RecoveredDropped(Range<u64>),
+    /// No message of `Crossings` that has another's end between its chunks ends beyond this offset.
+    StraddlesUntil(u64),
 }
 
 /// All that the ids of one ledger's entries are made from.

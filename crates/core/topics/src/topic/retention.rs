@@ -185,6 +185,16 @@ pub fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usiz
     unwanted_links(topic, retention, needed, now).max(behind_start)
 }
 
+impl Topic {
+    /// What must stay on the disks if all before `end` is let go. A message whose last chunk is left behind another
+    /// needs its others, or readers would find a gap in its place. A feed's pointers could keep nothing.
+    pub fn chunks_kept_from(&self, end: Offset) -> Offset {
+        let start = end.max(self.entries.chain.start());
+        let uploads = self.producers.uploads.as_ref().filter(|_| self.feed.is_none());
+        uploads.and_then(|uploads| uploads.first_straddling(start)).unwrap_or(end)
+    }
+}
+
 /// The end of the ledgers that could go, but for the chunks in them of messages that end later.
 pub fn unwanted_end(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
     let unwanted = unwanted_links(topic, retention, released(topic, retention, now), now);

@@ -134,6 +134,8 @@ pub struct Uploads {
     /// For each ledger in which a message begins that ends in a later one: from the first such message's first chunk, to
     /// the last such message's last.
     crossings: Vec<Range<Offset>>,
+    /// No message that crosses, and has another's end between its chunks, ends beyond this.
+    straddles_until: Offset,
     /// Messages that begin before this may cross unnoticed, since an older build stored them. They also end before it.
     tracked_from: Option<Offset>,
     /// No chunk lies before this, unless in a ledger of format 2.
@@ -187,6 +189,9 @@ impl Uploads {
         if ledger_end <= offset {
             probe::reached("publish: a chunked message crosses from one ledger to another");
             self.is_changed[1] = true;
+            if self.whole_end(offset) > first {
+                self.straddles_until = offset;
+            }
             let is_alike = |it: &&mut Range<Offset>| {
                 it.end != UNKNOWN && held.contains(&it.start) && chain.link_of(it.start).end == ledger_end
             };
@@ -251,6 +256,17 @@ impl Uploads {
         crossings.chain(self.confirmed.0.iter().map(|upload| upload.first)).fold(released, Offset::min)
     }
 
+    /// The first chunk of any message that ends in a later ledger, at `offset` or beyond, and may have another's end
+    /// between its chunks.
+    pub fn first_straddling(&self, offset: Offset) -> Option<Offset> {
+        let ends = offset..=self.straddles_until;
+        self.crossings
+            .iter()
+            .filter(|crossing| ends.contains(&crossing.end))
+            .map(|crossing| crossing.start)
+            .min()
+    }
+
     /// The latest offset up to `wanted` that is known to lie inside no message, or else zero. Where the messages within one
     /// ledger begin is not kept.
     pub fn start_by(&self, wanted: Offset, chain: &Chain) -> Offset {
@@ -282,12 +298,13 @@ impl Uploads {
     }
 
     /// Gives up the uploads that have been idle under this owner for as long as a producer is remembered, or for less if
-    /// they begin before `unwanted_end`. Forgets what lies before `start`. Returns whether there is anything to save.
+    /// they begin before `unwanted_end`. Forgets what the chain has let go. Returns whether there is anything to save.
     ///
     /// A replicator's last chunk cannot be refused, so to give up its upload may lose a message. Its outages count for little.
-    pub fn tidy(&mut self, start: Offset, unwanted_end: Offset, tuning: &TopicTuning, now: Time) -> bool {
+    pub fn tidy(&mut self, chain: &Chain, unwanted_end: Offset, tuning: &TopicTuning, now: Time) -> bool {
         let counts = [self.confirmed.0.len(), self.crossings.len()];
-        self.crossings.retain(|crossing| crossing.start >= start);
+        self.crossings
+            .retain(|crossing| crossing.start >= chain.base().offset && crossing.end >= chain.start());
         self.confirmed.0.retain_mut(|upload| {
             let idle = upload.idle.count(now);
             let memory = Duration::from_secs(tuning.producer_memory_seconds);
@@ -423,6 +440,10 @@ impl Uploads {
         self.crossings = crossings;
     }
 
+    pub fn load_straddles_until(&mut self, offset: Offset) {
+        self.straddles_until = offset;
+    }
+
     pub fn load_early(&mut self, early: Range<Offset>) {
         self.early = early;
     }
@@ -442,9 +463,13 @@ impl Uploads {
         };
         let early = uploads.then(|| Record::EarlyChunks(self.early.clone()));
         let uploads = uploads.then(|| Record::Uploads(self.confirmed.0.iter().map(saved).collect()));
+        let straddles = (crossings && self.straddles_until > 0)
+            .then_some(Record::Entries(EntriesRecord::StraddlesUntil(self.straddles_until)));
         let crossings = crossings.then(|| Record::Crossings(self.crossings.clone()));
         let tracked_from = self.tracked_from.filter(|_| tracking).map(Record::TrackedFrom);
         let chunks_from = self.chunks_from.filter(|_| tracking).map(EntriesRecord::ChunksFrom);
-        [uploads, early, crossings, tracked_from, chunks_from.map(Record::Entries)].into_iter().flatten()
+        [uploads, early, crossings, straddles, tracked_from, chunks_from.map(Record::Entries)]
+            .into_iter()
+            .flatten()
     }
 }

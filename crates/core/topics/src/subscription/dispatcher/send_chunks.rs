@@ -213,7 +213,7 @@ impl Dispatcher {
         parcel: &mut Parcel,
         round: &mut Round<impl Log, impl Events>,
     ) -> Result<(), Halt> {
-        let (start, now) = (round.chain.start().max(round.chunks_from), round.cx.now.time);
+        let (start, now) = (round.chunks_held_from().max(round.chunks_from), round.cx.now.time);
         if parcel.restart_if_stale(now) {
             renew_uuid(&mut parcel.uuid, parcel.last, &parts.consumers[taker], round);
         }

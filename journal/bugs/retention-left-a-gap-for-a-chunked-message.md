@@ -1,0 +1,14 @@
+# Retention left a gap where a chunked message was
+
+**Found by** an independent test of the core. A chunked message crossed a roll, and another producer's message fell between its chunks. Once retention had taken the older ledger, a new reader got the messages before and after it, but not the message itself.
+
+**Cause.** A message has its place at its last chunk. Its other chunks were kept only while a subscription needed it, or it was the topic's last. To keep them for every message that is left would keep every ledger, since the one with those chunks begins inside another message.
+
+**Fix.** The topic's start still moves past the older ledger, so its own messages go on time and keep nothing. But the ledger stays on the disks until the start has passed that last chunk, and deliveries and a first compaction read chunks from before the start.
+That is done only if another message ends between the chunks. Otherwise the message that is cut is the oldest, and leaves no gap.
+
+**Cost.** Such a topic keeps about one ledger more than its retention asks for. The state ledger has a new record.
+
+**What is left.** A feed's reader can still meet the gap, and so can any reader of a message that an earlier build stored.
+
+**Tests.** `retention_leaves_no_gap_where_a_message_crosses_from_a_ledger_that_it_lets_go` and `the_first_table_has_a_message_whose_first_chunk_lies_before_the_topics_start`.
