@@ -10,7 +10,15 @@
 | A subscription created at a saved ID missed deletions. | A prepared start was never owed any. | It is, unless it is the earliest. |
 | A skip of one took a prepared table. | It counted in the log. | It is refused until a consumer has come. |
 
-**What is left.** A subscription that is older than compaction has no prepared start, so a time to live drops its messages, and counts them. Saving a start for every subscription of every topic should mend that, and has not been tried.
-A start at the ID of a topic's very first message counts as the earliest.
+A second independent test found more. Most came from telling a consumer's ack or seek by where the cursor's acks ended. Now every subscription that an operator places keeps a start for views, and an ack or a seek simply deletes that.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a plain visitor, a time to live cost a view with a gap in its acks a deletion. | The gap looked like the visitor's ack. | The new rule. |
+| A seek to the end of an empty log was undone. | It moved no cursor. | The new rule. |
+| A subscription that was older than compaction lacked expired rows. | It had no such start. | The new rule. The start is used only if the topic keeps keys by then. |
+| A start at a topic's very first ID missed deletions. | Offset zero stood for the earliest. | The record `ViewStart` tells them apart. A takeover converts the old record. |
+| An idle first run cost a deletion of a key that had been read plainly. | Only a prepared subscription was taken to hold keys. | So is any that has acked anything. |
+| After a plain visitor, a skip of one took the table. | The visit lifted the refusal. | Only an ack or a seek does. |
 
 **Tests.** `views::what_a_view_is_spared_by_a_time_to_live_holds_no_producer` and those after it.

@@ -24,6 +24,7 @@ use smol_str::SmolStr;
 pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
 pub use self::compaction::{
     CompactionRecord, Deletion, Deletions, Prepared, RowForm, RowHead, SavedBlock, SavedTable, View,
+    ViewStart,
 };
 pub use self::devices::{DeviceRecord, GuestRecord, Handing, Presence, SavedSession};
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};

@@ -54,6 +54,13 @@ impl Withheld {
         self.undecided.iter().map(|(&id, ranges)| (id, ranges[0].start))
     }
 
+    /// All the undecided entries, in order.
+    pub fn undecided(&self) -> Vec<Range<Offset>> {
+        let mut ranges: Vec<_> = self.undecided.values().flatten().cloned().collect();
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges
+    }
+
     /// Adds entries that lie beyond the transaction's others. Returns whether they begin a range, which needs an edge.
     pub fn add(&mut self, id: TransactionId, offsets: Range<Offset>) -> bool {
         let ranges = self.undecided.entry(id).or_default();

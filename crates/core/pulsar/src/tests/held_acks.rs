@@ -1,6 +1,7 @@
 //! A message that a transaction holds is hidden from no ack, and keeps its place and its time.
 
-use pulsar_wire::{Ack, AckId, MessageId, SubType};
+use pulsar_wire::{Ack, AckId, MessageId, Seek, SubType, Subscribe};
+use topics::admin::Verb;
 use topics::transactions::Ending;
 
 use super::rig::*;
@@ -226,7 +227,39 @@ fn known_issue_an_ack_in_a_transaction_outlives_its_topics_move() {
     let mut rig = Rig::new();
     let (scans, id) = (rig.fill(1), rig.begin());
     rig.consume(A, subscribe(SubType::Shared), 10);
-    super::operator::run(&mut rig, topics::admin::Verb::Unload);
+    super::operator::run(&mut rig, Verb::Unload);
     rig.heard(A);
     assert!(is_receipt(&rig.ask_all(A, ack_in(id, ack(&scans)))), "the ack fails");
+}
+
+#[test]
+fn a_subscription_that_is_put_at_the_latest_tears_neither_an_earlier_commit_nor_a_later_one() {
+    for way in ["subscribe", "create", "seek", "reset"] {
+        let mut rig = Rig::new();
+        rig.produce(A, producer("p"));
+        let request = Subscribe { initial_position: Default::default(), ..subscribe(SubType::Exclusive) };
+        if ["seek", "reset"].contains(&way) {
+            rig.consume(B, request.clone(), 0);
+        }
+        let (earlier, later) = (rig.begin(), rig.begin());
+        for (number, id) in (0..).zip([earlier, later, earlier]) {
+            rig.ask_all(A, send_in(id, send("p", number)));
+        }
+        rig.end(earlier, Ending::Commit).unwrap();
+        let (name, id) = ("billing".into(), topics::MessageId::LATEST);
+        let mut operate = |verb| drop(super::operator::run(&mut rig, verb));
+        match way {
+            "create" => operate(Verb::Subscribe { name, start: id, properties: Default::default() }),
+            "reset" => operate(Verb::SeekId { name, id, unacked: Vec::new() }),
+            "seek" => {
+                drop(rig.ask(B, Seek { message_id: Some(AckId::new(i64::MAX, i64::MAX)), ..Seek::default() }))
+            }
+            _ => rig.consume(B, request, 0),
+        }
+        rig.ask_all(A, send_in(later, send("p", 3)));
+        rig.end(later, Ending::Commit).unwrap();
+        rig.crash();
+        rig.exchange();
+        assert_eq!(rig.unacked(), [1, 3], "{way}");
+    }
 }

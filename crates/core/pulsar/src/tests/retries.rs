@@ -128,3 +128,24 @@ fn a_quick_workers_commits_do_not_keep_a_slow_one_aborting() {
     }
     assert_eq!(rig.inspect().subscriptions[0].backlog, 0);
 }
+
+#[test]
+fn the_nack_that_follows_a_second_copy_makes_no_copy_of_what_its_worker_has_gathered_since() {
+    let mut rig = Rig::new();
+    let scans = rig.fill(4);
+    rig.consume(A, subscribe(SubType::Exclusive), 1_000);
+    let bill = |rig: &mut Rig, scan| {
+        let id = rig.begin();
+        let has_failed = error_in(&rig.ask_all(A, ack_in(id, ack(&[scan])))).is_some();
+        rig.end(id, if has_failed { Ending::Abort } else { Ending::Commit }).unwrap();
+    };
+    // The spoilt transaction would have billed the second scan too. Its nack comes while the last is in hand.
+    for scan in [scans[0], scans[0], scans[2]] {
+        bill(&mut rig, scan);
+    }
+    rig.tell(A, redeliver(&[]));
+    idle(&mut rig, 300);
+    assert_eq!(rig.received(A), [0; 0]);
+    bill(&mut rig, scans[3]);
+    assert_eq!(rig.received(A), [1]);
+}

@@ -222,8 +222,7 @@ fn a_batch_that_shrinks_a_thousandfold_is_compacted_like_any_other() {
 }
 
 #[test]
-#[should_panic(expected = "the rows are not counted")]
-fn known_issue_an_operators_skip_counts_the_rows_of_a_table() {
+fn an_operators_skip_counts_the_rows_of_a_table() {
     let (mut rig, _) = prepared(topics::MessageId::EARLIEST);
     assert_eq!(read(&mut rig, routing()).len(), 3);
     run(&mut rig, Verb::ExpireAll { before: None });
@@ -306,8 +305,7 @@ fn a_skip_of_one_does_not_take_a_prepared_table() {
 }
 
 #[test]
-#[should_panic(expected = "it lacks the table")]
-fn known_issue_a_subscription_that_is_older_than_compaction_gets_expired_rows() {
+fn a_subscription_that_is_older_than_compaction_gets_expired_rows() {
     let mut rig = Rig::new();
     create_at(&mut rig, MessageId::EARLIEST);
     write(&mut rig, "a1");
@@ -318,8 +316,7 @@ fn known_issue_a_subscription_that_is_older_than_compaction_gets_expired_rows() 
 
 /// The view has read as far as the batch with a1. That entry stays in the table, for the sake of b1.
 #[test]
-#[should_panic(expected = "it keeps the deleted key")]
-fn known_issue_a_view_that_is_prepared_at_the_first_id_meets_later_deletions_or_is_refused() {
+fn a_view_that_is_prepared_at_the_first_id_meets_later_deletions_or_is_refused() {
     for (before, failure) in [("z1 a1,b1", "a later ID fails too"), ("a1,b1", "it keeps the deleted key")] {
         let mut rig = Rig::new();
         let saved = write(&mut rig, before).pop().unwrap();
@@ -335,4 +332,61 @@ fn known_issue_a_view_that_is_prepared_at_the_first_id_meets_later_deletions_or_
             assert!(rows.iter().any(|row| row == "a"), "{failure}: {rows:?}");
         }
     }
+}
+
+fn visit(rig: &mut Rig, request: Subscribe) {
+    rig.disconnect(A);
+    rig.consume(A, request, 0);
+    rig.disconnect(A);
+}
+
+#[test]
+fn a_gap_in_a_views_acks_is_not_taken_for_a_plain_visitors_ack() {
+    let (mut rig, _) = lagging(routing(), "a");
+    let later = write(&mut rig, "d1");
+    rig.ask(A, ack(&later));
+    visit(&mut rig, subscribe(SubType::Exclusive));
+    retain(&mut rig, Retention { ttl_seconds: Some(1), ..Retention::default() });
+    assert!(read(&mut rig, routing()).contains(&"a".into()));
+}
+
+#[test]
+fn an_idle_first_run_costs_no_deletion_of_a_key_that_was_read_plainly() {
+    let mut rig = Rig::new();
+    let ids = write(&mut rig, "a1 b1");
+    rig.consume(A, subscribe(SubType::Exclusive), 2);
+    rig.ask(A, ack(&ids));
+    visit(&mut rig, routing());
+    write(&mut rig, "a");
+    compact(&mut rig);
+    assert_eq!(read(&mut rig, routing()), ["a"]);
+}
+
+#[test]
+fn a_skip_of_one_takes_no_prepared_table_after_a_plain_visit_either() {
+    let (mut rig, _) = prepared(topics::MessageId::EARLIEST);
+    visit(&mut rig, subscribe(SubType::Exclusive));
+    assert!(matches!(run(&mut rig, Verb::Skip { name: "billing".into(), entries: 1 }), Outcome::Refused(_)));
+    assert_eq!(read(&mut rig, routing()), ["a1", "b1", "c1"]);
+}
+
+#[test]
+fn a_plain_consumers_seek_ends_a_prepared_start_although_it_moves_no_cursor() {
+    let mut rig = Rig::new();
+    write(&mut rig, "a1");
+    compact(&mut rig);
+    retain(&mut rig, AT_ONCE);
+    create_at(&mut rig, MessageId::EARLIEST);
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    rig.ask(A, Seek { message_id: Some(AckId::new(i64::MAX, i64::MAX)), ..Seek::default() });
+    assert_eq!(read(&mut rig, routing()), [""; 0]);
+}
+
+#[test]
+fn a_prepared_start_brings_nothing_expired_back_in_a_topic_that_is_not_compacted() {
+    let mut rig = Rig::new();
+    create_at(&mut rig, MessageId::EARLIEST);
+    write(&mut rig, "a1");
+    retain(&mut rig, Retention { ttl_seconds: Some(1), ..Retention::default() });
+    assert_eq!(read(&mut rig, routing()), [""; 0]);
 }

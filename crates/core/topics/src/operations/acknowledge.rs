@@ -3,7 +3,7 @@
 use ledger::log::Log;
 
 use super::transactions::summed_acks;
-use super::{detach, readers};
+use super::{detach, prepared, readers};
 use crate::api::{Ack, Address, Event, Events, Handle, Redeliver, Refusal, RefusalKind};
 use crate::log::Action;
 use crate::shard::Shard;
@@ -71,6 +71,9 @@ fn apply_ack(
     cx.shared.stats.acks += entries.len() as u64;
     cx.shared.stats.flat_acks += outcome.flat_entries;
     let (durable, has_work) = (subscription.durable, subscription.oldest_unsent() < chain.readable_end());
+    if subscription.view_start().is_some() {
+        prepared::set(shard, key, None, cx.now);
+    }
     if durable {
         shard.writer.touch(key.ledger, cx.now);
     }

@@ -233,7 +233,12 @@ fn create_for(
     let view = views::of_founder(topic, request, quirks, start)?;
     let may_have_sought = reader.is_some_and(|reader| reader.may_have_just_sought(topic.known()));
     let doubted = reader.and_then(|reader| reader.doubts_acks_from(topic.known(), start));
+    let is_at_end =
+        request.durable && request.start == StartAt::Latest && !bookmarks::has(topic, &request.subscription);
     let key = create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
+    if is_at_end {
+        bookmarks::pass_decided(shard, key, cx.now);
+    }
     let subscription = shard.table.subscription(key).0;
     if let Some(search) = search.filter(|_| resumed.is_none()) {
         subscription.seek.begin(search);

@@ -126,6 +126,12 @@ pub fn put_in_force(
 /// A takeover does not read a shelf. It only learns whose that is.
 pub fn take_over(shard: &mut Shard, now: Now) {
     for ledger in shard.table.ledgers() {
+        for subscription in shard.table[ledger].subscriptions.iter_mut() {
+            if subscription.convert_prepared() {
+                let record = CompactionRecord::ViewStart(subscription.id, subscription.view_start());
+                shard.writer.record(ledger, &Record::Compaction(record), now);
+            }
+        }
         let Some(shelf) = shard.table[ledger].compaction.as_ref().map(|compaction| compaction.shelf) else {
             continue;
         };

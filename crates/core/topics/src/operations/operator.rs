@@ -183,7 +183,7 @@ fn apply_verb(
             let offset =
                 place_of(to, chain)?.min(chain.offset_for(sees_tables, to)).min(asked_end.max(chain.start()));
             let is_there = chain.find_for(sees_tables, to) == Ok(offset);
-            let with_tables = super::prepared::start_of(&shard.table[key.ledger], to).min(offset);
+            let with_tables = super::prepared::start_of(&shard.table[key.ledger], to, offset);
             seek::move_cursor(
                 shard,
                 key,
@@ -193,7 +193,7 @@ fn apply_verb(
                 cx,
             );
             if shard.table.subscription(key).0.cursor.floor() == offset {
-                super::prepared::on_skip(shard, key, with_tables, cx.now);
+                super::prepared::set(shard, key, Some(with_tables), cx.now);
             }
             return Ok(None);
         }
@@ -211,9 +211,7 @@ fn apply_verb(
         Verb::Skip { name, entries } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let (subscription, chain) = shard.table.subscription(key);
-            if subscription.prepared.as_ref().is_some_and(|prepared| prepared.plain_floor.is_none())
-                && subscription.prepared_start(chain) < Some(chain.start())
-            {
+            if subscription.prepared_start(chain).is_some_and(|start| start < chain.start()) {
                 let reason = "no consumer has shown whether this subscription begins with the compacted table; seek instead";
                 return Err(Outcome::Refused(reason.into()));
             }
@@ -301,14 +299,18 @@ fn subscribe(
     }
     topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
     let properties = admit_properties(topic, properties, cx.shared).map_err(Outcome::Refused)?;
-    let with_tables = super::prepared::start_of(topic, start);
-    let start = if start == MessageId::LATEST {
+    let offset = if start == MessageId::LATEST {
         bookmarks::latest(topic, name)
     } else {
         place_of(start, &topic.entries.chain)?
     };
-    let key = create::create_subscription(shard, ledger, name, true, start, cx);
-    super::prepared::note(shard, key, with_tables.min(start), &cx.shared.policies, cx.now);
+    let with_tables = super::prepared::start_of(topic, start, offset);
+    let is_at_end = start == MessageId::LATEST && !bookmarks::has(topic, name);
+    let key = create::create_subscription(shard, ledger, name, true, offset, cx);
+    if is_at_end {
+        bookmarks::pass_decided(shard, key, cx.now);
+    }
+    super::prepared::set(shard, key, Some(with_tables), cx.now);
     create::adopt_properties(shard, key, properties, cx);
     Ok(())
 }

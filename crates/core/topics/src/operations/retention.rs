@@ -71,25 +71,24 @@ pub fn drop_unacked(
     for index in 0..shard.table[ledger].subscriptions.len() {
         let topic = &mut shard.table[ledger];
         let end = end_of(topic, &topic.subscriptions[index]).min(topic.entries.chain.readable_end());
-        if reason != DropReason::Skipped && topic.subscriptions[index].prepared.is_some() {
-            let id = topic.subscriptions[index].id;
-            super::prepared::on_limit(shard, SubscriptionKey { ledger, id }, end, cx.now);
-        }
-        let topic = &mut shard.table[ledger];
         // A view that lacked one message would be wrong for good. Only retention overtakes it.
         let is_spared = reason != DropReason::Skipped
             && topic.subscriptions[index].view().is_some()
             && topic.keeps_keys_under(&cx.shared.policies);
-        let subscription = &mut topic.subscriptions[index];
+        let subscription = &topic.subscriptions[index];
         if subscription.cursor.floor() < end && !is_spared {
             if reason == DropReason::BacklogLimit {
                 probe::reached("retention: the backlog limit drops unacked entries");
             }
             let cursor = &subscription.cursor;
-            let messages = match topic.sizes.unacked_before(cursor, end).messages {
+            let in_log = |end| topic.sizes.unacked_before(cursor, end).messages;
+            let compacted = in_log(topic.log_floor_of(subscription).min(end));
+            let messages = match in_log(end).saturating_sub(compacted) + topic.unacked_rows(subscription, end)
+            {
                 0 => u64::from(topic.sizes.may_have_messages(cursor, &(cursor.floor()..end))),
                 messages => messages,
             };
+            let subscription = &mut topic.subscriptions[index];
             if messages > 0 {
                 subscription.note_drop(reason, messages, &topic.name, cx.shared, cx.now.time);
             }

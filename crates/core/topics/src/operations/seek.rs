@@ -20,7 +20,7 @@ use crate::quirks::{Departure, OTHER_SEEKS_MAX, PackedStart, QUIET_BEFORE_SEEK};
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, RelayedRequests, SubscriptionKey};
-use crate::stored::Record;
+use crate::stored::{Record, ViewStart};
 
 use crate::subscription::{Asker, Search, Subscription};
 use crate::topic::Topic;
@@ -220,7 +220,11 @@ fn move_knowingly(
         shard.agenda.wake(key.ledger);
         return shard.writer.when_durable(Action::Outcome(id, refusal.into()));
     }
-    let subscription = shard.table.subscription(key).0;
+    let (subscription, chain) = shard.table.subscription(key);
+    // The end lies before the messages of open transactions, as for a new subscription.
+    let is_at_end = offset >= chain.stored_end()
+        && (subscription.durable || known.is_some_and(|(id, _)| id == MessageId::LATEST));
+    let offset = if is_at_end { chain.readable_end() } else { offset };
     let seeker = match asker {
         Asker::Client(address, _) => subscription.consumers.at(address).and_then(|it| it.quirks.place()),
         Asker::Operator(_) => subscription.seek.absent_seeker().map(|seeker| seeker.place),
@@ -278,14 +282,18 @@ fn move_knowingly(
     if !unacked.is_empty() {
         subscription.ack(offset, unacked);
     }
-    if subscription.durable {
+    if is_durable {
         shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
+        if is_at_end {
+            super::bookmarks::pass_decided(shard, key, cx.now);
+        }
         shard.writer.touch(key.ledger, cx.now);
     }
-    if matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id)) {
-        // Whatever lies before the log has been moved up to its start.
-        let start = if offset == shard.table[key.ledger].entries.chain.start() { 0 } else { offset };
-        super::prepared::note(shard, key, start, &cx.shared.policies, cx.now);
-    }
+    // Whatever lies before the log has been moved up to its start.
+    let is_earliest = offset == shard.table[key.ledger].entries.chain.start();
+    let start = if is_earliest { ViewStart::Earliest } else { ViewStart::At(offset) };
+    let wants_all = target.map_or(is_earliest && !is_at_end, |id| id == MessageId::EARLIEST);
+    let is_operators = matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
+    super::prepared::set(shard, key, (is_operators || wants_all).then_some(start), cx.now);
     shard.writer.when_durable(asker.success());
 }

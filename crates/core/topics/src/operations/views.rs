@@ -12,7 +12,7 @@ use crate::entries::Offset;
 use crate::quirks::ConsumerQuirks;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
-use crate::stored::{CompactionRecord, ReaderKey, Record, View};
+use crate::stored::{CompactionRecord, ReaderKey, Record, View, ViewStart};
 use crate::subscription::Subscription;
 use crate::topic::Topic;
 
@@ -73,11 +73,12 @@ pub fn of_joiner(
     if request.reads_compacted && (is_alone || earlier.is_some()) {
         let start = subscription.prepared_start(&topic.entries.chain);
         // A prepared start may have been moved up past entries that are gone.
-        let progress = start.and(subscription.prepared.as_ref()).map_or(floor, |prepared| prepared.start);
+        let place = subscription.view_start();
+        let progress = place.map_or(floor, ViewStart::offset);
         let is_owed = match earlier {
             Some(_) => topic.owes_deletion_to(subscription),
             None => {
-                progress > 0
+                place.map_or(floor > 0, |place| place != ViewStart::Earliest)
                     && topic.deletions().first_value <= Some(progress)
                     && topic.owes_deletion(View::Log, progress)
             }
@@ -119,9 +120,18 @@ pub fn adopt(
     quirks: &mut ConsumerQuirks,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let may_hold_keys = shard.table.subscription(key).0.prepared.as_ref().is_some_and(|it| it.start > 0);
-    super::prepared::on_join(shard, key, view.is_some(), cx.now);
     let Some(view) = view else { return end(shard, key, cx) };
+    let (subscription, chain) = shard.table.subscription(key);
+    let may_hold_keys = match subscription.view_start() {
+        Some(start) => start != ViewStart::Earliest,
+        None => subscription.cursor.acked_end() > chain.start_for(true),
+    };
+    super::prepared::on_view(
+        shard,
+        key,
+        shard.table[key.ledger].keeps_keys_under(&cx.shared.policies),
+        cx.now,
+    );
     let subscription = shard.table.subscription(key).0;
     let is_afresh = subscription.view().is_none_or(|earlier| earlier == View::Undecided);
     let reader = quirks.place().filter(|_| !subscription.durable);
@@ -170,6 +180,7 @@ fn end(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl 
     let Some(mut reading) = subscription.dispatcher.reading.take() else { return };
     reading.walk.fetcher.cancel(&mut shard.reads, cx);
     subscription.ack_before(chain.start());
+    let start = ViewStart::At(subscription.cursor.floor());
     if subscription.durable {
         shard.writer.record(
             key.ledger,
@@ -177,7 +188,7 @@ fn end(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl 
             cx.now,
         );
         shard.writer.touch(key.ledger, cx.now);
-        super::prepared::on_view_ended(shard, key, cx.now);
+        super::prepared::set(shard, key, Some(start), cx.now);
     }
 }
 

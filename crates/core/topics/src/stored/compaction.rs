@@ -30,8 +30,10 @@ pub enum CompactionRecord {
     ReaderView(#[serde(with = "postcard::fixint::le")] u64, View),
     /// Precedes each table that has changed them.
     Deletions(Deletions),
-    /// Where an operator has put a subscription that has no view.
+    /// What earlier builds wrote in place of `ViewStart`.
     Prepared(SubscriptionId, Option<Prepared>),
+    /// Where a view would begin in a subscription that has none.
+    ViewStart(SubscriptionId, Option<ViewStart>),
 }
 
 /// The tombstones that compaction has left out. Only the log can still tell a view of them.
@@ -64,10 +66,29 @@ pub struct Deletion {
 
 /// Where a subscription starts if its next consumer reads compacted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ViewStart {
+    /// That consumer holds no key.
+    Earliest,
+    /// It may hold any up to this offset, which may lie before the log.
+    At(u64),
+}
+
+impl ViewStart {
+    /// The first entry that it may want.
+    pub fn offset(self) -> u64 {
+        match self {
+            Self::Earliest => 0,
+            Self::At(offset) => offset,
+        }
+    }
+}
+
+/// The same, from an earlier build.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prepared {
     /// It may lie before the log.
     pub start: u64,
-    /// Where the cursor was when a plain consumer first came, if one has.
+    /// If it is set, the start holds only while the acks end there.
     pub plain_floor: Option<u64>,
 }
 

@@ -14,6 +14,10 @@ use crate::entries::Offset;
 /// A wait ends at the second sweep. The time between sweeps doubles whenever that has turned out to be too soon.
 const PATIENCE: Duration = Duration::from_millis(400);
 const DOUBLINGS_MAX: u32 = 8;
+const ECHOES_MAX: u8 = 4;
+/// A second copy is blamed on a pause that has run out within this time.
+const BLAME: Duration = Duration::from_secs(10);
+const ECHO_DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Debug, Default)]
 pub struct Retries {
@@ -25,6 +29,15 @@ pub struct Retries {
     /// Whether a wait has run out since the last conflict.
     has_lapsed: bool,
     has_had_conflict: bool,
+    /// How many transactions a second copy has spoilt, whose nacks are still to come. Each would copy what its worker has
+    /// in hand by then, and so spoil the next.
+    echoes: u8,
+    /// Until when a pause is to blame. An abort ends it, since that makes copies too.
+    blame: Option<Time>,
+    /// How often a pause has been blamed. Unlike the other doublings these outlast a commit, as the echoes do.
+    echo_doublings: u32,
+    /// Since the last second copy. Otherwise a message keeps failing, and a longer pause would not help.
+    has_committed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -66,8 +79,22 @@ impl Retries {
         self.entries.len()
     }
 
+    pub fn is_spent(&self) -> bool {
+        self.entries.is_empty() && self.echoes == 0 && self.blame.is_none() && !self.is_paused()
+    }
+
+    /// A consumer that is served alone has acked a second copy of a message.
+    pub fn on_second_copy(&mut self) {
+        self.echoes = ECHOES_MAX.min(self.echoes + 1);
+        let has_committed = std::mem::take(&mut self.has_committed);
+        if self.blame.take().is_some() && has_committed {
+            self.echo_doublings = ECHO_DOUBLINGS_MAX.min(self.echo_doublings + 1);
+        }
+    }
+
     /// A transaction has been aborted that held `count` of an entry's `messages`.
     pub fn on_abort(&mut self, offset: Offset, count: u32, messages: u32) {
+        self.blame = None;
         let retry = self.entries.entry(offset).or_default();
         retry.messages = messages;
         retry.aborted = retry.aborted.saturating_add(count);
@@ -116,9 +143,10 @@ impl Retries {
 
     /// A consumer that is served alone has asked for everything again. It may still have some of what an abort has sent.
     pub fn on_rewind(&mut self) {
-        if self.has_had_conflict {
+        if self.has_had_conflict || self.echoes > 0 {
             self.pause.begin();
         }
+        self.echoes = self.echoes.saturating_sub(1);
     }
 
     /// Whether nothing may be sent.
@@ -132,6 +160,7 @@ impl Retries {
             self.next_sweep = None;
         }
         self.has_had_conflict = false;
+        self.has_committed = true;
         self.pause = Wait::None;
     }
 
@@ -153,11 +182,14 @@ impl Retries {
 
     /// Returns the entries that have waited long enough, and when to call it again if any still waits.
     pub fn sweep(&mut self, now: Time) -> (Vec<Offset>, Option<Time>) {
-        let patience = PATIENCE * (1 << self.doublings);
+        let patience = PATIENCE * (1 << self.doublings.max(self.echo_doublings));
         let mut due = Vec::new();
         self.next_sweep.get_or_insert(now + patience);
         while let Some(time) = self.next_sweep.filter(|&time| time <= now) {
-            self.has_lapsed |= self.pause.sweep();
+            if self.pause.sweep() {
+                self.has_lapsed = true;
+                self.blame = Some(time + BLAME);
+            }
             let mut is_any_waiting = self.is_paused();
             for (&offset, retry) in &mut self.entries {
                 if retry.wait.sweep() {
@@ -168,6 +200,7 @@ impl Retries {
             }
             self.next_sweep = is_any_waiting.then_some(time + patience);
         }
+        self.blame.take_if(|until| *until <= now);
         (due, self.next_sweep)
     }
 }

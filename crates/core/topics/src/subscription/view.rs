@@ -1,9 +1,9 @@
 //! Which table a subscription reads, if it reads compacted.
 
-use super::Subscription;
 use super::reading::Reading;
+use super::{Preparation, Subscription};
 use crate::entries::{Chain, Offset};
-use crate::stored::View;
+use crate::stored::{Prepared, View, ViewStart};
 
 impl Subscription {
     /// `None` unless it reads compacted. Only with a view may its cursor lie before the chain's start.
@@ -12,11 +12,33 @@ impl Subscription {
         self.dispatcher.reading.as_ref().map(|reading| reading.view)
     }
 
-    /// Where an operator has put it for one who reads compacted, unless a plain consumer has acked anything since.
+    /// Where a view would begin, if not at the cursor.
+    #[inline]
+    pub fn view_start(&self) -> Option<ViewStart> {
+        self.prepared.as_ref().map(|prepared| prepared.start)
+    }
+
+    /// The same, among the entries that are left.
     pub fn prepared_start(&self, chain: &Chain) -> Option<Offset> {
-        let prepared = self.prepared.as_ref()?;
-        let is_unused = prepared.plain_floor.is_none_or(|floor| self.cursor.acked_end() == floor);
-        is_unused.then(|| prepared.start.max(chain.start_for(true)))
+        Some(self.view_start()?.offset().max(chain.start_for(true)))
+    }
+
+    pub fn prepare(&mut self, start: Option<ViewStart>) {
+        self.prepared = start.map(|start| Box::new(Preparation { start, plain_floor: None }));
+    }
+
+    pub fn load_prepared(&mut self, saved: Option<Prepared>) {
+        self.prepared = saved.map(|Prepared { start, plain_floor }| {
+            let start = if start == 0 { ViewStart::Earliest } else { ViewStart::At(start) };
+            Box::new(Preparation { start, plain_floor })
+        });
+    }
+
+    /// Judges an earlier build's record by the acks that have been loaded. Returns whether the result must be saved.
+    pub fn convert_prepared(&mut self) -> bool {
+        let floor = self.prepared.as_mut().and_then(|prepared| prepared.plain_floor.take());
+        self.prepared.take_if(|_| floor.is_some_and(|floor| floor != self.cursor.acked_end()));
+        floor.is_some()
     }
 
     /// Gives it a view. What it has been sent is not sent again.

@@ -83,6 +83,24 @@ impl Topic {
         subscription.view().map_or(0, |view| self.decide(view).horizon()).max(subscription.cursor.floor())
     }
 
+    /// How many messages of its table a subscription has not acked before `end`. A table counts only all of them, so a
+    /// part is counted in proportion to the offsets that it spans.
+    pub fn unacked_rows(&self, subscription: &Subscription, end: Offset) -> u64 {
+        let view = subscription.view().map(|view| self.decide(view));
+        let Some(table) = self.tables().iter().find(|table| Some(table.view()) == view) else { return 0 };
+        let Some((first, last)) = table.ledgers.first().zip(table.blocks.last()) else { return 0 };
+        let (rows, cursor) = (first.offsets.start..last.last + 1, &subscription.cursor);
+        let wanted = cursor.floor().max(rows.start)..end.min(rows.end);
+        if wanted.is_empty() {
+            return 0;
+        }
+        // Among what has been sent, all but the rows is acked.
+        let unsent = subscription.dispatcher.next().clamp(wanted.start, wanted.end);
+        let share = u128::from(table.messages) * u128::from(wanted.end - unsent);
+        let unsent_messages = share.div_ceil((rows.end - rows.start).into()) as u64;
+        table.messages.min(cursor.unacked_in(&(wanted.start..unsent)) + unsent_messages)
+    }
+
     /// The tombstones that the newest table lacks.
     pub fn deletions(&self) -> Deletions {
         self.compaction.as_ref().map(|compaction| compaction.deletions).unwrap_or_default()
@@ -182,7 +200,7 @@ impl Topic {
         }
         for subscription in self.subscriptions.iter_mut() {
             subscription.dispatcher.reading = None;
-            subscription.prepared = None;
+            subscription.prepare(None);
             subscription.dispatcher.update_charges(&subscription.cursor);
         }
     }
@@ -195,7 +213,7 @@ impl Topic {
         let prepared = self
             .subscriptions
             .iter()
-            .filter_map(|each| Some(CompactionRecord::Prepared(each.id, Some(*each.prepared.as_deref()?))));
+            .filter_map(|each| Some(CompactionRecord::ViewStart(each.id, Some(each.view_start()?))));
         own.chain(views).chain(prepared).chain((self.life == Life::Shelf).then_some(CompactionRecord::Shelf))
     }
 
@@ -218,8 +236,9 @@ impl Topic {
             }
             CompactionRecord::Deletions(all) => self.compaction.as_mut()?.deletions = all,
             CompactionRecord::Prepared(id, prepared) => {
-                self.subscriptions.with_id(id)?.prepared = prepared.map(Box::new)
+                self.subscriptions.with_id(id)?.load_prepared(prepared)
             }
+            CompactionRecord::ViewStart(id, start) => self.subscriptions.with_id(id)?.prepare(start),
             CompactionRecord::ReaderView(reader, view) => {
                 self.places.get_mut(ReaderKey(reader))?.view = Some(view.into())
             }

@@ -25,6 +25,8 @@ enum Obstacle {
     Rival(TransactionId),
     /// Its own transaction holds one of its messages.
     Repeated,
+    /// One of its messages is acked.
+    Acked,
     Refused(Refusal),
 }
 
@@ -52,9 +54,17 @@ pub fn hold(
         None => Err(Refusal::not_attached()),
         Some((_, Ok(()))) => Ok(()),
         Some((_, Err(Obstacle::Refused(refusal)))) => Err(refusal),
-        Some((key, Err(Obstacle::Repeated))) => {
-            shard.table.subscription(key).0.dispatcher.note_conflict();
-            Err(conflict("this transaction has already acknowledged that message".into()))
+        Some((key, Err(obstacle @ (Obstacle::Repeated | Obstacle::Acked)))) => {
+            let subscription = shard.table.subscription(key).0;
+            if !subscription.consumers.are_shared() {
+                subscription.dispatcher.note_second_copy();
+            }
+            if let Obstacle::Repeated = obstacle {
+                subscription.dispatcher.note_conflict();
+                Err(conflict("this transaction has already acknowledged that message".into()))
+            } else {
+                Err(conflict("that message has been acknowledged already".into()))
+            }
         }
         Some((_, Err(Obstacle::Rival(rival)))) if proven == Some(rival) => {
             Err(conflict(format!("the open transaction {rival} has acknowledged that message")))
@@ -125,7 +135,7 @@ fn try_hold(
             Err(Conflict::HeldBy(_)) => {
                 return Err(Obstacle::Repeated);
             }
-            Err(Conflict::Acked) => return Err(acked_already()),
+            Err(Conflict::Acked) => return Err(Obstacle::Acked),
         }
         if !(hold.is_cumulative
             || subscription.dispatcher.has_room_for_ack(&subscription.cursor, hold.offset, hold.taken.len()))
@@ -146,6 +156,7 @@ fn try_hold(
             cx.now,
         );
     }
+    crate::operations::prepared::set(shard, key, None, cx.now);
     shard.table[key.ledger].charge_transactions(&mut cx.shared.budgets.transactions);
     shard.participant(cx.log).share(id, cx.now).add_ledger(key.ledger);
     Ok(())
@@ -218,7 +229,7 @@ fn hold_of(
         }
         // The sizes of acked entries are soon summed, and a consumer's queue may still hold a second copy of one.
         (None, _) if subscription.cursor.is_acked(offset) && !ack.is_cumulative => {
-            return Err(acked_already());
+            return Err(Obstacle::Acked);
         }
         (None, _) if !part.unacked.is_empty() || client.repeats_acks_of_a_batch() => {
             return Err(
@@ -235,10 +246,6 @@ fn hold_of(
         _ => Vec::new(),
     };
     Ok(Some(Hold { offset, messages: messages.unwrap_or(1), taken, is_cumulative: ack.is_cumulative }))
-}
-
-fn acked_already() -> Obstacle {
-    conflict("that message has been acknowledged already".into()).into()
 }
 
 fn not_allowed(reason: &'static str) -> Obstacle {

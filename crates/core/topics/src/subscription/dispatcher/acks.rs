@@ -47,7 +47,7 @@ impl Dispatcher {
         }
         self.retries.take_if(|retries| {
             retries.settle_before(end);
-            retries.len() == 0
+            retries.is_spent()
         });
         while let Some(offset) = self.sharing.oldest().filter(|&offset| offset < end) {
             self.settle(parts, offset);
@@ -64,7 +64,7 @@ impl Dispatcher {
         }
         self.retries.take_if(|retries| {
             retries.settle(offset);
-            retries.len() == 0
+            retries.is_spent()
         });
         let Some(borrower) = self.sharing.settle(offset) else { return };
         if let Some(index) = parts.consumers.position(borrower) {

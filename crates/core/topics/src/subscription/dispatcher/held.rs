@@ -102,6 +102,11 @@ impl Dispatcher {
         }
     }
 
+    /// An ack of a consumer that is served alone has been refused, because it is of a second copy.
+    pub fn note_second_copy(&mut self) {
+        self.retries.get_or_insert_default().on_second_copy();
+    }
+
     /// Gives back the entries that have waited in vain for their consumers. Returns whether nothing may be sent yet.
     #[inline]
     pub(super) fn waits_for_retries(
