@@ -8,6 +8,6 @@
 
 **Fix.** The broker declines those, as it does look-around, so that the client matches by itself.
 
-**What is left.** To decline intersections and nestings of classes too did not help: the client's own matcher (4.2.4) misreads them, with no broker involved. The broker would have to apply Java's meaning itself, or refuse the subscribe (`known_issue_a_pattern_may_intersect_classes`).
+To decline intersections and nestings of classes too did not help: the client's own matcher (4.2.4) misreads them. So the broker spells those out, with `regex-syntax`.
 
-**Test.** `what_java_reads_otherwise_is_left_to_java`.
+**Tests.** `what_java_reads_otherwise_is_left_to_java`, `a_pattern_may_intersect_and_nest_classes`.

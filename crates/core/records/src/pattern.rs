@@ -30,10 +30,8 @@ impl Pattern {
         if text.len() > BYTES_MAX {
             return Err(refuse(format!("it is longer than {BYTES_MAX} bytes")));
         }
-        let text = unquote(&without_scheme(text));
-        if is_read_otherwise_by_java(&text) {
-            return Err(refuse("Java's dialect gives it another meaning".into()));
-        }
+        let text = as_java_means_it(&unquote(&without_scheme(text)))
+            .ok_or_else(|| refuse("Java's dialect gives it another meaning".into()))?;
         let build = |text: &str| RegexBuilder::new(text).size_limit(COMPILED_BYTES_MAX).build();
         // Compiled alone first, or one such as `a)|(b` would break out of the anchors.
         let regex = build(&text).and_then(|_| build(&format!("^(?:{text})$")));
@@ -87,26 +85,48 @@ fn unquote(mut text: &str) -> String {
     plain + text
 }
 
-/// Whether it has a possessive repeat, `\<` or `\>`. The engine would take those,
-/// and match other names than the client means.
-fn is_read_otherwise_by_java(text: &str) -> bool {
-    let mut letters = text.chars().peekable();
-    let mut is_in_class = false;
-    while let Some(letter) = letters.next() {
-        match (is_in_class, letter, letters.peek()) {
-            (_, '\\', Some('<' | '>')) | (false, '*' | '+' | '?' | '}', Some('+')) => return true,
+/// Spells out the classes that are nested or intersected. `None` if it has a possessive repeat, `\<` or `\>`, which the
+/// engine would take, and match other names than the client means.
+fn as_java_means_it(text: &str) -> Option<String> {
+    let (mut letters, mut plain) = (text.char_indices().peekable(), String::new());
+    let (mut copied_end, mut class_start, mut depth, mut is_compound) = (0, 0, 0_u32, false);
+    while let Some((at, letter)) = letters.next() {
+        match (depth, letter, letters.peek().map(|&(_, next)| next)) {
+            (_, '\\', Some('<' | '>')) | (0, '*' | '+' | '?' | '}', Some('+')) => return None,
             (_, '\\', _) => _ = letters.next(),
-            (false, '[', _) => {
-                is_in_class = true;
+            (_, '[', _) => {
+                is_compound = depth > 0;
+                class_start = if depth == 0 { at } else { class_start };
+                depth += 1;
                 // A bracket at the start of a class stands for itself.
-                letters.next_if_eq(&'^');
-                letters.next_if_eq(&']');
+                letters.next_if(|&(_, next)| next == '^');
+                letters.next_if(|&(_, next)| next == ']');
             }
-            (true, ']', _) => is_in_class = false,
+            (1.., '&', Some('&')) => is_compound = true,
+            (1, ']', _) if is_compound => {
+                plain += &text[copied_end..class_start];
+                plain += &spell_out(&text[class_start..=at])?;
+                copied_end = at + 1;
+                depth = 0;
+            }
+            (1.., ']', _) => depth -= 1,
             _ => {}
         }
     }
-    false
+    Some(plain + &text[copied_end..])
+}
+
+/// A class as a list of ranges. Java lacks the parser's operators `--` and `~~`.
+fn spell_out(class: &str) -> Option<String> {
+    if class.contains("--") || class.contains("~~") {
+        return None;
+    }
+    let mut class = class.replace(r"\\", r"\x5c");
+    for (short, name) in [("d", "digit"), ("w", "word"), ("s", "space")] {
+        class = class.replace(&format!(r"\{short}"), &format!("[:{name}:]"));
+        class = class.replace(&format!(r"\{}", short.to_uppercase()), &format!("[:^{name}:]"));
+    }
+    Some(format!("(?:{})", regex_syntax::parse(&class).ok()?))
 }
 
 fn literal_prefix(text: &str) -> &str {
@@ -147,10 +167,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it selects nothing")]
-    fn known_issue_a_pattern_may_intersect_classes() {
-        let pattern = Pattern::compile("a/b/[a-z&&[^x]]");
-        assert!(pattern.is_ok_and(|pattern| pattern.matches("a/b/a")), "it selects nothing");
+    fn a_pattern_may_intersect_and_nest_classes() {
+        for (class, selected) in [
+            ("[a-z&&[^x]]", "am"),
+            ("[a-c[m-p]]+", "am"),
+            (r"[\w&&[^\d]]", "amx"),
+            ("[a-z&&m-z]|[7]", "mx7"),
+            ("[^a[m]]", "x7é"),
+        ] {
+            let pattern = Pattern::compile(&format!("a/b/(?:{class})")).unwrap();
+            let names = "amx7é".chars().filter(|name| pattern.matches(&format!("a/b/{name}")));
+            assert_eq!(names.collect::<String>(), selected, "{class}");
+        }
     }
 
     #[test]
