@@ -8,6 +8,6 @@
 
 **Fix.** A partition that has a durable subscription is not deleted, even by force.
 
-**What is left.** A growth copies only the first partition's subscriptions. One that an operator has deleted there alone misses the new partitions' messages until a consumer joins them (`known_issue_a_growth_copies_a_subscription_that_the_first_partition_lacks`). To copy from every partition has not been tried.
+A growth also copied only the first partition's subscriptions. It now copies those of any (`a_growth_copies_a_subscription_that_the_first_partition_lacks`), which costs a few questions to each.
 
 **Test.** `one_partition_is_emptied_only_if_it_is_unused`, which had asked for that deletion to succeed.

@@ -234,8 +234,7 @@ fn two_deletions_of_a_namespace_both_end_with_it_and_its_limits_go_too() {
 }
 
 #[test]
-#[should_panic(expected = "the new partition lacks billing")]
-fn known_issue_a_growth_copies_a_subscription_that_the_first_partition_lacks() {
+fn a_growth_copies_a_subscription_that_the_first_partition_lacks() {
     let cluster = Cluster::up(SHAPE);
     expect(&cluster, "PUT N/orders/partitions", "2", 204);
     expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
@@ -482,4 +481,24 @@ fn a_request_that_has_waited_for_etcd_writes_nothing_once_its_caller_has_hung_up
     };
     read("GET namespaces/public/default/messageTTL", 204);
     read("GET persistent/public/default/orders/partitions", 404);
+}
+
+#[test]
+fn a_topic_may_have_an_age_alone_in_a_namespace_that_keeps_nothing() {
+    let cluster = Cluster::up(SHAPE);
+    let nothing = r#"{"retentionTimeInMinutes": 0, "retentionSizeInMB": 0}"#;
+    expect(&cluster, "POST namespaces/public/default/retention", nothing, 204);
+    expect(&cluster, "PUT N/orders", "", 204);
+    expect(
+        &cluster,
+        "POST N/orders/retention",
+        r#"{"retentionTimeInMinutes": 7, "retentionSizeInMB": null}"#,
+        204,
+    );
+    expect(
+        &cluster,
+        "POST N/orders/retention",
+        r#"{"retentionTimeInMinutes": null, "retentionSizeInMB": 0}"#,
+        400,
+    );
 }

@@ -163,17 +163,16 @@ struct OwnKept {
 }
 
 async fn keep(api: Api, names: Names, Body(OwnKept { minutes, megabytes }): Body<OwnKept>) -> Done {
-    let outcome = if let Some((minutes, megabytes)) = minutes.zip(megabytes) {
-        Kept { minutes, megabytes }
-    } else {
-        let before = Kept::of(read(&api, &names, true).await?);
-        Kept { minutes: minutes.unwrap_or(before.minutes), megabytes: megabytes.unwrap_or(before.megabytes) }
-    };
-    outcome.check()?;
     let change = |own: &mut Retention| {
         own.age_seconds = minutes.map_or(own.age_seconds, |minutes| in_units(minutes, MINUTE));
         own.bytes = megabytes.map_or(own.bytes, |megabytes| in_units(megabytes, MEGABYTE));
     };
+    let mut own = cluster::retention(&api.store, &names.topic.path()).await?.unwrap_or_default();
+    change(&mut own);
+    let after =
+        Kept::of(own.over(cluster::retention(&api.store, names.namespace()).await?.unwrap_or_default()));
+    Kept { minutes: minutes.unwrap_or(after.minutes), megabytes: megabytes.unwrap_or(after.megabytes) }
+        .check()?;
     update(api, names, change).await
 }
 

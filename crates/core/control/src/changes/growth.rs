@@ -1,6 +1,6 @@
 //! Giving a topic more partitions.
 //!
-//! The new ones get the subscriptions of the first before any producer can learn of them, so that no subscription misses
+//! The new ones get the subscriptions of the others before any producer can learn of them, so that no subscription misses
 //! their first messages. They get them again once they are listed, for the subscriptions that were made meanwhile. Just
 //! before that the first partition is told of them, and has them keep a bookmark for each subscription that comes later.
 //!
@@ -16,7 +16,7 @@ use records::intents::{Call, Growth};
 use records::partitions::PARTITIONS_MAX;
 use smol_str::SmolStr;
 use topics::MessageId;
-use topics::admin::{Outcome, TopicReport, Verb};
+use topics::admin::{Outcome, SubscriptionReport, TopicReport, Verb};
 
 use super::at_once::{AT_ONCE, for_each};
 use super::author::{Author, members_of};
@@ -52,10 +52,11 @@ pub async fn grow(author: Author<'_>, topic: &TopicName, partitions: u32) -> Res
     if !added.is_empty() {
         author.0.await_heard(topic.namespace()).await?;
     }
-    let mut heirs = Heirs { author, topic, growth, first: &members[0], added, copied: BTreeSet::new() };
+    let old = &members[..members.len() - added.len()];
+    let mut heirs = Heirs { author, topic, growth, old, added, copied: BTreeSet::new() };
     let outcome = async {
         // This makes them at their owners. A bookmark must not, or it could bring a deleted topic back.
-        let unacked_max = author.inspect(heirs.first, true).await?.unacked_max;
+        let unacked_max = author.inspect(&old[0], true).await?.unacked_max;
         author.change_if(added, &Verb::LimitUnacked(unacked_max), || heirs.is_wanted()).await?;
         while !heirs.disinherit().await? {}
         for _ in 0..COPIES_MAX {
@@ -114,12 +115,12 @@ struct Heirs<'a> {
     author: Author<'a>,
     topic: &'a TopicName,
     growth: Growth,
-    first: &'a TopicName,
+    old: &'a [TopicName],
     added: &'a [TopicName],
     copied: BTreeSet<SmolStr>,
 }
 
-impl Heirs<'_> {
+impl<'a> Heirs<'a> {
     /// Takes back what an earlier attempt has copied to those that are not listed, since no deletion has reached them.
     /// One with messages is spared: it is a partition that a restore has forgotten. Returns false if another growth has listed
     /// some meanwhile, so that it must begin again.
@@ -189,8 +190,7 @@ impl Heirs<'_> {
     /// Copies what they lack. Returns whether there was any subscription among that. Once they `are_listed`, nothing follows
     /// that could mend a mistake.
     async fn inherit(&mut self, are_listed: bool) -> Result<bool, Failure> {
-        let TopicReport { mut subscriptions, unacked_max, compaction, .. } =
-            self.author.inspect(self.first, true).await?;
+        let TopicReport { unacked_max, compaction, .. } = self.author.inspect(&self.old[0], true).await?;
         // Setting the limit voids every earlier mark.
         if unacked_max.is_some() || are_listed {
             self.author.change_if(self.added, &Verb::LimitUnacked(unacked_max), || self.is_wanted()).await?;
@@ -199,8 +199,8 @@ impl Heirs<'_> {
         if compaction.is_some() {
             self.author.change_if(self.added, &Verb::Compact, || self.is_wanted()).await?;
         }
-        subscriptions.retain(|each| each.durable);
-        let names: BTreeSet<_> = subscriptions.iter().map(|each| each.name.clone()).collect();
+        let mut subscriptions = self.bequest().await?;
+        let names: BTreeSet<_> = subscriptions.keys().cloned().collect();
         for name in self.copied.difference(&names) {
             // It was deleted while it was being copied.
             self.remove(name.clone(), self.added, || async { Ok(true) }).await?;
@@ -214,14 +214,14 @@ impl Heirs<'_> {
                 }
             }
         }
-        subscriptions.retain(|each| !self.copied.contains(&each.name));
+        subscriptions.retain(|name, _| !self.copied.contains(name));
         let has_news = !subscriptions.is_empty();
-        for each in subscriptions {
+        for (holder, each) in subscriptions.into_values() {
             let name = &each.name;
             // A copy that came after the subscription's deletion would bring it back.
             let is_kept = || async {
                 let outcome =
-                    self.author.0.ask(self.first, Verb::PeekUnacked { name: name.clone(), nth: 0 }).await?;
+                    self.author.0.ask(holder, Verb::PeekUnacked { name: name.clone(), nth: 0 }).await?;
                 Ok(!matches!(outcome, Outcome::NoSubscription | Outcome::UnusedTopic)
                     || probe::planted(Bug::GrowthCopiesTheDeleted))
             };
@@ -234,6 +234,20 @@ impl Heirs<'_> {
         }
         self.copied = names;
         Ok(has_news)
+    }
+
+    /// Every durable subscription of the old partitions, with the first of them that has it.
+    async fn bequest(&self) -> Result<BTreeMap<SmolStr, (&'a TopicName, SubscriptionReport)>, Failure> {
+        let mut all = BTreeMap::new();
+        for holders in self.old.chunks(AT_ONCE) {
+            let reports = for_each(holders, |holder| self.author.inspect(holder, true)).await?;
+            for (holder, report) in holders.iter().zip(reports) {
+                for each in report.subscriptions.into_iter().filter(|each| each.durable) {
+                    all.entry(each.name.clone()).or_insert((holder, each));
+                }
+            }
+        }
+        Ok(all)
     }
 
     async fn is_wanted(&self) -> Result<bool, Failure> {
