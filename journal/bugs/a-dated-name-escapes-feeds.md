@@ -6,6 +6,7 @@
 
 **Cause.** `feed::covers` strips any such suffix, and so do the clients.
 
-**Fix.** None has been tried. To refuse such names would stop programs that make one each day. To take the topic into the feed changes whose schemas an existing one shares, which needs the adoption that a feed's creation does.
+**Fix.** A feed strips only a number that a partition can have. Such a topic of an earlier build shares its namesake's versions, which can grow if that is no source, so it first gets a copy of its own.
+The clients strip the suffix from whatever list they get, and then subscribe to `v`. To leave the topic out of the list would only hide it, so patterns stay as with Pulsar.
 
-**Test.** `known_issue_a_feed_has_a_plain_topic_that_is_named_like_a_partition`.
+**Tests.** `a_feed_has_a_plain_topic_that_is_named_like_a_partition`, `a_source_that_has_shared_the_versions_of_a_topic_outside_the_feed_keeps_its_numbers`.

@@ -11,8 +11,8 @@ An independent test of clients then followed our own advice to delete a deleted 
 
 ## Plain topics
 
-A topic outside any feed gave its numbers out again too, as Pulsar's does, and so did a forced deletion of the schemas of a topic that exists. Both now set the versions aside in the same way.
-A schema that comes back gets its old number. Former versions give up their room to new ones, and set no rule for a later feed.
+A topic outside any feed gave its numbers out again too, as Pulsar's does, and so did a forced deletion of the schemas of a topic that exists. Every deletion now sets the versions aside in the same way.
+After those two, a schema that comes back gets its old number. Former versions give up their room to new ones, and set no rule for a later feed.
 
 To keep them for ever would fill etcd where topics come and go. So those of a name that no topic has go after a day or two, or when the namespace's quota would refuse another schema (`schemas/leftovers.rs`).
 A resend carries only a number, so a broker that has forgotten cannot tell it from a new producer's. Numbers that never repeat in a namespace would need no memory, but programs expect a new topic's first version to be 0.

@@ -8,7 +8,7 @@ Go's client asks its hosts in turn, and takes a lower number for that of a topic
 
 **Fix.** A lane already has [a lease on its limits](limit-not-heard.md), which etcd or else the seats renew as long as it has heard of every change. A growth now counts as such a change, in the
 transaction that raises the number. Without the lease, Go is not told a remembered number, but gets an error after which it asks its next host. A remembered zero is still given: the attach that follows it is refused, and
-the client keeps what it has. Other clients are answered as before, since they never give partitions up.
+the client keeps what it has. [Other clients are refused too](a-cut-off-broker-told-old-partitions.md).
 
 **Rejected.** To tell Go nothing from memory is simpler, but it could then open no partitioned topic in any outage of etcd. Its refresh looks just like its first question.
 
@@ -42,6 +42,6 @@ A growth, or the deletion of a partitioned topic, takes 3.3 s longer while a bro
 name from being used until they are back. Until a growth that failed has been repeated, Go cannot open that topic without etcd. A broker that misses the deletion
 of a partitioned topic waits as one that misses a growth does. The format `metadata` has one more key, which older brokers pass over.
 
-**Test.** `go_is_told_no_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth`, `a_growth_ends_the_lease_of_a_lane_that_does_not_hear_of_it`, and the case `metadata/go-partitions-fall`.
+**Test.** `no_client_is_told_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth`, `a_growth_ends_the_lease_of_a_lane_that_does_not_hear_of_it`, and the case `metadata/go-partitions-fall`.
 For the gaps, `go_is_told_no_partitions_from_memory_between_the_start_of_a_growth_and_its_new_count`, `lanes_hear_of_a_growth_or_lose_their_lease_before_the_count_rises`,
 `lanes_hear_of_a_partitioned_topics_deletion_or_lose_their_lease_before_its_name_is_free`, and the cases `metadata/growth-not-heard`, `metadata/deletion-not-heard` and `metadata/growth-behind-old-seats`.

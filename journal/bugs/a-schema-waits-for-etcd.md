@@ -1,9 +1,12 @@
 # A client with a schema cannot attach without etcd
 
-**Found by** an independent test of the core. With two of etcd's members down and one reset of the clients' connections, a topic of bytes carried on, and one with a string schema carried nothing until etcd was back. **It is open.**
+**Found by** an independent test of the core. With two of etcd's members down and one reset of the clients' connections, a topic of bytes carried on, and one with a string schema carried nothing until etcd was back.
 
 **Cause.** `release` in `lane/src/attaching.rs` holds every attach that brings a schema until the catalogue has answered. A lane remembers nothing between questions, so that a deleted schema admits nobody.
 
-**Left to try.** Let each topic remember the digests and versions that it has admitted, charged to its namespace, and use them only while etcd does not answer.
+**Fix.** An owner remembers the last 16 schemas that each topic has admitted (`lane/src/shards/admitted.rs`), and goes by them only while it does not follow etcd. A deletion's hold or a refusal makes it forget.
+That is safe because a deleted version now still decodes its messages, so admitting one is no worse than a producer's staying attached. A schema that this owner has never admitted waits, as a new topic does.
+
+**Cost.** A hash of the schema at each attach, and about 80 bytes for each topic that has one. The format `metadata` has the new mark `Aside::Deleted`.
 
 **Test.** The case `feeds/schema-without-etcd`.

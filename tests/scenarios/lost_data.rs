@@ -99,6 +99,9 @@ fn a_lost_state_ledger_leaves_the_messages_readable_under_another_name() {
     accept(&cluster, "entries of its state ledger");
     accept(&cluster, "reappear as public/default/lost-0-");
     cluster.produce("topic", &["c"]);
+    eventually("it is listed", || {
+        cluster.admin("GET persistent/public/default", "").body.contains("lost-0-1-0")
+    });
     cluster.restart("broker");
     assert_eq!(cluster.consume("lost-0-1-0 -n 1"), ["b"]);
     assert_eq!(cluster.consume("topic -n 1"), ["c"]);

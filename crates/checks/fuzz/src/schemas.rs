@@ -38,7 +38,7 @@ fn versions(rig: &mut Rig) -> Vec<u8> {
 }
 
 fn retire(rig: &Rig, topic: u64) {
-    at_once(async { Ok(schemas::retire(&rig.meta, &path(topic)).await) }).unwrap();
+    at_once(async { Ok(schemas::delete(&rig.meta, &path(topic)).await) }).unwrap();
 }
 
 #[test]

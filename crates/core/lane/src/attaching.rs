@@ -18,7 +18,7 @@ use topics::{Attach, Event, RefusalKind, Role, Wait, WaitingAttach};
 
 use crate::catalogue::{AdmissionId, BatchId, Catalogue};
 use crate::port::{Protocol, Response};
-use crate::shards::{OUT_OF_ROOM, OwnedShard, Shards};
+use crate::shards::{OUT_OF_ROOM, Open, OwnedShard, Shards};
 
 /// The parts of a lane that an attach passes through.
 pub struct Attaching<'a, P> {
@@ -76,8 +76,17 @@ impl<P: Protocol> Attaching<'_, P> {
                 && (attach.schema.is_some()
                     || open.is_some_and(|open| open.topics.wants_translation(&attach.topic)));
             let needs_no_check = attach.schema.is_none() && !requires_schema && !wants_translation;
-            if is_known && !is_held && needs_no_check && !self.may_lack_its_rule(attach) {
-                self.pass(shard, waiting, None);
+            let remembered = open
+                .filter(|open| {
+                    self.catalogue.has_lost_store() && !open.topics.wants_translation(&attach.topic)
+                })
+                .and_then(|open| open.admitted.version_for(attach));
+            if is_known
+                && !is_held
+                && (needs_no_check || remembered.is_some())
+                && !self.may_lack_its_rule(attach)
+            {
+                self.pass(shard, waiting, remembered);
             } else if let Err(refusal) = topics::validate(attach, &self.shards.shared) {
                 self.shards.withdraw(shard, attach.address, self.now, self.out);
                 waiting.refuse(refusal, self.out);
@@ -112,10 +121,21 @@ impl<P: Protocol> Attaching<'_, P> {
         }
     }
 
+    /// Has the catalogue list the topics to which a salvage has given names, as a client's first attach would.
+    pub fn list_salvaged(&mut self, shard: ShardId) {
+        let Some(open) = self.shards.table.get(shard).and_then(OwnedShard::open) else { return };
+        for topic in open.topics.salvaged(&self.shards.shared) {
+            self.catalogue.ask_admission(shard, Admission::plain(topic.path().into()));
+        }
+    }
+
     /// Disregards the admissions to a topic that are under way, because they may have been granted before its
     /// deletion was recorded. The next tick asks again.
     pub fn forget_admissions(&mut self, shard: ShardId, topic: &TopicName) {
         self.catalogue.forget_admissions(&topic.path());
+        if let Some(open) = self.open_mut(shard) {
+            open.admitted.forget(topic);
+        }
         let Some(owned) = self.shards.table.touch(shard) else { return };
         for waiting in owned.waitlist.arriving().iter_mut().filter(|waiting| waiting.attach.topic == *topic) {
             waiting.wait = Wait::Shard;
@@ -146,6 +166,9 @@ impl<P: Protocol> Attaching<'_, P> {
                     self.pass(shard, waiting, *version);
                 }
                 Answer::Refused(refusal) => {
+                    if let Some(open) = self.open_mut(shard) {
+                        open.admitted.forget_schema_of(&waiting.attach);
+                    }
                     self.shards.withdraw(shard, address, self.now, self.out);
                     self.out.respond(
                         address.client,
@@ -246,6 +269,9 @@ impl<P: Protocol> Attaching<'_, P> {
             self.hold(shard, waiting, Wait::Shard);
             return;
         }
+        if let Some((open, version)) = self.open_mut(shard).zip(version) {
+            open.admitted.note(&waiting.attach, version);
+        }
         waiting.attach.schema_version = version;
         self.shards.with_topics(shard, self.now, self.out, |topics, cx| topics.attach(waiting, cx));
         if !is_producer
@@ -256,6 +282,10 @@ impl<P: Protocol> Attaching<'_, P> {
                 owned.waitlist.take_arriving(|it| it.wait == Wait::HeadStart && it.attach.topic == topic);
             self.release(shard, producers);
         }
+    }
+
+    fn open_mut(&mut self, shard: ShardId) -> Option<&mut Open> {
+        self.shards.table.touch(shard)?.open_mut()
     }
 
     fn hold(&mut self, shard: ShardId, waiting: WaitingAttach, wait: Wait) {

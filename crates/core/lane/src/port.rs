@@ -90,8 +90,8 @@ pub enum Response<'a> {
     Lookup(u64, Result<Destination, String>),
     /// The catalogue's answer to a question. `None` means that the metadata store is busy or out of reach.
     Catalogue(u64, &'a Question, Option<Answer>),
-    /// The same from memory, by a lane that may have missed a change which other lanes have told.
-    Outdated(u64, &'a Question, Answer),
+    /// The lane has no answer, and may have missed a change which other lanes have told.
+    Outdated(u64, &'a Question),
     /// The catalogue has refused an attach.
     AttachRefused(Attachment, u64, &'a Refusal),
     /// The catalogue has refused a topic watcher.

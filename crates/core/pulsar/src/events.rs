@@ -166,9 +166,8 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
             Response::Catalogue(request_id, question, answer) => {
                 catalogue_response(request_id, question, answer)
             }
-            // After this kind of error, such a client asks another host.
             Response::Outdated(request_id, ..)
-                if self.quirks(client).is_some_and(|it| it.misreads_an_outdated_count()) =>
+                if self.quirks(client).is_some_and(|it| it.counts_elsewhere_after_an_error()) =>
             {
                 Command::error(
                     request_id,
@@ -176,9 +175,7 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
                     "this broker may have missed a growth of the topic; try again",
                 )
             }
-            Response::Outdated(request_id, question, answer) => {
-                catalogue_response(request_id, question, Some(answer))
-            }
+            Response::Outdated(request_id, question) => catalogue_response(request_id, question, None),
             Response::AttachRefused(attachment, request_id, refusal) => {
                 if let Some(quirks) = self.quirks(client) {
                     quirks.on_refusal(attachment, request_id, catalogue_error_code(refusal), false);

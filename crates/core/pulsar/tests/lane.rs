@@ -249,7 +249,7 @@ fn questions_about_partitions_do_not_wait_for_a_store_that_has_gone() {
 
 /// Go's client takes a count that falls for that of a new topic, and leaves its consumers and producers behind.
 #[test]
-fn go_is_told_no_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth() {
+fn no_client_is_told_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth() {
     let port = &mut Port::default();
     let server = &mut server(port);
     let (go, other) = (ClientId(1), ClientId(2));
@@ -268,7 +268,9 @@ fn go_is_told_no_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth(
         server.handle(now, Input::Client(client, question.into()), port);
         server.flush(now, port);
         match &port.sent[..] {
-            [Command::PartitionedMetadataResponse(answer)] => Some(answer.partitions),
+            [Command::PartitionedMetadataResponse(answer)] => {
+                answer.error.is_none().then_some(answer.partitions)
+            }
             [Command::Error(_)] => None,
             sent => panic!("{sent:?}"),
         }
@@ -277,7 +279,7 @@ fn go_is_told_no_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth(
     let later = Now { wall: ledger::WallTime(60_000), ..Now::default() };
     assert_eq!(count(go, "t", later), None);
     assert_eq!(count(go, "plain", later), Some(0));
-    assert_eq!(count(other, "t", later), Some(3));
+    assert_eq!(count(other, "t", later), None);
 }
 
 /// A lane that has been asked for a list of topics by a client of this version, while it `is_following` or not.

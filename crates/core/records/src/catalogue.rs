@@ -107,6 +107,21 @@ pub struct Admission {
     pub reach: crate::Reach,
 }
 
+impl Admission {
+    /// That of a client which may create the topic, and brings no schema.
+    pub fn plain(topic: TopicPath) -> Self {
+        Self {
+            topic,
+            is_new: false,
+            may_create: true,
+            schema: None,
+            requires_schema: false,
+            wants_translation: false,
+            reach: crate::Reach::ALL,
+        }
+    }
+}
+
 /// Asks which version one schema is, in each of many topics that exist. It changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Recognition {

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::Refusal;
-use crate::partitions::partition_of;
+use crate::partitions::{partition_of, whole_of};
 use crate::topic_name::{PARTITION_INFIX, TopicName, TopicPath, is_persistent};
 
 /// Clients put here what their applications could not handle. In the feed it would come round for ever.
@@ -29,8 +29,9 @@ pub fn prefix(feed: &str) -> &str {
 
 /// Whether a topic, or a partition of one, is a source of the feed.
 pub fn covers(feed: &str, topic: &str) -> bool {
-    let whole = partition_of(topic).map_or(topic, |(whole, _)| whole);
+    let whole = whole_of(topic).unwrap_or(topic);
     whole.starts_with(prefix(feed))
+        && of_partition(topic).is_none()
         && is_persistent(whole)
         && !is_feed(whole)
         && !SET_ASIDE_SUFFIXES.iter().any(|suffix| whole.ends_with(suffix))
@@ -90,8 +91,7 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "the feed lacks it")]
-    fn known_issue_a_feed_has_a_plain_topic_that_is_named_like_a_partition() {
+    fn a_feed_has_a_plain_topic_that_is_named_like_a_partition() {
         assert!(covers("a/b/v-*", "a/b/v-partition-20270109"), "the feed lacks it");
     }
 

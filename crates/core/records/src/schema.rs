@@ -14,7 +14,7 @@ pub(crate) const PROTOBUF_NATIVE: i32 = 20;
 pub type SchemaVersion = u64;
 
 /// The declared type of a topic's payloads.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Schema {
     /// The Pulsar protocol's number for the type.
     pub kind: i32,

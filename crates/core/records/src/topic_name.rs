@@ -6,6 +6,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use ledger::{LedgerId, ShardId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smol_str::SmolStr;
 
@@ -168,11 +169,19 @@ impl TopicName {
         Self::parse(self.0.rsplit_once(PARTITION_INFIX)?.0).ok()
     }
 
-    /// Whether it is named as a salvage names a topic whose own name was lost: `public/default/lost-N-N-N`.
-    pub fn is_salvaged(&self) -> bool {
-        let numbers = self.0.strip_prefix(Self::SALVAGED_PREFIX);
-        numbers
-            .is_some_and(|numbers| numbers.split('-').map(|part| part.parse::<u64>().is_ok()).eq([true; 3]))
+    /// The name that a salvage gives to a ledger whose topic's name is lost. The last number is the first that makes lookups
+    /// lead to its shard.
+    pub fn of_salvaged(shard: ShardId, ledger: LedgerId, shards: u32) -> Self {
+        let mut names = (0u64..).map(|nth| format!("{}{shard}-{ledger}-{nth}", Self::SALVAGED_PREFIX));
+        let name = names.find(|name| ShardId::of_topic(name, shards) == shard);
+        Self::parse(&name.expect("the numbers do not end")).expect("the name is well formed")
+    }
+
+    /// Whether it has the form of such a name, and lies in the shard that it names.
+    pub fn is_salvaged(&self, shards: u32) -> bool {
+        let Some(numbers) = self.0.strip_prefix(Self::SALVAGED_PREFIX) else { return false };
+        let numbers: Vec<_> = numbers.split('-').map(str::parse::<u32>).collect();
+        matches!(numbers[..], [Ok(shard), Ok(_), Ok(_)] if ShardId(shard) == ShardId::of_topic(&self.0, shards))
     }
 
     /// What such a name begins with.

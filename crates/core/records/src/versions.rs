@@ -48,8 +48,10 @@ pub enum Aside {
     Adopted,
     /// A client brought it to a source, and had no right on the whole feed.
     Guest,
-    /// Its topic has been deleted, and a resend may still name it.
+    /// It has been deleted with its topic or by force, and a message may still name it. The same schema gets its number again.
     Former,
+    /// It has been deleted without force. That is the same, but the schema gets a new number.
+    Deleted,
 }
 
 impl SchemaIndex {
@@ -65,25 +67,24 @@ impl SchemaIndex {
         self.versions.live().all(|(version, _)| self.is_former(version))
     }
 
-    /// What is left when its topic is deleted: every number keeps its meaning, and the history is empty.
-    pub fn after_deletion(&self) -> Self {
-        if self.versions.0.len() > NUMBERS_MAX {
-            return Self::default();
-        }
-        let aside = (0..self.versions.0.len() as SchemaVersion).map(|version| (version, Aside::Former));
+    /// What is left when they are deleted: every number keeps its meaning, and the history is empty.
+    pub fn after_deletion(&self, how: Aside) -> Self {
+        let aside = (0..self.versions.0.len() as SchemaVersion).map(|version| (version, how));
         Self { versions: self.versions.clone(), aside: aside.collect(), ..Self::default() }
     }
 
-    /// What is left when every version is retired.
-    pub fn retired(&self) -> Self {
-        let mut aside = self.aside.clone();
-        aside.retain(|_, reason| *reason == Aside::Former);
-        Self { versions: Versions(vec![None; self.versions.0.len()]), aside, ..Self::default() }
+    /// The same with its former versions retired: their numbers stay taken, and decode nothing.
+    pub fn without_former(&self) -> Self {
+        let mut index = self.clone();
+        for (version, _) in self.versions.live().filter(|&(version, _)| self.is_former(version)) {
+            index.versions.0[version as usize] = None;
+        }
+        index
     }
 
-    /// Whether a version is that of a topic which has been deleted.
+    /// Whether a version has been deleted.
     pub fn is_former(&self, version: SchemaVersion) -> bool {
-        self.aside.get(&version) == Some(&Aside::Former)
+        matches!(self.aside.get(&version), Some(Aside::Former | Aside::Deleted))
     }
 
     /// Whether a version could be added without a former one's giving way.
@@ -105,6 +106,10 @@ impl SchemaIndex {
             }
         }
         let version = self.versions.0.len() as SchemaVersion;
+        if self.versions.0.len() >= NUMBERS_MAX {
+            let reason = format!("its name has had {NUMBERS_MAX} versions; use another");
+            return Err(unfit(topic, reason));
+        }
         if (0..version).filter(|&earlier| !self.is_former(earlier)).count() >= VERSIONS_MAX {
             return Err(unfit(topic, format!("it has {VERSIONS_MAX} versions already")));
         }

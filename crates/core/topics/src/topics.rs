@@ -390,6 +390,14 @@ impl Topics {
         self.shard.table.find(topic).is_some_and(|ledger| self.shard.table[ledger].held_for.is_some())
     }
 
+    /// The topics that a salvage has named, unless they are being deleted.
+    pub fn salvaged(&self, shared: &Shared) -> impl Iterator<Item = &TopicName> {
+        let alike = self.shard.table.beginning_with(TopicName::SALVAGED_PREFIX);
+        alike
+            .filter(|topic| topic.name.is_salvaged(shared.shards) && topic.held_for.is_none())
+            .map(|topic| &topic.name)
+    }
+
     /// Whether the topic has turned a message away, for want of its feed's numbers for its schemas.
     pub fn wants_translation(&self, topic: &TopicName) -> bool {
         self.shard.table.find(topic).is_some_and(|ledger| self.shard.table[ledger].translation.is_wanted())

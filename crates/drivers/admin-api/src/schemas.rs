@@ -40,7 +40,7 @@ async fn latest(api: Api, names: Names) -> Answer {
 }
 
 async fn by_version(api: Api, names: Names) -> Answer {
-    describe(schemas::get(&api.store, &names.topic.path(), Some(names.get("version")?)).await?).map(Json)
+    describe(schemas::get_undeleted(&api.store, &names.topic.path(), names.get("version")?).await?).map(Json)
 }
 
 async fn history(api: Api, names: Names) -> Answer {
@@ -100,7 +100,7 @@ async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) ->
     if force {
         schemas::remove(&api.store, &path).await?;
     } else {
-        schemas::retire(&api.store, &path).await?;
+        schemas::delete(&api.store, &path).await?;
     }
     Ok(Json(json!({ "version": version })))
 }
@@ -134,7 +134,7 @@ pub async fn forget_those_of_deleted_topics(broker: &dyn Broker) {
         sleep(KEPT_AFTER_DELETION).await;
         let Some(store) = broker.catalogue().map(|catalogue| catalogue.share("")) else { continue };
         if let Some(until) = earlier {
-            let _ = schemas::forget_deleted(&store, "", until).await;
+            let _ = schemas::forget_deleted(&store, until).await;
         }
         earlier = deletions::now(&store).await.ok().or(earlier);
     }

@@ -147,15 +147,7 @@ async fn create(api: Api, names: Names, Body(mut position): Body<Option<Position
     };
     let topic = &*names.topic.path();
     if api.after_deletion(&names.topic, || topics::partitions(&api.store, topic, true)).await? == 0 {
-        let admission = Admission {
-            topic: topic.into(),
-            is_new: false,
-            may_create: true,
-            schema: None,
-            requires_schema: false,
-            wants_translation: false,
-            reach: records::Reach::ALL,
-        };
+        let admission = Admission::plain(topic.into());
         api.after_deletion(&names.topic, || topics::admit(&api.store, &admission)).await?;
     }
     apply(&api, &names, Verb::Subscribe { name: names.get("subscription")?, start: id, properties }).await?;

@@ -2,7 +2,7 @@
 //!
 //! The watched records could be a moment behind the command that created a topic, so the metadata store itself is
 //! asked. While it does not answer, partitions are given as last seen, so that clients can still reach the topics
-//! that exist. A lane that cannot know that it has heard of every growth says so with its answer. A list of topics cannot be
+//! that exist. A lane that cannot know that it has heard of every growth gives none. A list of topics cannot be
 //! given from memory, so it waits for the store, unless its client would rather ask another broker.
 
 mod bookmarks;
@@ -172,6 +172,11 @@ impl Catalogue {
         self.inquiries.ask_again();
     }
 
+    /// Whether the lane, at the last flush, no longer followed the metadata store.
+    pub fn has_lost_store(&self) -> bool {
+        self.has_followed && !self.was_following
+    }
+
     /// Passes on the queued questions.
     pub fn flush(&mut self, cluster: &mut Cluster, out: &mut impl Protocol) {
         for (id, question) in self.watchers.unsent.drain(..) {
@@ -183,7 +188,7 @@ impl Catalogue {
             // In the catalogue's queue they would wait for each timeout ahead of them, and keep clients from attaching.
             self.inquiries.recall_partitions();
         }
-        let has_lost_store = !is_following && self.has_followed;
+        let has_lost_store = self.has_lost_store();
         while let Some(inquiry) = self.inquiries.next() {
             match inquiry.asker {
                 asker if has_lost_store && asker.may_wait(cluster.env.now.time) => {
@@ -262,8 +267,8 @@ impl Catalogue {
         out: &mut impl Protocol,
     ) {
         let response = match self.last_seen(question).filter(|_| answer.is_none() && self.has_followed) {
-            Some(seen @ Answer::Partitions(count @ 1..)) if self.may_exceed(question, count) => {
-                Response::Outdated(request_id, question, seen)
+            Some(Answer::Partitions(count @ 1..)) if self.may_exceed(question, count) => {
+                Response::Outdated(request_id, question)
             }
             seen => Response::Catalogue(request_id, question, answer.or(seen)),
         };

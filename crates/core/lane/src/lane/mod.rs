@@ -386,6 +386,7 @@ impl Lane {
                 self.cluster.has_news = true;
                 self.catalogue.forget_all_admissions();
                 self.attaching(out).release(shard, attaches);
+                self.attaching(out).list_salvaged(shard);
             }
             if self.shards.flush(shard, &mut self.cluster.env, out) {
                 return;

@@ -68,7 +68,13 @@ impl Shards {
     }
 
     #[inline(always)]
-    fn prefetch_one(&self, Open { log, topics }: &Open, pass: Pass, errand: Errand, out: &mut impl Events) {
+    fn prefetch_one(
+        &self,
+        Open { log, topics, .. }: &Open,
+        pass: Pass,
+        errand: Errand,
+        out: &mut impl Events,
+    ) {
         topics.prefetch(pass, errand, &self.shared, out);
         match (errand, pass) {
             (Errand::Ack(_), _) => {}

@@ -6,6 +6,7 @@ use ledger::owner::{ShardLog, Takeover, TakeoverReport};
 use ledger::{Epoch, NodeName, Revision, ShardId, Time};
 use topics::{Topics, Waitlist};
 
+use super::admitted::Admitted;
 use crate::cluster::Cluster;
 use crate::failover::Reason;
 
@@ -45,6 +46,7 @@ pub enum Phase {
 pub struct Open {
     pub log: Box<ShardLog>,
     pub topics: Box<Topics>,
+    pub admitted: Admitted,
 }
 
 impl Open {
@@ -86,7 +88,7 @@ impl OwnedShard {
 
     /// Whether a tick would have nothing to do for it, or to say of it.
     pub fn is_quiet(&self) -> bool {
-        let Phase::Serving(Open { log, topics }) = &self.phase else { return false };
+        let Phase::Serving(Open { log, topics, .. }) = &self.phase else { return false };
         log.is_quiet() && self.waitlist.is_idle() && !self.is_isolated && !topics.is_moving()
     }
 

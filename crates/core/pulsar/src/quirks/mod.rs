@@ -143,8 +143,8 @@ impl Quirks {
         self.closed_consumers.as_mut().is_some_and(|closed| closed.on_lookup_answer(request_id))
     }
 
-    /// Whether it would take a lower count of partitions than it has had for that of a new topic.
-    pub fn misreads_an_outdated_count(&self) -> bool {
+    /// Whether only a plain error makes it ask another host for a count of partitions.
+    pub fn counts_elsewhere_after_an_error(&self) -> bool {
         self.closed_consumers.is_some()
     }
 

@@ -135,7 +135,7 @@ impl Shared {
             dropped: DropCounts::default(),
             budgets: Budgets::new(&tuning.budgets),
             disk_room: DiskRoom::default(),
-            policies: Policies::default(),
+            policies: Policies::new(shards),
             connections: Connections::new(secrets.random()),
             secrets,
             state_window: Budget::new(tuning.state_window_bytes),

@@ -38,12 +38,8 @@ pub struct LostTopicNamer {
 }
 
 impl LostTopicNamer {
-    /// The last number is the first that makes lookups lead to this shard.
     fn name(self, ledger: LedgerId) -> TopicName {
-        let mut names =
-            (0u64..).map(|nth| format!("{}{}-{ledger}-{nth}", TopicName::SALVAGED_PREFIX, self.shard));
-        let name = names.find(|name| ShardId::of_topic(name, self.shards) == self.shard);
-        let name = TopicName::parse(&name.expect("the numbers do not end")).expect("the name is well formed");
+        let name = TopicName::of_salvaged(self.shard, ledger, self.shards);
         tracing::warn!(
             "ledger {ledger} of shard {} has lost its topic's name, and is now {name}",
             self.shard

@@ -71,10 +71,16 @@ impl Table {
     pub fn covered_by(&self, partition: LedgerId) -> impl Iterator<Item = LedgerId> {
         let name =
             feed::of_partition(self[partition].name.as_str()).expect("it is named as a feed's partition");
-        let prefix = feed::prefix(name);
+        let alike = self.beginning_with(feed::prefix(name));
+        alike.filter(move |topic| feed::covers(name, topic.name.as_str())).map(|topic| topic.ledger)
+    }
+
+    /// The live topics whose full names begin so.
+    pub fn beginning_with<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = &'a Topic> {
         let later = self.by_name.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
-        let alike = later.take_while(move |(topic, _)| topic.as_str().starts_with(prefix));
-        alike.filter(move |(topic, _)| feed::covers(name, topic.as_str())).map(|(_, &ledger)| ledger)
+        later
+            .take_while(move |(topic, _)| topic.as_str().starts_with(prefix))
+            .map(|(_, &ledger)| &self[ledger])
     }
 
     /// Whether the entry that a pointer names has been stored, and has not been let go.

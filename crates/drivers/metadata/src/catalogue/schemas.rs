@@ -27,7 +27,6 @@ pub(super) use self::leftovers::forget_with_namespace;
 pub(super) use self::recognition::recognise;
 use super::{CatalogueStore, Failure, feed_record};
 use crate::key;
-use crate::kv::Store;
 
 /// The versions that an administrator is shown: a feed's are all of its family's, and a source's are no other source's.
 fn shown(index: &Index) -> BTreeSet<SchemaVersion> {
@@ -68,6 +67,18 @@ pub async fn get(
     Ok((version, schema))
 }
 
+/// The same for an administrator, who is shown no version that has been deleted.
+pub async fn get_undeleted(
+    store: &impl CatalogueStore,
+    topic: &str,
+    version: SchemaVersion,
+) -> Result<(SchemaVersion, Schema), Failure> {
+    if Index::of_topic(store, topic).await?.is_former(version) {
+        return Err(missing(topic).into());
+    }
+    get(store, topic, Some(version)).await
+}
+
 /// The version that is this schema.
 pub async fn version_of(
     store: &impl CatalogueStore,
@@ -80,7 +91,7 @@ pub async fn version_of(
 }
 
 /// What a request about this topic may delete.
-async fn deletable(store: &impl Store, topic: &str) -> Result<Kept, Failure> {
+async fn deletable(store: &impl CatalogueStore, topic: &str) -> Result<Kept, Failure> {
     let Index { family, own, .. } = Index::of_topic(store, topic).await?;
     if own.is_some() {
         let reason = format!("{topic} shares the schemas of the feed {}; delete them there", family.name);
@@ -89,23 +100,30 @@ async fn deletable(store: &impl Store, topic: &str) -> Result<Kept, Failure> {
     Ok(family)
 }
 
-/// Forgets what every version was, but not its number. Messages that name one can no longer be decoded by it.
-pub async fn retire(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
+/// Ends the history. Each version still decodes the messages that name it.
+pub async fn delete(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
+    set_aside(store, topic, Aside::Deleted).await
+}
+
+async fn set_aside(store: &impl CatalogueStore, topic: &str, how: Aside) -> Result<(), Failure> {
     loop {
         let kept = deletable(store, topic).await?;
-        if store.commit(namespace_of(topic), kept.replace(kept.index.retired(), change_of([]))).await? {
+        let change = kept.replace(kept.index.after_deletion(how), change_of([]));
+        // Without an index, a topic that is named like a partition would take its namesake's.
+        if kept.index.versions.0.is_empty() || store.commit(namespace_of(topic), change).await? {
             return Ok(());
         }
     }
 }
 
-/// Ends the history. The numbers are freed only if no topic has the name, since its messages may name them. Those of a feed that
-/// exists are retired, since its sources go on translating to them.
+/// The same, but if no topic or feed has the name, it also frees the numbers.
 pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
     loop {
         let kept = deletable(store, topic).await?;
-        if records::feed::is_feed(&kept.name) && feed_record::is_in_use(store, &kept.name).await? {
-            return retire(store, topic).await;
+        if store.get::<u32>(key::topic(&kept.name)).await?.is_some()
+            || (records::feed::is_feed(&kept.name) && feed_record::is_in_use(store, &kept.name).await?)
+        {
+            return set_aside(store, topic, Aside::Former).await;
         }
         if let Some(source) = feed_record::any_source(store, &kept.name).await? {
             let reason = format!(
@@ -113,14 +131,7 @@ pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
             );
             return Err(Refusal::Conflict(reason).into());
         }
-        let is_done = if store.get::<u32>(key::topic(&kept.name)).await?.is_none() {
-            leftovers::forget(store, &kept).await?
-        } else {
-            let change = kept.replace(kept.index.after_deletion(), change_of([]));
-            // Without an index, a topic that is named like a partition would take its namesake's.
-            kept.index.versions.0.is_empty() || store.commit(namespace_of(topic), change).await?
-        };
-        if is_done {
+        if leftovers::forget(store, &kept).await? {
             return Ok(());
         }
     }

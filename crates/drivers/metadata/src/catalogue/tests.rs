@@ -524,7 +524,7 @@ async fn each_quota_refuses_by_name_and_deleting_refunds_all_of_it() {
     namespaces::update_policies(&store, "harbor/east", |_| {}).await.unwrap();
     topics::update_retention(&store, TOPIC, |_| {}).await.unwrap();
     upload(TOPIC).await.unwrap();
-    schemas::retire(&store, TOPIC).await.unwrap();
+    schemas::delete(&store, TOPIC).await.unwrap();
     upload(TOPIC).await.unwrap();
     upload("harbor/east/never-created").await.unwrap();
     // A quota that is already passed stops no deletion, and outlives the namespace.

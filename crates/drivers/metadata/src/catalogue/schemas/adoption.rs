@@ -79,10 +79,10 @@ async fn adopt(
         };
         do_digests_tell &= !Layout::matters_for(&schema);
         // A deleted topic's versions set no rule for the feed.
-        let is_former = index.aside(version) == Some(Aside::Former);
+        let is_former = index.is_former(version);
         let (mut family, mut change) = (index.family.index.clone(), change_of([]));
         match index.find_among(index.decodable(), store, &schema, summary).await? {
-            Some(shared) if is_former || index.aside(shared) != Some(Aside::Former) => {
+            Some(shared) if is_former || !index.is_former(shared) => {
                 numbers.push((shared - index.own_count()) as u32);
                 continue;
             }

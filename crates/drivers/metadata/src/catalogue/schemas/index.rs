@@ -9,10 +9,10 @@ use records::catalogue::Refusal;
 use records::versions::{Aside, Summary};
 use records::{Compatibility, Layout, Schema, SchemaVersion, compatibility, namespace_of};
 
-use super::kept::Kept;
-use super::leftovers::forget_deleted;
+use super::kept::{Kept, may_name_partition};
+use super::leftovers::make_room;
 use crate::catalogue::usage::Change;
-use crate::catalogue::{CatalogueStore, Failure, deletions, feed_record};
+use crate::catalogue::{CatalogueStore, Failure, feed_record};
 use crate::key;
 use crate::kv::Store;
 
@@ -26,13 +26,19 @@ pub struct Index {
 }
 
 impl Index {
-    pub async fn of_topic(store: &impl Store, topic: &str) -> Result<Self, Failure> {
-        let (own, (feeds, feeds_revision)) =
-            tokio::try_join!(Kept::own_of(store, topic), feed_record::read(store, namespace_of(topic)))?;
-        Ok(match feeds.family_of(topic).filter(|&family| *family != own.name) {
-            Some(family) => Self { family: Kept::read(store, family).await?, own: Some(own), feeds_revision },
-            None => Self { family: own, own: None, feeds_revision },
-        })
+    pub async fn of_topic(store: &impl CatalogueStore, topic: &str) -> Result<Self, Failure> {
+        loop {
+            let (own, (feeds, feeds_revision)) =
+                tokio::try_join!(Kept::own_of(store, topic), feed_record::read(store, namespace_of(topic)))?;
+            let Some(family) = feeds.family_of(topic).filter(|&family| *family != own.name) else {
+                return Ok(Self { family: own, own: None, feeds_revision });
+            };
+            if own.name == topic || may_name_partition(topic) || feeds.family_of(&own.name).is_some() {
+                return Ok(Self { family: Kept::read(store, family).await?, own: Some(own), feeds_revision });
+            }
+            // Its namesake is no source, so those versions may grow, and would then renumber the feed's.
+            own.copy_to(store, topic).await?;
+        }
     }
 
     /// What the topic has of its own, if it is a source. A feed within a deleted wider one is none.
@@ -64,14 +70,19 @@ impl Index {
         kept.index.aside.get(&version).copied()
     }
 
+    pub fn is_former(&self, version: SchemaVersion) -> bool {
+        let (kept, version) = self.locate(version);
+        kept.index.is_former(version)
+    }
+
     /// The family's versions that have not been retired, with the former ones.
     pub fn decodable(&self) -> Vec<SchemaVersion> {
         self.family.index.versions.live().map(|(version, _)| version + self.own_count()).collect()
     }
 
-    /// Those of them that are no deleted topic's.
+    /// Those of them that have not been deleted.
     pub fn of_family(&self) -> Vec<SchemaVersion> {
-        self.decodable().into_iter().filter(|&version| self.aside(version) != Some(Aside::Former)).collect()
+        self.decodable().into_iter().filter(|&version| !self.is_former(version)).collect()
     }
 
     /// Those of them that are set aside for this reason, or else those that the family shares.
@@ -84,7 +95,8 @@ impl Index {
         let Some(Kept { index, .. }) = self.source() else { return Vec::new() };
         let had = index.versions.live().filter(|(version, _)| !index.aside.contains_key(version));
         let brought = index.brought.iter().map(|&(version, summary)| (version + self.own_count(), summary));
-        let is_live = |&(version, summary): &_| self.summary(version) == Some(summary);
+        let is_live =
+            |&(version, summary): &_| self.summary(version) == Some(summary) && !self.is_former(version);
         let mut history: Vec<_> = had.chain(brought).filter(is_live).map(|(version, _)| version).collect();
         if index.brought.is_empty() && !history.is_empty() {
             let family = &self.family.index;
@@ -181,7 +193,7 @@ impl Index {
         let txn = txn.guarded(key::feeds(namespace), self.feeds_revision);
         let verdict = store.commit(namespace, Change { txn, charge }).await;
         if let Err(Failure::Refused(Refusal::OverLimit(_))) = verdict
-            && forget_deleted(store, &format!("{namespace}/"), deletions::now(store).await?).await?
+            && make_room(store, namespace).await?
         {
             return Ok(false);
         }

@@ -3,8 +3,8 @@
 use ledger::Revision;
 use records::partitions::partition_of;
 use records::quota::Amounts;
-use records::versions::SchemaIndex;
-use records::{TopicPath, namespace_of};
+use records::versions::{Aside, SchemaIndex};
+use records::{Schema, TopicPath, namespace_of};
 
 use crate::catalogue::listing::Pages;
 use crate::catalogue::usage::Change;
@@ -67,6 +67,22 @@ impl Kept {
         txn.guarded(key, self.revision)
     }
 
+    /// Gives a plain topic that has shared these versions a copy of its own. Each step can be repeated.
+    pub async fn copy_to(&self, store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
+        let unless_copied = |txn: Txn| txn.guarded(key::schema_index(topic), Revision::ABSENT);
+        for (version, _) in self.index.versions.live() {
+            let Some(schema) = store.get::<Schema>(key::schema(&self.name, version)).await? else {
+                return Ok(());
+            };
+            store
+                .transact(unless_copied(Txn::of([Op::put(key::schema(topic, version), &schema.value)])))
+                .await?;
+        }
+        let txn = Txn::of([Op::put(key::schema_index(topic), &self.index)]);
+        let txn = unless_copied(txn).guarded(key::schema_index(&self.name), self.revision);
+        store.commit(namespace_of(topic), Change { txn, charge: self.index.cost(topic) }).await.map(drop)
+    }
+
     /// Their part in the deletion of their topic.
     pub async fn at_deletion(&self, store: &impl CatalogueStore) -> Result<Change, Failure> {
         let (feeds, _) = feed_record::read(store, namespace_of(&self.name)).await?;
@@ -74,7 +90,7 @@ impl Kept {
             return Ok(change_of([]));
         }
         // A producer can outlive its topic, and its resends name the numbers that it was given.
-        Ok(self.replace(self.index.after_deletion(), change_of([])))
+        Ok(self.replace(self.index.after_deletion(Aside::Former), change_of([])))
     }
 
     /// Adds to a change that the index is replaced, and that the versions are deleted which it no longer has.

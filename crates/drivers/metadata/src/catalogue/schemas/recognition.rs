@@ -37,7 +37,7 @@ pub async fn recognise(
     Ok(versions)
 }
 
-/// A store that remembers what each `Get` has found.
+/// A store that remembers what each `Get` has found, until it writes.
 struct ReadOnce<'a, S> {
     store: &'a S,
     found: Mutex<BTreeMap<String, Vec<Item>>>,
@@ -73,6 +73,9 @@ impl<S: Store> ReadOnce<'_, S> {
 impl<S: Store> Store for ReadOnce<'_, S> {
     async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
         let ([Op::Get(key)], []) = (&txn.then[..], &txn.guards[..]) else {
+            if txn.writes() {
+                self.found.lock().expect("a panic ends the process").clear();
+            }
             return self.store.transact(txn).await;
         };
         let known = self.found.lock().expect("a panic ends the process").get(key).cloned();

@@ -10,7 +10,7 @@ use serde_json::json;
 use super::*;
 use crate::MemoryStore;
 use crate::catalogue::{deletions, feeds, quota, topics};
-use crate::kv::Op;
+use crate::kv::{Op, Store, Txn};
 
 const FEED: &str = "public/default/v-*";
 const ONE: &str = "public/default/v-1";
@@ -168,11 +168,12 @@ async fn a_source_keeps_the_latest_schema_that_an_earlier_build_gave_it() {
 
 #[tokio::test]
 async fn a_number_keeps_its_meaning_when_a_plain_topic_or_its_schemas_are_deleted() {
-    for deletes_topic in [true, false] {
+    for what in ["topic", "schemas", "schemas by force"] {
         let store = store();
-        let delete = async || match deletes_topic {
-            true => topics::remove(&store, ONE, None).await.unwrap(),
-            false => remove(&store, ONE).await.unwrap(),
+        let delete = async || match what {
+            "topic" => topics::remove(&store, ONE, None).await.unwrap(),
+            "schemas" => delete(&store, ONE).await.unwrap(),
+            _ => remove(&store, ONE).await.unwrap(),
         };
         write(&store, ONE, "wp").await.unwrap();
         delete().await;
@@ -181,12 +182,14 @@ async fn a_number_keeps_its_meaning_when_a_plain_topic_or_its_schemas_are_delete
             version_of(&store, ONE, &avro("wp")).await.is_err() && check_untyped(&store, ONE).await.is_ok()
         );
         assert!(check_nothing_is_added(&store, ONE, &avro("wp"), Write, Reach::ALL).await.is_err());
-        assert_eq!(write(&store, ONE, "wp").await, Some(0));
+        let again = u64::from(what == "schemas");
+        assert_eq!(write(&store, ONE, "wp").await, Some(again));
 
         delete().await;
-        assert_eq!(bring(&store, ONE, "W", Read, Reach::ALL).await, Some(1));
+        assert_eq!(bring(&store, ONE, "W", Read, Reach::ALL).await, Some(again + 1));
         assert_eq!(get(&store, ONE, Some(0)).await, Ok((0, avro("wp"))));
-        assert_eq!(versions(&store, ONE).await, Ok(vec![(1, avro("W"))]));
+        assert_eq!(versions(&store, ONE).await, Ok(vec![(again + 1, avro("W"))]));
+        assert!(get_undeleted(&store, ONE, 0).await.is_err());
         assert_eq!(
             write(&store, ONE, "wp").await,
             None,
@@ -228,14 +231,15 @@ async fn a_deleted_topics_schemas_go_in_time_or_when_their_room_is_needed() {
     let yesterday = deletions::now(&store).await.unwrap();
     topics::remove(&store, TWO, None).await.unwrap();
     let is_kept = async |topic| get(&store, topic, Some(0)).await.is_ok();
-    forget_deleted(&store, "", yesterday).await.unwrap();
+    forget_deleted(&store, yesterday).await.unwrap();
     assert_eq!([is_kept(ONE).await, is_kept(TWO).await, is_kept(THREE).await], [false, true, true]);
 
     let used = quota::report(&store, "public/default").await.unwrap().used.schema_bytes;
-    quota::update(&store, "public/default", |quota| quota.schema_bytes = used).await.unwrap();
+    quota::update(&store, "public/default", |quota| quota.schema_bytes = used + 150).await.unwrap();
     assert_eq!(write(&store, ONE, "w").await, Some(0));
     assert_eq!([is_kept(TWO).await, is_kept(THREE).await], [false, true]);
-    assert_eq!(write(&store, ONE, "wp").await, None);
+    assert_eq!((write(&store, ONE, "wp").await, is_kept(THREE).await), (Some(1), false));
+    assert_eq!(write(&store, ONE, "wpx").await, None);
 }
 
 #[tokio::test]
@@ -248,4 +252,21 @@ async fn a_topic_that_was_deleted_before_a_feed_sets_no_rule_for_it() {
     assert_eq!((get(&store, FEED, Some(0)).await, latest(&store, FEED).await), (Ok((0, avro("W"))), None));
     assert_eq!(bring(&store, FEED, "w", Read, Reach::ALL).await, Some(1));
     assert_eq!((write(&store, ONE, "w").await, write(&store, TWO, "W").await), (Some(2), None));
+}
+
+#[tokio::test]
+async fn a_source_that_has_shared_the_versions_of_a_topic_outside_the_feed_keeps_its_numbers() {
+    let (store, namesake, dated) = (store(), "public/default/v", "public/default/v-partition-20270109");
+    // An earlier build made it, without an index.
+    store.transact(Txn::of([Op::put(key::topic(dated), &0_u32)])).await.unwrap();
+    assert_eq!(write(&store, dated, "w").await, Some(0));
+    declare(&store).await;
+    let shared = write(&store, dated, "wp").await.unwrap();
+    for fields in ["wx", "wy"] {
+        write(&store, namesake, fields).await.unwrap();
+    }
+    assert_eq!(get(&store, dated, Some(shared)).await, Ok((shared, avro("wp"))));
+    assert_eq!(get(&store, dated, Some(0)).await, Ok((0, avro("w"))));
+    let numbers = translation(&store, dated).await.unwrap();
+    assert_eq!(get(&store, FEED, Some(numbers[0].into())).await.unwrap().1, avro("w"));
 }
