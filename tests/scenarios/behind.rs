@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::thread;
+use std::time::Instant;
 
 use message::{Body, Metadata};
 use pulsar_wire::{
     Ack, AckId, Command, Flow, InitialPosition, MessageId, Producer, SendMessage, SubType, Subscribe, encode,
 };
 
-use crate::harness::{Cluster, LEAST_MEMORY, RawClient, eventually, metrics_of};
+use crate::harness::{Cluster, LEAST_MEMORY, PATIENCE, RawClient, eventually, metrics_of};
 
 const SERVICES: [&str; 3] = ["billing", "routing", "alerting"];
 /// What every client library asks for by default.
@@ -135,7 +136,8 @@ fn publish(port: u16, topics: &[u64]) {
 
 /// A broker keeps a throttled publisher alive with pongs, which answer nothing.
 fn next_answer(client: &mut RawClient) -> Option<Command> {
-    std::iter::from_fn(|| client.next()).find(|command| *command != Command::Pong)
+    let deadline = Instant::now() + PATIENCE;
+    std::iter::from_fn(|| client.next()).find(|command| *command != Command::Pong || Instant::now() > deadline)
 }
 
 /// One service's work on one topic.

@@ -745,6 +745,12 @@ def java_seeks_as_it_queues(site):
 
 
 @case
+def java_nacks_as_it_queues(site):
+    """It asks for redelivery just as the client puts a message into its queue. Control: that is done by then."""
+    return java(Cluster(site), "nacks-as-it-queues")
+
+
+@case
 def java_shares_keys_without_durability(site):
     """Key_Shared consumers that are not durable go through unloads, and others join. Control: they are durable."""
     cluster = Cluster(site)
