@@ -137,7 +137,8 @@ fn publish(port: u16, topics: &[u64]) {
 /// A broker keeps a throttled publisher alive with pongs, which answer nothing.
 fn next_answer(client: &mut RawClient) -> Option<Command> {
     let deadline = Instant::now() + PATIENCE;
-    std::iter::from_fn(|| client.next()).find(|command| *command != Command::Pong || Instant::now() > deadline)
+    std::iter::from_fn(|| client.next())
+        .find(|command| *command != Command::Pong || Instant::now() > deadline)
 }
 
 /// One service's work on one topic.

@@ -4,7 +4,9 @@ use message::{Body, Metadata};
 use metadata::at_once;
 use metadata::catalogue::deletions::{self, Start};
 use pulsar::Input;
-use pulsar_wire::{Command, Frame, PROTOCOL_VERSION, Producer, Schema, SendMessage, Subscribe};
+use pulsar_wire::{
+    Command, Frame, InitialPosition, PROTOCOL_VERSION, Producer, Schema, SendMessage, Subscribe,
+};
 use records::intents::IntentId;
 use records::{Change, Retention, TopicName};
 use topics::admin::{Outcome, Request, RequestId, Verb};
@@ -52,6 +54,11 @@ fn no_attach_gets_past_a_hold_even_if_it_was_admitted_before() {
 
 #[test]
 fn a_new_subscription_waits_for_bookmarks_on_every_partition_that_growths_have_added() {
+    subscribe_after_growths(InitialPosition::Latest);
+    subscribe_after_growths(InitialPosition::Earliest);
+}
+
+fn subscribe_after_growths(start: InitialPosition) {
     let mut rig = Rig::new(Default::default());
     let tell = |rig: &mut Rig, input| {
         rig.input(Input::Cluster(input));
@@ -84,7 +91,15 @@ fn a_new_subscription_waits_for_bookmarks_on_every_partition_that_growths_have_a
 
     let client = rig.connect(PROTOCOL_VERSION);
     rig.port.listener = Some(client);
-    rig.send(client, Subscribe { topic: TOPIC.into(), subscription: "billing".into(), ..Default::default() });
+    rig.send(
+        client,
+        Subscribe {
+            topic: TOPIC.into(),
+            subscription: "billing".into(),
+            initial_position: start.into(),
+            ..Default::default()
+        },
+    );
     rig.tick(None);
     let id = asked(&mut rig, 1..2);
     tell(&mut rig, lane::Input::Relayed(id, Outcome::Interrupted));

@@ -173,6 +173,9 @@ fn destination<'a>(
         (broker_for(shard, shards, cluster), Referral::Final)
     } else if lookup.is_search {
         (directory.next_to_ask(shard), Referral::Search)
+    } else if known.is_none() {
+        // The shard may have got its first owner since.
+        (directory.first_successor(shard), Referral::Search)
     } else if is_recorded_here(shard, cluster) || known.is_some_and(|known| known.is_claimed) {
         // Other brokers' records may lead here.
         (broker_for(shard, shards, cluster), Referral::Search)

@@ -65,7 +65,7 @@ struct Broker {
 }
 
 impl Broker {
-    /// A broker without storage, which has last heard that `owner` has the only shard.
+    /// A broker without storage, which has last heard that `owner` has the only shard. An empty name is nobody's.
     fn new(name: &'static str, owner: &str) -> Self {
         let replication = Replication::new(1, 1, 1).unwrap();
         let settings = ClusterSettings { id: ClusterId(1), shards: 1, replication };
@@ -101,7 +101,9 @@ impl Broker {
             fork: None,
             given_up_below: GenerationId::default(),
         };
-        broker.hear(Change::Shard(ShardId(0), Versioned { value, revision: Revision(1) }));
+        if !owner.is_empty() {
+            broker.hear(Change::Shard(ShardId(0), Versioned { value, revision: Revision(1) }));
+        }
         broker.feed(Input::ClientOpened(CLIENT));
         broker.feed(Input::Client(CLIENT, Connect::default().into()));
         broker
@@ -180,6 +182,17 @@ fn a_lookup_finds_the_only_broker_that_knows_of_a_takeover() {
         brokers.iter_mut().find(|broker| broker.name == informed).unwrap().hear(Change::Following(true));
         for first in BROKERS {
             assert_eq!(look_up(&mut brokers, first).as_deref(), Some(new));
+        }
+    }
+}
+
+#[test]
+fn a_lookup_finds_the_only_broker_that_knows_of_a_shards_first_owner() {
+    for (owner, informed) in pairs() {
+        let mut brokers = BROKERS.map(|name| Broker::new(name, if name == informed { owner } else { "" }));
+        brokers.iter_mut().find(|broker| broker.name == informed).unwrap().hear(Change::Following(true));
+        for first in BROKERS {
+            assert_eq!(look_up(&mut brokers, first).as_deref(), Some(owner));
         }
     }
 }

@@ -4,7 +4,7 @@
 //! the others at its next poll, and would miss what they had taken by then. So before a subscription is made at the end of
 //! the first partition, each one that a growth has added keeps a *bookmark* of its own end. If the subscription is later
 //! made there too, that is what "the latest" means. A bookmark is kept like the place of a reader that is away, so one
-//! that nobody comes for costs nothing for long.
+//! that nobody comes for costs nothing for long. A subscription at the earliest gets them too, since they hold retention back.
 //!
 //! A consumer that unsubscribes from the first partition tells the others nothing. So the first remembers when that was, and
 //! a request for a bookmark that names a later time replaces the bookmark of the subscription that has gone.
@@ -40,7 +40,7 @@ pub fn needed_by(shard: &Shard, attach: &Attach) -> Option<Bookmark> {
     let topic = &shard.table[shard.table.find(&attach.topic)?];
     let is_needed = !topic.grown.is_empty()
         && options.durable
-        && options.start == StartAt::Latest
+        && matches!(options.start, StartAt::Latest | StartAt::Earliest)
         && topic.name.is_persistent()
         && topic.subscriptions.named(&options.subscription).is_none();
     is_needed.then(|| Bookmark {
