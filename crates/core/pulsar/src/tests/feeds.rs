@@ -349,6 +349,53 @@ fn two_topics_chunks_with_one_uuid_are_sent_as_two_messages() {
 }
 
 #[test]
+fn a_resend_after_a_long_outage_reaches_the_feed_or_fails() {
+    for (delay, crashes) in [(0, false), (0, true), (9_000, false), (9_000, true)] {
+        let mut rig = fleet();
+        let minute = Retention { ttl_seconds: Some(60), ..Retention::default() };
+        rig.shared.policies.set_retention("public/default".into(), Some(minute));
+        rig.tell(A, send("gps", 0));
+        rig.now.wall.0 += 3_600_000;
+        rig.take_over(|_| true);
+        attach_vans(&mut rig);
+        drive(&mut rig, [1]);
+        rig.wait(delay);
+        rig.wait(100);
+        if crashes {
+            rig.crash();
+            attach_vans(&mut rig);
+        }
+        let has_receipt = matches!(rig.ask(A, send("gps", 0))[0], Command::SendReceipt(_));
+        if crashes {
+            rig.crash();
+        }
+        rig.wait(9_000);
+        let expected = if delay == 0 { (true, vec![0, 1]) } else { (false, vec![1]) };
+        assert_eq!((has_receipt, unacked(&mut rig)), expected, "{delay} ms, {crashes}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "there is a gap")]
+fn known_issue_retention_leaves_no_gap_in_a_feed_where_a_message_crosses_a_roll() {
+    let mut rig = fleet();
+    let piece =
+        |index| Metadata { chunk: Some(Chunk { uuid: b"gps-0", index, count: 2 }), ..metadata("gps", 0) };
+    rig.ask(A, send_with(&piece(0), 10));
+    rig.roll();
+    rig.wait(120_000);
+    drive(&mut rig, [1]);
+    rig.ask(A, send_with(&piece(1), 11));
+    drive(&mut rig, [2, 3]);
+    skip_all(&mut rig);
+    let by_age = Retention { age_seconds: Some(100), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(by_age));
+    let_retention_work(&mut rig);
+    rewind(&mut rig);
+    assert_eq!(unacked(&mut rig), [1, 10, 11, 2, 3], "there is a gap");
+}
+
+#[test]
 fn a_feed_awaits_a_last_chunk_for_as_long_as_its_source_does() {
     let delivered = || {
         let mut rig = fleet();

@@ -61,6 +61,16 @@ impl Recovered {
         true
     }
 
+    /// Strikes off all that the latest takeover found, if the first was appended before `time`.
+    pub fn strike_off_latest(&mut self, time: WallTime) -> bool {
+        self.strike_off(self.first, time)
+    }
+
+    /// Whether the latest takeover found the entry at `offset`, and it has not been struck off.
+    pub fn has(&self, offset: Offset) -> bool {
+        self.marks.last().is_some_and(|&(end, _)| (self.first..end).contains(&offset))
+    }
+
     /// Whether there are none.
     #[inline]
     pub fn is_empty(&self) -> bool {

@@ -9,7 +9,7 @@ use ledger::{AppendTime, LedgerId};
 
 use crate::api::{Address, Events};
 use crate::entries::Offset;
-use crate::log::{Action, Publish};
+use crate::log::{Action, Publish, Resend};
 use crate::shard::Shard;
 use crate::shared::{Context, Policies};
 
@@ -36,6 +36,26 @@ pub fn note_resend(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &Con
         probe::reached("publish: a resend dates its entry by the takeover");
         shard.writer.touch(ledger, cx.now);
         shard.agenda.wake(ledger);
+    }
+}
+
+/// The same for the entry's pointer in a feed. Call it first. Nothing says which of the recovered pointers that is, so
+/// all of them live on.
+pub fn note_resend_in_feed(shard: &mut Shard, resend: &Resend, cx: &mut Context<impl Log, impl Events>) {
+    let topic = &shard.table[resend.ledger];
+    let Some(source) = topic.source.as_ref().filter(|_| topic.entries.recovered.has(resend.offset)) else {
+        return;
+    };
+    let ledger = source.feed;
+    let feed = &mut shard.table[ledger];
+    feed.review_policies(&cx.shared.policies);
+    if feed.stale_before(cx.now.wall).is_some_and(|stale| feed.entries.recovered.strike_off_latest(stale)) {
+        shard.writer.touch(ledger, cx.now);
+        shard.agenda.wake(ledger);
+    }
+    // Another source's resend may have struck them off a moment ago.
+    if shard.table[ledger].ttl_seconds.is_some() {
+        shard.pending.after_barrier(cx.log, Action::AwaitCommit(resend.address));
     }
 }
 

@@ -54,8 +54,15 @@ fn note_dropped_recoveries(shard: &mut Shard, ledger: LedgerId, end: Offset, now
     let topic = &mut shard.table[ledger];
     let durable = topic.subscriptions.iter().filter(|each| each.durable);
     let floor = durable.map(|each| each.cursor.floor()).min().unwrap_or(end);
-    if let Some(record) = topic.entries.recovered.note_drop(floor..end) {
-        shard.writer.record(ledger, &record, now);
+    let Some(record) = topic.entries.recovered.note_drop(floor..end) else { return };
+    let limit = topic.outlived_before(now.wall).unwrap_or_default();
+    shard.writer.record(ledger, &record, now);
+    // A feed's producers resend to its sources.
+    for source in shard.table.sources_of(ledger) {
+        let recovered = &mut shard.table[source].entries.recovered;
+        if let Some(record) = recovered.note_drop(0..recovered.appended_before(limit)) {
+            shard.writer.record(source, &record, now);
+        }
     }
 }
 

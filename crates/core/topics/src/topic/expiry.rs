@@ -35,11 +35,19 @@ impl Topic {
         self.ttl_millis().map(|ttl| WallTime(now.0.saturating_sub(tolerance_millis(ttl))))
     }
 
+    /// An entry that was appended before this has outlived the time to live.
+    #[inline]
+    pub fn outlived_before(&self, now: WallTime) -> Option<WallTime> {
+        self.ttl_millis().map(|ttl| WallTime(now.0.saturating_sub(ttl)))
+    }
+
     /// How far its entries have outlived the time to live.
     #[inline]
     pub fn expiry(&self, now: WallTime) -> Expiry {
-        let Some(ttl) = self.ttl_millis() else { return Expiry::default() };
-        let (entries, limit) = (&self.entries, WallTime(now.0.saturating_sub(ttl)));
+        let Some((ttl, limit)) = self.ttl_millis().zip(self.outlived_before(now)) else {
+            return Expiry::default();
+        };
+        let entries = &self.entries;
         let end = entries.chain.readable_end();
         let sure = entries.stored_before(limit, now).min(end);
         let outlived_end = sure.max(entries.recovered.appended_before(limit).min(end));

@@ -43,8 +43,9 @@ pub fn carry_out(
                 topic.producers.uploads.get_or_insert_default();
             }
             topic.producers.names.postpone_receipt(name);
-            postponed_receipts::note_resend(shard, ledger, offset, cx);
             let resend = Resend { address, send, ledger, name, offset, is_early_chunk };
+            postponed_receipts::note_resend_in_feed(shard, &resend, cx);
+            postponed_receipts::note_resend(shard, ledger, offset, cx);
             save_revision(shard, address, ledger, name, cx);
             shard.pending.after_barrier(cx.log, Action::Resent(resend));
         }
