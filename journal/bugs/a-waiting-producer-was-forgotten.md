@@ -17,7 +17,10 @@ a program that attaches and crashes again and again still leaves nothing behind 
 holds also makes the topic's next expiry take no fingerprints. No attach undoes that, and snapshots already say what is to expire next, so no format changes. The attempts below failed for want of a bound, so this has one of its own: it
 applies only while the topic's names take at most 256 KiB, which is 16,000 fingerprints, and its namespace less than half of its share. Such a topic can keep that much for as long as one of its names is contested.
 
-**What remains.** Beyond that bound, or if the producer is refused for another reason while nobody holds its name, only the mark protects it. Stock clients try at least once a minute, the expiry must fall
+**A third fix** replaces the second. All that a waiting producer may resend was stored before it first asked. So the topic notes where its entries ended then, and spares the fingerprints before that for as long as some name is contested in each period.
+Later ones expire as ever, so what is kept does not grow, whatever its size. Within the bound above, each request moves that place on. Snapshots have a new record for it.
+
+**What remains.** For a producer that begins to wait while the topic is beyond that bound and contested already, or if the producer is refused for another reason while nobody holds its name, only the mark protects it. Stock clients try at least once a minute, the expiry must fall
 into that minute, and the fingerprints must be six hours old by then.
 
 **Attempts that failed.** Before the second fix, we built and ran four rules. Each mended some of what remained, and each kept a fingerprint through two days of a load under which it now expires. A name's history would then grow until its namespace's producers had to wait.
@@ -34,4 +37,4 @@ takes the bound from a producer on a bad link that shares its name with nobody. 
 
 **Tests.** `a_producer_that_keeps_asking_for_a_name_which_another_holds_is_not_forgotten_meanwhile` and `a_producer_that_waits_for_its_old_connection_to_end_is_not_forgotten_meanwhile`.
 For the second fix, `a_producer_that_keeps_asking_is_not_forgotten_when_its_namesake_attaches_again`, `a_producer_that_keeps_asking_is_not_forgotten_at_a_takeover` and
-`a_producer_that_is_refused_once_at_each_return_cannot_gather_fingerprints_for_ever`. What remains is shown by `known_issue_a_producer_that_keeps_asking_is_not_forgotten_although_its_topic_has_many_fingerprints`.
+`a_producer_that_is_refused_once_at_each_return_cannot_gather_fingerprints_for_ever`. For the third, `a_producer_that_keeps_asking_is_not_forgotten_although_its_topic_has_many_fingerprints`.

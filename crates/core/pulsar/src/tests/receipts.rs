@@ -381,8 +381,7 @@ fn a_producer_that_keeps_asking_is_not_forgotten_at_a_takeover() {
 
 /// After each attempt the namesake leaves 64 KB of fingerprints behind, and attaches again.
 #[test]
-#[should_panic(expected = "its resend is stored once")]
-fn known_issue_a_producer_that_keeps_asking_is_not_forgotten_although_its_topic_has_many_fingerprints() {
+fn a_producer_that_keeps_asking_is_not_forgotten_although_its_topic_has_many_fingerprints() {
     let next = std::cell::Cell::new(1);
     let reconnect = |rig: &mut Rig| {
         rig.send_all(B, next.replace(next.get() + 4_000)..next.get());

@@ -18,8 +18,8 @@ use crate::settings::{CLIENT_BACKOFF, RECONNECTION, TopicTuning};
 
 /// A topic with more names keeps those ids without searching whether any name needs them.
 const SEARCHED_NAMES_MAX: usize = 1 << 16;
-/// A topic whose names take more than this puts off no expiry, or a producer that its own last connection keeps waiting
-/// at each return would gather fingerprints for ever.
+/// A topic whose names take more than this spares no further fingerprints, or a producer that its own last connection
+/// keeps waiting at each return would gather fingerprints for ever.
 const SPARED_BYTES_MAX: usize = 256 << 10;
 /// Freeing this many costs about as much as the rest of their topic.
 const FEW_NAMES: usize = 16;
@@ -59,8 +59,12 @@ impl Names {
         let (old_end, age) = (self.ageing.0, self.ageing.1 + elapsed.since_start);
         let is_due = age >= Duration::from_secs(tuning.producer_memory_seconds);
         self.ageing = if is_due { (end, Duration::ZERO) } else { (old_end, age) };
-        let (left, expires_before) = (NameId(0)..self.next, is_due.then_some(old_end));
-        self.review = Some(Box::new(Review { left, elapsed, expires_before, has_deserters: false }));
+        if is_due && !std::mem::take(&mut self.is_contested) {
+            self.spared_end = 0;
+        }
+        let (left, expiring) =
+            (NameId(0)..self.next, is_due.then_some(self.spared_end.min(old_end)..old_end));
+        self.review = Some(Box::new(Review { left, elapsed, expiring, has_deserters: false }));
     }
 
     /// Whether a review has begun and has names left.
@@ -141,11 +145,11 @@ impl Names {
                 Some(session) => session.stage == Stage::Attaching,
                 None => name.away() < Some(RECONNECTION),
             };
-            if let Some(old_end) = review.expires_before
+            if let Some(expiring) = review.expiring.clone()
                 && !std::mem::take(&mut name.is_asked_for)
                 && !is_returning
             {
-                expired += name.history.remove(0..old_end);
+                expired += name.history.remove(expiring);
             }
             let is_away = name.is_absent() && !postponed_receipts.contains_key(&id);
             name.set_away(is_away.then(|| name.away().map_or(Duration::ZERO, add_elapsed)));
@@ -200,14 +204,18 @@ impl Names {
     }
 
     /// A producer asks for this name. It has not left for good, even if it is refused or must wait for a rival.
-    pub fn renew(&mut self, text: &str, subject: &str, asker: Address) {
+    /// The topic's entries now stop at `end`.
+    pub fn renew(&mut self, text: &str, subject: &str, asker: Address, end: Offset) {
         let Some(id) = self.find(text, subject) else { return };
         let is_cheap = self.are_cheap(SPARED_BYTES_MAX);
         let name = self.all.get_mut(&id).expect("it has just been found");
         name.is_asked_for = true;
-        // That mark goes when the holder attaches again, and with this owner. Snapshots hand on what is to expire.
-        if name.producer().is_some_and(|holder| holder != asker) && is_cheap {
-            self.ageing.0 = 0;
+        // That mark goes when the holder attaches again, and with this owner. Snapshots hand on what is spared.
+        if name.producer().is_some_and(|holder| holder != asker) {
+            self.is_contested = true;
+            if is_cheap || self.spared_end == 0 {
+                self.spared_end = end;
+            }
         }
         if name.away().is_some() {
             name.set_away(None);
@@ -218,7 +226,7 @@ impl Names {
     /// Forgets what is stored under each name, because some of the topic's entries may have been given up. A resend
     /// of one of those must not be taken for a duplicate, by its bytes or by its number.
     pub fn forget_entries(&mut self) {
-        (self.ageing, self.bygone) = Default::default();
+        (self.ageing, self.spared_end, self.bygone) = Default::default();
         self.edit_all(|_, name| (name.history, name.numbers, name.count) = Default::default());
     }
 

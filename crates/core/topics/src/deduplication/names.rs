@@ -52,6 +52,10 @@ pub struct Names {
     /// Where the topic's entries ended some time ago, and how long ago at least. The fingerprints before that offset
     /// expire together.
     pub(super) ageing: (Offset, Duration),
+    /// Whether a producer has asked for a name that another holds, since fingerprints last expired.
+    pub(super) is_contested: bool,
+    /// While that goes on, the fingerprints before this offset stay. A producer that waits adds none, so they do not grow.
+    pub(super) spared_end: Offset,
     /// The latest deleted ledgers whose entries may yet be resent.
     pub bygone: Bygone,
     /// Whether producers have left this topic with unread receipts, and have not come back.

@@ -18,7 +18,7 @@ pub struct Elapsed {
 pub(super) struct Review {
     pub left: Range<NameId>,
     pub elapsed: Elapsed,
-    /// The fingerprints before this offset expire.
-    pub expires_before: Option<Offset>,
+    /// The fingerprints of these entries expire.
+    pub expiring: Option<Range<Offset>>,
     pub has_deserters: bool,
 }

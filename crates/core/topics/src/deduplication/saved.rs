@@ -13,7 +13,8 @@ use super::quirks::Count;
 use crate::entries::Offset;
 use crate::prefetch::{Pass, prefetch};
 use crate::stored::{
-    PossibleZero, Record, SavedAges, SavedCount, SavedCounts, SavedEntry, SavedName, SavedNames,
+    EntriesRecord, PossibleZero, Record, SavedAges, SavedCount, SavedCounts, SavedEntry, SavedName,
+    SavedNames,
 };
 
 /// About what a name takes in a snapshot beside its text, and what each of its fingerprints takes.
@@ -103,6 +104,17 @@ impl Names {
             self.all.get_mut(&NameId(id))?.set_away(Some(age(seconds)));
         }
         Some(())
+    }
+
+    /// For a snapshot, what is spared for producers that wait for their names, if anything is.
+    pub fn save_spared(&self) -> Option<Record> {
+        let spared = EntriesRecord::Spared { end: self.spared_end, is_contested: self.is_contested };
+        (self.spared_end > 0).then_some(Record::Entries(spared))
+    }
+
+    pub fn load_spared(&mut self, end: Offset, is_contested: bool) {
+        self.spared_end = end;
+        self.is_contested = is_contested;
     }
 
     /// What has changed in the counts. Call it before [`Self::save_changes`], whose record must come first.

@@ -74,7 +74,8 @@ fn renew_name(shard: &mut Shard, attach: &Attach, shared: &Shared) {
         && let Some(ledger) = shard.table.find(&attach.topic)
     {
         let subject = shared.connections.subject(attach.address.client);
-        shard.table[ledger].producers.names.renew(text, &subject, attach.address);
+        let topic = &mut shard.table[ledger];
+        topic.producers.names.renew(text, &subject, attach.address, topic.entries.chain.stored_end());
     }
 }
 

@@ -27,6 +27,13 @@ pub enum EntriesRecord {
     RecoveredDropped(Range<u64>),
     /// No message of `Crossings` that has another's end between its chunks ends beyond this offset.
     StraddlesUntil(u64),
+    /// Fingerprints that stay while producers wait for names that others hold.
+    Spared {
+        /// Those of the entries before this offset.
+        end: u64,
+        /// Whether any has asked since fingerprints last expired.
+        is_contested: bool,
+    },
 }
 
 /// All that the ids of one ledger's entries are made from.
