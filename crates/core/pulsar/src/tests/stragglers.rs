@@ -139,6 +139,24 @@ fn the_return_of_one_producer_of_gos_costs_the_others_no_connection() {
 }
 
 #[test]
+fn a_straggler_does_not_pass_the_refused_send_after_a_return_has_timed_out() {
+    for is_answered in [true, false] {
+        let mut rig = reconnected(Rig::new());
+        rig.refuse(A, send("p", 0));
+        rig.settle();
+        rig.tell(A, attach(2));
+        if is_answered {
+            rig.settle();
+        }
+        rig.ask(A, CloseProducer::default());
+        rig.ask(A, attach(3));
+        write(&mut rig, [1]);
+        rig.settle();
+        assert_eq!((rig.stored(), &rig.shared.hang_up[..]), (vec![], &[A][..]), "{is_answered}");
+    }
+}
+
+#[test]
 fn that_return_costs_the_connection_if_a_straggler_could_pass_for_the_refused_send() {
     for has_repeated_its_attach in [false, true] {
         let mut rig = reconnected(Rig::new());

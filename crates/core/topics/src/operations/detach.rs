@@ -104,7 +104,7 @@ pub fn close(shard: &mut Shard, address: Address, request_id: u64, cx: &mut Cont
         && !names.get(producer.name).is_some_and(|name| name.has_stragglers())
     {
         names.note_close(producer.name, cx.shared.connections.client(address.client).habits());
-        is_final = true;
+        is_final = !producer.must_resume;
     }
     if let Some(handle) = shard.roster.get(address)
         && let Some(key) = cx.shared.attachments.subscription_of(handle)
