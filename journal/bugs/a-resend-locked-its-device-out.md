@@ -10,6 +10,7 @@
 
 **Test.** The case `devices/resend-to-its-own-full-queue`.
 
-## What is left
+## A flood
 
-A device that sends over 1,024 messages or 512 KiB before its first ack is left unread, with that ack, and is sent away again. The case `devices/flood-to-its-own-full-queue` is expected to fail.
+A device that sent over 1,024 messages or 512 KiB before its first ack was left unread, with that ack, and was sent away again. No buffer is large enough for every flood. So before such a connection is ended, it is read for
+ten more seconds in which its publishes are passed over (`Connection::give_up`). It has no acknowledgement for them, and sends them again. The cases are `devices/flood-to-its-own-full-queue` and `devices/flood-while-producers-are-held`.

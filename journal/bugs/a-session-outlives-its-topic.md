@@ -1,6 +1,4 @@
-# A device is not told that its topic was deleted
-
-**Open.**
+# A device lost its filters with its topic, and was not told
 
 **Symptom.** An operator deletes a topic while a truck that has subscribed there is away. The truck is told that its session is present, so it does not subscribe again, and gets nothing. One that is connected is sent away with the reason.
 
@@ -10,4 +8,9 @@
 
 **Rejected.** To say that the session is absent makes the device forget its packet IDs, which its other topics may hold, so they would drop new messages. To end the session deletes its queues in those.
 
-**Test.** The case `devices/returns-to-a-deleted-topic`, which is expected to fail.
+**Fix.** A kept session's home has a copy of its filters (`mqtt/src/home/filters.rs`). A connection that finds a topic without any puts them back before its `CONNACK`, if it may consume there.
+If the topic cannot be made again, that is logged, and the device is let in. Filters from before this build are copied when the device next subscribes to them.
+
+**Cost.** A kept session's `SUBACK` and `UNSUBACK` wait for its home too. The state ledger has one more record.
+
+**Test.** The cases `devices/returns-to-a-deleted-topic` and `devices/topic-is-deleted-under-it`.

@@ -6,6 +6,8 @@
 
 **Cause.** Keys were hashed by the present number of partitions, and each partition keeps its own highest number.
 
-**Fix.** The catalogue notes each growth. Under deduplication, numbered messages have a producer name for each number of partitions, such as `gate#3`. A request first asks the earlier names what they have stored, and sends those messages the same way again. That costs an attach for each of the last eight growths. Such an attach can send nothing, and passes limits: an independent test showed that a full earlier partition refused the request. Asking all partitions under one name cannot work: a higher number there does not show which messages it has.
+**Fix.** The catalogue notes each growth. Under deduplication, numbered messages have a producer name for each number of partitions, such as `gate#partitions=3`. A request first asks the earlier names what they have stored, and sends those messages the same way again. That costs an attach for each growth: with only the last eight, 10 of 20 were stored twice after twelve. Such an attach can send nothing, and passes limits: an independent test showed that a full earlier partition refused the request. Asking all partitions under one name cannot work: a higher number there does not show which messages it has.
 
-**Test.** The cases `rest/repeated-after-growth` and `rest/earlier-partition-is-full`.
+An earlier build noted no growth, so nothing can say where a first attempt from before one went. The changelog has that step of the upgrade.
+
+**Test.** The cases `rest/repeated-after-growth`, `rest/repeated-after-many-growths` and `rest/earlier-partition-is-full`.

@@ -1,8 +1,11 @@
 """Cases about which connection has a session, and how it ends."""
 
 import contextlib
+import signal
 import socket
+import subprocess
 import time
+from pathlib import Path
 
 from depot import Service, fleet, owner_of, port_of, restart
 from harness import CONTROL, require, wait_until
@@ -53,6 +56,37 @@ def stale_connect(folder):
         return stored == ["first", "second"] and len(queued) == 1, f"{stored} are stored, and {len(queued)} were queued"
 
 
+def paused_proxy(folder):
+    """Trucks give up on a paused proxy, hang up, and carry on without it. It wakes, and passes their calls on as new ones."""
+    with fleet(folder, brokers=2) as (_, client):
+        service, settings = Service(client), Path(folder, "haproxy.cfg")
+        settings.write_text(f"listen mqtt\n bind 127.0.0.1:{port_of('broker-9')}\n server one 127.0.0.1:{port_of('broker-1')}\n")
+        proxy = subprocess.Popen(["haproxy", "-q", "-n", "100", "-f", settings])
+        require(wait_until(lambda: socket.socket().connect_ex(("127.0.0.1", port_of("broker-9"))) == 0, PATIENCE), "no proxy")
+        proxy.send_signal(signal.SIGSTOP)
+        names = [f"truck{number}" for number in range(20)]
+        for number, name in enumerate(names):
+            with call("broker-9", name, number % 2) as link:
+                link.sendall(packet(0x34, text("hello" if number % 2 else name) + b"\0\1first"))
+
+        def work(word):
+            trucks = [Truck(name) for name in names]
+            for name, truck in zip(names, trucks):
+                truck.publish(name, word, 2)
+                truck.settle()
+                truck.client.disconnect()
+            return sum(truck.had_session for truck in trucks)
+
+        work("first")
+        time.sleep(1)  # Closer calls may count as simultaneous.
+        proxy.send_signal(signal.SIGKILL if CONTROL else signal.SIGCONT)
+        time.sleep(3)
+        kept, stored = work("second"), service.read_all()
+        proxy.kill()
+        right = sum(stored[name] == ["first", "second"] for name in names)
+        return right == kept == len(names), f"of {len(names)} trucks, {kept} kept their sessions and {right} have each scan stored once"
+
+
 def cut_off_edge(folder):
     """A broker is cut off from all other nodes. A truck that only listens there is sent on, and gets its order elsewhere."""
     with fleet(folder, brokers=2, has_firewall=True) as (cluster, client):
@@ -99,7 +133,7 @@ def first_topic_dies_without_etcd(folder):
         trucks = [Truck(f"truck{number}", port_of("broker-0"), keep_alive=10) for number in range(12)]
         for truck in trucks:
             truck.subscribe(topics["broker-0" if CONTROL else "broker-1"] + "/notices")
-        for second in range(25):
+        for second in range(50):
             for truck in trucks:
                 truck.publish(topics["broker-0"] + "/scans", "here", 1)
             if second == 1:
@@ -136,4 +170,4 @@ def goodbye_before_a_reset(folder):
         return not wills, f"{len(wills)} wills"
 
 
-ALL = [stale_connect, home_dies_without_etcd, first_topic_dies_without_etcd, will_at_the_cap_on_producers, cut_off_edge, goodbye_before_a_reset]
+ALL = [stale_connect, paused_proxy, home_dies_without_etcd, first_topic_dies_without_etcd, will_at_the_cap_on_producers, cut_off_edge, goodbye_before_a_reset]

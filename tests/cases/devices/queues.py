@@ -5,7 +5,7 @@ import select
 from pathlib import Path
 
 import pulsar
-from depot import fleet
+from depot import fleet, restart
 from fencing import call, packet, text
 from harness import CONTROL, require, wait_until
 from trucks import PATIENCE, Truck
@@ -80,9 +80,9 @@ def fill_the_queue(cluster, client, policy):
     cluster.up()
 
 
-def returns_with_messages(folder, count):
+def returns_with_messages(folder, count, policy="producer_exception"):
     with fleet(folder, brokers=1) as (cluster, client):
-        fill_the_queue(cluster, client, "producer_exception")
+        fill_the_queue(cluster, client, policy)
         with call("broker-0", "truck", False) as link, link.makefile("rb") as stream:
             link.sendall(b"".join(packet(0x32, text("gps") + (1 + number).to_bytes(2, "big") + b"here") for number in range(count)))
             stream.read(4)
@@ -104,18 +104,50 @@ def flood_to_its_own_full_queue(folder):
     return returns_with_messages(folder, 1100)
 
 
+def flood_while_producers_are_held(folder):
+    return returns_with_messages(folder, 5000, "producer_request_hold")
+
+
 def returns_to_a_deleted_topic(folder):
-    """A truck's topic is deleted while it is away. It must be told, so that it subscribes again."""
+    """A truck's topic is deleted while it is away. If it is told that its session is present, so are its filters."""
     with fleet(folder, brokers=1) as (cluster, client):
         truck = Truck("truck")
-        truck.subscribe("orders")
+        for name in ("orders", "notices"):
+            truck.subscribe(name)
+        truck.client.unsubscribe("notices")
+        truck.subscribe("maps")
         truck.leave()
         if not CONTROL:
             cluster.must("DELETE", "persistent/public/default/mqtt?force=true")
-        client.create_producer("mqtt")
-        is_present = Truck("truck").had_session
+        restart(cluster, "broker")
+        producer = client.create_producer("mqtt")
+        truck = Truck("truck")
         is_subscribed = "mqtt:truck" in cluster.must("GET", "persistent/public/default/mqtt/subscriptions")
-        return is_present == is_subscribed, f"its session is present: {is_present}; its subscription is: {is_subscribed}"
+        if not (truck.had_session and is_subscribed):
+            return False, f"its session is present: {truck.had_session}; its subscription is: {is_subscribed}"
+        for name in ("notices", "orders", "maps"):
+            producer.send(name.encode(), partition_key=name)
+        came = [message.topic for message in truck.until(b"maps")]
+        return came == ["orders"], f"before the maps came {came}"
+
+
+def topic_is_deleted_under_it(folder):
+    """A connected truck is sent away by a deletion, and returns to its filters. One whose topic cannot come back is let in."""
+    with fleet(folder, brokers=1, levels=1) as (cluster, client):
+        truck, barred = Truck("truck"), Truck("barred")
+        truck.subscribe("orders")
+        barred.subscribe("maps")
+        barred.leave()
+        if not CONTROL:
+            for topic in ("orders", "maps"):
+                cluster.must("DELETE", f"persistent/public/default/{topic}?force=true")
+            cluster.must("PUT", "persistent/public/default/maps/partitions", 2)
+            truck.connacks.get(timeout=PATIENCE)
+        if "mqtt:truck" not in cluster.must("GET", "persistent/public/default/orders/subscriptions"):
+            return False, "it is back without its subscription"
+        client.create_producer("orders").send(b"go")
+        code = Truck("barred").code
+        return truck.until(b"go") == [] and code == 0, f"its order has come, and the other's CONNACK is {code}"
 
 
 def will_at_a_full_backlog(folder, policy):
@@ -141,4 +173,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, flood_to_its_own_full_queue, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]

@@ -109,7 +109,7 @@ def repeated_request(folder):
         return verdict({"the statuses": (statuses, {200}), "the topic": (payloads(stock_client(cluster.url), "scans"), list("12345"))})
 
 
-def repeated_after_growth(folder):
+def repeated_after_growth(folder, rounds=([3], [5])):
     """One partition has stored its part of a request. That is repeated after each of two growths, and all of it is stored once."""
     with small_cluster(folder, "broker:wait_seconds=100") as cluster:
         cluster.up()
@@ -120,8 +120,9 @@ def repeated_after_growth(folder):
         keys = "acegikmoqsbdfhjlnprt"
         messages = [{"key": key, "payload": key, "sequenceId": number} for number, key in enumerate(keys, 1)]
         statuses = {post(cluster, "scans", messages[10:], producerName="gate")[0]}
-        for count in (2, 2) if CONTROL else (3, 5):
-            if not CONTROL:
+        count = 2
+        for growths in rounds:
+            for count in [] if CONTROL else growths:
                 cluster.must("POST", "persistent/public/default/scans/partitions", count)
             statuses.add(post(cluster, "scans", messages, producerName="gate")[0])
         _, later = post(cluster, "scans", [{"key": "z", "payload": "z", "sequenceId": 21}], producerName="gate")
@@ -129,6 +130,25 @@ def repeated_after_growth(folder):
         stored = sorted(payload for index in range(count) for payload in payloads(client, f"scans-partition-{index}"))
         partition = int(ids_in(later)[0].rpartition(":")[2])
         return verdict({"the statuses": (statuses, {200}), "the topic": (stored, sorted(keys + "z")), "a new key's partition": (partition, ord("z") % count)})
+
+
+def repeated_after_many_growths(folder):
+    return repeated_after_growth(folder, [range(3, 15)])
+
+
+def names_after_growth(folder):
+    """No caller's name is the one under which another's messages are stored after a growth."""
+    with small_cluster(folder, "broker:wait_seconds=100") as cluster:
+        cluster.up()
+        cluster.must("POST", "namespaces/public/default/deduplication", True)
+        cluster.kill("broker")
+        cluster.up()
+        cluster.must("PUT", "persistent/public/default/scans/partitions", 2)
+        others = [post(cluster, "scans", [{"key": "f", "payload": "other", "sequenceId": 9}], producerName=name)[0] for name in ("dock#3", "dock#partitions=3")]
+        if not CONTROL:
+            cluster.must("POST", "persistent/public/default/scans/partitions", 3)
+        post(cluster, "scans", [{"key": "f", "payload": "own", "sequenceId": 1}], producerName="dock")
+        return verdict({"the partition": (payloads(stock_client(cluster.url), "scans-partition-0"), ["other"] * others.count(200) + ["own"])})
 
 
 def earlier_partition_is_full(folder):
@@ -188,4 +208,4 @@ def stored_once_among_namesakes(folder):
     return stored_once_as_owners_fail(folder, trucks_per_topic=3)
 
 
-CASES = by_name(what_is_stored, repeated_request, repeated_after_growth, earlier_partition_is_full, stored_once_as_owners_fail, stored_once_among_namesakes)
+CASES = by_name(what_is_stored, repeated_request, repeated_after_growth, repeated_after_many_growths, names_after_growth, earlier_partition_is_full, stored_once_as_owners_fail, stored_once_among_namesakes)

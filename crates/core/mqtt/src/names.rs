@@ -36,6 +36,12 @@ pub fn session_name(subject: Option<&str>, client_id: &str) -> SmolStr {
     }
 }
 
+/// The subject in a session's name. It is empty if there is none.
+pub fn subject_of(session: &str) -> Cow<'_, str> {
+    let subject = session.strip_prefix("mqtt:").and_then(|rest| rest.split_once(':')).unwrap_or_default().0;
+    percent_decode_str(subject).decode_utf8_lossy()
+}
+
 /// The levels of a name or a filter that choose its topic.
 pub fn root_of(name: &str, levels: u8) -> &str {
     let Some(last) = levels.checked_sub(1) else { return "" };

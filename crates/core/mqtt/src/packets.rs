@@ -14,6 +14,7 @@ const HEAD_BYTES_MAX: usize = 128 << 10;
 
 const PUBLISH: u8 = 3;
 const PUBCOMP: u8 = 7;
+const DISCONNECT: u8 = 14;
 
 /// One packet that has yet to be decoded, since that depends on its connection's version.
 #[derive(Clone, Debug)]
@@ -41,6 +42,14 @@ impl Frame {
             Some(packet) => Decoded::Frame(Self::Whole(Bytes::copy_from_slice(packet)), length),
             None => Decoded::Partial(Some(length)),
         }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        if let Self::Whole(bytes) = self { bytes.len() } else { 0 }
+    }
+
+    pub(crate) fn is_disconnect(&self) -> bool {
+        matches!(self, Self::Whole(bytes) if bytes[0] >> 4 == DISCONNECT)
     }
 
     /// What pacing and admission need to know of it.

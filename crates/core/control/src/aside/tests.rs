@@ -145,7 +145,13 @@ fn one_that_hears_any_client_or_is_only_idle_stays_although_it_cannot_reach_itse
     let translated = || World { reaches_itself: |_| false, ..FIREWALL };
     assert!(World { has_clients: |it| it % 6 == 0, ..translated() }.changes().is_empty());
     assert!(World { is_sent_clients: |_| false, ..translated() }.changes().is_empty());
-    assert!(World { is_sent_clients: |it| it % 100 < 4, ..translated() }.changes().is_empty());
+    assert!(World { is_sent_clients: |it| (100..104).contains(&it), ..translated() }.changes().is_empty());
+}
+
+#[test]
+fn a_broker_stands_aside_however_seldom_its_barred_client_looks_it_up() {
+    assert_eq!(World { is_sent_clients: |it| it % 70 > 65, ..FIREWALL }.changes()[..1], [138]);
+    assert_eq!(World { is_sent_clients: |it| it % 400 > 395, ..FIREWALL }.changes()[..1], [798]);
 }
 
 #[test]

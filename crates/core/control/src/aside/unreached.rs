@@ -19,10 +19,11 @@ use super::vantage::{Findings, LOOK_EVERY, Vantage};
 
 /// Any client of which an heir still speaks was sent after the last one came.
 const QUIET: Duration = lane::REFERRAL_LASTS.saturating_add(LOOK_EVERY);
-/// At so many looks a client must be missing. One lookup shows in four at most.
+/// At so many looks a client must be missing. One lookup shows in four at most. Only a client that arrives ends the count:
+/// one that backs off, and whose calls time out, looks up less than once a minute.
 const MISSES: u32 = 7;
-/// The longest that a stock client backs off.
-const MEMORY: Duration = Duration::from_secs(60);
+/// An heir shows that it can be reached by a client that it has heard within this time.
+const HEARD_WITHIN: Duration = Duration::from_secs(60);
 /// After so many looks without an heir, the broker is needed after all.
 const LOOKS_ALONE: u32 = 10;
 /// Only clients can show that a firewall is gone. Each trial stalls topics, so the rests between them grow.
@@ -42,7 +43,6 @@ pub struct Unreached {
 enum Phase {
     Serving {
         misses: u32,
-        missed_at: Time,
     },
     /// It `is_barred` if it could not reach its own address either.
     Aside {
@@ -52,7 +52,7 @@ enum Phase {
     },
 }
 
-const SERVING: Phase = Phase::Serving { misses: 0, missed_at: Time(0) };
+const SERVING: Phase = Phase::Serving { misses: 0 };
 
 impl Default for Unreached {
     fn default() -> Self {
@@ -89,21 +89,20 @@ impl Unreached {
         }
         let heirs = || found.heirs.iter().filter(|heir| !heir.is_doubted);
         match &mut self.phase {
-            Phase::Serving { misses, missed_at } => {
+            Phase::Serving { misses } => {
                 let Some(own) = own else { return false };
                 let is_sent_clients =
                     found.heirs.iter().chain([own]).any(|it| it.referred_to.contains(&own.name));
                 if !is_sent_clients && !probe::planted(Bug::IdleIsUnreached) {
                     return false;
                 }
-                *misses = if now - *missed_at > MEMORY { 1 } else { *misses + 1 };
-                *missed_at = now;
+                *misses += 1;
                 self.is_doubted = true;
                 let Some(reaches_itself) = found.reaches_itself.filter(|_| *misses >= MISSES) else {
                     return *misses == 1;
                 };
                 // If an heir has no clients to show, it is better off only if the fault is plainly this broker's.
-                let is_reached = |heir: &Vantage| heir.client_heard.is_some_and(|ago| ago < MEMORY);
+                let is_reached = |heir: &Vantage| heir.client_heard.is_some_and(|ago| ago < HEARD_WITHIN);
                 if heirs().any(|heir| !reaches_itself || (is_reached(heir) && brokers.can_spare_me(false))) {
                     probe::reached("aside: no client arrives");
                     let until = now + if reaches_itself { self.rest } else { REST_MAX };

@@ -70,6 +70,11 @@ impl Lane {
         self.shards.shared.policies.device_levels(namespace)
     }
 
+    /// Whether a topic that has a schema refuses producers without one.
+    pub fn requires_schema(&self, topic: &TopicName) -> bool {
+        self.shards.shared.policies.caps_of(topic).requires_schema == Some(true)
+    }
+
     /// A namespace's accounts for what its devices keep, and for their messages that are on the way.
     pub fn device_accounts(&mut self, namespace: &str) -> [Account; 2] {
         self.shards.shared.budgets.device_accounts(namespace)

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use budget::{Account, Charge};
 use bytes::Bytes;
-use mqtt_proto::v5::Publish;
+use mqtt_proto::v5::{Publish, Pubrec};
 use mqtt_proto::{Pid, QosPid};
 use smol_str::SmolStr;
 use topics::DropReason;
@@ -24,6 +24,8 @@ use crate::stream::NUMBERS;
 const LEVEL_2: u16 = 1 << 15;
 /// Only the first so many names get an alias.
 const ALIASES_MAX: usize = 8;
+/// A packet is never larger than its entry and its name by more than this.
+const HEAD_BYTES: usize = 32;
 /// Less memory than this is not worth a word to the topic.
 const FREED_BYTES_MIN: usize = 16 << 10;
 
@@ -54,7 +56,8 @@ struct Leaving {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
     Sent(Place),
-    Received(Place),
+    /// With whether the device has refused it, and so has freed its packet ID already.
+    Received(Place, bool),
     Releasing,
 }
 
@@ -126,7 +129,7 @@ impl Deliveries {
                 let id = packet_id(offer.level == 2, index, offer.number, links);
                 match id.and_then(|id| self.in_flight.get(&id.value())).map(|&(_, step)| step) {
                     Some(Step::Sent(place)) if place == offer.place => {}
-                    Some(Step::Received(place)) if place == offer.place => {
+                    Some(Step::Received(place, _)) if place == offer.place => {
                         answer(index, Answer::Taken(place), links)
                     }
                     _ => return self.unsent.push_back((index, offer, slices)),
@@ -135,11 +138,11 @@ impl Deliveries {
             }
             // It must not wait behind messages, which may be waiting for the room that it makes.
             Parcel::Release(number) => {
-                if let Some(pid) = packet_id(true, index, number, links)
-                    && self.in_flight.insert(pid.value(), (index, Step::Releasing))
-                        != Some((index, Step::Releasing))
-                {
-                    links.socket.send(pubrel(pid), cx.driver);
+                let Some(pid) = packet_id(true, index, number, links) else { return };
+                match self.in_flight.insert(pid.value(), (index, Step::Releasing)) {
+                    Some((_, Step::Releasing)) => {}
+                    Some((_, Step::Received(_, true))) => self.on_pubcomp(pid, links),
+                    _ => _ = links.socket.send(pubrel(pid), cx.driver),
                 }
             }
         }
@@ -153,11 +156,11 @@ impl Deliveries {
         }
     }
 
-    pub fn on_pubrec(&mut self, pid: Pid, links: &mut Links) {
+    pub fn on_pubrec(&mut self, &Pubrec { pid, reason_code, .. }: &Pubrec, links: &mut Links) {
         if pid.value() & LEVEL_2 != 0
             && let Some(&(index, Step::Sent(place))) = self.in_flight.get(&pid.value())
         {
-            self.in_flight.insert(pid.value(), (index, Step::Received(place)));
+            self.in_flight.insert(pid.value(), (index, Step::Received(place, reason_code as u8 >= 0x80)));
             answer(index, Answer::Taken(place), links);
         }
     }
@@ -236,9 +239,12 @@ impl Deliveries {
             1 => QosPid::Level1(pid),
             _ => QosPid::Level2(pid),
         };
-        let known = self.aliases.iter().position(|name| *name == offer.name);
-        let alias =
-            known.or(Some(self.aliases.len()).filter(|&next| next < self.aliases_max.min(ALIASES_MAX)));
+        // An alias must not be what takes a packet over the device's limit.
+        let has_room =
+            bytes_of(offer, &slices) + offer.name.len() + HEAD_BYTES <= links.socket.packet_bytes_max;
+        let aliases_max = if has_room { self.aliases_max.min(ALIASES_MAX) } else { 0 };
+        let known = self.aliases.iter().take(aliases_max).position(|name| *name == offer.name);
+        let alias = known.or(Some(self.aliases.len()).filter(|&next| next < aliases_max));
         properties.topic_alias = alias.map(|alias| alias as u16 + 1);
         properties.subscription_id = offer.tag.and_then(|tag| tag.try_into().ok());
         let Ok(topic_name) = (if known.is_some() { "" } else { offer.name.as_str() }).try_into() else {

@@ -60,6 +60,11 @@ pub fn socket_for(client: ClientId, version: Version, connect: &Connect) -> Sock
     socket
 }
 
+/// A client ID that no other connection has.
+pub fn id_for(Edge(lane, number): Edge) -> String {
+    format!("auto-{}-{}-{number:x}", lane.broker, lane.lane)
+}
+
 /// The password is the token.
 pub fn authenticate(
     client: ClientId,
@@ -104,9 +109,7 @@ impl Applicant {
         let namespace = namespace_of(username.as_deref())
             .map_err(|reason| Refusal::at_connect(Code::BadUserNameOrPassword, reason))?;
         let edge = Edge(cx.lane.id(), socket.client.0);
-        let assigned_id: Option<Arc<str>> = client_id
-            .is_empty()
-            .then(|| format!("auto-{}-{}-{:x}", edge.0.broker, edge.0.lane, edge.1).into());
+        let assigned_id: Option<Arc<str>> = client_id.is_empty().then(|| id_for(edge).into());
         let name = session_name(
             pass.as_ref().map(|pass| &*pass.subject),
             assigned_id.as_ref().unwrap_or(&client_id),
@@ -128,7 +131,9 @@ impl Applicant {
         }
         let (kept, levels) = (fixed.charge(CONNECTION_BYTES + name.len()), cx.lane.device_levels(namespace));
         let session = topics::devices::SessionName { namespace: namespace.into(), name };
-        let me = Identity { edge, session, birth: 0, epoch: 0, levels };
+        let is_kept = properties.session_expiry_interval > Some(0);
+        let me =
+            Identity { edge, author: session.name.clone(), session, birth: 0, epoch: 0, levels, is_kept };
         let links = Links { socket, me, pass: pass.map(Box::new), all: Vec::new(), kept };
         links.check_namespace(cx)?;
         let publishing = Publishing::new(message_bytes_max, elastic.charge(0));

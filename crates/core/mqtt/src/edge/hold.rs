@@ -3,7 +3,7 @@
 //! A home gives up a connection whose broker has had no record in etcd for one and a half keep-alives, and cannot tell it
 //! so. While that may be happening, each connection therefore reports to its home, and ends if it is not answered within
 //! a keep-alive. That needs no etcd, so devices carry on while it is etcd that is away. The home may then be
-//! dead with no successor, so the owner of a topic can vouch in its place. One that knows the record to be gone does not.
+//! dead with no successor, so the owner of any of its topics can vouch in its place. One that knows the record to be gone does not.
 
 use std::time::Duration;
 
@@ -69,13 +69,18 @@ impl Hold {
         self.retry.end();
     }
 
-    /// Whether a report that is due goes to a topic too.
-    pub fn needs_voucher(&self, now: Time) -> bool {
-        !self.retry.waited(now).is_zero() && now - self.vouched_at >= self.wait_max / 4
+    /// Whether a report that is due goes to the topics too. Some topic may have been silent for a `pause`.
+    pub fn needs_voucher(&self, pause: Duration, now: Time) -> bool {
+        (!self.retry.waited(now).is_zero() || pause > WAIT_MIN) && now - self.vouched_at >= self.wait_max / 4
     }
 
     pub fn vouch(&mut self, now: Time) {
         self.vouched_at = now;
+    }
+
+    /// Whether a topic's owner has lately shown that it knows nothing against this broker.
+    pub fn is_vouched_for(&self, now: Time) -> bool {
+        now - self.vouched_at <= self.wait_max / 2 + WAIT_MIN
     }
 
     pub fn has_lapsed(&self, is_in_doubt: bool, now: Time) -> bool {

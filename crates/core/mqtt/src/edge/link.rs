@@ -8,7 +8,9 @@ use lane::Lane;
 use ledger::{Epoch, ShardId, Time};
 use records::TopicName;
 use smol_str::SmolStr;
-use topics::devices::{Answer, Change, Edge, GuestAsk, HomeAsk, Publication, Sender, SessionName, TopicAsk};
+use topics::devices::{
+    Answer, Change, Edge, Filter, GuestAsk, HomeAsk, Publication, Sender, SessionName, TopicAsk,
+};
 
 use crate::letters::{to_home, to_topic};
 use crate::names::Namer;
@@ -22,6 +24,10 @@ pub struct Identity {
     pub birth: u64,
     pub epoch: u64,
     pub levels: u8,
+    /// The name that its messages bear as their producer's.
+    pub author: SmolStr,
+    /// Whether its session was to outlast it.
+    pub is_kept: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +63,8 @@ pub struct Link {
     releases_sent: usize,
     releasing: Retry,
     pub subscriber: Option<Box<Subscriber>>,
+    /// Its home's copy of its filters, until the topic has said whether it still has any.
+    pub expected: Vec<Filter>,
 }
 
 /// What a link needs once its guest has had a filter.
@@ -66,6 +74,8 @@ pub struct Subscriber {
     /// How many changes to them have been asked for, and the last if it is unanswered.
     pub changes: u64,
     pub change: Option<Change>,
+    /// Whether the topic has made that change, and the home is being told.
+    pub is_copying: bool,
     pub changing: Retry,
     /// Whether an earlier connection may have been sent some of what this one is.
     pub is_resumed: bool,
@@ -112,7 +122,7 @@ impl Run {
 /// A run that has failed is begun again after this long, since the next may fail at once too.
 const RESTART_AFTER: Duration = Duration::from_millis(50);
 /// See [`Link::may_make_room`].
-const MAKING_ROOM_MAX: Duration = Duration::from_secs(10);
+pub const MAKING_ROOM_MAX: Duration = Duration::from_secs(10);
 
 impl Link {
     pub fn new(topic: TopicName, levels: u8, stage: Stage, lane: &Lane) -> Self {
@@ -132,6 +142,7 @@ impl Link {
             releases_sent: 0,
             releasing: Retry::default(),
             subscriber: None,
+            expected: Vec::new(),
         }
     }
 
@@ -185,6 +196,24 @@ impl Link {
         self.subscriber.as_mut()?.run.as_mut()
     }
 
+    /// Asks for the filters that the topic has lost, if it was to have any.
+    pub fn restore_filters(&mut self) {
+        if self.expected.is_empty() {
+            return;
+        }
+        let added = std::mem::take(&mut self.expected).into_iter().map(|filter| (filter, false)).collect();
+        let subscriber = self.subscriber.get_or_insert_default();
+        subscriber.changes += 1;
+        subscriber.change = Some(Change { serial: subscriber.changes, added, removed: Vec::new() });
+    }
+
+    /// Whether it may be due deliveries, and has not asked for them.
+    pub fn lacks_run(&self) -> bool {
+        self.subscriber
+            .as_ref()
+            .is_some_and(|own| own.run.is_none() && (own.is_resumed || !own.filters.is_empty()))
+    }
+
     /// Begins a run of deliveries, in place of any earlier one.
     pub fn begin_run(&mut self, lane: &Lane) {
         let run = &mut self.subscriber.get_or_insert_default().run;
@@ -233,21 +262,27 @@ impl Link {
         self.subscriber.as_ref().is_some_and(|subscriber| subscriber.change.is_some())
     }
 
-    /// For how long its oldest question has been unanswered.
+    /// For how long its run has been without an answer.
+    pub fn run_waited(&self, now: Time) -> Duration {
+        let waited = |run: &Run| run.starting.waited(now).max(run.stream.retry.waited(now));
+        self.current_run().map(waited).unwrap_or_default()
+    }
+
+    /// The same for the oldest of its other questions.
     pub fn waited(&self, now: Time) -> Duration {
         let changing = self.subscriber.as_ref().map(|subscriber| subscriber.changing);
-        let running = self.current_run().into_iter().flat_map(|run| [run.starting, run.stream.retry]);
-        let retries =
-            [self.joining, self.publishing, self.releasing].into_iter().chain(changing).chain(running);
+        let retries = [self.joining, self.publishing, self.releasing].into_iter().chain(changing);
         retries.map(|retry| retry.waited(now)).max().unwrap_or_default()
     }
 
     /// Whether a publish that has met a limit is tried again. The backlog that is over it may be the device's own queue,
     /// and one that is sent away at each resend could never empty that.
     pub fn may_make_room(&self, now: Time) -> bool {
-        self.current_run().is_some()
-            && !self.queue.is_empty()
-            && self.publishing.waited(now) < MAKING_ROOM_MAX
+        self.publishes_and_listens() && self.publishing.waited(now) < MAKING_ROOM_MAX
+    }
+
+    pub fn publishes_and_listens(&self) -> bool {
+        self.current_run().is_some() && !self.queue.is_empty()
     }
 
     /// Gives back the memory of a burst.
@@ -268,11 +303,11 @@ impl Link {
                     self.next_release(now),
                     self.next_call(me, now),
                     self.next_word(now),
-                    self.next_change(now),
                 ];
                 for ask in asks.into_iter().flatten() {
                     self.tell(ask, index, me, lane);
                 }
+                self.repeat_change(index, me, lane);
             }
             Stage::Absent => {}
             _ if !self.joining.is_due(now) => {}
@@ -324,9 +359,18 @@ impl Link {
         (from < self.releases.len()).then(|| GuestAsk::Release(self.releases[from..].into()))
     }
 
-    fn next_change(&mut self, now: Time) -> Option<GuestAsk> {
-        let Subscriber { change, changing, .. } = self.subscriber.as_deref_mut()?;
-        change.as_ref().filter(|_| changing.is_due(now)).cloned().map(GuestAsk::Change)
+    fn repeat_change(&mut self, index: u8, me: &Identity, lane: &mut Lane) {
+        let Some(Subscriber { change, is_copying, changing, .. }) = self.subscriber.as_deref_mut() else {
+            return;
+        };
+        let Some(change) = change.as_ref().filter(|_| changing.is_due(lane.now().time)).cloned() else {
+            return;
+        };
+        if *is_copying {
+            lane.post(to_home(lane, &me.session, HomeAsk::Copy(me.edge, self.topic.clone(), change)));
+        } else {
+            self.tell(GuestAsk::Change(change), index, me, lane);
+        }
     }
 
     /// Asks for the run, and later shows that it is alive. Both need an answer, or a device could listen to nothing for ever.

@@ -94,9 +94,19 @@ impl Links {
         }
     }
 
-    pub fn add(&mut self, topic: TopicName, stage: Stage, cx: &Cx) {
+    /// Begins the runs that are missing. A token that lacks the right gets none, and its messages wait until it has that.
+    pub fn begin_runs(&mut self, cx: &Cx) {
+        for link in self.all.iter_mut().filter(|link| link.lacks_run()) {
+            if self.pass.as_ref().is_none_or(|pass| pass.rights.allow_on(&link.topic, &[Right::Consume])) {
+                link.begin_run(cx.lane);
+            }
+        }
+    }
+
+    pub fn add(&mut self, topic: TopicName, stage: Stage, cx: &Cx) -> &mut Link {
         self.kept.set(self.kept.amount() + size_of::<Link>() + 2 * topic.as_str().len());
         self.all.reserve_exact(1);
         self.all.push(Link::new(topic, self.me.levels, stage, cx.lane));
+        self.all.last_mut().expect("it has just been added")
     }
 }

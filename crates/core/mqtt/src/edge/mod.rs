@@ -2,6 +2,7 @@
 
 mod connection;
 mod deliveries;
+mod early;
 mod handshake;
 mod hold;
 mod link;
@@ -165,10 +166,7 @@ impl Edges {
         }
         let outcome = match self.stir(client) {
             None => self.greet(client, frame, cx),
-            Some(connection) => match connection.links.socket.version.decode(frame) {
-                Ok(packet) => connection.on_packet(packet, cx),
-                Err(fault) => Err(End::Refused(fault.into())),
-            },
+            Some(connection) => connection.on_frame(frame, cx),
         };
         if let Err(end) = outcome {
             self.hang_up(client, end, cx);

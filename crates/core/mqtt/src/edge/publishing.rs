@@ -157,7 +157,7 @@ impl Publishing {
     }
 
     fn queue(&mut self, publish: &Publish, links: &mut Links, cx: &mut Cx) -> Result<Progress, Refusal> {
-        let publication = self.prepare(publish, &links.me.session.name, cx)?;
+        let publication = self.prepare(publish, &links.me.author, cx)?;
         let index = links.open(&publish.topic_name, Right::Produce, cx)?;
         self.queued.set(self.queued.amount() + QUEUED_BYTES + publication.entry.len());
         let packet_id = publication.packet_id;

@@ -5,6 +5,7 @@ use mqtt_proto::v5::{
     DisconnectReasonCode as Code, Packet, RetainHandling, Suback, Subscribe, SubscribeReasonCode,
     SubscriptionOptions, Unsuback, Unsubscribe, UnsubscribeReasonCode,
 };
+use records::TopicName;
 use security::Right;
 use topics::devices::{Change, Filter};
 
@@ -76,33 +77,12 @@ impl Pending {
         Self::Unsuback(Unsuback::new(unsubscribe.pid, codes))
     }
 
-    /// Takes the answer of the link with this index.
-    pub fn on_changed(
-        &mut self,
-        index: usize,
-        (serial, refused): (u64, Option<String>),
-        links: &mut Links,
-        cx: &Cx,
-    ) {
-        let link = &mut links.all[index];
-        let Some(subscriber) = &mut link.subscriber else { return };
-        let Some(change) = subscriber.change.take_if(|change| change.serial == serial) else { return };
-        subscriber.changing.end();
-        if let (Some(reason), Self::Suback(suback, indexes)) = (refused, self) {
-            note_refusal(suback, &Refusal::new(Code::QuotaExceeded, reason), indexes.len(), links);
-            for (code, _) in suback.topics.iter_mut().zip(indexes).filter(|(_, link)| **link == Some(index)) {
-                *code = SubscribeReasonCode::QuotaExceeded;
-            }
-            return;
-        }
-        let before = subscriber.bytes();
-        subscriber.filters.retain(|text| !change.removed.contains(text));
-        subscriber.filters.extend(change.added.into_iter().map(|(filter, _)| filter.text));
-        subscriber.filters.sort_unstable();
-        subscriber.filters.dedup();
-        links.kept.set(links.kept.amount() + subscriber.bytes() - before);
-        if link.run().is_none() {
-            link.begin_run(cx.lane);
+    /// The link with this index has refused its change.
+    pub fn on_refused(&mut self, index: usize, reason: &str, links: &Links) {
+        let Self::Suback(suback, indexes) = self else { return };
+        note_refusal(suback, &Refusal::new(Code::QuotaExceeded, reason), indexes.len(), links);
+        for (code, _) in suback.topics.iter_mut().zip(indexes).filter(|(_, link)| **link == Some(index)) {
+            *code = SubscribeReasonCode::QuotaExceeded;
         }
     }
 
@@ -115,6 +95,39 @@ impl Pending {
             Self::Suback(suback, _) => suback.into(),
             Self::Unsuback(unsuback) => unsuback.into(),
         }
+    }
+}
+
+/// Takes a topic's answer to the change with this serial number. Returns whether that was awaited.
+pub fn on_changed(index: usize, serial: u64, is_made: bool, links: &mut Links) -> bool {
+    let link = &mut links.all[index];
+    let Some(subscriber) = link.subscriber.as_mut().filter(|own| !own.is_copying) else { return false };
+    let Some(change) = subscriber.change.take_if(|change| change.serial == serial) else { return false };
+    subscriber.changing.end();
+    if !is_made {
+        return true;
+    }
+    let before = subscriber.bytes();
+    subscriber.filters.retain(|text| !change.removed.contains(text));
+    subscriber.filters.extend(change.added.iter().map(|(filter, _)| filter.text.clone()));
+    subscriber.filters.sort_unstable();
+    subscriber.filters.dedup();
+    links.kept.set(links.kept.amount() + subscriber.bytes() - before);
+    if links.me.is_kept {
+        subscriber.change = Some(change);
+        subscriber.is_copying = true;
+    }
+    true
+}
+
+/// Takes the home's answer to the same.
+pub fn on_copied(topic: &TopicName, serial: u64, links: &mut Links) {
+    if let Some(link) = links.all.iter_mut().find(|link| link.topic == *topic)
+        && let Some(subscriber) = &mut link.subscriber
+        && subscriber.change.take_if(|change| change.serial == serial).is_some()
+    {
+        subscriber.is_copying = false;
+        subscriber.changing.end();
     }
 }
 

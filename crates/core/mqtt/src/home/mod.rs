@@ -3,6 +3,7 @@
 //! Every answer that promises something waits until the state ledger has all changes so far, so a deposed home gives
 //! none.
 
+mod filters;
 mod seniority;
 mod wills;
 
@@ -135,6 +136,7 @@ impl Homes {
                 }
             }
             HomeAsk::Stay(edge) => visit.stay(edge),
+            HomeAsk::Copy(edge, topic, change) => visit.copy_change(edge, topic, change),
             HomeAsk::Retired(..) => {}
             HomeAsk::Knock(edge) | HomeAsk::Connect { edge, .. } => {
                 let ticket = invited(&edge).unwrap_or_else(|| store.random());
@@ -362,9 +364,12 @@ impl Visit<'_, '_> {
     }
 
     fn welcome(&mut self, edge: Edge) {
-        if let Some(SavedSession { birth, epoch, topics, .. }) = self.load() {
-            self.store.post_when_durable(to_edge(edge, EdgeNews::Connected { birth, epoch, topics }));
-        }
+        let Some(session) = self.store.session(self.name) else { return };
+        let SavedSession { birth, epoch, ref topics, .. } = *session.saved();
+        let filters_in =
+            |topic| session.filters.get(topic).map(|copy| copy.filters.clone()).unwrap_or_default();
+        let topics = topics.iter().map(|topic| (topic.clone(), filters_in(topic))).collect();
+        self.store.post_when_durable(to_edge(edge, EdgeNews::Connected { birth, epoch, topics }));
     }
 
     fn stay(&mut self, edge: Edge) {

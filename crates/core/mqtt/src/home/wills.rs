@@ -4,20 +4,21 @@
 //! connection until it is stored, and the device's next messages follow it.
 
 use probe::Bug;
-use security::TokenError;
+use security::{Rights, TokenError};
 use topics::devices::{GuestAsk, Objection, Sender, TopicAsk, TopicNews};
 use topics::stored::{Presence, SavedSession};
 
 use super::{Visit, limit_of};
 use crate::entries::body_of;
 use crate::letters::to_topic;
+use crate::names::subject_of;
 
 impl Visit<'_, '_> {
     pub(super) fn begin_will(&mut self) {
         let Some(saved @ SavedSession { birth, epoch, .. }) = &self.load() else { return };
         match self.check_warrant(saved) {
             Ok(()) => {}
-            Err(error) if error.may_pass() => return,
+            Err(error) if error.may_pass() || self.keys.is_some_and(|keys| keys().awaits_grants) => return,
             Err(error) => {
                 return self.carry_out_will(*epoch, TopicNews::Refused(Objection::Unfit(error.to_string())));
             }
@@ -28,7 +29,11 @@ impl Visit<'_, '_> {
 
     fn check_warrant(&mut self, saved: &SavedSession) -> Result<(), TokenError> {
         let warrant = self.store.session(self.name).and_then(|session| session.warrant.as_ref());
-        let Some((keys, warrant)) = self.keys.zip(warrant) else { return Ok(()) };
+        let Some((keys, will)) = self.keys.zip(saved.terms.will.as_ref()) else { return Ok(()) };
+        let Some(warrant) = warrant else {
+            // An earlier build has saved it, or the cluster had no credentials. Only a grant can show its right.
+            return keys().check_producer(&subject_of(&self.name.name), Rights::default(), &will.topic);
+        };
         let expires = keys().honour(warrant)?;
         // A connection ends with its token, and a will without a delay is part of that end.
         if limit_of(&saved.terms) > 0 && expires <= self.store.now().wall {

@@ -80,7 +80,9 @@ impl Inbox {
 fn objection_to(refusal: Refusal) -> Option<Objection> {
     match refusal.kind {
         RefusalKind::TryAgain | RefusalKind::NotAttached | RefusalKind::BacklogHoldsProducers => None,
-        RefusalKind::BacklogFailsProducers => Some(Objection::OverLimit(refusal.to_string())),
+        RefusalKind::BacklogFailsProducers | RefusalKind::ConsumerBusy => {
+            Some(Objection::OverLimit(refusal.to_string()))
+        }
         _ => Some(Objection::Unfit(refusal.to_string())),
     }
 }

@@ -49,6 +49,9 @@ struct Inlet {
     /// The most by which those sends will make the retained messages grow.
     growth: usize,
     used_at: Time,
+    /// Whether any connection has published through it, and whether any has begun to.
+    is_used: bool,
+    has_newcomers: bool,
 }
 
 struct Send {
@@ -153,6 +156,8 @@ impl Inlets {
             taken: BTreeMap::new(),
             growth: 0,
             used_at: lane.now().time,
+            is_used: false,
+            has_newcomers: false,
         };
         self.by_topic.insert((topic.clone(), is_for_wills), producer);
         self.by_producer.insert(producer, inlet);
@@ -182,6 +187,8 @@ impl Inlets {
         let producer = self.by_topic[&(topic.clone(), asker.is_home())];
         let inlet = self.by_producer.get_mut(&producer).expect("both maps have the same inlets");
         inlet.used_at = lane.now().time;
+        inlet.is_used = true;
+        inlet.has_newcomers |= first == 0;
         let next = inlet.taken.get(&(guest, epoch)).copied().unwrap_or(0).max(stored).max(settled);
         if stored > settled && (first < stored || publications.is_empty()) {
             lane.post(asker.answer(topic, TopicNews::Stored(stored)));
@@ -263,11 +270,21 @@ impl Inlets {
         inlet
     }
 
+    /// Closes an inlet that has only made its topic. It would keep an exclusive producer out.
+    pub fn close_if_unused(&mut self, producer: Attachment, lane: &mut Lane, out: &mut impl Protocol) {
+        if self.by_producer.get(&producer).is_some_and(|inlet| !inlet.is_used && inlet.waiting.is_empty()) {
+            self.remove(producer);
+            client::close(producer, lane, out);
+        }
+    }
+
+    /// Closes those that are idle, and those that must be admitted again: only an attach is held to a topic's schema.
     pub fn close_idle(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
         let mut idle = Vec::new();
         for (&producer, inlet) in &mut self.by_producer {
             inlet.unconfirmed.shrink_to(2 * inlet.unconfirmed.len());
-            if lane.now().time - inlet.used_at > IDLE_MAX && inlet.unconfirmed.is_empty() {
+            let is_idle = lane.now().time - inlet.used_at > IDLE_MAX && inlet.unconfirmed.is_empty();
+            if is_idle || (inlet.has_newcomers && lane.requires_schema(&inlet.topic)) {
                 idle.push(producer);
             }
         }

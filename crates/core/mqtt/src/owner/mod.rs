@@ -69,6 +69,7 @@ impl Owner {
                     self.carry_out(Host(shard, &topic), asker, ask, lane, out);
                 }
             }
+            self.inlets.close_if_unused(producer, lane, out);
         }
     }
 

@@ -55,11 +55,12 @@ impl TokenKeys {
         if keys.iter().all(|(_, trusted)| trusted.fingerprint != key) {
             return Err(TokenError::Forged);
         }
-        let rights = Holding { listed, granted: self.grants.get(&subject).cloned() };
-        if rights.allow_on(&topic, &[Right::Produce]) {
-            Ok(WallTime(expires_millis))
-        } else {
-            Err(TokenError::Revoked)
-        }
+        self.check_producer(&subject, listed, &topic).map(|()| WallTime(expires_millis))
+    }
+
+    /// Whether a subject may publish to a topic, by what its token has `listed` or by its present grants.
+    pub fn check_producer(&self, subject: &str, listed: Rights, topic: &TopicName) -> Result<(), TokenError> {
+        let rights = Holding { listed, granted: self.grants.get(subject).cloned() };
+        if rights.allow_on(topic, &[Right::Produce]) { Ok(()) } else { Err(TokenError::Revoked) }
     }
 }

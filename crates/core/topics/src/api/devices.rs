@@ -45,10 +45,13 @@ impl DeviceNote {
             Self::ToTopic(_, _, TopicAsk::As { ask: GuestAsk::Publish { publications, .. }, .. }) => {
                 publications.iter().map(|publication| publication.entry.len()).sum()
             }
-            Self::ToTopic(_, _, TopicAsk::As { ask: GuestAsk::Change(change), .. }) => {
+            Self::ToTopic(_, _, TopicAsk::As { ask: GuestAsk::Change(change), .. })
+            | Self::ToHome(_, HomeAsk::Copy(_, _, change)) => {
                 NAME * (change.added.len() + change.removed.len())
             }
-            Self::ToEdge(_, EdgeNews::Connected { topics, .. }) => NAME * topics.len(),
+            Self::ToEdge(_, EdgeNews::Connected { topics, .. }) => {
+                topics.iter().map(|(_, filters)| NAME * (1 + filters.len())).sum()
+            }
             Self::ToEdge(_, EdgeNews::FromTopic(_, TopicNews::Joined { held, filters, .. })) => {
                 size_of_val(&held[..]) + NAME * filters.len()
             }
@@ -146,6 +149,8 @@ pub enum HomeAsk {
     },
     /// The connection is alive, and asks whether it still has the session.
     Stay(Edge),
+    /// This topic has made that change to the connection's filters.
+    Copy(Edge, TopicName, Change),
 }
 
 /// What a connection can be told.
@@ -154,8 +159,8 @@ pub enum HomeAsk {
 pub enum EdgeNews {
     /// The ticket that it has asked for.
     Invited(u64),
-    /// It has the session, which is new if the two epochs are the same.
-    Connected { birth: u64, epoch: u64, topics: Vec<TopicName> },
+    /// It has the session, which is new if the two epochs are the same. Each topic comes with the home's copy of its filters.
+    Connected { birth: u64, epoch: u64, topics: Vec<(TopicName, Vec<Filter>)> },
     /// It may speak as this guest, whose topic has that place in the session's list.
     Admitted { guest: u64, slot: u8 },
     /// Its end is saved.
@@ -166,6 +171,8 @@ pub enum EdgeNews {
     FromTopic(u8, TopicNews),
     /// It still has the session.
     Staying,
+    /// Its home has the change with this serial number too.
+    Copied(TopicName, u64),
 }
 
 /// Why a connection cannot go on. A text is for a person.

@@ -133,7 +133,10 @@ impl<'a> DeviceStore<'a> {
 
     /// Makes a change, which the next commit saves.
     pub fn change(&mut self, record: DeviceRecord) {
-        let session = if let DeviceRecord::Session(name, _) | DeviceRecord::Warrant(name, _) = &record {
+        let session = if let DeviceRecord::Session(name, _)
+        | DeviceRecord::Warrant(name, _)
+        | DeviceRecord::Filters(name, ..) = &record
+        {
             Some(name.clone())
         } else {
             None
@@ -179,8 +182,9 @@ impl<'a> DeviceStore<'a> {
 }
 
 fn charge(name: &SessionName, session: &mut Session, budgets: &mut Budgets) {
-    let bytes =
-        Session::cost_of(name, session.saved()) + session.warrant.as_ref().map_or(0, |warrant| warrant.len());
+    let bytes = Session::cost_of(name, session.saved())
+        + session.filter_bytes()
+        + session.warrant.as_ref().map_or(0, |warrant| warrant.len());
     session.charge = Some(budgets.fixed.account(name.namespace.as_str()).charge(bytes));
 }
 

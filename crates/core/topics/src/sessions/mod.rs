@@ -11,16 +11,18 @@ use std::mem;
 
 use budget::Charge;
 use ledger::Time;
+use records::TopicName;
 use smol_str::SmolStr;
 
 pub use self::guest::Guest;
 pub use self::retained::Retained;
 use crate::api::devices::{Filter, SessionName};
 use crate::log::Confirmation;
-use crate::stored::{DeviceRecord, GuestRecord, SavedSession};
+use crate::stored::{DeviceRecord, GuestRecord, SavedFilters, SavedSession};
 
 const SESSION_BYTES: usize = 384;
 const LISTED_TOPIC_BYTES: usize = 48;
+const FILTER_BYTES: usize = 64;
 
 /// See the module.
 #[derive(Debug, Default)]
@@ -51,6 +53,8 @@ pub struct Session {
     pub called_at: u64,
     /// See [`DeviceRecord::Warrant`].
     pub warrant: Option<SmolStr>,
+    /// See [`DeviceRecord::Filters`].
+    pub filters: BTreeMap<TopicName, SavedFilters>,
     pub(crate) charge: Option<Charge>,
 }
 
@@ -58,6 +62,15 @@ impl Session {
     /// What is durable of it, or is about to be.
     pub fn saved(&self) -> &SavedSession {
         &self.saved
+    }
+
+    /// What its namespace pays for its filters, besides.
+    pub(crate) fn filter_bytes(&self) -> usize {
+        self.filters
+            .values()
+            .flat_map(|copy| &copy.filters)
+            .map(|filter| FILTER_BYTES + filter.text.len())
+            .sum()
     }
 
     /// What its namespace pays for one.
@@ -111,11 +124,25 @@ impl Devices {
         match record {
             DeviceRecord::Session(name, Some(saved)) => {
                 self.last_epoch = self.last_epoch.max(saved.epoch);
-                let earlier = self.sessions.remove(&name).map(|session| (session.called_at, session.warrant));
-                let (called_at, warrant) = earlier.unwrap_or_default();
-                let warrant = warrant.filter(|_| saved.terms.will.is_some());
-                self.sessions
-                    .insert(name, Session { saved, missed_since: None, called_at, warrant, charge: None });
+                let mut session = Session {
+                    saved,
+                    missed_since: None,
+                    called_at: 0,
+                    warrant: None,
+                    filters: BTreeMap::new(),
+                    charge: None,
+                };
+                if let Some(earlier) = self.sessions.remove(&name) {
+                    session.called_at = earlier.called_at;
+                    session.warrant = earlier.warrant.filter(|_| session.saved.terms.will.is_some());
+                    if earlier.saved.birth == session.saved.birth {
+                        session.filters = earlier.filters;
+                    }
+                }
+                self.sessions.insert(name, session);
+            }
+            DeviceRecord::Filters(name, topic, copy) => {
+                _ = self.sessions.get_mut(&name)?.filters.insert(topic, *copy)
             }
             DeviceRecord::Warrant(name, warrant) => self.sessions.get_mut(&name)?.warrant = warrant,
             DeviceRecord::Session(name, None) => _ = self.sessions.remove(&name)?,
@@ -157,7 +184,13 @@ impl Devices {
             let saved = DeviceRecord::Session(name.clone(), Some(session.saved.clone()));
             let warrant =
                 session.warrant.clone().map(|warrant| DeviceRecord::Warrant(name.clone(), Some(warrant)));
-            [saved, DeviceRecord::Called(name.clone(), session.called_at)].into_iter().chain(warrant)
+            let filters = session.filters.iter().map(|(topic, copy)| {
+                DeviceRecord::Filters(name.clone(), topic.clone(), Box::new(copy.clone()))
+            });
+            [saved, DeviceRecord::Called(name.clone(), session.called_at)]
+                .into_iter()
+                .chain(warrant)
+                .chain(filters)
         });
         let clock = (self.clock > 0).then_some(DeviceRecord::Clock(self.clock));
         let guests = self.guests.iter().flat_map(|(&number, guest)| {

@@ -37,6 +37,17 @@ pub enum DeviceRecord {
     Called(SessionName, u64),
     /// What shows the right to publish this session's will, if that needs one.
     Warrant(SessionName, Option<SmolStr>),
+    /// The home's copy of this session's filters in that topic. It lasts until the session begins anew.
+    Filters(SessionName, TopicName, Box<SavedFilters>),
+}
+
+/// See [`DeviceRecord::Filters`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SavedFilters {
+    /// The epoch of the connection that has last changed them, and the serial number of that change.
+    pub as_of: (u64, u64),
+    /// There may be none.
+    pub filters: Vec<Filter>,
 }
 
 /// A change to one guest. A bare `u16` is a packet ID.

@@ -16,8 +16,8 @@ use crate::api::Api;
 use crate::failure::Failure;
 use crate::owner::for_each;
 
-/// A repeat is known across so many growths. Each costs a numbered request one more attach.
-const GROWTHS_MAX: usize = 8;
+/// Comes between a caller's name and the number of partitions.
+const COUNT_MARK: &str = "#partitions=";
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Route {
@@ -54,6 +54,9 @@ impl<'a> Router<'a> {
         messages: &[Message],
         deadline: Instant,
     ) -> Result<BTreeMap<Route, Vec<usize>>, Failure> {
+        if self.name.is_some_and(|name| name.contains(COUNT_MARK)) {
+            return Err(Failure::refused(format!("a producerName may not contain {COUNT_MARK}")));
+        }
         let is_numbered =
             self.name.is_some() && messages.iter().any(|message| message.sequence_id().is_some());
         let mut counts = Vec::new();
@@ -69,14 +72,13 @@ impl<'a> Router<'a> {
         let keyless = self.name.map_or_else(rand::random, java_hash);
         let route_of = |message: &Message, growths: usize| {
             let (hash, count) = (message.key.as_deref().map_or(keyless, java_hash), counts[growths]);
-            let name =
-                self.name.map(|name| if growths == 0 { name.into() } else { format!("{name}#{count}") });
+            let name = self
+                .name
+                .map(|name| if growths == 0 { name.into() } else { format!("{name}{COUNT_MARK}{count}") });
             Route { partition: self.chosen.or(hash.checked_rem(count)), name }
         };
         let growths = counts.len() - 1;
-        let earlier_routes = |message| {
-            (growths.saturating_sub(GROWTHS_MAX)..growths).map(move |earlier| route_of(message, earlier))
-        };
+        let earlier_routes = |message| (0..growths).map(move |earlier| route_of(message, earlier));
         let highest = self.highest_ids(messages.iter().flat_map(earlier_routes).collect(), deadline).await?;
 
         let mut places = BTreeMap::<Route, Vec<usize>>::new();

@@ -1,5 +1,6 @@
 //! Which connection has a session, and when its will comes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::*;
@@ -103,4 +104,72 @@ fn known_issue_a_connection_that_a_proxy_held_back_does_not_clean_the_session_of
     let proxy = rig.open_device();
     exchange(&mut rig, proxy, held_back);
     assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1, "the queued order is gone");
+}
+
+/// Without credentials a will is saved as an earlier build saved every one.
+#[test]
+fn a_will_without_a_warrant_needs_a_grant() {
+    let mut rig = Rig::new(Tuning::default());
+    for subject in ["granted", "revoked"] {
+        let will = v5::LastWill {
+            retain: true,
+            ..v5::LastWill::new(QoS::Level1, subject.try_into().unwrap(), subject.into())
+        };
+        let connect =
+            v5::Connect { last_will: Some(will), ..v5::Connect::new(format!("{subject}:truck").into(), 10) };
+        let truck = rig.open_device();
+        exchange(&mut rig, truck, encode(connect));
+    }
+    let rights = serde_json::from_str(r#"{"public/default": ["produce"]}"#).unwrap();
+    let grants = Arc::new([("granted".into(), Arc::new(rights))].into());
+    let keys = Arc::new(security::TokenKeys { grants, ..Default::default() });
+    rig.restart_broker();
+    rig.server.second = mqtt::Mqtt::new(&rig.config, Some(Box::new(move || keys.clone())));
+    wait(&mut rig, 40);
+    rig.restart_broker();
+    wait(&mut rig, 10);
+    let watcher = connected(&mut rig, "watcher", 0);
+    assert_eq!(payloads(&exchange(&mut rig, watcher, subscription("#"))), [b"granted"]);
+}
+
+/// Sends a `CONNECT` and these packets, and closes without waiting.
+fn call_and_hang_up(rig: &mut Rig, clean_start: bool, packets: &[Vec<u8>]) {
+    let mut connect = v5::Connect { clean_start, ..v5::Connect::new("truck".into(), 0) };
+    connect.properties.session_expiry_interval = Some(3600);
+    let (caller, mut bytes) = (rig.open_device(), [encode(connect), packets.concat()].concat());
+    read(rig, caller, &mut bytes);
+    while !bytes.is_empty() && rig.port.open.contains(&caller) {
+        rig.tick(None);
+        read(rig, caller, &mut bytes);
+    }
+    rig.input(Input::ClientClosed(caller));
+    wait(rig, 2);
+}
+
+#[test]
+fn a_call_that_a_proxy_passes_on_with_its_close_leaves_the_session_alone() {
+    let scan = || encode(v5::Publish { qos_pid: QosPid::Level2(Pid::default()), ..message(1, "scans", 2) });
+    let position = || encode(v5::Publish { qos_pid: QosPid::Level0, ..message(1, "scans", 3) });
+    for clean_start in [false, true] {
+        let mut rig = Rig::new(Tuning::default());
+        let (truck, service) = (connected(&mut rig, "truck", 3600), connected(&mut rig, "service", 0));
+        exchange(&mut rig, truck, subscription("orders"));
+        exchange(&mut rig, service, subscription("scans"));
+        call_and_hang_up(&mut rig, clean_start, &[scan(), position()]);
+        assert_eq!(payloads(&exchange(&mut rig, service, encode(message(1, "orders", 1)))), [[7; 3]]);
+        assert_eq!(payloads(&exchange(&mut rig, truck, scan())), [[7]]);
+        assert_eq!(payloads(&exchange(&mut rig, service, Vec::new())), [[7; 2]]);
+    }
+}
+
+#[test]
+fn a_device_that_says_goodbye_without_waiting_can_subscribe_and_start_clean() {
+    let mut rig = Rig::new(Tuning::default());
+    let service = connected(&mut rig, "service", 0);
+    let goodbye = || encode(v5::Disconnect::new_normal());
+    call_and_hang_up(&mut rig, false, &[subscription("orders"), goodbye()]);
+    exchange(&mut rig, service, encode(message(1, "orders", 1)));
+    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1);
+    call_and_hang_up(&mut rig, true, &[goodbye()]);
+    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 0);
 }

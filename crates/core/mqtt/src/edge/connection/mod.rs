@@ -1,25 +1,30 @@
 //! One connection, from its `CONNECT` until its home has saved its end. That may be after its socket has closed.
 
+mod news;
+mod reading_ahead;
+
 use std::time::Duration;
 
 use lane::traffic::Work;
 use ledger::Time;
+use mqtt_proto::QosPid;
 use mqtt_proto::v5::{Connack, Disconnect, DisconnectReasonCode as Code, Packet};
-use records::TopicName;
-use security::{Right, TokenKeys};
+use security::TokenKeys;
 use smol_str::SmolStr;
-use topics::devices::{EdgeNews, GuestAsk, HomeAsk, Objection, TopicNews};
+use topics::devices::{GuestAsk, HomeAsk};
 
 use super::deliveries::Deliveries;
+use super::early::Early;
 use super::handshake::{Applicant, Application};
 use super::hold::Hold;
-use super::link::{Link, Stage};
+use super::link::{Link, MAKING_ROOM_MAX};
 use super::links::Links;
 use super::publishing::Publishing;
 use super::socket::{Cx, Refusal};
 use super::subscribing::Pending;
 use crate::home::keep_alive_of;
 use crate::letters::to_home;
+use crate::packets::Frame;
 use crate::port::Devices;
 use crate::retry::{PATIENCE, Retry};
 
@@ -32,12 +37,17 @@ pub struct Connection {
     /// For what it asks of its home.
     retry: Retry,
     hold: Hold,
+    /// Whether etcd seems to be away for all. A topic whose owner has died is then silent at any other broker too.
+    is_etcd_away: bool,
+    /// See [`Self::give_up`].
+    reprieve: Option<Box<(Time, Refusal)>>,
     /// The right to publish its will, if that needs one, and whether that has been lost.
     warrant: Option<SmolStr>,
     is_will_revoked: bool,
     keep_alive: Duration,
-    /// Whether its session was to outlast it.
-    is_kept: bool,
+    early: Option<Box<Early>>,
+    /// See [`Self::disown`].
+    is_disowned: bool,
     pub heard_at: Time,
     excused_at: Time,
 }
@@ -88,9 +98,12 @@ impl Connection {
         Self {
             warrant: will.map(|(pass, will)| pass.warrant_for(&will.topic).into()),
             is_will_revoked: false,
+            is_etcd_away: false,
+            reprieve: None,
             keep_alive: Duration::from_secs(application.terms.keep_alive_seconds.into()),
             hold: Hold::new(keep_alive_of(&application.terms), now),
-            is_kept: application.terms.expiry_seconds > 0,
+            early: None,
+            is_disowned: false,
             phase: Phase::Applying(Box::new(application)),
             links,
             publishing,
@@ -112,10 +125,21 @@ impl Connection {
 
     /// Whether the device must be left unread before this work.
     pub fn must_wait(&self, work: Work) -> bool {
+        if self.is_before_ticket() {
+            return self.publishing.is_full() || self.early.as_ref().is_some_and(|early| early.is_full());
+        }
+        self.early.is_some() || self.is_unready_for(work)
+    }
+
+    fn is_before_ticket(&self) -> bool {
+        matches!(&self.phase, Phase::Applying(application) if application.ticket.is_none())
+    }
+
+    fn is_unready_for(&self, work: Work) -> bool {
         !matches!(self.phase, Phase::Open)
             || self.pending.is_some()
             || self.links.socket.has_many_replies()
-            || (work == Work::Publish && self.publishing.is_full())
+            || (work == Work::Publish && self.reprieve.is_none() && self.publishing.is_full())
     }
 
     /// The device is being left unread, so its pings may be stuck. Each side is told that the other is alive.
@@ -127,17 +151,22 @@ impl Connection {
         self.heard_at = now;
     }
 
-    pub fn on_packet(&mut self, packet: Packet, cx: &mut Cx) -> Result<(), End> {
+    fn act_on(&mut self, frame: &Frame, cx: &mut Cx) -> Result<(), End> {
+        let packet = self.links.socket.version.decode(frame).map_err(Refusal::from)?;
         self.heard_at = cx.lane.now().time;
         if let Packet::Pingreq = packet {
             self.excused_at = self.heard_at;
         }
         let links = &mut self.links;
         match packet {
+            Packet::Publish(_) if self.reprieve.is_some() => {}
+            Packet::Publish(publish)
+                if self.is_disowned && links.me.is_kept && publish.qos_pid != QosPid::Level0 => {}
+            Packet::Subscribe(_) if self.is_disowned => {}
             Packet::Publish(publish) => self.publishing.on_publish(publish, links, cx)?,
             Packet::Pubrel(pubrel) => self.publishing.on_pubrel(pubrel.pid, links, cx)?,
             Packet::Puback(puback) => self.deliveries.on_puback(puback.pid, links),
-            Packet::Pubrec(pubrec) => self.deliveries.on_pubrec(pubrec.pid, links),
+            Packet::Pubrec(pubrec) => self.deliveries.on_pubrec(&pubrec, links),
             Packet::Pubcomp(pubcomp) => self.deliveries.on_pubcomp(pubcomp.pid, links),
             Packet::Subscribe(subscribe) => {
                 self.pending = Some(Box::new(Pending::subscribe(subscribe, links, cx)?))
@@ -148,7 +177,7 @@ impl Connection {
             Packet::Pingreq => _ = links.socket.send(Packet::Pingresp, cx.driver),
             Packet::Disconnect(Disconnect { reason_code, properties }) => {
                 let expiry_seconds = properties.session_expiry_interval;
-                if !self.is_kept && expiry_seconds > Some(0) {
+                if !links.me.is_kept && expiry_seconds > Some(0) {
                     return Err(Refusal::breach("a session without an expiry cannot be given one").into());
                 }
                 return Err(End::Goodbye(Farewell {
@@ -164,6 +193,11 @@ impl Connection {
     /// Its socket has closed.
     pub fn end(&mut self, end: &End) {
         self.links.socket.mute();
+        if let (Some(early), End::Lost) = (&mut self.early, end) {
+            early.is_closed = true;
+            return;
+        }
+        self.early = None;
         // Even without a CONNACK it may have the session, and its will has then replaced an earlier one.
         let unclean = Farewell { wants_will: !self.is_will_revoked, expiry_seconds: None };
         self.phase = match (&self.phase, end) {
@@ -175,132 +209,6 @@ impl Connection {
             (_, End::Refused(_) | End::Lost) => Phase::Draining(unclean),
         };
         self.retry.end();
-    }
-
-    pub fn on_news(&mut self, news: EdgeNews, cx: &mut Cx) -> Result<(), End> {
-        match (news, &mut self.phase) {
-            (EdgeNews::Closed, Phase::Closing(_)) => self.phase = Phase::Over,
-            (_, Phase::Closing(_) | Phase::Over) => {}
-            (EdgeNews::Refused(Objection::Superseded), Phase::Applying(_)) => {
-                // A device that is still there calls again after a close, but may give up after a refusal.
-                self.links.socket.mute();
-                let reason = "its session may have had a newer connection";
-                return Err(End::CutShort(Refusal::new(Code::SessionTakenOver, reason)));
-            }
-            (EdgeNews::Staying, _) => self.hold.confirm(cx.lane.now().time),
-            (EdgeNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
-            (EdgeNews::Invited(ticket), Phase::Applying(application))
-                if application.ticket.is_none_or(|(known, _)| known != ticket) =>
-            {
-                application.ticket = Some((ticket, application.age.at(cx.lane.driver_time())));
-                self.apply(cx);
-            }
-            (EdgeNews::Connected { birth, epoch, topics }, Phase::Applying(application)) => {
-                self.phase = Phase::Resuming(Box::new(application.connack(birth < epoch)));
-                self.resume((birth, epoch), topics, cx);
-            }
-            (EdgeNews::Admitted { guest, slot }, _) => {
-                if let Some(link) =
-                    self.links.all.iter_mut().find(|link| link.stage() == Stage::Joined(guest))
-                {
-                    link.enter(Stage::Admitted(guest, slot));
-                    link.guest = Some(guest);
-                }
-            }
-            (EdgeNews::FromTopic(index, news), _) if usize::from(index) < self.links.all.len() => {
-                self.on_topic_news(index, news, cx)?
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn resume(&mut self, (birth, epoch): (u64, u64), topics: Vec<TopicName>, cx: &mut Cx) {
-        self.links.me.birth = birth;
-        self.links.me.epoch = epoch;
-        self.retry.end();
-        for topic in topics.into_iter().filter(|_| birth < epoch) {
-            self.links.add(topic, Stage::Resuming, cx);
-        }
-        self.links.join_common_topic(cx);
-    }
-
-    fn on_topic_news(&mut self, number: u8, news: TopicNews, cx: &mut Cx) -> Result<(), End> {
-        let (index, links) = (usize::from(number), &mut self.links);
-        let link = &mut links.all[index];
-        if matches!(news, TopicNews::Joined { .. } | TopicNews::Absent) {
-            self.hold.vouch(cx.lane.now().time);
-        }
-        match (news, link.stage()) {
-            (TopicNews::Stored(stored), _) => self.publishing.on_stored(index, stored, links, cx),
-            (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
-            (TopicNews::Released(releases), _) => self.publishing.on_released(number, releases, links, cx),
-            (TopicNews::Refused(Objection::OverLimit(_)), _) if link.may_make_room(cx.lane.now().time) => {}
-            (TopicNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
-            (TopicNews::Absent, Stage::Resuming) => link.enter(Stage::Absent),
-            (TopicNews::Joined { guest, held, filters, must_listen }, Stage::Resuming) => {
-                link.enter(Stage::Joined(guest));
-                self.publishing.inherit(number, held);
-                if must_listen {
-                    self.resume_deliveries(index, filters, cx);
-                }
-            }
-            (TopicNews::Joined { guest, .. }, Stage::Joining) => {
-                let has_filters = link.subscriber.as_ref().is_some_and(|own| !own.filters.is_empty());
-                if has_filters && link.guest != Some(guest) {
-                    let reason = format!("{} has been deleted, with its subscriptions", link.topic);
-                    return Err(End::CutShort(Refusal::new(Code::AdministrativeAction, reason)));
-                }
-                link.enter(Stage::Joined(guest));
-            }
-            (TopicNews::Unknown(unknown), Stage::Admitted(guest, _)) if unknown == guest => {
-                probe::reached("devices: a connection joins a topic again");
-                link.enter(Stage::Joining);
-                if link.run().is_some() {
-                    self.restart_run(index, cx);
-                }
-            }
-            (TopicNews::Changed(serial, refused), _) => {
-                if let Some(pending) = &mut self.pending {
-                    pending.on_changed(index, (serial, refused), links, cx);
-                }
-            }
-            (TopicNews::Parcels { run: number, key, segment }, Stage::Admitted(..)) => {
-                let Some(run) = link.run().filter(|run| run.number == number) else { return Ok(()) };
-                run.note_life(cx.lane.now().time);
-                if *run.key.get_or_insert(key) != key {
-                    self.restart_run(index, cx);
-                    return Ok(());
-                }
-                for parcel in run.stream.take(segment) {
-                    self.deliveries.on_parcel(index, parcel, links, cx);
-                }
-            }
-            (TopicNews::RunEnded(key), _) if link.run().is_some_and(|run| run.key == Some(key)) => {
-                self.restart_run(index, cx)
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// A token that has lost the right gets nothing, and its messages wait for one that has it.
-    fn resume_deliveries(&mut self, index: usize, filters: Vec<SmolStr>, cx: &mut Cx) {
-        let is_allowed = self.links.check(&self.links.all[index].topic, Right::Consume, cx).is_ok();
-        let link = &mut self.links.all[index];
-        let subscriber = link.subscriber.get_or_insert_default();
-        subscriber.filters = filters;
-        subscriber.is_resumed = true;
-        self.links.kept.set(self.links.kept.amount() + subscriber.bytes());
-        if is_allowed {
-            link.begin_run(cx.lane);
-        }
-    }
-
-    fn restart_run(&mut self, index: usize, cx: &mut Cx) {
-        probe::reached("devices: a run of deliveries is begun again");
-        self.deliveries.drop_unsent(index, &cx.lane.delivery_account(&self.links.me.session.namespace));
-        self.links.all[index].begin_run(cx.lane);
     }
 
     /// Call it a few times a second while its socket is open. Returns whether it has something to say.
@@ -325,6 +233,9 @@ impl Connection {
             cx.driver.report_bad_token(self.links.socket.client, Some(&pass.subject), error);
             return Err(Refusal::new(Code::NotAuthorized, error.to_string()).into());
         }
+        if keys.is_some() && matches!(self.phase, Phase::Open) {
+            self.links.begin_runs(cx);
+        }
         if cx.lane.device_levels(&self.links.me.session.namespace) != self.links.me.levels {
             return Err(
                 Refusal::new(Code::AdministrativeAction, "the namespace's mqtt_levels has changed").into()
@@ -341,12 +252,14 @@ impl Connection {
         }
         if self.has_connack() && self.hold.is_report_due(is_in_doubt, now.time) {
             cx.lane.post(to_home(cx.lane, &self.links.me.session, HomeAsk::Stay(self.links.me.edge)));
-            if let Some(link) =
-                self.links.all.first().filter(|_| is_in_doubt && self.hold.needs_voucher(now.time))
-            {
-                link.join(false, 0, &self.links.me, cx.lane);
+            let pause = self.links.all.iter().map(|link| link.run_waited(now.time)).max().unwrap_or_default();
+            if is_in_doubt && self.hold.needs_voucher(pause, now.time) {
+                for (index, link) in (0..).zip(&self.links.all) {
+                    link.join(false, index, &self.links.me, cx.lane);
+                }
             }
         }
+        self.is_etcd_away = is_in_doubt && self.hold.is_vouched_for(now.time);
         for index in 0..self.links.all.len() {
             if self.links.all[index].has_lost_run(cx.lane) {
                 self.restart_run(index, cx);
@@ -358,6 +271,7 @@ impl Connection {
     /// Whether [`Self::speak`] has nothing to do until something happens.
     pub fn is_at_rest(&self, now: Time) -> bool {
         matches!(self.phase, Phase::Open)
+            && self.early.is_none()
             && !self.deliveries.has_unsent()
             && self.links.all.iter().all(|link| link.is_at_rest(now))
     }
@@ -379,7 +293,9 @@ impl Connection {
                 }
                 waited = self.retry.waited(now);
             }
-            Phase::Resuming(ref connack) if self.links.all.iter().all(Link::is_settled) => {
+            Phase::Resuming(ref connack)
+                if self.links.all.iter().all(Link::is_settled) && Pending::is_due(&self.links) =>
+            {
                 self.links.socket.send((**connack).clone(), cx.driver);
                 self.phase = Phase::Open;
                 self.heard_at = now;
@@ -398,6 +314,11 @@ impl Connection {
             }
             _ => {}
         }
+        // A run may bring a release at once, and nothing may come before the CONNACK.
+        if matches!(self.phase, Phase::Open) {
+            self.links.begin_runs(cx);
+        }
+        self.catch_up(cx)?;
         let Links { all, me, .. } = &mut self.links;
         if let Phase::Closing(Farewell { wants_will, expiry_seconds }) = self.phase {
             if self.retry.is_due(now) {
@@ -411,11 +332,32 @@ impl Connection {
             for (index, link) in (0..).zip(all) {
                 link.speak(index, me, cx.lane);
                 waited = waited.max(link.waited(now));
+                if !(self.is_etcd_away && matches!(self.phase, Phase::Open)) {
+                    waited = waited.max(link.run_waited(now));
+                }
             }
         }
         if waited > PATIENCE {
             let reason = "a shard has not answered for 30 s, or a topic's backlog is full; connect again";
-            return Err(End::CutShort(Refusal::new(Code::ServerBusy, reason)));
+            self.give_up(Refusal::new(Code::ServerBusy, reason), now)?;
+        }
+        let is_stuck = || self.links.all.iter().any(Link::publishes_and_listens);
+        match self.reprieve.take_if(|reprieve| reprieve.0 <= now || !is_stuck()) {
+            Some(reprieve) => Err(End::CutShort(reprieve.1)),
+            None => Ok(()),
+        }
+    }
+
+    /// Ends a connection whose publishes are not taken. But the acks that would make room for them may be unread, behind
+    /// more publishes than can be kept. It then has a reprieve, in which those are passed over. The device has no
+    /// acknowledgement for them, and sends them again on its next connection.
+    fn give_up(&mut self, refusal: Refusal, now: Time) -> Result<(), End> {
+        if self.reprieve.is_none() {
+            let is_unread = matches!(self.phase, Phase::Open) && self.publishing.is_full();
+            if !(is_unread && self.links.all.iter().any(Link::publishes_and_listens)) {
+                return Err(End::CutShort(refusal));
+            }
+            self.reprieve = Some(Box::new((now + MAKING_ROOM_MAX, refusal)));
         }
         Ok(())
     }

@@ -1,0 +1,174 @@
+//! What a connection does with the answers of its home and its topics.
+
+use mqtt_proto::v5::DisconnectReasonCode as Code;
+use records::TopicName;
+use security::Right;
+use smol_str::SmolStr;
+use topics::devices::{EdgeNews, Filter, Objection, TopicNews};
+
+use super::{Connection, End, Phase};
+use crate::edge::link::Stage;
+use crate::edge::socket::{Cx, Refusal};
+use crate::edge::subscribing;
+
+impl Connection {
+    pub fn on_news(&mut self, news: EdgeNews, cx: &mut Cx) -> Result<(), End> {
+        if let EdgeNews::Invited(_) = news {
+            if self.may_yet_close(cx) {
+                return Ok(());
+            }
+            if self.disown(cx) {
+                self.apply(cx);
+                return Ok(());
+            }
+        }
+        match (news, &mut self.phase) {
+            (EdgeNews::Closed, Phase::Closing(_)) => self.phase = Phase::Over,
+            (_, Phase::Closing(_) | Phase::Over) => {}
+            (EdgeNews::Refused(Objection::Superseded), Phase::Applying(_)) => {
+                // A device that is still there calls again after a close, but may give up after a refusal.
+                self.links.socket.mute();
+                let reason = "its session may have had a newer connection";
+                return Err(End::CutShort(Refusal::new(Code::SessionTakenOver, reason)));
+            }
+            (EdgeNews::Copied(topic, serial), _) => subscribing::on_copied(&topic, serial, &mut self.links),
+            (EdgeNews::Staying, _) => self.hold.confirm(cx.lane.now().time),
+            (EdgeNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
+            (EdgeNews::Invited(ticket), Phase::Applying(application))
+                if application.ticket.is_none_or(|(known, _)| known != ticket) =>
+            {
+                application.ticket = Some((ticket, application.age.at(cx.lane.driver_time())));
+                self.apply(cx);
+            }
+            (EdgeNews::Connected { birth, epoch, topics }, Phase::Applying(application)) => {
+                self.phase = Phase::Resuming(Box::new(application.connack(birth < epoch)));
+                self.resume((birth, epoch), topics, cx);
+            }
+            (EdgeNews::Admitted { guest, slot }, _) => {
+                if let Some(link) =
+                    self.links.all.iter_mut().find(|link| link.stage() == Stage::Joined(guest))
+                {
+                    link.enter(Stage::Admitted(guest, slot));
+                    link.guest = Some(guest);
+                }
+            }
+            (EdgeNews::FromTopic(index, news), _) if usize::from(index) < self.links.all.len() => {
+                self.on_topic_news(index, news, cx)?
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, (birth, epoch): (u64, u64), topics: Vec<(TopicName, Vec<Filter>)>, cx: &mut Cx) {
+        self.links.me.birth = birth;
+        self.links.me.epoch = epoch;
+        self.retry.end();
+        for (topic, mut filters) in topics.into_iter().filter(|_| birth < epoch) {
+            if self.links.pass.as_ref().is_some_and(|pass| !pass.rights.allow_on(&topic, &[Right::Consume])) {
+                filters.clear();
+            }
+            self.links.add(topic, Stage::Resuming, cx).expected = filters;
+        }
+        self.links.join_common_topic(cx);
+    }
+
+    fn on_topic_news(&mut self, number: u8, news: TopicNews, cx: &mut Cx) -> Result<(), End> {
+        let (index, links) = (usize::from(number), &mut self.links);
+        let link = &mut links.all[index];
+        if matches!(news, TopicNews::Joined { .. } | TopicNews::Absent) {
+            self.hold.vouch(cx.lane.now().time);
+        }
+        match (news, link.stage()) {
+            (TopicNews::Stored(stored), _) => self.publishing.on_stored(index, stored, links, cx),
+            (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
+            (TopicNews::Released(releases), _) => self.publishing.on_released(number, releases, links, cx),
+            // A topic that cannot be made again must not lock its devices out.
+            (TopicNews::Refused(Objection::OverLimit(reason) | Objection::Unfit(reason)), Stage::Joining)
+                if matches!(self.phase, Phase::Resuming(_)) && link.is_changing() =>
+            {
+                tracing::warn!(session = %links.me.session.name, topic = %link.topic, "a session's filters cannot be put back: {reason}");
+                link.subscriber = None;
+                link.enter(Stage::Absent);
+            }
+            (TopicNews::Refused(Objection::OverLimit(_) | Objection::Unfit(_)), Stage::Absent) => {}
+            (TopicNews::Refused(Objection::OverLimit(_)), _) if link.may_make_room(cx.lane.now().time) => {}
+            (TopicNews::Refused(objection @ Objection::OverLimit(_)), _) => {
+                self.give_up(objection.into(), cx.lane.now().time)?
+            }
+            (TopicNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
+            (TopicNews::Absent, Stage::Resuming) => {
+                link.enter(Stage::Absent);
+                link.restore_filters();
+            }
+            (TopicNews::Joined { guest, held, filters, must_listen }, Stage::Resuming) => {
+                link.enter(Stage::Joined(guest));
+                self.publishing.inherit(number, held);
+                if !filters.is_empty() {
+                    link.expected = Vec::new();
+                }
+                link.restore_filters();
+                if must_listen {
+                    self.resume_deliveries(index, filters, cx);
+                }
+            }
+            (TopicNews::Joined { guest, .. }, Stage::Joining) => {
+                let has_filters = link.subscriber.as_ref().is_some_and(|own| !own.filters.is_empty());
+                if has_filters && link.guest != Some(guest) {
+                    let reason = format!("{} has been deleted, with its subscriptions", link.topic);
+                    return Err(End::CutShort(Refusal::new(Code::AdministrativeAction, reason)));
+                }
+                link.enter(Stage::Joined(guest));
+            }
+            (TopicNews::Unknown(unknown), Stage::Admitted(guest, _)) if unknown == guest => {
+                probe::reached("devices: a connection joins a topic again");
+                link.enter(Stage::Joining);
+                if link.run().is_some() {
+                    self.restart_run(index, cx);
+                }
+            }
+            (TopicNews::Changed(serial, refused), _) => {
+                if subscribing::on_changed(index, serial, refused.is_none(), links)
+                    && let Some(reason) = refused
+                {
+                    match &mut self.pending {
+                        Some(pending) => pending.on_refused(index, &reason, links),
+                        None => return Err(End::CutShort(Refusal::new(Code::QuotaExceeded, reason))),
+                    }
+                }
+            }
+            (TopicNews::Parcels { run: number, key, segment }, Stage::Admitted(..)) => {
+                let Some(run) = link.run().filter(|run| run.number == number) else { return Ok(()) };
+                run.note_life(cx.lane.now().time);
+                if *run.key.get_or_insert(key) != key {
+                    self.restart_run(index, cx);
+                    return Ok(());
+                }
+                for parcel in run.stream.take(segment) {
+                    self.deliveries.on_parcel(index, parcel, links, cx);
+                }
+            }
+            (TopicNews::RunEnded(key), _) if link.run().is_some_and(|run| run.key == Some(key)) => {
+                self.restart_run(index, cx)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn resume_deliveries(&mut self, index: usize, filters: Vec<SmolStr>, cx: &mut Cx) {
+        // The device cannot be told that its messages wait for the right, but the operator can.
+        _ = self.links.check(&self.links.all[index].topic, Right::Consume, cx);
+        let link = &mut self.links.all[index];
+        let subscriber = link.subscriber.get_or_insert_default();
+        subscriber.filters = filters;
+        subscriber.is_resumed = true;
+        self.links.kept.set(self.links.kept.amount() + subscriber.bytes());
+    }
+
+    pub(super) fn restart_run(&mut self, index: usize, cx: &mut Cx) {
+        probe::reached("devices: a run of deliveries is begun again");
+        self.deliveries.drop_unsent(index, &cx.lane.delivery_account(&self.links.me.session.namespace));
+        self.links.all[index].begin_run(cx.lane);
+    }
+}

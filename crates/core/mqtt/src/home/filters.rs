@@ -1,0 +1,31 @@
+//! A home's copy of its sessions' filters.
+//!
+//! A topic's deletion takes its guests' filters with it. A device that is told that its session is present does not
+//! subscribe again, so its next connection puts them back from this copy.
+
+use records::TopicName;
+use topics::devices::{Change, Edge, EdgeNews, Objection};
+use topics::stored::{DeviceRecord, SavedFilters};
+
+use super::Visit;
+use crate::letters::to_edge;
+
+impl Visit<'_, '_> {
+    pub(super) fn copy_change(&mut self, edge: Edge, topic: TopicName, change: Change) {
+        let Some(saved) = self.of_connection(edge) else {
+            return self.store.post_when_durable(to_edge(edge, EdgeNews::Refused(Objection::Superseded)));
+        };
+        let known = self.store.session(self.name).and_then(|session| session.filters.get(&topic));
+        let SavedFilters { as_of, mut filters } = known.cloned().unwrap_or_default();
+        if as_of < (saved.epoch, change.serial) {
+            filters.retain(|filter| !change.removed.contains(&filter.text));
+            for (added, _) in change.added {
+                filters.retain(|filter| filter.text != added.text);
+                filters.push(added);
+            }
+            let copy = SavedFilters { as_of: (saved.epoch, change.serial), filters };
+            self.store.change(DeviceRecord::Filters(self.name.clone(), topic.clone(), Box::new(copy)));
+        }
+        self.store.post_when_durable(to_edge(edge, EdgeNews::Copied(topic, change.serial)));
+    }
+}
