@@ -9,6 +9,7 @@ from collections import defaultdict
 
 import fencing
 import large
+import policies
 import pulsar
 import queues
 from depot import Service, fleet, owner_of, port_of, restart
@@ -191,4 +192,4 @@ def publish_and_leave(folder):
         return is_tidy and service.by_key["scans"] == lines, f"{len(service.by_key['scans'])} lines are stored; the subscriptions are {subscriptions()}"
 
 
-CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, publish_and_leave, *fencing.ALL, *large.ALL, *queues.ALL)
+CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL)

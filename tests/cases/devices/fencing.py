@@ -143,6 +143,30 @@ def first_topic_dies_without_etcd(folder):
         return not sent_away, f"{sent_away} trucks were sent away"
 
 
+def connack_comes_first(folder):
+    """Trucks return with a release to come from one topic, while the broker of another is paused."""
+    with fleet(folder, levels=1, brokers=2) as (cluster, client):
+        topics = {}
+        for number in range(16):
+            client.create_producer(f"depot{number:x}")
+            topics[owner_of(cluster, f"public/default/depot{number:x}")] = text(f"depot{number:x}")
+        names = [f"truck{number}" for number in range(12)]
+        for name in names:
+            with call("broker-0", name, False) as link, link.makefile("rb") as stream:
+                link.sendall(packet(0x82, b"\0\1" + topics["broker-0"] + b"\2" + topics["broker-1"] + b"\2") + packet(0x34, topics["broker-0"] + b"\0\2"))
+                while (head := stream.read(2))[0] != 0x62:
+                    body = stream.read(head[1])
+                    if head[0] >> 4 == 3:
+                        link.sendall(packet(0x50, body[-2:]))
+        if not CONTROL:
+            cluster.pause("broker-1")
+        links = [call("broker-0", name, False) for name in names]
+        time.sleep(0.3)
+        cluster.resume("broker-1")
+        wrong = sum(link.recv(1) not in (b"\x20", b"") for link in links)
+        return not wrong, f"{wrong} trucks were sent another packet first"
+
+
 def will_at_the_cap_on_producers(folder):
     with fleet(folder, brokers=1) as (cluster, client):
         cluster.must("POST", "namespaces/public/default/maxProducersPerTopic", 9 if CONTROL else 1)
@@ -170,4 +194,4 @@ def goodbye_before_a_reset(folder):
         return not wills, f"{len(wills)} wills"
 
 
-ALL = [stale_connect, paused_proxy, home_dies_without_etcd, first_topic_dies_without_etcd, will_at_the_cap_on_producers, cut_off_edge, goodbye_before_a_reset]
+ALL = [stale_connect, paused_proxy, connack_comes_first, home_dies_without_etcd, first_topic_dies_without_etcd, will_at_the_cap_on_producers, cut_off_edge, goodbye_before_a_reset]

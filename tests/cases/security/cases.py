@@ -14,7 +14,7 @@ import credentials
 import harness
 import logins
 import odd_provider
-from devices import confined_truck, will_after_revocation
+from devices import confined_truck, consume_is_revoked_and_granted, will_after_revocation
 from harness import CONTROL, PROGRAMS, by_name
 from secured import *
 from wire import CLOSE_PRODUCER, FLOW, PRODUCER, PRODUCER_SUCCESS, SEND_RECEIPT, SUCCESS, encode, frame, message, subscription
@@ -387,6 +387,7 @@ CASES = by_name(
     empty_blocks,
     swelling_batches,
     relayed_question,
+    consume_is_revoked_and_granted,
     confined_truck,
     will_after_revocation,
     publishes_over_http,

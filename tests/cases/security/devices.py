@@ -78,3 +78,26 @@ def will_after_revocation(_folder):
         vanish(truck("rightful", 0))
         wills = [message.payload for message in watcher.until(b"rightful")]
         return not wills, f"published without the right: {wills}"
+
+
+def consume_is_revoked_and_granted(_folder):
+    """A kept session gets nothing while it may not consume, even after an UNSUBSCRIBE. It gets its queue once it may again."""
+    with Cluster(f"broker:mqtt=127.0.0.1:{MQTT_PORT}") as cluster:
+
+        def truck(rights):
+            return Truck("truck", user="any", token=cluster.token("truck", f"public/default={rights}"), authority=cluster.authority)
+
+        device = truck("produce,consume")
+        for name in ("orders", "maps"):
+            device.subscribe(name)
+        device.leave()
+        device = truck("produce")
+        device.client.unsubscribe("maps")
+        for number in range(20):
+            device.publish("orders", str(number), 1)
+            device.settle()
+        if not device.messages.empty():
+            return False, "it is sent orders without the right"
+        cluster.http("POST", "/admin/v2/namespaces/public/default/permissions/truck", cluster.operator, ["consume"])
+        came = len(device.until(b"19")) + 1
+        return came == 20, f"{came} of 20 orders came after the grant"

@@ -191,3 +191,29 @@ fn no_number_is_released_that_was_never_sent() {
     assert_eq!(exchange(&mut rig, truck, Vec::new()), []);
     assert_eq!(ids(&resumed(&mut rig, "truck").1), []);
 }
+
+#[test]
+fn a_message_that_its_device_has_refused_is_not_released() {
+    let mut rig = Rig::new(Tuning::default());
+    let truck = connected(&mut rig, "truck", 3600);
+    exchange(&mut rig, truck, subscription("orders"));
+    publish(&mut rig, v5::Publish { qos_pid: QosPid::Level2(Pid::default()), ..message(1, "orders", 1) });
+    let id = ids(&exchange(&mut rig, truck, Vec::new()))[0];
+    assert_eq!(
+        exchange(&mut rig, truck, encode(v5::Pubrec::new(id, v5::PubrecReasonCode::QuotaExceeded))),
+        []
+    );
+    assert_eq!(ids(&resumed(&mut rig, "truck").1), []);
+}
+
+#[test]
+fn an_alias_takes_no_message_over_its_device_s_limit() {
+    let mut rig = Rig::new(Tuning::default());
+    let mut connect = v5::Connect::new("truck".into(), 0);
+    connect.properties.max_packet_size = Some(encode(message(1, "orders", 80)).len() as u32);
+    connect.properties.topic_alias_max = Some(4);
+    let truck = rig.open_device();
+    exchange(&mut rig, truck, [encode(connect), subscription("orders")].concat());
+    publish(&mut rig, message(1, "orders", 80));
+    assert_eq!(payloads(&exchange(&mut rig, truck, Vec::new())).len(), 1);
+}
