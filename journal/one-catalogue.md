@@ -29,7 +29,7 @@ The key `catalogue-origin` says which catalogue etcd holds, and which node is re
 
 ## What is left
 
-- Changes that only skipped nodes knew are lost for good. The merge would have brought some of them back.
+- Changes that only skipped nodes knew [come back with them](bugs/skipped-nodes-changes-were-overwritten.md), unless they clash with later use.
 - If the writer dies for good, and etcd had been newer than every other copy, the roll call waits, and only a rebuild ends that.
 - A broker that was cut off from etcd since before the backup, and returns during the roll call, may tell the backup's number of partitions until the copy is back. This is from reading.
 

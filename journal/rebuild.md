@@ -70,7 +70,6 @@ Now it waits for good, and says to name no rack, which changes nothing else for 
 
 ## What is left
 
-- A rebuild gives a lost node's seat to any node that has a part of it. If another holder is damaged, it names the doubt. If one goes bad between the rebuild and the takeover, the recovery may miss a loss that it would have named.
 - A node takes a new snapshot of the catalogue at every start, and changes wait for two such snapshots after a power cut.
 - A trimmed generation from before the last cold start, which some disk still has, is kept for good, and counted as foreign. Shared files bring such generations back at a restart: a tester saw 7 to 14 at each rebuild after the first.
 - Contents list every closed generation, so they grow with a shard's age until merges bound it: by 8 kB a roll with 2,000 topics, as a tester measured.

@@ -223,6 +223,46 @@ def rights_outlive_a_restore(folder):
         return is_right, f"the rights are {early} before the nodes return, then {restored}, and after a rebuild {rebuilt}"
 
 
+def skipped_nodes_bring_their_changes_back(folder):
+    """Only two nodes know of some changes. etcd forgets those, goes on without the two, and is changed again."""
+    with Cluster(folder, storage=4) as cluster:
+        ignorant, knowing = ("storage-0", "storage-1"), ("storage-2", "storage-3")
+        cluster.up()
+        cluster.sure("PUT", "tenants/t", {})
+        for namespace in "n", "both", "used":
+            cluster.sure("PUT", f"namespaces/t/{namespace}")
+            cluster.sure("POST", f"namespaces/t/{namespace}/permissions/eve", ["consume"])
+        cluster.sure("PUT", "namespaces/t/deleted")
+        cluster.kill(*ignorant)
+        cluster.back_up_etcd()
+        cluster.sure("DELETE", f"{RIGHTS}/eve")
+        cluster.sure("PUT", f"{PATH}/partitions", 4)
+        cluster.sure("POST", SCHEMA, avro("kilos"))
+        cluster.sure("POST", "namespaces/t/n/messageTTL", 77)
+        cluster.sure("POST", "namespaces/t/both/permissions/bob", ["consume"])
+        cluster.sure("PUT", "namespaces/t/new")
+        cluster.sure("DELETE", "namespaces/t/deleted")
+        cluster.kill()
+        cluster.restore_etcd()
+        cluster.start(*ignorant, "broker")
+        require(wait_until(lambda: "with it: storage-2, storage-3." in cluster.command("cluster", "skip-absent")[1], 60), "no roll call")
+        require(*cluster.command("cluster", "skip-absent", "--yes"))
+        require("eve" in cluster.sure("GET", RIGHTS), "nothing was lost")
+        for namespace in "both", "used":
+            cluster.sure("POST", f"namespaces/t/{namespace}/permissions/ann", ["consume"])
+        for node in (*knowing, knowing[0]):
+            cluster.stop_with_a_whole_copy(node)
+        found = (
+            [sorted(cluster.sure("GET", f"namespaces/t/{namespace}/permissions")) for namespace in ("n", "both", "used")],
+            cluster.sure("GET", "persistent/t/n/partitioned"),
+            cluster.answer("GET", SCHEMA)[0],
+            cluster.sure("GET", "namespaces/t/n/messageTTL"),
+            sorted(cluster.sure("GET", "namespaces/t")),
+        )
+        due = [[], ["ann", "eve"], ["ann", "eve"]], [TOPIC], 200, 77, ["t/both", "t/deleted", "t/n", "t/new", "t/used"]
+        return found == due, f"the rights, topics, schema's status, time to live and namespaces are {found}"
+
+
 def unsaved_deletion(folder):
     """No storage node can save a deletion, which is repeated at another broker. Then etcd is lost."""
     with Cluster(folder, "broker:wait_seconds=3", brokers=2) as cluster:
@@ -274,5 +314,6 @@ CASES = (
     old_copy_goes_first,
     late_node_undoes_nothing,
     rights_outlive_a_restore,
+    skipped_nodes_bring_their_changes_back,
     unsaved_deletion,
 )

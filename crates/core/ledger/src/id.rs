@@ -191,6 +191,11 @@ impl RollCallId {
     }
 }
 
+impl Incarnation {
+    /// No run has it. A rebuild gives it to a seat whose node has only a part of what a lost one had.
+    pub const SUBSTITUTE: Self = Self(u64::MAX);
+}
+
 impl LedgerId {
     /// The ledger that holds a shard's topic names, cursors and deduplication state.
     pub const STATE: Self = Self(0);

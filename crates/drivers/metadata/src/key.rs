@@ -86,6 +86,8 @@ pub const CATALOGUE_SAVED: &str = "/ledgerline/catalogue-saved/";
 pub const CATALOGUE_TOUCHED: &str = "/ledgerline/catalogue-touched";
 /// Which catalogue the store holds during a roll call.
 pub const CATALOGUE_ORIGIN: &str = "/ledgerline/catalogue-origin";
+/// The same, for each roll call that has ended without nodes which may have had a newer one.
+pub(crate) const SKIPPED: &str = "/ledgerline/skipped/";
 /// The roll call with which the store was last rebuilt, or none. It is absent if the cluster is older than contents.
 pub const REBUILT: &str = "/ledgerline/rebuilt";
 /// Present from the first write of a rebuild until its last.
@@ -137,9 +139,9 @@ pub(crate) const COPIED_BESIDES: &[&str] =
     &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, INHERITED_SHARDS, MARKS];
 
 /// Whether a list under this prefix can be long. The others are one namespace's usage or watchers, a number for each
-/// storage node, or the checksums that come with a long list.
+/// storage node or skip, or the checksums that come with a long list.
 pub fn grows_with_the_cluster(prefix: &str) -> bool {
-    ![USAGE, WATCHERS, LIMITS_SAVED, CHECKSUMS].iter().any(|short| prefix.starts_with(short))
+    ![USAGE, WATCHERS, LIMITS_SAVED, SKIPPED, CHECKSUMS].iter().any(|short| prefix.starts_with(short))
 }
 
 /// Where the checksum of this record lies, or those of the records under this prefix.
@@ -316,7 +318,7 @@ mod tests {
     const DISPOSABLE: &[(&[&str], &str)] = &[
         (&[ROOT, LIVE, NODES], "only a prefix of others"),
         (
-            &[FORMATS, CLOCK, BARRIER, TERM, CATALOGUE_ORIGIN, STRANGERS, HALF_REBUILT],
+            &[FORMATS, CLOCK, BARRIER, TERM, CATALOGUE_ORIGIN, SKIPPED, STRANGERS, HALF_REBUILT],
             "it describes the store that holds it",
         ),
         (

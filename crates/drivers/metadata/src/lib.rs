@@ -23,6 +23,7 @@ pub mod in_force;
 pub mod inheritance;
 pub mod key;
 pub mod kv;
+pub mod latecomer;
 pub mod limits;
 pub mod lineage;
 mod location;

@@ -73,5 +73,5 @@ records! {
     "predecessor" => ledger::ClusterId,
     "site" => crate::backup::site::Site,
     "inherited-shards" => Vec<ledger::ShardId>,
-    "catalogue-origin" => crate::origin::Origin,
+    "catalogue-origin, skipped" => crate::origin::Origin,
 }

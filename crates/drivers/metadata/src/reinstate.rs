@@ -3,7 +3,8 @@
 //! While a roll call is under way, nobody [reads or changes](crate::curfew) the catalogue, and no node copies it. Before a
 //! node signs, it compares its copy with the store's catalogue, and if its own is newer, it *reinstates* that, whole. A
 //! confirmed change is on as many disks as a message, so some signer has it. The store therefore has it once the roll
-//! call is over, and a copy that turns up later has nothing more that was confirmed. See journal/one-catalogue.md.
+//! call is over, and a copy that turns up later has nothing more that was confirmed, unless its node was
+//! [skipped](crate::latecomer). See journal/one-catalogue.md.
 
 use std::collections::BTreeSet;
 
@@ -35,7 +36,7 @@ pub fn last_change(records: &Catalogue) -> Option<(&String, &Write)> {
     written.max_by_key(|(_, write)| write.revision)
 }
 
-fn changed_at(records: &Catalogue) -> Revision {
+pub(crate) fn changed_at(records: &Catalogue) -> Revision {
     last_change(records).map_or(Revision::ABSENT, |(_, write)| write.revision)
 }
 

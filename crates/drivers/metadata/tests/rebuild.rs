@@ -4,14 +4,14 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use ledger::catalogue_copy::{Catalogue, Saved, Summary, Version, saved_up_to};
-use ledger::rebuild::{Finding, Overview, Survey};
+use ledger::rebuild::{Doubt, Finding, Overview, Survey};
 use ledger::roll_call::Notes;
 use ledger::{
-    ClusterId, ClusterSettings, DiskId, GenerationId, Incarnation, Key, Revision, Standing, StorageRecord,
-    StorageState,
+    ClusterId, ClusterSettings, DiskId, GenerationId, Incarnation, Key, Revision, ShardId, Standing,
+    StorageRecord, StorageState,
 };
 use metadata::backup::site::{self, Site};
-use metadata::kv::{Outcome, Store, Txn};
+use metadata::kv::{Op, Outcome, Store, Txn};
 use metadata::rebuild::{self, Failure, Plan, Surveyor};
 use metadata::reinstate::{self, Held};
 use metadata::{Error, MemoryStore, at_once, copy, roll_call, without_waiting};
@@ -170,6 +170,15 @@ fn a_rebuilt_store_knows_its_site_and_its_bucket() {
     without_waiting(nodes.plan().write(&store, &nodes)).unwrap();
     assert_eq!(at_once(site::read(&store)).map(|site| site.value), Some(ended));
     assert_eq!(at_once(metadata::bucket::identity(&store)), Some(7));
+}
+
+#[test]
+fn a_rebuild_doubts_a_restored_shard_whose_records_no_copy_has_yet() {
+    let nodes = Nodes::new();
+    assert_eq!(nodes.plan().doubts().count(), 0);
+    let inherited = Op::put(metadata::key::INHERITED_SHARDS.into(), &vec![ShardId(0)]);
+    at_once(nodes.lost_store.transact(Txn::of([inherited])));
+    assert_eq!(Vec::from_iter(nodes.plan().doubts()), [&Doubt::Unopened(ShardId(0))]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! A copy begins with a snapshot, and then takes each write. After any trouble, and once it has more than doubled, a new one
 //! is begun. During a roll call the copy stays as it is, and the store may [get it back](metadata::reinstate).
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,6 +12,7 @@ use std::time::Duration;
 use ledger::catalogue_copy::{Addition, Catalogue, Saved, Version, Write, is_keeper};
 use ledger::{Holder, Revision, RollCallId};
 use metadata::copy::{self, Snapshot};
+use metadata::latecomer::{self, Returned};
 use metadata::reinstate::{self, Held};
 use metadata::{Client, inheritance, key, roll_call};
 use storage_engine::catalogue_file::{self, Writer};
@@ -61,6 +63,8 @@ struct Keeper {
     me: Holder,
     shared: Arc<Keeping>,
     roll_call_news: Arc<Notify>,
+    /// The last roll call after which the store was offered what it had lost by a skip.
+    handed_in: Cell<RollCallId>,
 }
 
 /// Why a copy has ended.
@@ -89,6 +93,7 @@ pub fn start(server: &Server, etcd: &Client, shared: Arc<Keeping>) -> Result<(),
         me: server.seat().holder(),
         shared,
         roll_call_news,
+        handed_in: Cell::default(),
     };
     server.spawn("catalogue", move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(keeper.run())
@@ -114,6 +119,9 @@ impl Keeper {
     /// Returns when something else may be due.
     async fn do_what_is_due(&self) -> Result<(), Break> {
         let roll = roll_call::read(&self.etcd).await?;
+        if roll.call.is_over {
+            self.hand_in_late(roll.call.id).await?;
+        }
         if !roll.call.is_over {
             self.compare(roll.call.id).await?;
         } else if is_keeper(&roll, &self.me.node) {
@@ -150,6 +158,27 @@ impl Keeper {
             }
         }
         self.shared.compared.send_replace(call);
+        Ok(())
+    }
+
+    /// Gives the store what it has lost because a roll call ended without this node.
+    async fn hand_in_late(&self, call: RollCallId) -> Result<(), Break> {
+        if self.handed_in.get() != call && latecomer::is_expected(&self.etcd).await? {
+            let (summary, records) = catalogue_file::read(&*self.directory)?;
+            let copied_under = summary.version.unwrap_or_default().roll_call;
+            let Returned { restored, overruled } =
+                latecomer::hand_in(&self.etcd, copied_under, &records).await?;
+            for key in restored {
+                tracing::warn!(key, "etcd had lost a change that this skipped node knew, and has it again");
+            }
+            for key in overruled {
+                tracing::error!(
+                    key,
+                    "this skipped node knew another value, but etcd's is in use and stays; check it"
+                );
+            }
+        }
+        self.handed_in.set(call);
         Ok(())
     }
 

@@ -35,7 +35,7 @@ pub fn rebuild(state: &State, surveyed: u8) -> Rebuilt {
             |holder: &Holder| (holder.clone(), holding(state, holder.disk.0 as usize, index(key.generation)));
         survey.holdings.insert(key, survey.holders[&key].iter().map(ask).collect());
     }
-    let gone = NODES - surveyed.count_ones() as usize;
+    let gone = &(0..NODES).filter(|node| surveyed >> node & 1 == 0).map(|node| seat(node).node).collect();
     let shard = survey.decide(SHARD, replication, GenerationId(99), gone, true).expect("the model wrote it");
     let mut rebuilt = Rebuilt { has_doubts: !shard.doubts.is_empty(), ..Rebuilt::default() };
     if let Some(open) = shard.record.open {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use probe::Bug;
 
 use crate::protocol::Fenced;
-use crate::{Entry, EntryId, Extent, LedgerId, Replication, Seat, SeatSet};
+use crate::{Entry, EntryId, Extent, Incarnation, LedgerId, Replication, Seat, SeatSet};
 
 /// What is known of one seat of a fenced generation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +56,7 @@ impl Testimony {
         reply.entries.retain(|entry| entry.payload.is_intact());
         reply.damaged =
             (reply.damaged || reply.entries.len() < claimed) && !probe::planted(Bug::DamageIsAbsence);
+        reply.damaged |= seat.incarnation == Incarnation::SUBSTITUTE;
         let restarted = responder.incarnation != seat.incarnation && !probe::planted(Bug::DoubtfulIsSure);
         if reply.damaged || restarted { Self::Doubtful(reply) } else { Self::Sure(reply) }
     }

@@ -1,15 +1,15 @@
 //! Giving a generation's seats to the nodes that have its entries now. Repair may have moved them since any contents
 //! were written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use probe::Bug;
 
 use super::Holdings;
 use crate::reconcile::gaps;
 use crate::{
-    ClosedGeneration, Extent, Holder, Incarnation, LedgerId, OpenGeneration, Ranges, Replication, Seat,
-    SeatSet, WallTime,
+    ClosedGeneration, Extent, Holder, Incarnation, LedgerId, NodeName, OpenGeneration, Ranges, Replication,
+    Seat, SeatSet, WallTime,
 };
 
 /// Seats the fullest copies, and makes the others extra holders. Returns whether every entry has some holder.
@@ -58,6 +58,28 @@ pub fn reseat_open(open: &mut OpenGeneration, held: &Holdings, replication: Repl
         *open = reseated;
     }
     has_all(open)
+}
+
+/// Marks the nodes that have only a part of a seat whose `listed` holder is `gone`. A recovery then counts them as it would have
+/// counted that one, and so notices if a further disk goes bad.
+pub(super) fn mark_substitutes(
+    open: &mut OpenGeneration,
+    listed: &[Option<Seat>],
+    gone: &BTreeSet<NodeName>,
+    held: &Holdings,
+    replication: Replication,
+) {
+    let ends = unbroken(held.iter().map(|(_, holding)| &holding.entries));
+    let Some(as_closed) = open.close(ends, Vec::new(), WallTime(0)) else { return };
+    for (index, (seat, listed)) in open.seats.iter_mut().zip(listed).enumerate() {
+        let (Some(seat), Some(listed)) = (seat, listed) else { continue };
+        let is_unseated = as_closed.holders().all(|holder| *holder != listed.holder());
+        let own = held.iter().find(|(holder, _)| *holder == seat.holder());
+        let is_partial = own.is_none_or(|(_, own)| missing(&as_closed, index, &own.entries, replication) > 0);
+        if gone.contains(&listed.node) && is_unseated && is_partial {
+            seat.incarnation = Incarnation::SUBSTITUTE;
+        }
+    }
 }
 
 /// Each seat goes to the node that lacks least of it, and stays with its listed holder if no other has anything.

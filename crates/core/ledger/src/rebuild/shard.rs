@@ -1,10 +1,11 @@
 //! One shard's records, from the newest contents that any node has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use formats::Unreadable;
 use probe::Bug;
 
+use super::seating::mark_substitutes;
 use super::{Doubt, Holdings, reseat_closed, reseat_open};
 use crate::contents::{self, Contents};
 use crate::{
@@ -63,15 +64,15 @@ impl ShardSurvey {
         Ok(wanted)
     }
 
-    /// The shard's records. Every number below `first_free` that they do not account for is given up. `gone` is how
-    /// many disks could not be surveyed. Unless the cluster has `always_described` its generations, some have no contents
+    /// The shard's records. Every number below `first_free` that they do not account for is given up. `gone` are the
+    /// nodes that could not be surveyed. Unless the cluster has `always_described` its generations, some have no contents
     /// and yet were served.
     pub fn decide(
         &self,
         shard: ShardId,
         replication: Replication,
         first_free: GenerationId,
-        gone: usize,
+        gone: &BTreeSet<NodeName>,
         always_described: bool,
     ) -> Result<RebuiltShard, Unreadable> {
         // No broker has this incarnation. As for a fork, a storage node's name stands in where no owner is known.
@@ -92,7 +93,7 @@ impl ShardSurvey {
             |key: &Key| newest.as_ref().is_none_or(|(newest, _)| key.generation > newest.generation);
         for (&key, held) in self.holdings.iter().filter(|(key, _)| is_later(key)) {
             let damaged = held.iter().filter(|(_, holding)| holding.admits_loss).count();
-            if damaged > 0 && damaged + gone >= replication.ack_quorum() {
+            if damaged > 0 && damaged + gone.len() >= replication.ack_quorum() {
                 rebuilt.doubts.push(Doubt::LostContents(key));
             }
         }
@@ -111,9 +112,14 @@ impl ShardSurvey {
             if !reseat_open(open, held, replication) {
                 rebuilt.doubts.push(Doubt::Scattered(key));
             }
-            // A recovery would believe the denials of a node that has only a part of the lost one's seat.
+            mark_substitutes(open, &listed, gone, held, replication);
+            // If a holder is damaged already, a substitute may seem to have everything.
             let damaged = held.iter().filter(|(_, holding)| holding.admits_loss).count();
-            if open.seats != listed && gone > 0 && damaged > 0 && damaged + gone >= replication.ack_quorum() {
+            if open.seats != listed
+                && !gone.is_empty()
+                && damaged > 0
+                && damaged + gone.len() >= replication.ack_quorum()
+            {
                 rebuilt.doubts.push(Doubt::MayBeShort(key));
             }
         }
@@ -194,11 +200,13 @@ impl RebuiltShard {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::owner::{Testimony, decide};
+    use crate::protocol::{Fence, Fenced};
     use crate::rebuild::Holding;
     use crate::{DiskId, Incarnation, LedgerId, OpenGeneration, Seat};
 
     /// The seats were a, b and c. Repair had begun to move those of c, which is gone, to d.
-    fn doubts(is_a_damaged: bool) -> Vec<Doubt> {
+    fn rebuilt(is_a_damaged: bool, entries_on_d: u64) -> RebuiltShard {
         let seat = |node: &str| Seat { node: node.into(), disk: DiskId(1), incarnation: Incarnation(1) };
         let Key { shard, generation: id, tenure } = Key::default();
         let seats = ["a", "b", "c"].map(|node| Some(seat(node))).into();
@@ -212,18 +220,37 @@ mod tests {
             trims: Default::default(),
         };
         let holding = |node| {
-            let entries = [(LedgerId::CONTENTS, Vec::from_iter(Some(0..1)))].into();
+            let ends = [(LedgerId::CONTENTS, 1), (LedgerId(1), if node == "d" { entries_on_d } else { 5 })];
+            let entries = ends.map(|(ledger, end)| (ledger, Vec::from_iter(Some(0..end)))).into();
             let contents = [(0, contents::encode(&contents).bytes)].into();
             (seat(node).holder(), Holding { entries, contents, admits_loss: is_a_damaged && node == "a" })
         };
         let holdings = [(Key::default(), ["a", "b", "d"].map(holding).into())].into();
         let survey = ShardSurvey { holdings, ..ShardSurvey::default() };
-        survey.decide(shard, Replication::default(), GenerationId(9), 1, true).unwrap().doubts
+        survey.decide(shard, Replication::default(), GenerationId(9), &["c".into()].into(), true).unwrap()
     }
 
     #[test]
     fn a_substitute_does_not_hide_that_one_seat_is_gone_and_another_damaged() {
-        assert_eq!(doubts(false), []);
-        assert_eq!(doubts(true), [Doubt::MayBeShort(Key::default())]);
+        assert_eq!(rebuilt(false, 5).doubts, []);
+        assert_eq!(rebuilt(true, 5).doubts, [Doubt::MayBeShort(Key::default())]);
+    }
+
+    #[test]
+    fn a_substitute_does_not_hide_a_disk_that_goes_bad_after_the_rebuild() {
+        let is_decided = |entries_on_d, is_a_damaged| {
+            let seats = rebuilt(false, entries_on_d).record.open.unwrap().seats;
+            let said = seats.iter().flatten().map(|seat| {
+                let (shard, epoch, generation, tenure, confirmed_ends, entries, watermark) =
+                    Default::default();
+                let fence = Fence { shard, epoch, generation, tenure };
+                let damaged = is_a_damaged && seat.node == "a";
+                let reply = Fenced { fence, confirmed_ends, entries, damaged, watermark };
+                Testimony::new(seat, &Seat { incarnation: Incarnation(2), ..seat.clone() }, reply)
+            });
+            decide(Replication::default(), &Vec::from_iter(said)).is_some()
+        };
+        assert!(is_decided(2, false) && is_decided(5, true));
+        assert!(!is_decided(2, true));
     }
 }

@@ -32,7 +32,7 @@ pub fn run(args: &Args) -> Result<()> {
         if !args.yes {
             bail!("nothing was changed; if those nodes cannot be brought back, run this again with --yes");
         }
-        ensure!(roll_call::skip_absent(&etcd, &roll).await?, "the roll call has moved on; run this again");
+        ensure!(roll_call::skip_absent(&etcd.despite_curfew(), &roll).await?, "the roll call has moved on; run this again");
         println!(
             "The cluster no longer waits for them, but a shard that had a seat on one may. Declare the nodes that \
              are gone for good with `ledgerline storage forget`."
@@ -50,8 +50,8 @@ fn risk(roll: &Roll) -> Option<String> {
                  If etcd came back with all its data, going on without them is harmless. If it was restored from a \
                  backup, or recovered with `--recover`, they may be the only ones that know of what it has lost. \
                  Topics would then be served WITHOUT SOME ACKNOWLEDGED MESSAGES, until one of these nodes returns \
-                 and stops their shards. Changes of topics, schemas and rights could be lost for good. \
-                 No message ID will be used twice.",
+                 and stops their shards. Changes of topics, policies, schemas and rights would be missing until then, \
+                 and for good where they clash with later ones. No message ID will be used twice.",
                 listed(roll.absent())
             )
         });

@@ -10,7 +10,7 @@ use ledger::reconcile::{Answer, GenerationStatus, Question};
 use ledger::{Key, NodeName};
 use tokio::sync::Mutex;
 
-use super::client::{Backend, Client};
+use super::client::{Backend, Client, Queues};
 use super::endpoints::Endpoints;
 use crate::kv::{Op, Outcome, Store, Txn};
 use crate::{Error, key, seats};
@@ -42,7 +42,7 @@ impl Adviser {
     pub async fn answer(&self, question: Question) -> Answer {
         let answer = match question {
             Question::Read(key) => self.status(key).await.map(|status| Answer::Read(key, status)),
-            _ => seats::answer(&self.etcd, &question).await,
+            _ => seats::answer(&Queues(&self.etcd), &question).await,
         };
         answer.inspect_err(|error| self.etcd.report(error)).unwrap_or_else(|_| question.unanswered())
     }

@@ -203,7 +203,7 @@ impl Store for Client {
     }
 }
 
-struct Queues<'a>(&'a Client);
+pub(super) struct Queues<'a>(pub &'a Client);
 
 impl Store for Queues<'_> {
     async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {

@@ -52,20 +52,25 @@ impl<'a, S: Store, E: From<Error>> Filling<'a, S, E> {
 
     /// Each group stays in one transaction. They apply in any order.
     pub async fn write(&self, groups: impl IntoIterator<Item = Vec<Op>>) -> Result<(), E> {
-        let mut groups = groups.into_iter().peekable();
-        let txns = std::iter::from_fn(|| {
-            let mut txn = Txn::of(groups.next()?);
-            while let Some(group) =
-                groups.next_if(|group| txn.then.len() + group.len() <= OPS_MAX && txn.bytes() < BYTES_MAX)
-            {
-                txn.then.extend(group);
-            }
-            Some(Ok(Txn { then: txn.then, ..self.guards.clone() }))
-        });
+        let txns = batches(groups).map(|txn| Ok(Txn { then: txn.then, ..self.guards.clone() }));
         let apply =
             async |txn| self.store.transact(txn).await?.guards_held.then_some(()).ok_or_else(self.overtaken);
         stream::iter(txns).try_for_each_concurrent(WRITES_AT_ONCE, apply).await
     }
+}
+
+/// As few transactions as etcd allows, each with whole groups.
+pub(crate) fn batches(groups: impl IntoIterator<Item = Vec<Op>>) -> impl Iterator<Item = Txn> {
+    let mut groups = groups.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let mut txn = Txn::of(groups.next()?);
+        while let Some(group) =
+            groups.next_if(|group| txn.then.len() + group.len() <= OPS_MAX && txn.bytes() < BYTES_MAX)
+        {
+            txn.then.extend(group);
+        }
+        Some(txn)
+    })
 }
 
 /// A retention is written together with its checksum.

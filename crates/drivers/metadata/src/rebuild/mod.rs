@@ -10,7 +10,7 @@ mod write;
 
 use ledger::{ClusterId, ClusterSettings, RollCallId};
 
-pub(crate) use self::filling::Filling;
+pub(crate) use self::filling::{Filling, batches};
 pub use self::plan::{Plan, plan};
 pub use self::surveyor::{Failure, Surveyor};
 pub use self::write::Target;

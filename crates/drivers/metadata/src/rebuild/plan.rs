@@ -43,7 +43,7 @@ pub async fn plan(
     let last_call: RollCall = copy::record(&catalogue, key::ROLL_CALL)?.unwrap_or_default();
     let roll_call = Attendance::roll_call(&last_call, &overviews, random).ok_or(Failure::NoRoomToSkip)?;
     let always_described = copy::record::<RollCallId>(&catalogue, key::REBUILT)?.is_some();
-    let (first_free, gone) = (roll_call.first_free_number, attendance.gone.len());
+    let (first_free, gone) = (roll_call.first_free_number, &attendance.gone);
     let mut shards = BTreeMap::new();
     for (shard, survey) in survey_shards(surveyor, &overviews, settings.replication).await? {
         shards.insert(shard, survey.decide(shard, settings.replication, first_free, gone, always_described)?);

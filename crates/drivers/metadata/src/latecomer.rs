@@ -1,0 +1,236 @@
+//! What becomes of the changes that only a skipped node knew.
+//!
+//! A roll call that an operator ends early may leave the store with an older catalogue than some absent node has. By the time
+//! that node returns, the store's has been in use, so it cannot be [replaced](crate::reinstate). But the catalogue falls into
+//! *parts* that do not depend on each other, and each of those can still have one history. A part comes back whole if
+//! nobody has changed it since the skip. Rights are only ever taken away, and nothing else is, since messages may have come
+//! to rely on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::catalogue_copy::{Catalogue, Version, Write};
+use ledger::{Revision, RollCallId, Versioned};
+use records::{Grants, Roles, namespace_of};
+
+use crate::encoding::encode;
+use crate::kv::{Op, Store, Txn};
+use crate::origin::Origin;
+use crate::rebuild::batches;
+use crate::reinstate::changed_at;
+use crate::{Error, copy, key, starts};
+
+/// The keys in which a late copy was ahead of the store.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Returned {
+    /// They are as in the copy again.
+    pub restored: Vec<String>,
+    /// They stay as they are in the store.
+    pub overruled: Vec<String>,
+}
+
+/// In the order in which they come back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Part<'a> {
+    Tenant(&'a str),
+    /// Its policies and limits. Its topics' limits may be exemptions from those.
+    Namespace(&'a str),
+    Rights(&'a str),
+    /// A namespace's topics with their schemas and feeds, which are counted together.
+    Topics(&'a str),
+}
+
+/// The record of a roll call that ends without nodes which may know better.
+pub(crate) async fn note_skip(store: &impl Store, mut origin: Origin) -> Result<Op, Error> {
+    if origin.changed_at.is_none() {
+        origin.changed_at = Some(changed_at(&copy::read_whole(store).await?));
+    }
+    Ok(Op::put(format!("{}{}", key::SKIPPED, origin.during), &origin))
+}
+
+/// Whether any roll call has ended so. If not, no node need read its copy.
+pub async fn is_expected(store: &impl Store) -> Result<bool, Error> {
+    Ok(!store.list(key::SKIPPED.into()).await?.is_empty())
+}
+
+/// Gives the store what it lacks of a copy that was made under `roll_call`, if a skip has passed that copy over. It can be
+/// interrupted, and made again.
+pub async fn hand_in(store: &impl Store, roll_call: RollCallId, ours: &Catalogue) -> Result<Returned, Error> {
+    let mut returned = Returned::default();
+    let Some(skip) = skip_over(store, Version { roll_call, revision: changed_at(ours) }).await? else {
+        return Ok(returned);
+    };
+    let theirs = copy::read_whole(store).await?;
+    let mut narrowed = ours.clone();
+    returned.overruled = withhold_new_rights(&mut narrowed, &theirs);
+    let ours = &narrowed;
+    let histories = Histories { ours, theirs: &theirs, skipped_at: skip };
+    let mut missing_namespaces = BTreeSet::new();
+    for (part, keys) in histories.differences() {
+        let has_home = match part {
+            Part::Tenant(_) | Part::Namespace(_) => true,
+            Part::Rights(namespace) | Part::Topics(namespace) => !missing_namespaces.contains(namespace),
+        };
+        if has_home && keys.iter().all(|key| histories.may_restore(key)) {
+            histories.restore(store, part, &keys).await?;
+            returned.restored.extend(keys.into_iter().cloned());
+            continue;
+        }
+        if let Part::Namespace(namespace) = part
+            && keys.iter().any(|key| key.starts_with(key::NAMESPACES) && !theirs.contains_key(*key))
+        {
+            missing_namespaces.insert(namespace);
+        }
+        let lost = keys.into_iter().filter(|key| value(ours, key).is_some() || !histories.is_changed(key));
+        let lost: Vec<_> = lost.cloned().collect();
+        // A limit may have been lifted.
+        if matches!(part, Part::Namespace(_)) && !lost.is_empty() && !histories.is_written(key::RESTORED) {
+            store.transact(Txn::of(starts::restored(None))).await?;
+        }
+        returned.overruled.extend(lost);
+    }
+    Ok(returned)
+}
+
+/// The revision of the first skip after this copy was made, if the store's catalogue was then older.
+async fn skip_over(store: &impl Store, copy: Version) -> Result<Option<Revision>, Error> {
+    let skips = store.list(key::SKIPPED.into()).await?;
+    let skips = skips.iter().map(|item| item.versioned()).collect::<Result<Vec<Versioned<Origin>>, _>>()?;
+    let passed_over = skips.into_iter().filter(|skip| {
+        let Origin { during, used_under, changed_at, .. } = skip.value;
+        copy.roll_call < during
+            && Version { roll_call: used_under, revision: changed_at.unwrap_or_default() } < copy
+    });
+    Ok(passed_over.map(|skip| skip.revision).min())
+}
+
+/// Takes the rights that the store lacks out of a copy, and returns their keys. To revoke such a right writes nothing, so it may
+/// have been revoked since the skip.
+fn withhold_new_rights(ours: &mut Catalogue, theirs: &Catalogue) -> Vec<String> {
+    let narrow = |roles: &mut Roles, allowed: Option<&Roles>| {
+        roles.retain(|role, actions| {
+            let allowed = allowed.and_then(|allowed| allowed.get(role));
+            actions.retain(|action| allowed.is_some_and(|allowed| allowed.contains(action)));
+            !actions.is_empty()
+        });
+    };
+    let mut withheld = Vec::new();
+    for item in Vec::from_iter(copy::items(ours, key::GRANTS)) {
+        let Ok(copied) = item.decode::<Grants>() else { continue };
+        let allowed: Grants = copy::record(theirs, &item.key).ok().flatten().unwrap_or_default();
+        let mut left = copied.clone();
+        narrow(&mut left.namespace, Some(&allowed.namespace));
+        left.topics.retain(|topic, roles| {
+            narrow(roles, allowed.topics.get(topic));
+            !roles.is_empty()
+        });
+        if left != copied && copied != allowed {
+            let value = (left != Grants::default()).then(|| encode(&item.key, &left).into());
+            ours.insert(item.key.clone(), Write { revision: item.revision, value });
+            withheld.push(item.key);
+        }
+    }
+    withheld
+}
+
+/// The copy's, and the store's.
+struct Histories<'a> {
+    ours: &'a Catalogue,
+    theirs: &'a Catalogue,
+    skipped_at: Revision,
+}
+
+impl<'a> Histories<'a> {
+    fn differences(&self) -> BTreeMap<Part<'a>, Vec<&'a String>> {
+        let mut parts = BTreeMap::<_, Vec<_>>::new();
+        for key in BTreeSet::from_iter(self.ours.keys().chain(self.theirs.keys())) {
+            if let Some(part) = part_of(key).filter(|_| value(self.ours, key) != value(self.theirs, key)) {
+                parts.entry(part).or_default().push(key);
+            }
+        }
+        parts
+    }
+
+    fn revision(&self, key: &str) -> Revision {
+        self.theirs.get(key).map_or(Revision::ABSENT, |write| write.revision)
+    }
+
+    fn is_written(&self, key: &str) -> bool {
+        self.revision(key) > self.skipped_at
+    }
+
+    /// After any deletion, a record that is absent may be the one.
+    fn is_changed(&self, key: &str) -> bool {
+        self.is_written(if self.theirs.contains_key(key) { key } else { key::CATALOGUE_TOUCHED })
+    }
+
+    fn may_restore(&self, key: &str) -> bool {
+        let is_harmless = match (value(self.ours, key), value(self.theirs, key)) {
+            _ if [key::DELETIONS, key::GROWTHS, key::GROWING]
+                .iter()
+                .any(|prefix| key.starts_with(prefix)) =>
+            {
+                false
+            }
+            (None, _) => key.starts_with(key::GRANTS) || key.starts_with(key::UNCONFIRMED),
+            (Some(_), Some(_)) if key.starts_with(key::TOPICS) => {
+                let [ours, theirs] =
+                    [self.ours, self.theirs].map(|it| copy::record::<u32>(it, key).ok().flatten());
+                Some(0) < theirs && theirs < ours
+            }
+            (Some(_), Some(_)) => !key.starts_with(key::SCHEMAS),
+            (Some(_), None) => true,
+        };
+        is_harmless && !self.is_changed(key)
+    }
+
+    async fn restore(&self, store: &impl Store, part: Part<'_>, keys: &[&String]) -> Result<(), Error> {
+        // Brokers must never see a limit without its checksum, or a schema's number without the schema.
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for &key in keys {
+            let limit = key.strip_prefix(key::RETENTION_CHECKSUMS).map(key::retention);
+            let write = match value(self.ours, key) {
+                Some(value) => Op::Put { key: key.clone(), value: value.into(), lease: None },
+                None => Op::Delete(key.clone()),
+            };
+            groups
+                .entry((!key.starts_with(key::SCHEMAS), limit.unwrap_or(key.clone())))
+                .or_default()
+                .push(write);
+        }
+        for mut txn in batches(groups.into_values()) {
+            txn.guards = txn.written_keys().map(|key| (key.to_owned(), self.revision(key))).collect();
+            match part {
+                Part::Tenant(_) | Part::Rights(_) => txn.then.push(Op::put(key::GRANTS_CHANGED.into(), &())),
+                Part::Namespace(_) => txn.then.extend(starts::restored(None)),
+                Part::Topics(_) => {}
+            }
+            if !store.transact(txn).await?.guards_held {
+                return Err(Error::Unknown("the catalogue has changed meanwhile".into()));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn value<'a>(catalogue: &'a Catalogue, key: &str) -> Option<&'a [u8]> {
+    catalogue.get(key)?.value.as_deref()
+}
+
+/// `None` for a key that holds nothing of a user's.
+fn part_of(key: &str) -> Option<Part<'_>> {
+    let prefix = *key::CATALOGUE.iter().find(|prefix| prefix.ends_with('/') && key.starts_with(**prefix))?;
+    let name = &key[prefix.len()..];
+    let mut namespace = name;
+    while namespace.matches('/').count() > 1 {
+        namespace = namespace_of(namespace);
+    }
+    match prefix {
+        key::SKIPS => None,
+        key::TENANTS => Some(Part::Tenant(name)),
+        key::GRANTS => Some(Part::Rights(namespace)),
+        key::NAMESPACES | key::RETENTION | key::RETENTION_CHECKSUMS | key::UNCONFIRMED => {
+            Some(Part::Namespace(namespace))
+        }
+        _ => Some(Part::Topics(namespace)),
+    }
+}

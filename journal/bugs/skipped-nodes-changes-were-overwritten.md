@@ -1,0 +1,19 @@
+# What only skipped nodes knew of the catalogue was overwritten
+
+**Found by** reading. Two nodes of four alone had saved a revocation, a topic and its schema. etcd was restored, and an operator skipped the two. When they returned, they copied etcd's catalogue over their own, and the revoked role kept its right.
+
+**Cause.** A copy that turns up after a roll call was taken to have nothing more that was confirmed. That does not hold after a skip.
+
+**Fix.** A skip records how new etcd's catalogue was. A node whose copy is newer hands it in before it copies again (`metadata/src/latecomer.rs`). A tenant, a namespace's policies, its rights, and its topics with their schemas are each one *part*, which comes back whole if nobody has changed it since the skip. Limits that come back, or that differ, are suspended.
+
+## What cannot come back
+
+Both histories have been confirmed by then, so no rule is right for everything. The node logs each key that it leaves.
+
+- A part that has been changed since the skip stays. Its author saw the older value, and may have meant to keep it.
+- A deletion of a topic, a schema or a namespace is not repeated, nor is the rest of its part, since messages may have been confirmed there since.
+- A right that was granted is not granted again. To revoke a right that etcd lacks writes nothing, so it may have been revoked since.
+
+To keep the catalogue read-only after a skip would leave one history. It was rejected, because most skips follow a plain power cut, and no topic could then be made until the nodes were back or forgotten.
+
+**Test.** The case `metadata/skipped-nodes-bring-their-changes-back`.
