@@ -52,4 +52,4 @@ The simulated keeper's own requests to the bucket never fail, and its calls are 
 - A shard whose takeover waits [holds up every point](bugs/a-stuck-shard-stopped-the-backup.md).
 - A deletion, a growth or a feed's creation that takes a step within a beat spoils it. Hundreds a second would starve the backup.
 - If etcd is lost when only some restored shards have been opened, the operator must choose between those shards' history and what the others have taken since.
-- Each restore uses one and a quarter of about 240 skips of the generations' numbers.
+- Each restore uses one and a quarter of about 240 skips of the generations' numbers, and says how many are left.

@@ -205,6 +205,36 @@ def waiting_broker_sees_a_promotion(folder):
         return verdict(has_stopped=(wait_until(lambda: old.brokers_say("has been promoted"), 60), True))
 
 
+def copy_at_other_addresses_deletes_nothing(folder):
+    """The original was stopped before it was copied, so the bucket has nothing that the copy lacks."""
+    settings = directory_bucket(folder), "broker:bucket_keep_seconds=1", "broker:generations_on_disk=0"
+    with Site(folder, 0, *settings, **SMALL) as site, Site(folder, 1, *settings, **SMALL) as copy:
+        site.up()
+        sent = archive_until_the_first_has_left(site, folder)
+        site.await_backup()
+        site.kill()
+        if not CONTROL:
+            for name in site.names("meta", "storage"):
+                copy.replace_disk(name, site.data(name))
+            copy.up()
+            copy.must("DELETE", "persistent/public/default/van?force=true")
+            marks = set()
+            for _ in range(8):
+                copy.publish([("drill", "scan")])
+                copy.await_backup()
+                marks |= set(folder.glob("bucket/**/*.expired-*"))
+                copy.kill("broker")
+                copy.up("broker")
+            require(marks, "the copy has not swept")
+            copy.kill()
+        site.up()
+        read = site.read("van", 30)[0]
+        if read == sent:
+            site.await_backup()
+        is_noticed = bool(list(folder.glob("bucket/*/roll-calls/copied")))
+        return verdict(read=(read, sent), noticed=(is_noticed, not CONTROL))
+
+
 CASES = by_name(
     waiting_broker_sees_a_promotion,
     deleted_topic_leaves_the_bucket,
@@ -215,4 +245,5 @@ CASES = by_name(
     large_pack_is_read,
     restore_checks_the_brokers_bucket,
     copy_of_a_stopped_cluster_deletes_nothing,
+    copy_at_other_addresses_deletes_nothing,
 )

@@ -138,6 +138,25 @@ def undone_and_done_again(folder):
     return check_twice(site, record)
 
 
+def old_etcd_is_gone(folder):
+    """Without etcd 3.4, an upgrade is refused if a member's replacement was the last thing that it did, and only then."""
+    programs = folder / "programs"
+    programs.mkdir()
+    for name in "etcd-3.5", "etcd-3.6":
+        (programs / name).symlink_to(shutil.which(name))
+    binary = shutil.copy(os.environ["LEDGERLINE"], programs)
+    for fixture, is_refused in ("dafac1f/losses", False), ("dafac1f/rejoined", True):
+        site, record = unpack(folder, fixture)
+        before = files(site)
+        command = [binary, "cluster", "upgrade", "--dir", site.folder]
+        done = subprocess.run(command, env=os.environ | {"PATH": str(programs)}, capture_output=True, text=True, check=False)
+        expect(bool(done.returncode) == is_refused, f"for {fixture} it says: {done.stdout}{done.stderr}")
+    expect("install etcd 3.4" in done.stderr, f"it says: {done.stderr}")
+    expect(files(site) == before, "a member that was refused has changed its directory")
+    site.run("cluster", "upgrade")
+    return check_twice(site, record)
+
+
 def what_is_refused(folder):
     """A cluster that runs, and a copy whose settings still name the original."""
     site, _ = unpack(folder, "dafac1f/losses")
@@ -162,7 +181,8 @@ def judged(case, *arguments):
     return run
 
 
-OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again, separate_machines, member_is_down, undone_and_done_again, what_is_refused]
+OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again, separate_machines, member_is_down, undone_and_done_again]
+OTHERS += [old_etcd_is_gone, what_is_refused]
 CASES = {
     **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
     "dbfafe4d-transactions": judged(opens, "dbfafe4d/transactions"),

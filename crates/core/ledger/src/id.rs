@@ -151,6 +151,11 @@ impl GenerationId {
         self.after_loss().skips() < Self::SKIPS.end - Self::SKIPS_RESERVED
     }
 
+    /// How many more times the numbers can skip ahead.
+    pub fn skips_left(self) -> usize {
+        std::iter::successors(Some(self), |number| number.may_skip().then(|| number.after_loss())).count() - 1
+    }
+
     /// This number, unless it is among those that only earlier builds used. The order is kept.
     pub fn usable(self) -> Self {
         let is_retired = (1..Self::SKIPS.start).contains(&self.skips());

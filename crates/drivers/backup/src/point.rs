@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::catalogue_copy::Write;
+use ledger::catalogue_copy::{Catalogue, Write};
 use ledger::cut::Cut;
 use ledger::{ClosedGeneration, ClusterId, ClusterSettings, Key, Revision, ShardId, WallTime};
 use pack::{Bucket, Error, backups};
@@ -59,6 +59,17 @@ impl Point {
             Ok((cut.key.shard, whole.records(self.settings.id, self.time)?))
         };
         stream::iter(0..self.cuts.len()).map(read).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+    }
+
+    pub(crate) async fn read_catalogue(&self, bucket: &impl Bucket) -> Result<Catalogue, Error> {
+        let mut pieces = stream::iter(0..self.catalogue.len())
+            .map(|index| self.catalogue[index].read::<Writes>(bucket))
+            .buffered(REQUESTS_AT_ONCE);
+        let mut catalogue = Catalogue::new();
+        while let Some(writes) = pieces.try_next().await? {
+            catalogue.extend(writes);
+        }
+        Ok(catalogue)
     }
 
     pub(crate) async fn read(

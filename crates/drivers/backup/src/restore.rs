@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::catalogue_copy::Catalogue;
 use ledger::{ClusterId, GenerationId, WallTime};
 use metadata::backup::{Image, Vacancy};
 use metadata::kv::Store;
@@ -15,7 +14,7 @@ use probe::Bug;
 
 use crate::error::Error;
 use crate::examine::{Examiner, SHARDS_AT_ONCE};
-use crate::point::{Point, REQUESTS_AT_ONCE, Writes};
+use crate::point::Point;
 use crate::succession::{self, Promotion};
 
 /// The original's clocks are taken to be no further ahead than this.
@@ -58,7 +57,7 @@ impl Restore {
         let time = times.range(..=order.at.unwrap_or(WallTime(u64::MAX))).next_back();
         let point = Point::read(bucket, original, *time.ok_or(Error::TooEarly(oldest))?).await?;
 
-        let catalogue = read_catalogue(bucket, &point).await?;
+        let catalogue = point.read_catalogue(bucket).await?;
         let shards = point.records(bucket).await?;
 
         let line = succession::line_of(bucket, original).await?;
@@ -198,17 +197,6 @@ async fn only_cluster(bucket: &impl Bucket) -> Result<ClusterId, Error> {
         [(only, ..)] => Ok(only),
         _ => Err(Error::SeveralClusters(current)),
     }
-}
-
-async fn read_catalogue(bucket: &impl Bucket, point: &Point) -> Result<Catalogue, Error> {
-    let mut pieces = stream::iter(0..point.catalogue.len())
-        .map(|index| point.catalogue[index].read::<Writes>(bucket))
-        .buffered(REQUESTS_AT_ONCE);
-    let mut catalogue = Catalogue::new();
-    while let Some(writes) = pieces.try_next().await? {
-        catalogue.extend(writes);
-    }
-    Ok(catalogue)
 }
 
 async fn ensure_present(bucket: &impl Bucket, name: String) -> Result<(), pack::Error> {

@@ -2,7 +2,9 @@
 //!
 //! A [copy](pack::copies) that runs while the original is stopped has a later roll call, like the original after a restart.
 //! But if the original went on after it was copied, its restore points name generations that the copy has never opened.
+//! If it did not, they still show where its disks were.
 
+use ledger::catalogue_copy::Catalogue;
 use ledger::lineage::Provenance;
 use ledger::{ClusterId, RollCallId};
 use metadata::kv::Store;
@@ -36,10 +38,17 @@ async fn has_other_history(
     cluster: ClusterId,
 ) -> Result<bool, Error> {
     let Some(&newest) = backups::written(bucket, cluster).await?.last() else { return Ok(false) };
-    let shards = match async { Point::read(bucket, cluster, newest).await?.records(bucket).await }.await {
-        Err(pack::Error::Missing(_) | pack::Error::Damaged(_)) => return Ok(false),
-        shards => shards?,
+    let read = async {
+        let point = Point::read(bucket, cluster, newest).await?;
+        Ok((point.records(bucket).await?, point.read_catalogue(bucket).await?))
     };
+    let (shards, catalogue) = match read.await {
+        Err(pack::Error::Missing(_) | pack::Error::Damaged(_)) => return Ok(false),
+        read => read?,
+    };
+    if is_elsewhere(store, &catalogue).await? {
+        return Ok(true);
+    }
     let mut undecided = None;
     for (shard, records) in shards {
         // A rebuilt store forgets empty generations, so only those with entries count.
@@ -54,6 +63,25 @@ async fn has_other_history(
         }
     }
     undecided.map_or(Ok(false), |shard| Err(Error::BucketIsAhead(shard)))
+}
+
+/// Whether every disk that runs has another address than in this catalogue. Nothing tells a copy from a cluster that has been
+/// moved as a whole, so an operator must. The one disk of `standalone` has a new port at each start.
+async fn is_elsewhere(store: &impl Store, catalogue: &Catalogue) -> Result<bool, Error> {
+    let roll = metadata::roll_call::read(store).await?;
+    let (mut moved, mut stayed) = (0, 0);
+    for (name, before) in metadata::copy::storage_nodes(catalogue)? {
+        match roll
+            .nodes
+            .get(&name)
+            .filter(|now| now.disk == before.disk && now.standing.signed == roll.call.id)
+        {
+            Some(now) if now.address == before.address => stayed += 1,
+            Some(_) => moved += 1,
+            None => {}
+        }
+    }
+    Ok(moved > 1 && stayed == 0)
 }
 
 async fn has_gone_on(store: &impl Store, key: ledger::Key) -> Result<bool, Error> {

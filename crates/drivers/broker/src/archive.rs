@@ -69,7 +69,7 @@ impl BucketThread {
             // The uploads tell of a bucket that fails.
             if matches!(self.sign().await, Ok(true)) {
                 tracing::error!(
-                    "a copy of this cluster has used its bucket, or the cluster has gone back to old disks. So nothing there is deleted, and restore points may be of either history; once only one is needed, remove the folder {}",
+                    "a copy of this cluster has used its bucket, or the cluster has moved or gone back to old disks. So nothing there is deleted, and restore points may be of either history; once only one is needed, remove the folder {}",
                     copies::folder(self.identity.etcd.settings().id)
                 );
             }

@@ -26,6 +26,11 @@ pub enum Error {
     NotEtcd(PathBuf),
     #[error(transparent)]
     Release(#[from] Mismatch),
+    #[error(
+        "the last thing that etcd 3.4 did here was to replace a member, which a later release would do again. Its data \
+         is unchanged; install etcd 3.4 beside the others, as `etcd` or `etcd-3.4`, until the upgrade is done"
+    )]
+    LateChangeOfMembers,
     #[error("cannot listen on {0}: {1}; stop what uses it, or choose another address")]
     Listen(SocketAddr, io::Error),
     #[error("cannot use the data directory {0}: {1}")]

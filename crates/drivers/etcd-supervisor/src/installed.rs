@@ -8,7 +8,7 @@ use std::path::{self, PathBuf};
 
 use crate::process::Program;
 use crate::release::Release;
-use crate::{Config, Error, origin};
+use crate::{Config, Error, database, origin, wal};
 
 pub struct Installed {
     /// Oldest first.
@@ -37,6 +37,22 @@ impl Installed {
         others: Option<Release>,
         is_stepping: bool,
     ) -> Result<Program, Error> {
+        let program = self.choose_by_release(config, others, is_stepping)?;
+        let reached = Release::of_data(&config.etcd_dir()).max(origin::release(config)).max(others);
+        let skips_own_release =
+            reached == Some(Release::OLDEST) && program.release > Release::OLDEST && !is_stepping;
+        if skips_own_release && would_repeat_a_change_of_members(config) {
+            return Err(Error::LateChangeOfMembers);
+        }
+        Ok(program)
+    }
+
+    fn choose_by_release(
+        &self,
+        config: &Config,
+        others: Option<Release>,
+        is_stepping: bool,
+    ) -> Result<Program, Error> {
         let data = Release::of_data(&config.etcd_dir());
         // etcd may have been killed before its database said what its log already does.
         let last_run =
@@ -60,6 +76,15 @@ impl Installed {
         let next = release.next();
         next.is_known() && self.steps.iter().chain(&self.programs).any(|program| program.release == next)
     }
+}
+
+/// 3.4 notes how much of its log it has applied only with a write, and 3.5 applies the rest again. Damage is found later.
+fn would_repeat_a_change_of_members(config: &Config) -> bool {
+    let applied = database::value(&config.etcd_dir().join("member/snap/db"), b"meta", b"consistent_index");
+    let Some(applied) = applied.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes) else {
+        return false;
+    };
+    wal::last_change_of_members(&config.etcd_dir()).is_ok_and(|index| index > applied)
 }
 
 /// The first program of each release: on the PATH, beside this one, or in a folder `tools` above it.

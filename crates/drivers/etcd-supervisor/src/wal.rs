@@ -43,6 +43,9 @@ struct Record {
 
 #[derive(Message)]
 struct Entry {
+    /// Zero for a write, and anything else for a change of members.
+    #[prost(int32, tag = 1)]
+    kind: i32,
     #[prost(uint64, tag = 2)]
     term: u64,
     #[prost(uint64, tag = 3)]
@@ -89,7 +92,7 @@ pub fn log_end(etcd_dir: &Path) -> io::Result<LogEnd> {
             match record.kind {
                 // Not the greatest but the last: a new leader may have cut the log back.
                 ENTRY => {
-                    let Entry { term, index } = Entry::decode(record.data.as_slice())?;
+                    let Entry { term, index, .. } = Entry::decode(record.data.as_slice())?;
                     entry = Some(LogEnd { term, index });
                 }
                 SNAPSHOT => {
@@ -101,6 +104,22 @@ pub fn log_end(etcd_dir: &Path) -> io::Result<LogEnd> {
         }
     }
     Ok(entry.unwrap_or_default().max(snapshot))
+}
+
+/// The index of the last change of members since the cluster was founded. Zero if the log has none.
+pub fn last_change_of_members(etcd_dir: &Path) -> io::Result<u64> {
+    let mut last = 0;
+    for file in files(etcd_dir)? {
+        let (mut file, mut crc) = (BufReader::new(File::open(file)?), 0);
+        while let Some(record) = next_record(&mut file, &mut crc)? {
+            if record.kind == ENTRY
+                && let Entry { kind: 1.., term: 2.., index } = Entry::decode(record.data.as_slice())?
+            {
+                last = index;
+            }
+        }
+    }
+    Ok(last)
 }
 
 /// Whether etcd has created its log and written no entry. A log that is merely damaged has more bytes than that.

@@ -1,7 +1,9 @@
 //! What storage nodes [copy](ledger::catalogue_copy) of the store, and how far they have saved it.
 
+use std::collections::BTreeMap;
+
 use ledger::catalogue_copy::{Catalogue, Saved, Write, saved_up_to};
-use ledger::{Replication, Revision, StorageRecord};
+use ledger::{NodeName, Replication, Revision, StorageRecord};
 
 use crate::kv::{Item, Op, Store, Txn};
 use crate::pages::Pages;
@@ -107,6 +109,13 @@ pub async fn saved_by(
 /// How many namespaces, topics and versions of schemas a copy has.
 pub(crate) fn counts(copy: &Catalogue) -> [usize; 3] {
     [key::NAMESPACES, key::TOPICS, key::SCHEMAS].map(|prefix| items(copy, prefix).count())
+}
+
+/// A copy's storage nodes.
+pub fn storage_nodes(copy: &Catalogue) -> Result<BTreeMap<NodeName, StorageRecord>, Error> {
+    items(copy, key::STORAGE)
+        .map(|item| Ok((item.key[key::STORAGE.len()..].into(), item.decode()?)))
+        .collect()
 }
 
 /// A copy's records under a prefix.

@@ -157,6 +157,10 @@ fn summarise(restore: &Restore, args: &Args) {
         );
         println!("Limits will drop nothing until they are confirmed; see `ledgerline retention confirm`.");
     }
+    println!(
+        "Message IDs skip ahead, which they can then do {} more times.",
+        restore.image.first_free.skips_left()
+    );
     if args.promote {
         println!("The brokers of cluster {} will stop for good.", args.instead_of.unwrap_or(settings.id));
     }

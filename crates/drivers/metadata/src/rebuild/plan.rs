@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::catalogue_copy::Catalogue;
 use ledger::rebuild::{Attendance, Doubt, Finding, Overview, RebuiltShard, ShardSurvey, Survey};
 use ledger::roll_call::RollCall;
-use ledger::{ClusterSettings, NodeName, Replication, RollCallId, ShardId, StorageRecord};
+use ledger::{ClusterSettings, NodeName, Replication, RollCallId, ShardId};
 
 use super::surveyor::{Failure, Surveyor, wrong_answer};
 use crate::{copy, inheritance, key};
@@ -122,10 +122,7 @@ fn take_attendance(
     lost: &[NodeName],
     replication: Replication,
 ) -> Result<Attendance, Failure> {
-    let mut nodes = BTreeMap::<NodeName, StorageRecord>::new();
-    for item in copy::items(catalogue, key::STORAGE) {
-        nodes.insert(item.key[key::STORAGE.len()..].into(), item.decode()?);
-    }
+    let nodes = copy::storage_nodes(catalogue)?;
     let mut lost_nodes = BTreeSet::new();
     for name in lost {
         let known = nodes.keys().chain(overviews.iter().flat_map(|overview| overview.notes.nodes.keys()));

@@ -1,6 +1,5 @@
 //! What the operator is told before a rebuild changes anything.
 
-use ledger::GenerationId;
 use metadata::rebuild::Plan;
 
 const EXAMPLES_MAX: usize = 10;
@@ -29,8 +28,7 @@ pub fn print(plan: &Plan) {
             left_aside.len()
         );
     }
-    let skipped = |number: &GenerationId| number.may_skip().then(|| number.after_loss());
-    let skips_left = std::iter::successors(Some(plan.roll_call.first_free_number), skipped).count() - 1;
+    let skips_left = plan.roll_call.first_free_number.skips_left();
     println!("Message IDs skip ahead, which they can then do {skips_left} more times.");
     if plan.suspends_limits() {
         println!("Limits will drop nothing until they are confirmed; see `ledgerline retention confirm`.");
