@@ -9,9 +9,6 @@ use crate::kv::{Item, Op, Store, Txn};
 use crate::pages::Pages;
 use crate::{Error, Record, cluster, key};
 
-/// A schema can be a thousand times the size of a topic's record.
-const PAGE_SCHEMAS: usize = 256;
-
 /// Whether the key is one that clients and administrators change.
 pub fn is_catalogue(key: &str) -> bool {
     key::CATALOGUE.iter().any(|prefix| key.starts_with(prefix))
@@ -59,10 +56,7 @@ impl Snapshot {
         let Some(&prefix) = prefixes.nth(self.prefixes_done) else {
             return Ok(None);
         };
-        let pages = self.pages.get_or_insert_with(|| match prefix {
-            key::SCHEMAS => Pages::of_at_most(PAGE_SCHEMAS, prefix.into()),
-            _ => Pages::under(prefix.into()),
-        });
+        let pages = self.pages.get_or_insert_with(|| Pages::of_catalogue(prefix));
         let Some(items) = pages.next(store).await? else {
             self.pages = None;
             self.prefixes_done += 1;

@@ -39,15 +39,7 @@ enum Part<'a> {
     Topics(&'a str),
 }
 
-/// The record of a roll call that ends without nodes which may know better.
-pub(crate) async fn note_skip(store: &impl Store, mut origin: Origin) -> Result<Op, Error> {
-    if origin.changed_at.is_none() {
-        origin.changed_at = Some(changed_at(&copy::read_whole(store).await?));
-    }
-    Ok(Op::put(format!("{}{}", key::SKIPPED, origin.during), &origin))
-}
-
-/// Whether any roll call has ended so. If not, no node need read its copy.
+/// Whether any roll call has ended early. If not, no node need read its copy.
 pub async fn is_expected(store: &impl Store) -> Result<bool, Error> {
     Ok(!store.list(key::SKIPPED.into()).await?.is_empty())
 }

@@ -3,7 +3,9 @@
 use ledger::{NodeName, Revision, RollCallId};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::kv::{Op, Store};
+use crate::pages::Pages;
+use crate::{Error, key};
 
 /// Which catalogue the store holds during a roll call.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +18,21 @@ pub(crate) struct Origin {
     pub changed_at: Option<Revision>,
     /// The node that is replacing it. Until one has finished, it is a mixture, and the roll call cannot end.
     pub writer: Option<NodeName>,
+}
+
+impl Origin {
+    /// The record of a roll call that ends without nodes which [may know better](crate::latecomer).
+    pub async fn note_skip(mut self, store: &impl Store) -> Result<Op, Error> {
+        if self.changed_at.is_none() {
+            for prefix in key::CATALOGUE.iter().chain(key::OWN) {
+                let mut pages = Pages::of_catalogue(prefix);
+                while let Some(page) = pages.next(store).await? {
+                    self.changed_at = self.changed_at.max(page.iter().map(|item| item.revision).max());
+                }
+            }
+        }
+        Ok(Op::put(format!("{}{}", key::SKIPPED, self.during), &self))
+    }
 }
 
 pub(crate) fn being_written_by(node: &str) -> Error {

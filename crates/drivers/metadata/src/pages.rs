@@ -22,7 +22,18 @@ pub(crate) struct Pages {
     from: Option<String>,
 }
 
+/// A schema can be a thousand times the size of a topic's record.
+const PAGE_SCHEMAS: usize = 256;
+
 impl Pages {
+    /// Those of one kind of record in the catalogue.
+    pub(crate) fn of_catalogue(prefix: &str) -> Self {
+        match prefix {
+            crate::key::SCHEMAS => Self::of_at_most(PAGE_SCHEMAS, prefix.into()),
+            _ => Self::under(prefix.into()),
+        }
+    }
+
     pub fn under(prefix: String) -> Self {
         Self::of_at_most(PAGE_RECORDS, prefix)
     }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::kv::{Op, Outcome, Store, Txn};
 use crate::origin::{self, Origin};
 use crate::starts::{self, Starts};
-use crate::{Error, key, latecomer, lineage};
+use crate::{Error, key, lineage};
 
 /// Why neither a loss can be accepted any more, nor a roll call ended without its nodes.
 pub const NO_ROOM_TO_SKIP: &str = "message IDs have no room for another skip; bring back what is missing";
@@ -278,10 +278,7 @@ impl Reading {
                 if !highest.max(roll.call.first_free_number).may_skip() {
                     return Err(Error::Unknown(NO_ROOM_TO_SKIP.into()));
                 }
-                vec![
-                    put_call(&roll.call.ended(Some(highest))),
-                    latecomer::note_skip(store, self.origin()).await?,
-                ]
+                vec![put_call(&roll.call.ended(Some(highest))), self.origin().note_skip(store).await?]
             }
             Edit::End => vec![put_call(&roll.call.ended(None))],
             Edit::Nodes(nodes) => {
