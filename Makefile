@@ -37,9 +37,9 @@ test: tools
 	scripts/together 'make lint' 'make crate-tests'; status=$$?; \
 		scripts/together 'make scenarios' 'make ci-cases' && exit $$status
 
-## Judge answers at length: every scenario and case, the promise check, and 100,000 fresh seeds. It takes 40 minutes on 32 quiet cores.
+## Judge at length: every scenario and case, the promise check, and 100,000 fresh seeds. It takes 40 minutes on 32 quiet cores.
 long: build
-	$(MAKE) --keep-going scenarios cases promises promises-self-test soak DEFAULT_FAILOVER=1 PROMISES_FLAGS=--answers-only
+	$(MAKE) --keep-going scenarios cases promises promises-self-test soak DEFAULT_FAILOVER=1
 
 # The next three share this one build, which any other choice of packages would repeat with other features.
 test-programs: tools

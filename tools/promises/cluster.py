@@ -185,6 +185,11 @@ class Cluster:
         lines = self.page(name, "/metrics")[1].splitlines()
         return next((float(line.split()[1]) for line in lines if line.startswith(f"ledgerline_{metric} ")), None)
 
+    def shards_of(self, topics):
+        """As the console tells them. A partitioned topic has none."""
+        pages = {topic: self.page(self.brokers[0], f"/console/topic?name={topic}") for topic in topics}
+        return {topic: json.loads(text).get("shard") if status == 200 else None for topic, (status, text) in pages.items()}
+
     def command(self, *words, seconds=60):
         """Runs an operator's command. Returns whether it succeeded in time, and what it printed."""
         try:

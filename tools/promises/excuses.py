@@ -2,16 +2,18 @@
 
 Each function is given a finding, and returns its excuse only if the wire shows what that fault needs. A finding that
 merely looks alike must fail, or a new bug of the cluster's would hide behind an old one of a client's. No client's
-fault excuses a lost message. Under TLS the tap is blind, and a fault of the cluster at that time stands in for the wire.
+fault excuses a message that the cluster has lost or never sent, though two excuse one that the client was sent and dropped.
+Under TLS the tap sees only connections end, so the clients' and the brokers' logs must show the rest.
 """
 
+import math
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any
 
-from record import SECOND, Attach, Record, entry_of, place_of
+from record import SECOND, Attach, Complaint, Record, entry_of, place_of
 
 Event = dict[str, Any]
 
@@ -47,7 +49,17 @@ EXCUSES = [value for value in globals().values() if isinstance(value, Excuse)]
 
 # Seconds. The clients' default keep-alives take up to 90, and they then back off for up to 60.
 KEEP_ALIVE_MAX, BACKOFF_MAX = 90, 60
+# Seconds: how long the impatient clients wait for an answer, and how long Go may take to close a feed's partitions.
+OPERATION_TIMEOUT, CLOSING_MAX = 5, 20
 RUST_QUEUE_MAX = 1000
+SERVICE_NOT_READY, CONSUMER_NOT_FOUND = 6, 13
+# What a client logs when it gives a call up.
+FAILED_CALLS = {
+    ("python", "seek"): "Failed to seek",
+    ("python", "last?"): "Failed to getLastMessageId",
+    ("python", "has?"): "Failed to getLastMessageId",
+    ("go", "has?"): "Failed to getLastMessageID",
+}
 
 
 def attaches_of(r: Record, event: Event) -> list[Attach]:
@@ -67,31 +79,69 @@ def had_a_fault(r: Record, began: float, ended: float) -> bool:
     return bool(r.during(began - 30 * SECOND, ended))
 
 
+def is_due_to_faults(r: Record, began: float, ended: float) -> bool:
+    """The cluster was never sound for as long as a client waits for an answer."""
+    for fault in sorted(r.during(began, ended), key=lambda fault: fault.began):
+        if fault.began - began >= OPERATION_TIMEOUT * SECOND:
+            return False
+        began = max(began, fault.ended)
+    return ended - began < OPERATION_TIMEOUT * SECOND
+
+
+def was_dropped(r: Record, began: float, ended: float, port: int | None = None) -> bool:
+    """A fault dropped the clients' packets to the broker with this port, or to any. They may then never get to transmit an end."""
+    brokers = {name for name, ports in r.ports.items() if port is None or port in ports}
+    return any("clients" in fault.others and brokers & set(fault.nodes) for fault in r.during(began, ended))
+
+
+def was_ignored(r: Record, command: Event) -> bool:
+    """A sound cluster has neither answered it nor ended its connection."""
+    settled = min(command.get("answer", {}).get("t", math.inf), r.ends[command["c"]])
+    return not is_due_to_faults(r, command["t"], settled) and not was_dropped(r, command["t"], command["t"] + SECOND, command["port"])
+
+
+def complaints_of(r: Record, language: str, began: float, ended: float, *words: str) -> list[Complaint]:
+    """What a client has logged with all these words. Go's log has only whole seconds."""
+    began -= SECOND if language == "go" else SECOND // 1000
+    return [each for each in r.complaints[language] if began <= each.time <= ended and all(word in each.line for word in words)]
+
+
 def was_cut_short(r: Record, asked: Event, answered: Event, kind: str) -> bool:
-    """The call returned although no broker had answered it, or the answer's connection had ended."""
+    """The call's connection ended under it, or it had none."""
+    began, ended = asked["t"], answered["t"] + SECOND // 10
     if r.is_blind:
-        return had_a_fault(r, asked["t"], answered["t"])
-    commands = [command for command in r.on_wire(asked, kind) if asked["t"] < command["t"] < answered["t"]]
+        return any(began - SECOND < end <= ended for end in r.ends.values()) or was_dropped(r, began, ended)
+    commands = [command for command in r.on_wire(asked, kind) if began < command["t"] < answered["t"]]
     replies = [command["answer"] for command in commands if "answer" in command and command["answer"]["t"] < answered["t"]]
     if replies:
-        return r.ends[replies[-1]["c"]] <= answered["t"] + SECOND // 10
-    is_attached = any(attach.request["answer"]["t"] < asked["t"] and answered["t"] < attach.ended for attach in attaches_of(r, asked))
-    # A client that gives up a connection whose packets are dropped may never get to transmit its end.
-    return not is_attached or bool(r.during(asked["t"], answered["t"]))
+        return r.ends[replies[-1]["c"]] <= ended
+    lasting = [attach for attach in attaches_of(r, asked) if attach.request["answer"]["t"] < began and ended < attach.ended]
+    return all(was_dropped(r, began, ended, attach.request["port"]) for attach in lasting)
 
 
 # Publishing
 
 
+def namesake_in(r: Record, sent: Event) -> Event | None:
+    """The earlier send that a receipt names, if it is of the same session and has the same sequence ID. A broker that took the
+    later one for a resend would have given that receipt twice."""
+    send, topic = r.sends[sent["m"]], r.topic_of(sent)
+    named = next((r.sends.get(got["m"]) for got in r.logs.get(topic, []) if place_of(got["id"]) == place_of(sent["id"])), None)
+    if not named or named["t"] >= send["t"] or send.get("seq") is None or any(named.get(key) != send[key] for key in ("a", "s", "seq")):
+        return None
+    receipts = (receipt for attach in r.producers if attach.request["topic"] == topic for receipt in attach.of("receipt"))
+    return named if sum(entry_of(receipt["id"]) == entry_of(sent["id"]) for receipt in receipts) == 1 else None
+
+
 def late_receipt(r: Record, sent: Event) -> Excuse | None:
-    """The receipt names an earlier send of its own session with the same sequence ID, and a send there had timed out."""
+    """The send that the receipt names had timed out, or had in turn been completed by a receipt that was one send early."""
     if sent["e"] != "sent" or sent["m"] not in r.sends:
         return None
-    send, log = r.sends[sent["m"]], r.logs.get(r.topic_of(sent), [])
-    named = next((r.sends.get(got["m"]) for got in log if place_of(got["id"]) == place_of(sent["id"])), None)
-    is_namesake = named and named["t"] < send["t"] and send.get("seq") is not None and all(named.get(key) == send[key] for key in ("a", "s", "seq"))
-    has_timed_out = any("time" in failure["error"].lower() for failure in session_until(r, sent, "send-failed"))
-    return LATE_RECEIPT if is_namesake and has_timed_out else None
+    timed_out = {failure["m"] for failure in session_until(r, sent, "send-failed") if "time" in failure["error"].lower()}
+    named = namesake_in(r, sent)
+    while named and named["m"] in r.receipts:
+        named = namesake_in(r, r.receipts[named["m"]])
+    return LATE_RECEIPT if named and named["m"] in timed_out else None
 
 
 def long_wait(r: Record, actor: Event, began: float, ended: float, limit: float, is_prompt: bool) -> Excuse | None:
@@ -122,17 +172,28 @@ def from_an_ended_connection(r: Record, got: Event, skipped: str) -> Excuse | No
     return None
 
 
+def go_gave_up_asking(r: Record, asked: Event, answered: Event) -> bool:
+    """Under a fault, each of its questions was cut off, was answered too late, or was to be asked elsewhere."""
+    for question in (command for command in r.on_wire(asked, "last?") if asked["t"] < command["t"] < answered["t"]):
+        reply = question.get("answer")
+        is_heard = reply and reply["t"] - question["t"] < OPERATION_TIMEOUT * SECOND * 0.98 and r.ends[reply["c"]] > answered["t"]
+        if was_ignored(r, question) or (reply and is_heard and reply.get("error") not in (SERVICE_NOT_READY, CONSUMER_NOT_FOUND)):
+            return False
+    return bool(r.during(asked["t"], answered["t"]))
+
+
 def made_up_answer(r: Record, asked: Event, answered: Event) -> Excuse | None:
-    """Python then returns as if from an empty topic. Go's `HasNext` can return no error, so it says no at a timeout too."""
+    """Python then returns as if from an empty topic. Go's `HasNext` can return no error, so it says no at a timeout too.
+    Either client logs that the call has failed."""
     language, kind = language_of(r, answered), "seek" if asked["e"] == "seek" else "last?"
-    if answered["e"] == "last" and entry_of(answered["id"]) != (-1, -1):
+    words = FAILED_CALLS.get((language, asked["e"]))
+    if not words or (answered["e"] == "last" and entry_of(answered["id"]) != (-1, -1)):
         return None
-    is_go = language == "go" and asked["e"] == "has?"
-    if is_go and not r.is_blind:
-        replies = [command.get("answer", {}) for command in r.on_wire(asked, kind) if asked["t"] < command["t"] < answered["t"]]
-        if answered["t"] - asked["t"] >= 5 * SECOND or any(reply.get("e") == "error" for reply in replies):
-            return MADE_UP_ANSWER if had_a_fault(r, asked["t"], answered["t"]) else None
-    return MADE_UP_ANSWER if (language == "python" or is_go) and was_cut_short(r, asked, answered, kind) else None
+    topic = r.topic_of(asked) + ('"' if language == "go" else ",")
+    has_failed = bool(complaints_of(r, language, asked["t"], answered["t"], words, topic))
+    if language == "go":
+        return MADE_UP_ANSWER if has_failed and go_gave_up_asking(r, asked, answered) else None
+    return MADE_UP_ANSWER if (has_failed or not r.is_blind) and was_cut_short(r, asked, answered, kind) else None
 
 
 def go_sought_back(r: Record, event: Event) -> Excuse | None:
@@ -151,9 +212,10 @@ def go_sought_back(r: Record, event: Event) -> Excuse | None:
 
 def changed_hands(r: Record, topic: str, began: float, ended: float) -> bool:
     """Its producers were sent away, lost their connections, or had no broker."""
-    if r.is_blind:
-        return had_a_fault(r, began, ended)
     began, ended = began - 5 * SECOND, ended + 5 * SECOND
+    if r.is_blind:
+        unloads = [call["t"] for call in r.admin if call["e"] == "unload" and call["topic"] == topic]
+        return any(began < time < ended for time in unloads + r.moves[r.plan["shards"][topic]])
     attaches = [attach for attach in r.producers if attach.request["topic"] == topic]
     is_served = any(attach.request["t"] < began and ended < attach.ended for attach in attaches)
     was_evicted = any(close["down"] and began < close["t"] < ended for attach in attaches for close in attach.of("close-producer"))
@@ -255,12 +317,20 @@ def holds_a_begun_batch(r: Record, closing: Event, missing: list[str]) -> Excuse
 
 
 def is_deadlocked(r: Record, last: Event) -> bool:
-    """Its last call is a subscribe, which did not reach every partition, and lost one that it had reached without ever asking for it again."""
-    if r.feed_actors[last["a"]]["language"] != "go" or last["e"] != "open" or not had_a_fault(r, last["t"], last["t"] + 10 * SECOND):
+    """Its last call is a subscribe. That failed on one partition for a fault's sake, and lost another without ever asking for it again."""
+    actor, began = r.feed_actors[last["a"]], last["t"]
+    if actor["language"] != "go" or last["e"] != "open" or not had_a_fault(r, began, began + 10 * SECOND):
+        return False
+    failures = complaints_of(r, "go", began, r.phases["closing"], 'Failed to create consumer"', f'"{last["a"]}#{last["s"]}"')
+    timeouts = [failure.time for failure in failures if "timed out" in failure.line]
+    if not failures or not all(r.during(time - OPERATION_TIMEOUT * SECOND, time + SECOND) for time in timeouts):
         return False
     if r.is_blind:
-        return True
+        losses = [*r.ends.values(), *(time for times in r.moves.values() for time in times)]
+        return any(began < time < failures[-1].time + CLOSING_MAX * SECOND for time in losses)
     asked = [each for each in r.wire if each["e"] == "subscribe" and (each.get("name", "") + "#").startswith(f"{last['a']}#{last['s']}#")]
+    if any(was_ignored(r, each) for each in asked):
+        return False
     latest = {id(each) for each in {each["topic"]: each for each in asked}.values()}
     attaches = [attach for attach in r.feed_consumers if id(attach.request) in latest]
     left_open = [attach for attach in attaches if all(close["down"] for close in attach.of("close-consumer"))]

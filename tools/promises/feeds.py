@@ -26,16 +26,17 @@ def first_deliveries(r: Record, subscription: str) -> dict[str, Event]:
 
 
 def judge_completeness(r: Record, judge: Judge) -> None:
-    """A message can have an excuse only if its subscription has kept it for the last consumer."""
+    """A message can have an excuse only if its subscription has kept it for a last consumer, before the brokers' restart and after."""
     for name, sources in feed_subscriptions(r.plan).items():
         got = first_deliveries(r, name)
-        kept = {event["m"]: event for event in r.owed if event["e"] == "got" and event["a"] == f"last-{name}"}
+        early, kept = ({e["m"]: e for e in r.owed if e["e"] == "got" and e["a"] == f"{when}-{name}"} for when in ("early", "last"))
         excuse = excuses.go_hangs_on_a_feed(r, name) if kept else None
         for topic in sources:
             for receipt in r.acked_on[topic]:
                 evidence = f"{name} never got {receipt['m']} from its feed"
-                insist(judge, receipt["m"] in got, receipt["t"], evidence, topic, excuse if receipt["m"] in kept else None)
-        for label, event in [*got.items(), *kept.items()]:
+                is_kept = receipt["m"] in early and receipt["m"] in kept
+                insist(judge, receipt["m"] in got, receipt["t"], evidence, topic, excuse if is_kept else None)
+        for label, event in [*got.items(), *early.items(), *kept.items()]:
             topic, _ = r.places.get(label, (None, None))
             is_stored = topic in sources and (event["crc"], event.get("key")) == (r.stored(label)["crc"], r.stored(label).get("key"))
             insist(judge, is_stored, event["t"], f"{event['a']} got {label} from its feed, and no source has it so", topic)

@@ -8,7 +8,7 @@ from checks import is_early_chunk
 from excuses import Event, Excuse
 from feeds import first_deliveries
 from plan import FEEDS
-from record import SECOND, Attach, Record, entry_of
+from record import SECOND, Attach, Complaint, Record, entry_of
 from selftest import doctor, gots, hold_up, keep_only, middle, rust_reader, stored
 
 Planter = Callable[[Record, bool], None]
@@ -44,8 +44,8 @@ def end_connection(r: Record, attach: Attach, time: int) -> None:
     r.wire.insert(-1, {"e": "end", "c": attach.request["c"], "t": time})
 
 
-def add_fault(r: Record, name: str, began: int, ended: int) -> None:
-    r.events.append({"e": "fault", "number": -1, "name": name, "nodes": ["broker-0"], "enough": True, "t": began})
+def add_fault(r: Record, name: str, began: int, ended: int, **fields: object) -> None:
+    r.events.append({"e": "fault", "number": -1, "name": name, "nodes": ["broker-0"], "enough": True, "t": began, **fields})
     r.events.append({"e": "healed", "number": -1, "t": ended})
 
 
@@ -66,6 +66,82 @@ def tell_python_that_a_topic_is_empty(r: Record, has_cause: bool) -> None:
     answer["id"] = [-1, -1, -1, -1]
     if has_cause:
         end_connection(r, attach, answer["t"] - 1)
+
+
+@both_ways(excuses.MADE_UP_ANSWER, "last-id-as-told")
+def never_answer_python(r: Record, has_cause: bool) -> None:
+    """Without its cause, the fault drops no packet of the client's."""
+    answer, attach = on_a_sound_attach(r, "last", "python", lambda event: event["id"][1] > 0)
+    answer["id"] = [-1, -1, -1, -1]
+    r.wire.remove([question for question in attach.of("last?") if question["t"] < answer["t"]][-1]["answer"])
+    add_fault(r, "cut-broker", answer["t"] - SECOND, answer["t"], nodes=list(r.ports), others=["clients" if has_cause else "storage-0"])
+
+
+def make_go_say_no(r: Record, reply: Event | None) -> None:
+    """Under a short fault it asks before its next message, gets this reply at once, and gives up after five seconds."""
+
+    def had_a_receipt(got: Event) -> bool:
+        return got["a"].startswith("R-") and "ask" in r.actors[got["a"]] and r.receipts.get(got["m"], got)["t"] < got["t"] - 100
+
+    got = middle(event for event in r.by_kind["got"] if "-go" in event["a"] and had_a_receipt(event))
+    attach, asked = excuses.attaches_of(r, got)[0], got["t"] - 2
+    usual = {"a": got["a"], "s": got["s"]}
+    index = r.live.index(got)
+    r.live[index:index] = [usual | {"e": "has?", "t": asked}, usual | {"e": "has", "t": asked + 5 * SECOND, "answer": False}]
+    line = {"c": -1, "port": attach.request["port"], "t": asked + 1, "request": 1}
+    said = [attach.request | {"who": 0}, attach.request["answer"], {"e": "last?", "who": 0, "down": 0}, *([reply | {"down": 1}] if reply else [])]
+    r.wire[-1:-1] = [{key: value for key, value in (event | line).items() if key != "answer"} for event in said]
+    r.complaints["go"].append(Complaint(asked + 5 * SECOND, f'msg="Failed to getLastMessageID" topic="{r.topic_of(got)}"'))
+    keep_only(r, "none")
+    add_fault(r, "kill-storage", asked, asked + SECOND)
+
+
+@both_ways(excuses.MADE_UP_ANSWER, "has-message")
+def refuse_gos_question(r: Record, has_cause: bool) -> None:
+    """Without its cause, the error is not one of a move."""
+    make_go_say_no(r, {"e": "error", "error": excuses.CONSUMER_NOT_FOUND if has_cause else 0})
+
+
+@doctor("has-message")
+def never_answer_go(r: Record) -> None:
+    make_go_say_no(r, None)
+
+
+def blind(r: Record, *ends: int) -> None:
+    """The run becomes one under TLS, with a fault throughout, in which nothing moves and connections end only at these times."""
+    r.plan["front"] = "tls"
+    r.wire[:] = [{"e": "end", "c": number, "t": time} for number, time in enumerate(ends)]
+    r.moves.clear()
+    r.admin[:] = [call for call in r.admin if call["e"] != "unload"]
+    keep_only(r, "none")
+    add_fault(r, "kill-storage", r.phases["load"], r.phases["end"], nodes=["storage-0"])
+
+
+def misplace_pythons_seek(r: Record, has_failed: bool, has_ended: bool) -> None:
+    events = next(r.by_actor[name] for name, actor in r.actors.items() if name.startswith("R-python") and "seek" in actor)
+    triples = zip(events, events[1:], events[2:], strict=False)
+    seek, sought, got = middle(three for three in triples if [each["e"] for each in three] == ["seek", "sought", "got"] and "m" in three[0])
+    got["m"] = next(other["m"] for other in r.logs[r.topic_of(got)] if other["m"] != seek["m"])
+    r.complaints["python"][:] = [Complaint(sought["t"], f"[{r.topic_of(got)}, reader, 1] Failed to seek: Retryable")] * has_failed
+    blind(r, *[sought["t"]] * has_ended)
+
+
+@both_ways(excuses.MADE_UP_ANSWER, "seek-reader")
+def misplace_a_seek_under_tls(r: Record, has_cause: bool) -> None:
+    misplace_pythons_seek(r, has_failed=has_cause, has_ended=True)
+
+
+@doctor("seek-reader")
+def refuse_a_seek_on_a_sound_connection_under_tls(r: Record) -> None:
+    misplace_pythons_seek(r, has_failed=True, has_ended=False)
+
+
+@both_ways(excuses.SEEK_AT_A_MOVE, "no-fatal-error")
+def fail_a_seek_under_tls(r: Record, has_cause: bool) -> None:
+    sought = middle(event for event in r.by_kind["sought"] if "java" in event["a"])
+    sought |= {"e": "failed", "error": "ConsumerNotFound"}
+    blind(r)
+    r.moves[r.plan["shards"][r.topic_of(sought)]] = [sought["t"]] * has_cause
 
 
 @both_ways(excuses.CUT_OFF_QUESTION, "no-fatal-error")
@@ -149,14 +225,32 @@ def start_rusts_reader_again(r: Record, has_cause: bool) -> None:
     r.live.append(session[0] | {"t": session[-1]["t"] + 1})
 
 
-@both_ways(excuses.LATE_RECEIPT, "acked-durable", "late-receipt")
-def complete_a_send_with_the_receipt_before(r: Record, has_cause: bool) -> None:
+def lose_a_namesake(r: Record) -> tuple[Event, Event]:
+    """A send gets the receipt of the one before, and is not stored. Returns the receipts of that one, and of the one before that."""
     log = next(log for topic, log in r.logs.items() if topic.endswith("same-id-and-timeouts"))
-    earlier, later = [got for got in log if "java" in got["m"] and got["m"] in r.receipts][1:3]
+    other, earlier, later = [got for got in log if "java" in got["m"] and got["m"] in r.receipts][:3]
     r.receipts[later["m"]]["id"] = earlier["id"]
     r.last.remove(later)
-    if has_cause:
-        r.receipts[earlier["m"]] |= {"e": "send-failed", "error": "TimeoutException"}
+    return r.receipts[earlier["m"]], r.receipts[other["m"]]
+
+
+TIMEOUT = {"e": "send-failed", "error": "TimeoutException"}
+
+
+@both_ways(excuses.LATE_RECEIPT, "acked-durable", "late-receipt")
+def complete_a_send_with_the_receipt_before(r: Record, has_cause: bool) -> None:
+    """Without its cause, it is another send that has timed out."""
+    named, other = lose_a_namesake(r)
+    (named if has_cause else other).update(TIMEOUT)
+
+
+@doctor("acked-durable")
+def take_a_new_message_for_the_resend_of_one_that_timed_out(r: Record) -> None:
+    named, _ = lose_a_namesake(r)
+    receipts = (each for attach in r.producers if attach.request["topic"] == r.topic_of(named) for each in attach.of("receipt"))
+    receipt = next(each for each in receipts if entry_of(each["id"]) == entry_of(named["id"]))
+    r.wire.insert(receipt["i"], dict(receipt))
+    named.update(TIMEOUT)
 
 
 @both_ways(excuses.ABSENT_AT_A_COLD_START, "stall")
@@ -219,27 +313,48 @@ def stall_a_key(r: Record, has_cause: bool) -> None:
     r.wire.insert(attach.request["answer"]["i"] + 1, message | ({"bits": "2"} if has_cause else {}))
 
 
-def hang_go_on_a_feed(r: Record, has_lost_a_partition: bool, is_kept: bool) -> None:
-    """Go's only consumer of a feed subscribes anew in place of taking its last message, and is never heard of again."""
+def hang_go_on_a_feed(r: Record, ended: tuple[int, ...] = (-1, -2), kept: tuple[str, ...] = ("early", "last")) -> int:
+    """Go's only consumer of a feed subscribes anew in place of taking its last message, and is never heard of again. It is answered
+    on the connection -1, and not on -2. Returns the time."""
     actor = next(actor for actor in r.feed_actors.values() if actor["language"] == "go" and actor["topic"] == FEEDS[1])
     got = [got for got in first_deliveries(r, actor["subscription"]).values() if got["m"] in r.receipts][-1]
     r.fed[:] = [event for event in r.fed if event["a"] != got["a"] or event["t"] < got["t"]] + [{"a": got["a"], "s": 999, "e": "open", "t": got["t"]}]
     add_fault(r, "kill-broker", got["t"], got["t"] + SECOND)
-    usual = {"c": -1, "t": got["t"], "request": 1}
-    names = {"name": f"{got['a']}#999", "topic": got["topic"], "subscription": actor["subscription"]}
-    r.wire += [usual | names | {"e": "subscribe", "who": 1, "down": 0}, usual | {"e": "success", "down": 1}]
-    r.wire += [{"e": "end", "c": -1, "t": got["t"] + 1}] * has_lost_a_partition
-    r.owed[:] = [got | {"a": f"last-{actor['subscription']}"}] * is_kept
+    usual = {"c": -1, "port": 0, "t": got["t"], "request": 1}
+    subscribe = usual | {"e": "subscribe", "who": 1, "down": 0, "name": f"{got['a']}#999", "subscription": actor["subscription"]}
+    r.wire += [subscribe | {"topic": got["topic"]}, usual | {"e": "success", "down": 1}, subscribe | {"c": -2, "topic": "another"}]
+    r.wire += [{"e": "end", "c": connection, "t": got["t"] + 1} for connection in ended]
+    r.complaints["go"].append(Complaint(got["t"], f'msg="Failed to create consumer" name="{got["a"]}#999"'))
+    r.owed[:] = [got | {"a": f"{when}-{actor['subscription']}"} for when in kept]
+    return got["t"]
 
 
 @both_ways(excuses.GO_HANGS, "feed-complete")
 def let_gos_subscribe_hang(r: Record, has_cause: bool) -> None:
-    hang_go_on_a_feed(r, has_lost_a_partition=has_cause, is_kept=True)
+    hang_go_on_a_feed(r, ended=(-1, -2) if has_cause else (-2,))
+
+
+@doctor("feed-complete")
+def never_answer_gos_subscribe(r: Record) -> None:
+    hang_go_on_a_feed(r, ended=(-1,))
+
+
+@both_ways(excuses.GO_HANGS, "feed-complete")
+def let_gos_subscribe_hang_under_tls(r: Record, has_cause: bool) -> None:
+    """Without its cause, no partition has failed."""
+    blind(r, hang_go_on_a_feed(r) + 1)
+    if not has_cause:
+        r.complaints["go"].clear()
+
+
+@doctor("feed-complete")
+def hold_a_feed_up_until_the_brokers_restart(r: Record) -> None:
+    hang_go_on_a_feed(r, kept=("last",))
 
 
 @doctor("feed-complete")
 def lose_a_message_behind_a_subscribe_that_hangs(r: Record) -> None:
-    hang_go_on_a_feed(r, has_lost_a_partition=True, is_kept=False)
+    hang_go_on_a_feed(r, kept=("early",))
 
 
 # What the last ID must be where there are chunks

@@ -17,8 +17,8 @@ PARTITIONS = 21
 
 def go_is_told(cluster, broker, topic):
     """The number of partitions that a broker gives Go's client, if any."""
-    port, go = cluster.nodes[broker]["ports"][0], ("Pulsar-Go-v0.21.0", 20)
-    with contextlib.suppress(wire.Refused), wire.Connection(port, client=go) as connection:
+    port = cluster.nodes[broker]["ports"][0]
+    with contextlib.suppress(wire.Refused), wire.Connection(port, client=wire.GO) as connection:
         fields = connection.expect(PARTITIONS + 1, wire.frame(PARTITIONS, (1, topic), (2, 1)))
         return None if fields.get(3) else fields.get(1, 0)
 
