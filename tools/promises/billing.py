@@ -10,11 +10,12 @@ Case = tuple[bool, int, str]
 
 NAMESPACE = "check/billing"
 BOOKS = (f"{NAMESPACE}/invoices", f"{NAMESPACE}/copies")
+APART = (NAMESPACE, "check/routing", "check/fleet", "pulsar/system")
 
 
 def without_billing(wire: list[Event]) -> list[Event]:
-    """The commands on the other clients' connections. The other checks know nothing of transactions or compaction."""
-    own = {command["c"] for command in wire if any(name in command.get("topic", "") for name in (NAMESPACE, "check/routing", "pulsar/system"))}
+    """The commands on the other clients' connections. The other checks know nothing of transactions, compaction or devices."""
+    own = {command["c"] for command in wire if any(name in command.get("topic", "") for name in APART)}
     return [command for command in wire if command.get("c") not in own]
 
 

@@ -15,6 +15,10 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
+from bucket import Bucket
+from harness import wait_until
+from trucks import MQTT_PORT
+
 PROXY, DOOR, PROXY_SETTINGS = "127.0.0.2", 6650, Path(__file__).resolve().parents[2] / "deploy/haproxy.cfg"
 DISK_BYTES, RESERVE_BYTES = 2 << 30, 32 << 20
 USUAL_SYNC_MILLIS = 2  # The disks are in memory. Without this, a fault would seldom find a write under way.
@@ -24,18 +28,17 @@ def now():
     return time.time_ns() // 1000
 
 
-def wait_until(condition, seconds, every=0.2):
-    """The condition's first true value, or its last false one."""
-    deadline = time.monotonic() + seconds
-    while not (value := condition()) and time.monotonic() < deadline:
-        time.sleep(every)
-    return value
+def opener_for(tls, token):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
+    opener.addheaders += [("Authorization", f"Bearer {token}")] if token else []
+    return opener
 
 
-def http(opener, url):
+def http(opener, url, body=None):
     """The status and the text of the answer. The status is 0 if there was none."""
+    request = urllib.request.Request(url, json.dumps(body).encode(), {"Content-Type": "application/json"}) if body else url
     try:
-        with opener.open(url, timeout=3) as answer:
+        with opener.open(request, timeout=3) as answer:
             return answer.status, answer.read().decode()
     except urllib.error.HTTPError as refusal:
         return refusal.code, refusal.read().decode()
@@ -61,23 +64,25 @@ class Diary:
 class Cluster:
     """A node that exits unasked is noted, and started again as under the systemd unit."""
 
-    def __init__(self, binary, record, shape, settings, front):
+    def __init__(self, binary, record, shape, settings, front, has_bucket):
         self.binary, self.record, self.folder = binary, record, record / "cluster"
         self.diary = Diary(record / "events.jsonl")
         self.folder.mkdir()
         shell("mount", "-t", "tmpfs", "none", self.folder)
         flags = [word for key, value in shape.items() for word in (f"--{key}", value)]
-        flags += [word for setting in settings for word in ("--set", setting)]
+        self.bucket = Bucket(self.folder / "bucket") if has_bucket else None
+        settings = [*settings, f"broker:bucket={self.bucket.url}"] if has_bucket else settings
+        flags += [word for setting in settings for word in ("--set", setting)] + ["--mqtt-port", MQTT_PORT]
         self.authority = self.tls = self.token = self.operator = None
         flags += self.secure() if front == "tls" else []
         flags += ["--doors"] if front == "proxy" else []
-        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls))
-        self.opener.addheaders += [("Authorization", f"Bearer {self.token}")] if self.token else []
+        self.opener = opener_for(self.tls, self.token)
         shell(binary, "cluster", "init", "--dir", self.folder, *flags, stdout=subprocess.DEVNULL)
         manifest = json.loads((self.folder / "cluster.json").read_text())
         self.url, self.nodes = manifest["service_url"], {node["name"]: node for node in manifest["nodes"]}
         self.meta, self.storage, self.brokers = ([n for n in self.nodes if n.startswith(role)] for role in ("meta", "storage", "broker"))
-        self.running, self.lock, self.cuts = {}, threading.RLock(), []
+        self.mqtt = {name: port for port, name in enumerate(self.brokers, MQTT_PORT)}
+        self.running, self.flags, self.lock, self.cuts = {}, {}, threading.RLock(), []
         for name in self.storage + self.meta:
             self.data(name).mkdir(exist_ok=True)
             shell("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "none", self.data(name))
@@ -121,16 +126,16 @@ class Cluster:
 
     # Processes
 
-    def start(self, *names):
+    def start(self, *names, flags=()):
         with self.lock:
             for name in set(names) - set(self.running):
-                environment = dict(os.environ, NO_COLOR="1")
+                environment, self.flags[name] = dict(os.environ, NO_COLOR="1"), flags
                 if name in self.storage:
                     environment.update(LD_PRELOAD=os.environ["DISK_SHIMS"], DISK_FAULT=str(self.folder / f"{name}.fault"))
                     environment.update(DISK_HITS="/dev/null", SYNC_RECORD=str(self.record / f"{name}.syncs"))
                 with open(self.record / "logs" / f"{name}.log", "a") as log:
                     self.running[name] = subprocess.Popen(
-                        self.nodes[name]["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                        [self.binary, *self.nodes[name]["command"][1:], *flags], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                         env=environment, start_new_session=True, group=self.group[name],
                     )
 
@@ -171,7 +176,7 @@ class Cluster:
                         lines = (self.record / "logs" / f"{name}.log").read_text(errors="replace").splitlines()
                         self.diary.note("exit", node=name, status=process.returncode, said="".join(lines[-1:])[-400:])
                         self.kill(name)
-                        self.start(name)
+                        self.start(name, flags=self.flags[name])
 
     def page(self, name, path):
         return http(self.opener, self.nodes[name]["ready_url"].replace("/ready", path))
@@ -190,10 +195,11 @@ class Cluster:
         pages = {topic: self.page(self.brokers[0], f"/console/topic?name={topic}") for topic in topics}
         return {topic: json.loads(text).get("shard") if status == 200 else None for topic, (status, text) in pages.items()}
 
-    def command(self, *words, seconds=60):
+    def command(self, *words, seconds=60, where=None):
         """Runs an operator's command. Returns whether it succeeded in time, and what it printed."""
+        where = where or ["--dir", self.folder]
         try:
-            done = subprocess.run([self.binary, *words, "--dir", self.folder], timeout=seconds, env=self.operator, text=True, capture_output=True)
+            done = subprocess.run([self.binary, *words, *where], timeout=seconds, env=self.operator, text=True, capture_output=True)
             return done.returncode == 0, (done.stdout + done.stderr).strip()[-1500:]
         except subprocess.TimeoutExpired:
             return False, f"no end after {seconds} s"
@@ -254,6 +260,9 @@ class Cluster:
 
     # Network
 
+    def ports(self, name):
+        return self.nodes[name]["ports"] + ([self.mqtt[name]] if name in self.mqtt else [])
+
     def nft(self, *lines):
         shell("nft", "-f", "-", input="\n".join(lines), text=True)
 
@@ -262,7 +271,7 @@ class Cluster:
         """Silently drops every packet from the first of each pair to the second, or applies another action of nft's."""
         rules = [
             f"add rule inet check cut meta l4proto tcp ct mark {self.group[caller]} ct direction {direction} "
-            f"ct original proto-dst {{ {', '.join(map(str, self.nodes[called]['ports']))} }} {action}"
+            f"ct original proto-dst {{ {', '.join(map(str, self.ports(called)))} }} {action}"
             for source, target in pairs
             for caller, called, direction in ((source, target, "original"), (target, source, "reply"))
             if called != "clients" and caller != called

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from admin import path_of
 from checks import ERRANDS
-from witness import REBUFFS, SEND_RECEIPT, Witness
+from witness import ACK_RECEIPT, REBUFFS, SEND_RECEIPT, SHARED, SUCCESS, Witness, ack, subscribe
 
 OLD, NEW = [f"old{number}" for number in range(6)], [f"new{number}" for number in range(3)]
 NAMES = [name for names in ERRANDS.values() for name in names]
@@ -77,6 +77,12 @@ class Errands:
         self.insist("POST", f"{path_of(topic)}/subscription/a/skip_all")
         target = dict(zip(("ledgerId", "entryId"), self.ids[3]))
         return self.moved(topic, self.once("POST", f"{path_of(topic)}/subscription/a/resetcursor", target), OLD[3:], [])
+
+    def ack_a_share_cumulatively(self, topic):
+        self.prepare(topic)
+        with self.witness.attach(topic, subscribe(topic, "a", SHARED), SUCCESS) as consumer:
+            consumer.expect(ACK_RECEIPT, ack(self.ids[3], cumulative=True))
+        return [{(topic, "a"): OLD}]
 
     def delete_subscription(self, topic):
         self.prepare(topic)

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any
 
-from record import SECOND, Attach, Complaint, Record, entry_of, place_of
+from record import SECOND, Attach, Complaint, Fault, Record, entry_of, place_of
 
 Event = dict[str, Any]
 
@@ -33,6 +33,7 @@ PROMISES = "concepts/promises.md"
 LATE_RECEIPT = Excuse("a late receipt completed another send with the same ID", PROMISES, "late-receipt-completed-another-send.md")
 ABSENT_AT_A_COLD_START = Excuse("shards waited for a node that was absent at a cold start", PROMISES, "hangs/power-cut-loses-a-node")
 CUT_OFF_QUESTION = Excuse("a question failed, as no broker could answer", PROMISES, "a_question_is_answered_although_its_broker_is_cut_off")
+UNCONFIRMED_LIMIT = Excuse("a restored time to live had yet to be confirmed", PROMISES, "runbooks.md#limitsunconfirmed")
 KEEP_ALIVE = Excuse("it waited for its own keep-alive", "develop/clients.md", "clients wait for their own keep-alive")
 SEEK_AT_A_MOVE = Excuse("a seek failed as its topic moved", "develop/clients.md", "question-crosses-a-move.md")
 FIRST_SUBSCRIBE = Excuse("it never repeated its first subscribe to a new topic", "develop/clients.md", "a-new-topics-subscribe-timed-out.md")
@@ -144,13 +145,31 @@ def late_receipt(r: Record, sent: Event) -> Excuse | None:
     return LATE_RECEIPT if named and named["m"] in timed_out else None
 
 
+def last_seats(r: Record, topic: str, time: float) -> set[str]:
+    """The nodes that have synced the last message which the topic's shard had confirmed by then. A resend may be on more."""
+    neighbours = [other for other, shard in r.plan["shards"].items() if shard == r.plan["shards"][topic]]
+    receipts = [sent for other in neighbours for sent in r.acked_on[other] if sent["t"] < time and len(r.synced[sent["m"]]) in (2, 3)]
+    return set(r.synced[max(receipts, key=lambda sent: sent["t"])["m"]]) if receipts else set()
+
+
+def needs_the_absent(r: Record, topic: str, fault: Fault) -> bool:
+    """A takeover after a power cut needs all three seats, and an owner that lives on needs two. The record does not tell the seats
+    of partitions, and a topic that is new or was deleted needs etcd."""
+    needed = {"power-cut-loses-a-node": 3, "cold-etcd-two-absent": 2}.get(fault.name)
+    if not needed:
+        return False
+    killed = max((kill.began for kill in r.faults if kill.name.startswith("kill") and kill.began < fault.began), default=fault.began)
+    is_new = r.kind(topic) == "reborn" or all(sent["t"] > killed for sent in r.acked_on[topic])
+    return is_new or r.kind(topic) == "partitioned" or len(last_seats(r, topic, killed) - set(fault.nodes)) < needed
+
+
 def long_wait(r: Record, actor: Event, began: float, ended: float, limit: float, is_prompt: bool) -> Excuse | None:
     """The wait began with one of these faults, and ended as soon after it as the client allows."""
     for fault in r.during(began, ended):
         is_prompt_again = ended - fault.ended < (limit if is_prompt else BACKOFF_MAX + limit) * SECOND
         if fault.began - began >= limit * SECOND or not is_prompt_again:
             continue
-        if fault.name in ("power-cut-loses-a-node", "cold-etcd-two-absent"):
+        if needs_the_absent(r, actor["topic"], fault):
             return ABSENT_AT_A_COLD_START
         has_long_keep_alive = not actor["client"].startswith("fast") or actor["language"] == "python"
         is_silent = fault.name in ("silent-broker", "unreachable-broker") and r.plan["front"] != "proxy"
@@ -160,6 +179,12 @@ def long_wait(r: Record, actor: Event, began: float, ended: float, limit: float,
 
 
 # Reading
+
+
+def before_confirmation(r: Record, opened: float, got: Event) -> Excuse | None:
+    """Each of these procedures ends with the operator's confirmation."""
+    is_restored = any(fault.name.startswith(("restore-etcd", "hand-over")) for fault in r.during(opened - SECOND, got["t"]))
+    return UNCONFIRMED_LIMIT if is_restored else None
 
 
 def from_an_ended_connection(r: Record, got: Event, skipped: str) -> Excuse | None:

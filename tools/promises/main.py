@@ -53,12 +53,13 @@ def findings_of(folder):
         return json.loads((folder / "findings.json").read_text())
 
 
-def play(binary, folder, scenario, seed, seconds):
+def play(binary, folder, scenario, seed, seconds, earlier=None):
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
-    command = [*NAMESPACES, sys.executable, HERE / "run.py", binary, folder, scenario, str(seed), str(seconds)]
+    first = os.path.abspath(earlier) if scenario == "upgrade" else binary
+    command = [*NAMESPACES, sys.executable, HERE / "run.py", first, folder, scenario, str(seed), str(seconds)]
     try:
-        return subprocess.run(command, timeout=seconds + 900, stdin=subprocess.DEVNULL).returncode == 0
+        return subprocess.run(command, timeout=seconds + 900, stdin=subprocess.DEVNULL, env=dict(os.environ, LEDGERLINE=binary)).returncode == 0
     except subprocess.TimeoutExpired:
         return False
 
@@ -102,6 +103,7 @@ def main():
     parser.add_argument("--seed", type=int, default=random.randrange(1, 1_000_000))
     parser.add_argument("--minutes", type=float, default=2, help="for how long each scenario deals faults (2)")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="how many scenarios run at once (one for three cores)")
+    parser.add_argument("--earlier", metavar="PATH", help="an earlier build of the same formats, on which the scenario upgrade begins")
     parser.add_argument("--answers-only", action="store_true", help="report long waits, but do not fail for them")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass too")
     parser.add_argument("--judge", nargs="+", metavar="RECORD", type=Path, help="judge these records again, and run nothing")
@@ -113,7 +115,7 @@ def main():
 
     def one(scenario):
         folder = records / f"{scenario}-{options.seed}"
-        findings = play(os.path.abspath(options.binary), folder, scenario, options.seed, options.minutes * 60) and findings_of(folder)
+        findings = play(os.path.abspath(options.binary), folder, scenario, options.seed, options.minutes * 60, options.earlier) and findings_of(folder)
         is_clean = findings and not has_failed(findings, failing)
         print(f"{folder.name} {'passed' if is_clean else 'FAILED' if findings else 'ERROR: no verdict'}; see {folder}", flush=True)
         if is_clean and not options.keep:
@@ -129,6 +131,9 @@ def main():
     for scenario in options.scenarios:
         if scenario not in faults.SCENARIOS and not set(scenario.split("+")) <= faults.NAMES:
             parser.error(f"{scenario} is no scenario. The faults are {', '.join(sorted(faults.NAMES))}")
+    left_out = ["self-test"] if options.earlier else ["self-test", "upgrade"]
+    if "upgrade" in options.scenarios and not options.earlier:
+        parser.error("the scenario upgrade needs --earlier")
     if options.self_test:
         import selftest
 
@@ -141,7 +146,7 @@ def main():
             runs = list(pool.map(again, options.judge))
         else:
             print(f"seed {options.seed}", flush=True)
-            runs = list(pool.map(one, options.scenarios or [name for name in faults.SCENARIOS if name != "self-test"]))
+            runs = list(pool.map(one, options.scenarios or [name for name in faults.SCENARIOS if name not in left_out]))
     report([run for run in runs if run], failing)
     print(f"{time.monotonic() - began:.0f} s")
     return exit_status(runs, failing)

@@ -19,6 +19,9 @@ class Plan:
             self.shape["shards"] = 1024  # A deposed owner can give a stale answer only in a shard that nobody is writing to.
         self.settings = ["storage:journal_bytes=33554432", "storage:reserve_bytes=33554432", "storage:repair_after_seconds=5"]
         self.settings += draw([[], ["broker:roll_bytes=2000000"], ["broker:roll_age_seconds=30"], ["broker:roll_bytes=100000"]])
+        self.has_bucket = any(word in scenario for word in ("bucket", "hand-over"))
+        if self.has_bucket:
+            self.archive()
         self.probes()
         self.ordinary()
         self.special()
@@ -32,6 +35,11 @@ class Plan:
             self.seeking_readers()
             self.seeks_into_entries()
         self.feeds()
+
+    def archive(self):
+        """Each shard uploads a generation every few seconds, and the disks soon let it go."""
+        self.shape["shards"] = self.random.choice([8, 16])
+        self.settings += ["broker:bucket_seconds=3", f"broker:generations_on_disk={self.random.choice([1, 8])}"]
 
     def turn(self, what, choices):
         """Takes the choices in turn, so that each comes up."""
@@ -228,7 +236,7 @@ class Plan:
         self.actors, self.feed_actors = self.actors[:first], self.actors[first:]
 
     def to_json(self):
-        return dict(front=self.front, shape=self.shape, settings=self.settings, topics=self.topics, actors=self.actors, feed_actors=self.feed_actors)
+        return dict(front=self.front, has_bucket=self.has_bucket, shape=self.shape, settings=self.settings, topics=self.topics, actors=self.actors, feed_actors=self.feed_actors)
 
 
 def members(topics, topic, partitions=PARTITIONS[1]):

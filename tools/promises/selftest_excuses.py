@@ -253,12 +253,29 @@ def take_a_new_message_for_the_resend_of_one_that_timed_out(r: Record) -> None:
     named.update(TIMEOUT)
 
 
-@both_ways(excuses.ABSENT_AT_A_COLD_START, "stall")
-def stall_a_probe_at_a_cold_start(r: Record, has_cause: bool) -> None:
-    """Without its cause, the wait goes on long after the node is back."""
+def stall_at_a_cold_start(r: Record, fault: str, absent_seats: int, seconds: int = 45) -> None:
+    began = r.phases["load"] + 9 * SECOND
+    seats = sorted(excuses.last_seats(r, next(topic for topic, kind in r.topics.items() if kind == "probe"), began))
     keep_only(r, "none")
-    add_fault(r, "power-cut-loses-a-node", r.phases["load"], r.phases["load"] + (45 if has_cause else 5) * SECOND)
-    hold_up(r, r.phases["load"], 45)
+    add_fault(r, fault, began, began + seconds * SECOND, nodes=seats[:absent_seats])
+    hold_up(r, began, 45)
+
+
+@both_ways(excuses.ABSENT_AT_A_COLD_START, "stall")
+def stall_a_probe_until_its_seat_returns(r: Record, has_cause: bool) -> None:
+    """Without its cause, the wait goes on long after the node is back."""
+    stall_at_a_cold_start(r, "power-cut-loses-a-node", 1, 45 if has_cause else 5)
+
+
+@doctor("stall")
+def stall_a_probe_whose_seats_are_all_back(r: Record) -> None:
+    stall_at_a_cold_start(r, "power-cut-loses-a-node", 0)
+
+
+@both_ways(excuses.ABSENT_AT_A_COLD_START, "stall")
+def stall_a_probe_during_a_roll_call(r: Record, has_cause: bool) -> None:
+    """Without its cause, its owner still has two seats."""
+    stall_at_a_cold_start(r, "cold-etcd-two-absent", 2 if has_cause else 1)
 
 
 @both_ways(excuses.KEEP_ALIVE, "stall-any-client")
@@ -268,6 +285,14 @@ def stall_go_at_a_silent_broker(r: Record, has_cause: bool) -> None:
     actor["client"], first = "stock" if has_cause else "fast-a", r.by_actor[actor["name"]][0]
     add_fault(r, "silent-broker", first["t"] - 45 * SECOND, first["t"])
     first["t"] -= 45 * SECOND
+
+
+@both_ways(excuses.UNCONFIRMED_LIMIT, "ttl-not-late")
+def deliver_an_expired_message_after_a_restore(r: Record, has_cause: bool) -> None:
+    """Without its cause, the limit had been confirmed by the time that the consumer came."""
+    got = [event for event in gots(r.live) if r.kind(r.topic_of(event)) == "ttl"][-1]
+    got["m"], opened = r.acked_on[r.topic_of(got)][0]["m"], excuses.session_until(r, got, "open")[0]["t"]
+    add_fault(r, "restore-etcd", opened - 9 * SECOND, opened + (2 if has_cause else -2) * SECOND)
 
 
 def starve(r: Record, name: str, topic: str) -> list[str]:

@@ -2,12 +2,9 @@
 
 import contextlib
 import itertools
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/cases/common"))
 import wire
 from wire import ACK, FLOW, MESSAGE, PRODUCER, PRODUCER_SUCCESS, SEND_RECEIPT, SUBSCRIBE, SUCCESS, frame
 
@@ -22,8 +19,8 @@ def subscribe(topic, name, type=0, durable=True, earliest=True):
     return frame(SUBSCRIBE, (1, topic), (2, name), (3, type), (4, 1), (5, 1), (8, int(durable)), (13, int(earliest)))
 
 
-def ack(id):
-    return frame(ACK, (1, 1), (2, 0), (3, wire.encode((1, id[0]), (2, id[1]))), (8, 9))
+def ack(id, cumulative=False):
+    return frame(ACK, (1, 1), (2, int(cumulative)), (3, wire.encode((1, id[0]), (2, id[1]))), (8, 9))
 
 
 def id_of(encoded):

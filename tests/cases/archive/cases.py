@@ -134,6 +134,7 @@ def retention_empties_the_bucket(folder):
     with archiving(folder, "bucket_keep_seconds=2", retention="--age=5s", shards=1) as (bucket, cluster):
         fill(cluster, 10, 6)
         first = min(bucket.paths("PUT", ".head"))
+        require(bucket.has(first.partition("/shards/")[0]), "the server does not show the cluster's folder")
         is_gone = wait_until(lambda: not bucket.has(first), 120)
         is_whole, said = ledgerline("cluster", "verify", "--dir", cluster.folder, "--bucket", bucket.url)
         return is_gone and is_whole, f"{first} is gone: {is_gone}; {said.splitlines()[-1]}"

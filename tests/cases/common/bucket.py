@@ -37,9 +37,12 @@ class Bucket:
     def paths(self, method, part=""):
         return {path for each, path in list(self.requests) if each == method and part in path}
 
+    def own_url(self, path):
+        """At the server's own interface, which is two ports further on and needs no signature."""
+        return f"http://127.0.0.1:{int(self.port) + 2}/buckets{path}"
+
     def has(self, path):
-        """By the server's own interface, which is two ports further on and needs no signature."""
-        return http(f"http://127.0.0.1:{int(self.port) + 2}{path}?metadata=true")[0] != 404
+        return http(f"{self.own_url(path)}?metadata=true")[0] != 404
 
     def _accept(self, listener):
         while True:

@@ -68,8 +68,16 @@ public class Biller {
     }
 
     static Consumer<byte[]> consumer(PulsarClient client, String topic, String name, SubscriptionType type) throws Exception {
-        return persist(() -> client.newConsumer().topic(topic).subscriptionName(name).subscriptionType(type).receiverQueueSize(20)
-                .subscriptionInitialPosition(SubscriptionInitialPosition.Earliest).negativeAckRedeliveryDelay(200, MILLISECONDS).subscribe());
+        return persist(subscription(client, topic, name, type)::subscribe);
+    }
+
+    static ConsumerBuilder<byte[]> subscription(PulsarClient client, String topic, String name, SubscriptionType type) {
+        return client.newConsumer().topic(topic).subscriptionName(name).subscriptionType(type).receiverQueueSize(20)
+                .subscriptionInitialPosition(SubscriptionInitialPosition.Earliest).negativeAckRedeliveryDelay(200, MILLISECONDS);
+    }
+
+    static Transaction begin(PulsarClient client) throws InterruptedException {
+        return persist(() -> client.newTransaction().withTransactionTimeout(8, SECONDS).build().get());
     }
 
     static synchronized void note(String event, Map<String, Object> fields) throws IOException {
@@ -119,7 +127,7 @@ public class Biller {
         var producers = List.of(producer(client, BOOKS.get(0)), producer(client, BOOKS.get(1)));
         while (true) {
             Message<byte[]> scan = consumer.receive();
-            Transaction transaction = persist(() -> client.newTransaction().withTransactionTimeout(8, SECONDS).build().get());
+            Transaction transaction = begin(client);
             String id = transaction.getTxnID().toString(), name = new String(scan.getData());
             var steps = new ArrayList<CompletableFuture<?>>(List.of(consumer.acknowledgeAsync(scan.getMessageId(), transaction)));
             producers.forEach(producer -> steps.add(producer.newMessage(transaction).value((name + " " + id).getBytes()).sendAsync()));
