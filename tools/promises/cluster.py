@@ -65,7 +65,7 @@ class Cluster:
     """A node that exits unasked is noted, and started again as under the systemd unit."""
 
     def __init__(self, binary, record, shape, settings, front, has_bucket):
-        self.binary, self.record, self.folder = binary, record, record / "cluster"
+        self.binary, self.record, self.folder, self.founded = binary, record, record / "cluster", time.time()
         self.diary = Diary(record / "events.jsonl")
         self.folder.mkdir()
         shell("mount", "-t", "tmpfs", "none", self.folder)

@@ -7,6 +7,7 @@ import contextlib
 import os
 import random
 import signal
+import time
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from urllib.request import Request
@@ -42,7 +43,12 @@ def etcd_of(cluster: Cluster) -> list[str]:
 
 
 def confirm_limits(cluster: Cluster) -> Complaint:
-    return complaint_of(cluster.command("retention", "confirm", "--yes"))
+    """The errands change limits meanwhile."""
+    for _ in range(20):
+        outcome = cluster.command("retention", "confirm", "--yes")
+        if "run this again" not in outcome[1]:
+            break
+    return complaint_of(outcome)
 
 
 def upgrade(cluster: Cluster) -> Complaint:
@@ -116,7 +122,7 @@ def hand_over(cluster: Cluster, mending: Request | None) -> Complaint:
     complaint = start_a_blank_etcd(cluster)
     restore = ["cluster", "restore", "--from", cluster.bucket.url, "--promote", "--yes"]
     outcome = cluster.command(*restore, seconds=SECONDS, where=etcd_of(cluster))
-    unready = bring_up(cluster, cluster.storage + cluster.brokers)
+    unready, cluster.founded = bring_up(cluster, cluster.storage + cluster.brokers), time.time()
     return complaint or complaint_of(outcome) or unready or confirm_limits(cluster)
 
 

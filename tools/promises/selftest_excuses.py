@@ -88,6 +88,7 @@ def make_go_say_no(r: Record, reply: Event | None) -> None:
     usual = {"a": got["a"], "s": got["s"]}
     index = r.live.index(got)
     r.live[index:index] = [usual | {"e": "has?", "t": asked}, usual | {"e": "has", "t": asked + 5 * SECOND, "answer": False}]
+    r.wire[:] = [event for event in r.wire if event["e"] != "last?"]
     line = {"c": -1, "port": attach.request["port"], "t": asked + 1, "request": 1}
     said = [attach.request | {"who": 0}, attach.request["answer"], {"e": "last?", "who": 0, "down": 0}, *([reply | {"down": 1}] if reply else [])]
     r.wire[-1:-1] = [{key: value for key, value in (event | line).items() if key != "answer"} for event in said]

@@ -67,12 +67,27 @@ def take(by: str, payload: bytes, **fields: object) -> None:
     GOT[by].add(label)
 
 
+def keep_releases(client: paho.Client) -> None:
+    """At its second try to reconnect, Paho forgets that it has released a message, and publishes it anew. MQTT forbids that, and
+    no broker can tell. So that no double needs an excuse, each try finds the message as the first did."""
+
+    def reset() -> None:
+        with client._out_message_mutex:
+            for message in client._out_messages.values():
+                if message.state == paho.mqtt_ms_resend_pubrel:
+                    message.state = paho.mqtt_ms_wait_for_pubcomp
+            paho.Client._messages_reconnect_reset_out(client)
+
+    client._messages_reconnect_reset_out = reset
+
+
 def device(name: str, by: str, version: int = 5, namespace: str = NAMESPACE) -> Truck:
     """It returns to any broker."""
     truck = Truck(name, random.choice(ORDERS["mqtt"]), version, namespace, ORDERS["token"], ORDERS["authority"], keep_alive=KEEP_ALIVE)
     truck.client.on_message = lambda _client, _data, message: take(by, message.payload)
     # Paho's own setter refuses while the client is reconnecting.
     truck.client.on_pre_connect = lambda client, _data: setattr(client, "_port", random.choice(ORDERS["mqtt"]))
+    keep_releases(truck.client)
     return truck
 
 
@@ -102,10 +117,11 @@ def dispatch(client: pulsar.Client, number: int, batches: bool) -> None:
         answers.release()
 
     answers, codec = threading.Semaphore(0), getattr(pulsar.CompressionType, ("NONE", "ZSTD", "LZ4")[number % 3])
+    padding = 1_000_000 if codec == pulsar.CompressionType.ZSTD else 64_000
     options = {"batching_enabled": batches, "compression_type": codec, "send_timeout_millis": 0}
     producer = persist(lambda: client.create_producer(f"{NAMESPACE}/trucks.{number}", **options))
     while not CALM.wait(random.uniform(0, 1)):
-        orders = [compose(f"orders{number}", 64_000 * (random.random() < 0.02)) for _ in range(random.randint(1, 6))]
+        orders = [compose(f"orders{number}", padding * (random.random() < 0.02)) for _ in range(random.randint(1, 6))]
         for order in orders:
             producer.send_async(order, partial(answered, order), partition_key=f"trucks/{number}/orders")
         for _ in orders:
@@ -197,18 +213,24 @@ def read(client: pulsar.Client, topic: str) -> list[pulsar.Message]:
     return found
 
 
+def read_log(client: pulsar.Client, topic: str) -> None:
+    for message in persist(lambda: read(client, topic)):
+        place = message.message_id()
+        take("log", message.data(), id=f"{place.ledger_id()}:{place.entry_id()}:{place.partition()}")
+
+
 def read_back() -> None:
     client = connect(ORDERS, "fast")
     topics = [f"{NAMESPACE}/trucks.{name}" for name in [*range(TRUCKS), "lost"]]
-    for topic in topics + persist(lambda: client.get_topic_partitions(f"{NAMESPACE}/scans")):
-        for message in persist(partial(read, client, topic)):
-            place = message.message_id()
-            take("log", message.data(), id=f"{place.ledger_id()}:{place.entry_id()}:{place.partition()}")
+    topics += persist(lambda: client.get_topic_partitions(f"{NAMESPACE}/scans"))
+    readers = [start(read_log, client, topic) for topic in topics]
     newcomer = persist(lambda: device("newcomer", "newcomer"))
     for number in range(TRUCKS):
         newcomer.subscribe(f"trucks/{number}/gps", 1)
     while len(GOT["newcomer"]) < TRUCKS:
         time.sleep(0.1)
+    for reader in readers:
+        reader.join()
     HISTORY.note("end")
 
 
