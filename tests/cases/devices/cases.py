@@ -12,6 +12,7 @@ import large
 import policies
 import pulsar
 import queues
+import returns
 from depot import Service, fleet, owner_of, port_of, restart
 from harness import CONTROL, by_name, require, wait_until
 from trucks import PATIENCE, Truck, properties
@@ -192,4 +193,4 @@ def publish_and_leave(folder):
         return is_tidy and service.by_key["scans"] == lines, f"{len(service.by_key['scans'])} lines are stored; the subscriptions are {subscriptions()}"
 
 
-CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL)
+CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL, *returns.ALL)

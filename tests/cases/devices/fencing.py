@@ -161,8 +161,6 @@ def connack_comes_first(folder):
         if not CONTROL:
             cluster.pause("broker-1")
         links = [call("broker-0", name, False) for name in names]
-        time.sleep(0.3)
-        cluster.resume("broker-1")
         wrong = sum(link.recv(1) not in (b"\x20", b"") for link in links)
         return not wrong, f"{wrong} trucks were sent another packet first"
 

@@ -2,13 +2,15 @@
 
 import base64
 import random
+import select
 import subprocess
 import zlib
 
 import pulsar
-from depot import fleet, port_of
-from harness import CONTROL
-from trucks import Truck
+from depot import fleet, owner_of, port_of
+from fencing import call, packet, text
+from harness import CONTROL, require, wait_until
+from trucks import PATIENCE, Truck
 
 CODECS = pulsar.CompressionType
 
@@ -29,6 +31,51 @@ def chunked_and_large(folder):
         producer.send(b"end", partition_key="maps")
         came = [[message.payload for message in truck.until(b"end")] for truck in trucks]
         return came == [[payload for _, payload in maps]] * 2, f"{[len(each) for each in came]} of {len(maps)} maps came"
+
+
+def read_length(stream):
+    length, shift = 0, 0
+    while (digit := stream.read(1)[0]) >= 0x80:
+        length, shift = length | (digit & 0x7F) << shift, shift + 7
+    return length | digit << shift
+
+
+def owner_dies_within_a_map(folder):
+    """A truck has read a part of 100 MB, and pings, when the topic's owner dies. It gets the rest, its answer and its next order."""
+    with fleet(folder, brokers=2) as (cluster, client):
+        producer, owner = client.create_producer("mqtt", chunking_enabled=True), owner_of(cluster, "public/default/mqtt")
+        edge = next(name for name in cluster.names("broker") if name != owner)
+        payload = random.Random(1).randbytes(100_000_000)
+        with call(edge, "truck", False) as link, link.makefile("rb") as stream:
+            link.sendall(packet(0x82, b"\0\1" + text("m") + b"\2"))
+            stream.read(9)
+            producer.send(payload, partition_key="m")
+            stream.read(1)
+            length = read_length(stream)
+            body = stream.read(1_000_000)
+            link.sendall(b"\xc0\0")
+            if not CONTROL:
+                cluster.kill(owner)
+            producer.send(b"next", partition_key="m")
+            body += stream.read(length - len(body))
+            link.sendall(packet(0x50, body[3:5]))
+            pong, order = stream.read(2), stream.read(4 + 11)[-4:]
+        return (body[5:], pong, order) == (payload, b"\xd0\0", b"next"), f"the map is whole: {body[5:] == payload}; then came {pong} and {order}"
+
+
+def broadcast_beside_publishes(folder):
+    """150 trucks have yet to ack a map of 4 MB, which is more than a broker's budget. Their reports are taken all the same."""
+    with fleet(folder, brokers=1, has_firewall=True) as (cluster, client):
+        links = [call("broker-0", f"truck{number}", False) for number in range(150)]
+        for link in links:
+            link.sendall(packet(0x82, b"\0\1" + text("m") + b"\1"))
+        require(all(link.makefile("rb").read(9)[-1] == 1 for link in links), "a truck has not subscribed")
+        reporter = Truck("reporter")
+        client.create_producer("mqtt").send(bytes(4000 if CONTROL else 4_000_000), partition_key="m")
+        limit = 'broker_limits_hit_total{limit="memory_bytes"}'
+        wait_until(lambda: cluster.metric(limit, "broker") or len(select.select(links, [], [], 0)[0]) == len(links), PATIENCE)
+        reporter.publish("gps", "here", 1)
+        return wait_until(lambda: len(reporter.acks) == 1, PATIENCE), f"{len(reporter.acks)} of 1 reports were taken"
 
 
 def openssl(*arguments, given=b""):
@@ -68,4 +115,4 @@ def encrypted(folder):
         return opened == orders, f"{sum(map(orders.count, opened))} of 2 orders were opened"
 
 
-ALL = [chunked_and_large, encrypted]
+ALL = [chunked_and_large, broadcast_beside_publishes, owner_dies_within_a_map, encrypted]
