@@ -27,14 +27,22 @@ public class Clerks {
         var input = new BufferedReader(new InputStreamReader(System.in));
         client = (PulsarClientImpl) Biller.persist(Biller::connect);
         for (var type : SubscriptionType.values()) {
-            var desk = desk(type.name(), type);
+            var desk = desk(type.name(), CLAIMS, type);
             threads.submit(() -> workInShifts(desk));
         }
         var policy = DeadLetterPolicy.builder().maxRedeliverCount(2).deadLetterTopic(DEAD).build();
-        var shared = Biller.persist(desk("letters", SubscriptionType.Shared).deadLetterPolicy(policy)::subscribe);
+        var shared = Biller.persist(desk("letters", CLAIMS, SubscriptionType.Shared).deadLetterPolicy(policy)::subscribe);
         for (int worker = 0; worker < 6; worker++) {
-            threads.submit(() -> workWithDeadLetters(shared));
+            threads.submit(() -> work(shared, true));
         }
+        var feed = desk("feed", CLAIMS + "*", SubscriptionType.Shared);
+        var table = desk("table", CLAIMS, SubscriptionType.Exclusive).readCompacted(true);
+        threads.submit(() -> work(Biller.persist(feed::subscribe), false));
+        threads.submit(() -> {
+            // Only a subscription that comes late is sent a table.
+            Thread.sleep(15_000);
+            return work(Biller.persist(table::subscribe), false);
+        });
         threads.submit(Clerks::collectDeadLetters);
         // Their namespace retains nothing, so they subscribe before anything is sent.
         for (String topic : List.of(NOTES, MANUALS, FEED)) {
@@ -67,16 +75,26 @@ public class Clerks {
         return null;
     }
 
+    static Producer<byte[]> chunker(String topic) throws Exception {
+        return Biller.persist(client.newProducer().topic(topic).enableBatching(false).enableChunking(true).chunkMaxMessageSize(500)
+                .compressionType(CompressionType.ZSTD).compressionMinMsgBodySize(0).sendTimeout(0, SECONDS)::create);
+    }
+
+    static String nameIn(byte[] payload) {
+        return new String(payload).split("\\|")[0];
+    }
+
     // Acks
 
     static Void claim() throws Exception {
         var producer = Biller.persist(client.newProducer().topic(CLAIMS).compressionType(CompressionType.LZ4).compressionMinMsgBodySize(0)
                 .batchingMaxPublishDelay(20, MILLISECONDS).sendTimeout(0, SECONDS)::create);
+        var chunker = chunker(CLAIMS);
         while (!isCalm) {
             var receipts = new TreeMap<String, CompletableFuture<?>>();
             for (int count = DICE.nextInt(1, 12); receipts.size() < count; ) {
                 String claim = "claim" + (claims.size() + receipts.size());
-                receipts.put(claim, producer.newMessage().key("office" + claims.size() % 3).value(claim.getBytes()).sendAsync());
+                receipts.put(claim, DICE.nextInt(20) == 0 ? write(chunker.newMessage(), claim, 1200) : write(producer.newMessage(), claim, 10));
             }
             for (var receipt : receipts.entrySet()) {
                 receipt.getValue().get();
@@ -88,15 +106,15 @@ public class Clerks {
         return null;
     }
 
-    static ConsumerBuilder<byte[]> desk(String name, SubscriptionType type) throws Exception {
+    static ConsumerBuilder<byte[]> desk(String name, String topic, SubscriptionType type) throws Exception {
         of(settled, name);
         Biller.note("desk", Map.of("by", name));
-        return Biller.subscription(client, CLAIMS, name, type).isAckReceiptEnabled(true).enableBatchIndexAcknowledgment(true).acknowledgmentGroupTime(0, SECONDS);
+        return Biller.subscription(client, topic, name, type).isAckReceiptEnabled(true).enableBatchIndexAcknowledgment(true).acknowledgmentGroupTime(0, SECONDS);
     }
 
     static void settle(String by, Message<byte[]> claim, String how) throws Exception {
-        Biller.note("settled", Map.of("by", by, "claim", new String(claim.getData()), "how", how));
-        of(settled, by).add(new String(claim.getData()));
+        Biller.note("settled", Map.of("by", by, "claim", nameIn(claim.getData()), "how", how));
+        of(settled, by).add(nameIn(claim.getData()));
     }
 
     static boolean succeeds(CompletableFuture<?> step) throws InterruptedException {
@@ -140,16 +158,16 @@ public class Clerks {
         }
     }
 
-    /** The manual's example. One try in twenty fails, and so does each try of one claim in twenty. */
-    static Void workWithDeadLetters(Consumer<byte[]> consumer) throws Exception {
+    /** The manual's example. One try in twenty fails, and with dead letters so does each try of one claim in twenty. */
+    static Void work(Consumer<byte[]> consumer, boolean hasDeadLetters) throws Exception {
         while (true) {
             Message<byte[]> claim = consumer.receive();
             Transaction transaction = Biller.begin(client);
             boolean isHeld = succeeds(consumer.acknowledgeAsync(claim.getMessageId(), transaction));
-            boolean isPoison = Arrays.hashCode(claim.getData()) % 20 == 0, isUnlucky = DICE.nextInt(20) == 0;
-            Thread.sleep(isUnlucky ? 500 : 0);
+            boolean isPoison = hasDeadLetters && Arrays.hashCode(claim.getData()) % 20 == 0, isUnlucky = DICE.nextInt(20) == 0;
+            Thread.sleep(hasDeadLetters && isUnlucky ? 500 : 0);
             if (Biller.end(client, transaction, isHeld && !isPoison && !isUnlucky)) {
-                settle("letters", claim, "commit");
+                settle(consumer.getSubscription(), claim, "commit");
             } else {
                 consumer.negativeAcknowledge(claim);
             }
@@ -167,8 +185,7 @@ public class Clerks {
 
     /** Each transaction has a note, which may share its batch with a plain one, and a manual in compressed chunks. */
     static Void writeNotes() throws Exception {
-        var manuals = Biller.persist(client.newProducer().topic(MANUALS).enableBatching(false).enableChunking(true).chunkMaxMessageSize(500)
-                .compressionType(CompressionType.ZSTD).compressionMinMsgBodySize(0).sendTimeout(0, SECONDS)::create);
+        var manuals = chunker(MANUALS);
         for (int round = 0; !isCalm; round++) {
             var notes = Biller.persist(client.newProducer().topic(NOTES).enableBatching(DICE.nextBoolean())
                     .batchingMaxPublishDelay(50, MILLISECONDS).sendTimeout(0, SECONDS)::create);
@@ -203,7 +220,7 @@ public class Clerks {
     }
 
     static void take(String by, byte[] payload) throws Exception {
-        String name = new String(payload).split("\\|")[0];
+        String name = nameIn(payload);
         Biller.note("got", Map.of("by", by, "m", name));
         of(read, by).add(name);
     }
