@@ -432,6 +432,16 @@ impl Producer {
                     sent.times_forgotten,
                 );
             }
+            // Go's client would bring it again for ever, and so must never be told this.
+            Command::SendError(error)
+                if error.message.contains("time to live")
+                    && self.expired == 0
+                    && session.links.kind != Kind::Go =>
+            {
+                let refused = self.instance.pending.pop_front().expect("it is the oldest");
+                session.env.checker.on_expired_resend(self.plan.topic, &refused.body.bytes);
+                return Wish::Reattach;
+            }
             Command::SendError(error) if error.error() == ServerError::Checksum => self.transmit(session, 0),
             // Java's client fails the chunk at once. The others resend it until it times out.
             Command::SendError(error) if error.message.contains("chunk") && self.expired == 0 => {

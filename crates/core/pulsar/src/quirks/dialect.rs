@@ -145,6 +145,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
         hides_reconnections,
         repeats_forbidden_sends: dialect == Dialect::Cpp
             || is_old_cpp
+            || go_version(connect).is_some()
             || (is_old && release(&connect.client_version).lt([2, 8])),
         fails_damaged_sends: dialect == Dialect::Cpp,
         shows_acked_messages: is_old_cpp || dialect.habits().acks_by_index,
