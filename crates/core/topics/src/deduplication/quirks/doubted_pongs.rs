@@ -58,7 +58,19 @@ impl DoubtedPongs {
 
     /// Housekeeping has found the session quiet, with no ping on its way. Returns whether to ping it again.
     pub fn rest(&mut self) -> bool {
-        self.rests += u8::from(self.is_open());
+        self.rests = self.rests.saturating_add(self.is_open().into());
         self.rests >= RESTS_TO_DRAIN
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pong_may_stay_in_doubt_for_any_time() {
+        let mut pongs = DoubtedPongs::default();
+        pongs.weigh(Pong { end: 1, commands: 0 }, false);
+        assert_eq!((0..1_000).filter(|_| pongs.rest()).count(), 999);
     }
 }
