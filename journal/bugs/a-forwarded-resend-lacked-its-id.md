@@ -7,6 +7,6 @@ But a successor cannot tell who forwarded an entry, and keeps its fingerprint in
 
 **Fix.** An attach asks for exactly what a send is compared with: its own name's entries and the strays. It no longer waits for other names' pages.
 
-**What is left.** A producer whose page cannot be read for `hold_seconds` is let in all the same, so that an absent bucket stops no publishes. Its resend's receipt then has no ID.
+A producer whose page cannot be read for `hold_seconds` is let in all the same, so that an absent bucket stops no publishes. Its resend got such a receipt too. It is now sent away instead, and waits again (`a_resend_whose_page_is_overdue_gets_no_receipt_without_an_id`).
 
 **Test.** `the_resend_of_a_forwarded_and_merged_message_gets_its_first_id_among_many_names`.

@@ -84,6 +84,30 @@ fn the_resend_of_a_merged_message_gets_its_first_id() {
     assert_eq!(rig.receipts(A), first);
 }
 
+#[test]
+fn a_resend_whose_page_is_overdue_gets_no_receipt_without_an_id() {
+    let mut rig = rig();
+    rig.produce(A, producer("truck"));
+    rig.tell(A, send("truck", 0));
+    rig.settle();
+    let first = rig.receipts(A);
+    fill_generations(&mut rig);
+    begin_merge(&mut rig, 0..6);
+    assert!(finish_merge(&mut rig));
+    rig.crash();
+    rig.holds_until = rig.now.time;
+    for frame in [producer("truck").into(), send("truck", 0)] {
+        rig.heard(A);
+        rig.tell(A, frame);
+        while rig.confirm_one() {}
+    }
+    assert!(matches!(rig.heard(A)[..], [Command::CloseProducer(_)]), "it is not sent away");
+    rig.produce(A, producer("truck"));
+    rig.tell(A, send("truck", 0));
+    rig.settle();
+    assert_eq!(rig.receipts(A), first);
+}
+
 /// A successor cannot tell who forwarded an entry, so its fingerprint is under no producer's name.
 #[test]
 fn the_resend_of_a_forwarded_and_merged_message_gets_its_first_id_among_many_names() {

@@ -65,6 +65,8 @@ pub struct Rig {
     /// Those whose routes a lane would have dropped.
     pub detached: Vec<(ClientId, Attachment)>,
     pub waitlist: Waitlist,
+    /// Until when a lane would hold an attach.
+    pub holds_until: Time,
     filled: u64,
     /// Of all clients together.
     commands: u64,
@@ -100,6 +102,7 @@ impl Rig {
             handles: BTreeMap::new(),
             detached: Vec::new(),
             waitlist,
+            holds_until: Time::NEVER,
             filled: 0,
             commands: 0,
             greetings: BTreeMap::new(),
@@ -128,6 +131,7 @@ impl Rig {
 
     pub fn tell(&mut self, client: ClientId, frame: impl Into<Frame>) {
         self.commands += 1;
+        let until = self.holds_until;
         match parse(client, frame.into()) {
             Parsed::Request(address, request) => {
                 let handle = self.handles.get(&address).copied().unwrap_or_default();
@@ -137,7 +141,7 @@ impl Rig {
                 let Attach { address, request_id, .. } = *attach;
                 cx.shared.connections.on_attach(address, &attach.topic);
                 cx.waitlist.overtake(address, cx.events);
-                match WaitingAttach::new(*attach, Time::NEVER, &mut cx.shared.budgets) {
+                match WaitingAttach::new(*attach, until, &mut cx.shared.budgets) {
                     Ok(waiting) => topics.attach(waiting, cx),
                     Err(refusal) => cx.events.emit(address, Event::Refused(request_id, refusal)),
                 }

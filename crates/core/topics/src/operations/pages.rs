@@ -109,7 +109,7 @@ pub fn admit_operator(
     None
 }
 
-/// Whether an attach must stand by. A producer does so only for a while, since a resend's receipt can do without an id.
+/// Whether an attach must stand by. A producer does so only for a while, since it may have nothing to resend.
 pub fn must_stand_by(
     shard: &mut Shard,
     waiting: &WaitingAttach,

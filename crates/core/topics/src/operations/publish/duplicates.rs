@@ -8,6 +8,7 @@ use super::incoming::Incoming;
 use super::refusals::{fail_send, resume};
 use crate::api::{Address, ClientId, Event, Events, RefusalKind};
 use crate::deduplication::{NameId, Verdict};
+use crate::entries::Spot;
 use crate::log::{Action, Resend};
 use crate::operations::{detach, postponed_receipts, retention};
 use crate::shard::Shard;
@@ -26,6 +27,10 @@ pub fn carry_out(
     let (topic, name) = (&mut shard.table[ledger], producer.name);
     match verdict {
         Verdict::New(_) => unreachable!("a new send is stored"),
+        // Its receipt needs a page, for which its next attach will wait again.
+        Verdict::Resend(offset) if topic.entries.chain.lacks(Spot::Offset(offset)).is_some() => {
+            detach::evict(shard, address, cx)
+        }
         Verdict::Resend(offset) => {
             probe::reached("publish: a duplicate");
             cx.shared.stats.duplicates += 1;
