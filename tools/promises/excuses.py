@@ -319,7 +319,8 @@ def go_closed_its_partitions(r: Record, event: Event) -> Excuse | None:
 
 def pattern_gave_up(r: Record, name: str, topic: str) -> Excuse | None:
     """Its client has logged a failed subscribe, and it has neither been attached to that topic nor asked since the faults."""
-    if not any(f"{name}]" in line for line in r.failed_patterns):
+    named = (line.partition("Failed to subscribe to topics: ")[2] for line in r.failed_patterns if f"{name}]" in line)
+    if not any(failed in ("", topic) for failed in named):
         return None
     asked = [each for each in r.wire if each["e"] == "subscribe" and (each["topic"], each["subscription"]) == (topic, name)]
     is_live = any(each["t"] > r.phases["calm"] for each in asked if each["t"] < r.phases["closing"])

@@ -303,15 +303,23 @@ def starve(r: Record, name: str, topic: str) -> list[str]:
     return [label]
 
 
-@both_ways(excuses.FIRST_SUBSCRIBE, "recovers")
-def keep_a_topic_from_a_pattern(r: Record, has_cause: bool) -> None:
-    """Without its cause, the consumer was attached to that topic."""
+def starve_a_pattern(r: Record, logged: str, was_attached: bool) -> None:
     name, (_, topics) = next(item for item in r.subscriptions.items() if "pattern" in item[1][0] and item[1][0]["language"] == "python")
     topic = next(attach.cursor[0] for attach in r.consumers if attach.cursor[1] == name and attach.cursor[0] in topics and attach.of("ack"))
     starve(r, name, topic)
-    r.failed_patterns.append(f"[{name}] Unable to create Consumer")
-    if has_cause:
+    r.failed_patterns.append(f"[{name}] {logged.format(topic=topic)}")
+    if not was_attached:
         r.wire[:] = [event for event in r.wire if (event.get("topic"), event.get("subscription")) != (topic, name)]
+
+
+@both_ways(excuses.FIRST_SUBSCRIBE, "recovers")
+def keep_a_topic_from_a_pattern(r: Record, has_cause: bool) -> None:
+    starve_a_pattern(r, "Unable to create Consumer", was_attached=not has_cause)
+
+
+@both_ways(excuses.FIRST_SUBSCRIBE, "recovers")
+def fail_one_topic_of_a_pattern(r: Record, has_cause: bool) -> None:
+    starve_a_pattern(r, "Failed to subscribe to topics: " + ("{topic}" if has_cause else "another"), was_attached=False)
 
 
 @both_ways(excuses.FIRST_SUBSCRIBE, "no-fatal-error")

@@ -51,6 +51,7 @@ public class Clerks {
         }
         var senders = List.of(threads.submit(Clerks::claim), threads.submit(Clerks::writeNotes));
         threads.submit(() -> awaitAll(senders));
+        Biller.note("ready", Map.of());
         input.readLine();
         isCalm = true;
         if (input.readLine() != null) {
