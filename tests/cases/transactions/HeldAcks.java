@@ -79,6 +79,22 @@ public class HeldAcks {
         Billing.verdict(seen.contains("a"), "after the abort came " + seen);
     }
 
+    /** Java's ack of a chunked message names each chunk. */
+    static void chunksOfATable() throws Exception {
+        try (var producer = client.newProducer(Schema.STRING).topic("scans").enableBatching(false).enableChunking(true).chunkMaxMessageSize(500).create()) {
+            for (int truck = 0; truck < 40; truck++) {
+                publish("a", "b", "c");
+                producer.newMessage().key("truck" + truck).value("x".repeat(CONTROL ? 1 : 1200)).send();
+            }
+        }
+        Billing.act("compact");
+        var consumer = worker(Exclusive).readCompacted(true).subscribe();
+        var transaction = Billing.begin(client, 3600);
+        consumer.acknowledgeAsync(consumer.receive().getMessageId(), transaction).get();
+        transaction.commit().get();
+        Billing.verdict(true, "the table's first row is committed");
+    }
+
     static void groupedAckWithoutABroker() throws Exception {
         ackWithoutABroker(CONTROL ? 0 : 100);
     }

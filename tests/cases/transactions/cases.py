@@ -9,7 +9,7 @@ import threading
 import time
 
 import pulsar
-from harness import CONTROL, HTTP, PROCESSES, PROGRAMS, by_name, http, wait_until
+from harness import CONTROL, HTTP, PROCESSES, PROGRAMS, by_name, http, require, wait_until
 from members import Cluster, stock_client
 from subscribers import drive
 
@@ -44,7 +44,11 @@ def scripted(folder, program, name):
                 coordinator, number = transaction.strip("()").split(",")
                 HTTP.open(f"{root}/abortTransaction/{coordinator}/{number}", b"", 60).close()
 
-        return drive([*program, name, cluster.url], {"kill": kill, "stop": lambda: cluster.kill("broker"), "abort": abort})
+        def compact():
+            require(*cluster.command("topics", "compact", "scans"))
+
+        actions = {"kill": kill, "stop": lambda: cluster.kill("broker"), "abort": abort, "compact": compact}
+        return drive([*program, name, cluster.url], actions)
 
 
 def go_aborted_is_not_delivered(folder):
@@ -73,6 +77,10 @@ def go_batch_acks(folder):
 
 def go_conflict_holds_nothing_back(folder):
     return scripted(folder, GO, "conflict")
+
+
+def java_acks_a_tables_chunks(folder):
+    return scripted(folder, JAVA_ACKS, "chunksOfATable")
 
 
 def successor_takes_no_held_message(folder):
@@ -251,6 +259,7 @@ CASES = by_name(
     go_batch_acks,
     go_mixed_acks,
     go_conflict_holds_nothing_back,
+    java_acks_a_tables_chunks,
     successor_takes_no_held_message,
     java_acks_cumulatively_over_topics,
     java_grouped_ack_without_a_broker,
