@@ -1,16 +1,13 @@
-# A long history's contents outgrow a frame
-
-**Put off, and still open.**
+# A long history's contents outgrew a frame
 
 **Found by** reading, in an independent test of racks. It has been shown by size alone, and not on a running cluster.
 
-**Cause.** Each generation begins with all closed records, in one entry. A ledger takes about six bytes there, so 650 generations of 75,000 busy topics exceed a frame's 256 MiB. The shard could then confirm nothing.
+**Cause.** Each generation began with all closed records, in one entry. A ledger takes about six bytes there, so 650 generations of 75,000 busy topics exceed a frame's 256 MiB. The shard could then confirm nothing.
 With hourly rolls that took under a month.
 
-**Fix.** The age and the size at which a generation rolls double with each 16 MiB of contents, so by themselves they no longer get there.
-**Cost:** such a shard's generations are longer, each about a thirtieth of its history. Retention still asks for its own rolls.
+**Fix.** Contents of over 16 MiB are written in parts of that size, as the generation's first tickets. A rebuild takes them only whole. If a part is missing, nothing later was confirmed, and the generation before still has its own.
+Also, the age and the size at which a generation rolls double with each 16 MiB of contents.
 
-**What is left.** Other rolls add records as before: takeovers, faults, retention, 2^25 entries, and a bucket's uploads, of which 650 take a day and a half. Merging helps little at that width, since a draft then has three sources and takes two rolls.
-The cure is contents that list only what has changed. That changes what rebuilds and restores read, and has not been tried.
+**Cost.** Such a shard's generations are longer, each about a thirtieth of its history, and each roll still writes all its records before the next publish is confirmed. Contents that list only what has changed would end that. An earlier build cannot rebuild from contents in parts.
 
-**Tests.** `a_long_history_gains_generations_ever_more_slowly`, and `known_issue_the_contents_of_any_history_fit_in_a_frame`.
+**Tests.** `the_contents_of_any_history_fit_in_frames`, `long_contents_are_written_in_parts` and `a_long_history_gains_generations_ever_more_slowly`. The simulator ran 300 seeds with parts of 150 bytes, through rebuilds and restores, and its one failure was a producer's. No real cluster of that size has run.

@@ -4,9 +4,12 @@
 //! in order, so nothing is shown to a client under a generation before Qa disks know where all the earlier ones end.
 //! Each later entry of that ledger is a list of [`Trims`], which is confirmed before the store is asked to make them.
 //! So a rebuilt record never lists what the nodes were allowed to delete.
+//!
+//! The contents of a long history would outgrow a frame, so they are [split] over the first few tickets, and count only whole.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use formats::{METADATA, Unreadable};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,9 +17,12 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::put;
 use crate::record::{Archived, Volume};
 use crate::{
-    ClosedGeneration, Extent, GenerationFormat, GenerationId, Holder, LedgerId, NodeName, Payload, Ranges,
-    Repair, Revision, RollCallId, SeatSet, ShardRecord, Tenure, WallTime,
+    ClosedGeneration, EntryId, Extent, GenerationFormat, GenerationId, Holder, LedgerId, NodeName, Payload,
+    Ranges, Repair, Revision, RollCallId, SeatSet, ShardRecord, Tenure, WallTime,
 };
+
+/// In the place of the version, it says that the number of parts follows, and then the first of them.
+const IN_PARTS: u8 = u8::MAX;
 
 /// A shard's records, as they were when a generation was opened.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,30 +151,62 @@ pub fn decode<T: DeserializeOwned>(entry: &[u8]) -> Result<T, Unreadable> {
     }
 }
 
+/// The entries for encoded [`Contents`], of which there are at most so many.
+pub(crate) fn split(whole: Payload, parts_max: usize) -> Vec<Payload> {
+    if parts_max == 1 {
+        return vec![whole];
+    }
+    let parts = whole.bytes.chunks(whole.bytes.len().div_ceil(parts_max));
+    let mut parts = Vec::from_iter(parts.map(|part| whole.bytes.slice_ref(part)));
+    parts[0] = [&[IN_PARTS][..], &(parts.len() as u32).to_le_bytes(), &parts[0]].concat().into();
+    parts.into_iter().map(Payload::new).collect()
+}
+
+/// The inverse of [`split`], with the number of entries that it took. `None` if one is missing.
+pub(crate) fn join<'a>(entry: impl Fn(EntryId) -> Option<&'a Bytes>) -> Option<(Bytes, u64)> {
+    let first = entry(0)?;
+    let Some((count, rest)) = first.strip_prefix(&[IN_PARTS]).and_then(|rest| rest.split_first_chunk())
+    else {
+        return Some((first.clone(), 1));
+    };
+    let (count, mut whole) = (u32::from_le_bytes(*count).into(), rest.to_vec());
+    for id in 1..count {
+        whole.extend_from_slice(entry(id)?);
+    }
+    Some((whole.into(), count))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::protocol::FRAME_BYTES_MAX;
 
     #[test]
     fn golden_contents() {
         let mut golden = golden::Golden::new(METADATA, "contents");
         golden.heading("The first entry of a generation's contents");
         golden.binary::<Contents>(|fields| encode(fields).bytes.into(), |entry| decode(entry).unwrap());
+        golden.heading("The first entries, if the contents are in parts");
+        for (number, part) in split(Payload::new(&b"abcde"[..]), 2).iter().enumerate() {
+            golden.bytes(format!("Part {number} of \"abcde\""), &part.bytes);
+        }
         golden.heading("Each later entry");
         golden.binary::<Trims>(|fields| encode(fields).bytes.into(), |entry| decode(entry).unwrap());
         golden.check();
     }
 
     #[test]
-    #[should_panic(expected = "outgrow a frame")]
-    fn known_issue_the_contents_of_any_history_fit_in_a_frame() {
+    fn the_contents_of_any_history_fit_in_frames() {
         let ledgers = (1..=75_000).map(|id| (LedgerId(id), Extent { entries: 100, bytes: 14_000 })).collect();
         let record = crate::OpenGeneration::default().close(ledgers, Vec::new(), WallTime(6)).unwrap();
-        let bytes = encode(&Listed(record)).bytes.len();
-        assert!(
-            650 * bytes <= crate::protocol::FRAME_BYTES_MAX,
-            "650 records of {bytes} bytes outgrow a frame"
-        );
+        let bytes = encode(&Listed(record)).bytes;
+        let whole = Payload::new(bytes.repeat(650));
+        assert!(whole.bytes.len() > FRAME_BYTES_MAX);
+        let parts = split(whole.clone(), whole.bytes.len().div_ceil(16 << 20));
+        assert!(parts.iter().all(|part| part.bytes.len() < FRAME_BYTES_MAX / 8));
+        let join_first = |count: usize| join(|id| Some(&parts[..count].get(id as usize)?.bytes));
+        assert!(join_first(parts.len() - 1).is_none());
+        assert!(join_first(parts.len()) == Some((whole.bytes, parts.len() as u64)));
     }
 
     #[test]

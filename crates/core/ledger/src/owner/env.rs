@@ -24,7 +24,7 @@ pub struct LogTuning {
     /// A generation that holds anything is closed when it is about this old.
     pub roll_age_seconds: u64,
     /// Both double with each time that a generation's [contents](crate::contents) have grown by this much. Those list the
-    /// shard's whole history and must fit in a frame, so a long history has to gain generations ever more slowly.
+    /// shard's whole history, so a long one gains generations ever more slowly. They are written in parts of this size.
     pub long_history_bytes: usize,
     /// A shard with more closed generations than this has old ones [merged](crate::volume). Zero turns that off.
     ///

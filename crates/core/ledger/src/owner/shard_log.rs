@@ -82,7 +82,7 @@ impl ShardLog {
         };
         log.trimmer.leftovers = leftovers;
 
-        log.writer.append(LedgerId::CONTENTS, log.contents(roll_call, env));
+        log.writer.describe(log.contents(roll_call, env), env);
         log
     }
 

@@ -82,8 +82,11 @@ pub(super) struct Writer {
     confirmed: Extent,
     /// The part of that which is the generation's own [contents](crate::contents). The topics hear nothing of it.
     contents: Extent,
-    /// Its entries, for [cuts](crate::cut).
-    contents_entries: Vec<Bytes>,
+    /// The confirmed notes of trims among them.
+    trims: Vec<Bytes>,
+    /// The contents without those, confirmed or not, and how many entries they are.
+    whole_contents: Bytes,
+    contents_parts: u64,
     announced_bytes: u64,
     /// When a tick first found confirmed ends that are still unannounced.
     unannounced_since: Option<Time>,
@@ -108,6 +111,22 @@ impl Writer {
         Self { key, epoch, generation, replication, streams, greeted, ..Self::default() }
     }
 
+    /// Must come before any other append of a new writer.
+    pub fn describe(&mut self, contents: Payload, env: &Env) {
+        for part in self.take_contents(contents, u64::MAX, env) {
+            self.append(LedgerId::CONTENTS, part);
+        }
+    }
+
+    /// Returns the entries that the contents become.
+    fn take_contents(&mut self, contents: Payload, parts_max: u64, env: &Env) -> Vec<Payload> {
+        let wanted = contents.bytes.len().div_ceil(env.tuning.long_history_bytes) as u64;
+        self.whole_contents = contents.bytes.clone();
+        let parts = crate::contents::split(contents, wanted.min(parts_max) as usize);
+        self.contents_parts = parts.len() as u64;
+        parts
+    }
+
     /// Moves to the next generation, where what is unconfirmed keeps its tickets but is written afresh.
     pub fn roll_to(
         &mut self,
@@ -120,17 +139,19 @@ impl Writer {
         self.leave(env);
         let mut old =
             std::mem::replace(self, Self::new(self.key.shard, self.epoch, generation, roll_call, env));
-        // The new contents go first. They take the ticket of the old ones, or else the last that was confirmed.
-        if old.is_described() {
-            old.first_pending.0 -= 1;
-        } else {
-            old.pending.pop_front();
-        }
+        // The new contents go first. They take the tickets of the old ones, or else the last that were confirmed.
+        let unconfirmed = old.contents_parts.saturating_sub(old.contents.entries);
+        old.pending.drain(..unconfirmed as usize);
+        let tickets = old.first_pending.0 + unconfirmed;
+        let parts = self.take_contents(contents, tickets, env);
+        old.first_pending = Ticket(tickets - self.contents_parts);
         self.first_pending = old.first_pending;
         self.unsent = old.first_pending;
         self.never_sent = old.never_sent;
         self.time = old.time;
-        self.append(LedgerId::CONTENTS, contents);
+        for part in parts {
+            self.append(LedgerId::CONTENTS, part);
+        }
         for pending in old.pending {
             probe::reached("roll: rewrote an unconfirmed ticket");
             match pending.entry {
@@ -342,7 +363,7 @@ impl Writer {
             let position = Position { generation: self.generation.id, entry: id };
             if ledger == LedgerId::CONTENTS {
                 self.contents.push(&payload);
-                self.contents_entries.push(payload.bytes);
+                self.trims.extend((id >= self.contents_parts).then_some(payload.bytes));
             } else {
                 events.push(LogEvent::Confirmed { ticket, ledger, position, payload });
             }
@@ -454,17 +475,14 @@ impl Writer {
         }
     }
 
-    /// Whether the generation's first ticket, which is its contents, is confirmed.
+    /// Whether the generation's first tickets, which are its contents, are confirmed.
     pub fn is_described(&self) -> bool {
-        self.contents.entries > 0
+        self.contents.entries >= self.contents_parts
     }
 
-    /// The first entry of the generation's contents, confirmed or not, and the later ones that are confirmed.
+    /// The generation's contents, confirmed or not, and the notes of trims that are confirmed.
     pub fn contents(&self) -> (&Bytes, &[Bytes]) {
-        self.contents_entries.split_first().unwrap_or_else(|| {
-            let first = self.pending.front().and_then(|pending| pending.entry.as_ref());
-            (&first.expect("the contents are the first ticket").payload.bytes, &[])
-        })
+        (&self.whole_contents, &self.trims)
     }
 
     /// How many times as large and as old as usual the generation may grow, because of the history before it.

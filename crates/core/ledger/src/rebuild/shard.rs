@@ -147,14 +147,18 @@ impl ShardSurvey {
     fn newest(&self) -> Result<Option<(Key, Contents)>, Unreadable> {
         let mut found = Vec::new();
         for (&key, held) in &self.holdings {
-            let mut copies = held.iter().filter_map(|(_, holding)| holding.contents.get(&0));
-            if let Some(entry) = copies.nth(probe::planted(Bug::ContentsOnTwoNodes).into()) {
-                found.push((key, contents::decode::<Contents>(entry)?));
+            let entry = |id| {
+                let mut copies = held.iter().filter_map(|(_, holding)| holding.contents.get(&id));
+                copies.nth(probe::planted(Bug::ContentsOnTwoNodes).into())
+            };
+            if let Some((whole, parts)) = contents::join(entry) {
+                found.push((key, contents::decode::<Contents>(&whole)?, parts));
             }
         }
-        let newest = found.into_iter().max_by_key(|(key, contents)| (contents.roll_call, key.generation));
-        let Some((key, mut contents)) = newest else { return Ok(None) };
-        for (_, entry) in self.holdings[&key].iter().flat_map(|(_, holding)| holding.contents.range(1..)) {
+        let newest = found.into_iter().max_by_key(|(key, contents, _)| (contents.roll_call, key.generation));
+        let Some((key, mut contents, parts)) = newest else { return Ok(None) };
+        for (_, entry) in self.holdings[&key].iter().flat_map(|(_, holding)| holding.contents.range(parts..))
+        {
             if !probe::planted(Bug::RebuildForgetsTrims) {
                 contents.trims.merge(&contents::decode(entry)?);
             }
@@ -220,9 +224,10 @@ mod tests {
             trims: Default::default(),
         };
         let holding = |node| {
-            let ends = [(LedgerId::CONTENTS, 1), (LedgerId(1), if node == "d" { entries_on_d } else { 5 })];
+            let ends = [(LedgerId::CONTENTS, 3), (LedgerId(1), if node == "d" { entries_on_d } else { 5 })];
             let entries = ends.map(|(ledger, end)| (ledger, Vec::from_iter(Some(0..end)))).into();
-            let contents = [(0, contents::encode(&contents).bytes)].into();
+            let parts = contents::split(contents::encode(&contents), 3);
+            let contents = (0..).zip(parts.into_iter().map(|part| part.bytes)).collect();
             (seat(node).holder(), Holding { entries, contents, admits_loss: is_a_damaged && node == "a" })
         };
         let holdings = [(Key::default(), ["a", "b", "d"].map(holding).into())].into();

@@ -245,3 +245,18 @@ fn a_long_history_gains_generations_ever_more_slowly() {
         assert_eq!(cluster.confirmed("old").len(), 150);
     }
 }
+
+#[test]
+fn long_contents_are_written_in_parts() {
+    let mut cluster = Cluster::serving();
+    cluster.broker("old").env.tuning.long_history_bytes = 40;
+    (0..20).for_each(|_| cluster.append("old", "x"));
+    cluster.roll("old");
+    cluster.append("old", "y");
+    let cut = cluster.log("old").cut();
+    assert_eq!(cut.records(Default::default(), Default::default()).unwrap().len(), 2);
+    cluster.claim("new");
+    let written = cluster.closed().pop().unwrap().ledgers[&ledger::LedgerId::CONTENTS];
+    assert!(written.entries > 2 && written.bytes <= 45 * written.entries, "{written:?}");
+    assert_eq!(cluster.history("new").len(), 21);
+}
