@@ -8,9 +8,10 @@
 
 **Rejected.** To say that the session is absent makes the device forget its packet IDs, which its other topics may hold, so they would drop new messages. To end the session deletes its queues in those.
 
-**Fix.** A kept session's home has a copy of its filters (`mqtt/src/home/filters.rs`). A connection that finds a topic without any puts them back before its `CONNACK`, if it may consume there.
-If the topic cannot be made again, that is logged, and the device is let in. Filters from before this build are copied when the device next subscribes to them.
+**Fix.** A kept session's home has a copy of its filters (`mqtt/src/home/filters.rs`). A connection that finds a topic without them puts them back before its `CONNACK`, if it may consume there.
+If the topic cannot be made again or has no room, the device is let in, and its connection keeps trying, ever more rarely. Filters from before this build are copied when the device next connects.
+An independent test found that the first fix lacked both, and locked a device out at `maxSubscriptionsPerTopic`.
 
 **Cost.** A kept session's `SUBACK` and `UNSUBACK` wait for its home too. The state ledger has one more record.
 
-**Test.** The cases `devices/returns-to-a-deleted-topic` and `devices/topic-is-deleted-under-it`.
+**Test.** The cases `devices/returns-to-a-deleted-topic`, `devices/filters-wait-for-room` and `devices/topic-is-deleted-under-it`.

@@ -150,6 +150,24 @@ def topic_is_deleted_under_it(folder):
         return truck.until(b"go") == [] and code == 0, f"its order has come, and the other's CONNACK is {code}"
 
 
+def filters_wait_for_room(folder):
+    """A truck's topic has been made anew, with no room for its subscription. It is let in, and subscribed once there is."""
+    with fleet(folder, brokers=1) as (cluster, client):
+        truck, path = Truck("truck"), "persistent/public/default/mqtt"
+        truck.subscribe("orders")
+        truck.leave()
+        cluster.must("POST", "namespaces/public/default/maxSubscriptionsPerTopic", 2 if CONTROL else 1)
+        cluster.must("DELETE", f"{path}?force=true")
+        restart(cluster, "broker")
+        service = client.subscribe("mqtt", "service")
+        truck = Truck("truck")
+        if truck.code:
+            return False, f"it is refused with {truck.code:#x}"
+        service.unsubscribe()
+        is_back = wait_until(lambda: "mqtt:truck" in cluster.must("GET", f"{path}/subscriptions"), PATIENCE)
+        return is_back and truck.ends.empty(), f"its subscription is back: {is_back}"
+
+
 def will_at_a_full_backlog(folder, policy):
     with fleet(folder, brokers=1) as (cluster, client):
         fill_the_queue(cluster, client, policy)
@@ -173,4 +191,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]

@@ -82,6 +82,7 @@ impl<C: Clients> Events for Wire<'_, C> {
                 })
             }
             Event::Padding(messages) => return quirks::pad(to.client, id, messages, self.0),
+            Event::Withheld(..) => return,
             Event::LatePadding(messages) => return quirks::pad_late(to.client, id, messages, self.0),
             Event::Acked(request_id, outcome) => {
                 let (error, message) = outcome.err().map(error_fields).unzip();

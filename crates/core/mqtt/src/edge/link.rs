@@ -63,7 +63,7 @@ pub struct Link {
     releases_sent: usize,
     releasing: Retry,
     pub subscriber: Option<Box<Subscriber>>,
-    /// Its home's copy of its filters, until the topic has said whether it still has any.
+    /// Its home's copy of its filters. Once the topic has answered, those that only one of the two has.
     pub expected: Vec<Filter>,
 }
 
@@ -196,12 +196,12 @@ impl Link {
         self.subscriber.as_mut()?.run.as_mut()
     }
 
-    /// Asks for the filters that the topic has lost, if it was to have any.
+    /// Asks the topic and the home for the filters that either lacks.
     pub fn restore_filters(&mut self) {
         if self.expected.is_empty() {
             return;
         }
-        let added = std::mem::take(&mut self.expected).into_iter().map(|filter| (filter, false)).collect();
+        let added = self.expected.iter().map(|filter| (filter.clone(), false)).collect();
         let subscriber = self.subscriber.get_or_insert_default();
         subscriber.changes += 1;
         subscriber.change = Some(Change { serial: subscriber.changes, added, removed: Vec::new() });

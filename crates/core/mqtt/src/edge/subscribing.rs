@@ -22,6 +22,8 @@ pub enum Pending {
     /// With the index of each granted filter's link.
     Suback(Suback, Vec<Option<usize>>),
     Unsuback(Unsuback),
+    /// The device has asked nothing, and filters are being put back.
+    Restoration,
 }
 
 fn change_of(subscriber: &mut Subscriber) -> &mut Change {
@@ -59,6 +61,9 @@ impl Pending {
     pub fn unsubscribe(unsubscribe: Unsubscribe, links: &mut Links) -> Self {
         let mut codes = Vec::new();
         for text in &unsubscribe.topics {
+            if let Some(index) = links.find(pattern_of(text)) {
+                links.all[index].expected.retain(|filter| *filter.text != **text);
+            }
             let subscriber =
                 links.find(pattern_of(text)).and_then(|index| links.all[index].subscriber.as_mut());
             codes.push(
@@ -90,10 +95,11 @@ impl Pending {
         !links.all.iter().any(Link::is_changing)
     }
 
-    pub fn into_packet(self) -> Packet {
+    pub fn into_packet(self) -> Option<Packet> {
         match self {
-            Self::Suback(suback, _) => suback.into(),
-            Self::Unsuback(unsuback) => unsuback.into(),
+            Self::Suback(suback, _) => Some(suback.into()),
+            Self::Unsuback(unsuback) => Some(unsuback.into()),
+            Self::Restoration => None,
         }
     }
 }
@@ -107,6 +113,7 @@ pub fn on_changed(index: usize, serial: u64, is_made: bool, links: &mut Links) -
     if !is_made {
         return true;
     }
+    link.expected.retain(|filter| change.added.iter().all(|(added, _)| added.text != filter.text));
     let before = subscriber.bytes();
     subscriber.filters.retain(|text| !change.removed.contains(text));
     subscriber.filters.extend(change.added.iter().map(|(filter, _)| filter.text.clone()));

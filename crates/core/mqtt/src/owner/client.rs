@@ -18,6 +18,8 @@ pub enum Heard {
     Stored,
     /// With [the bits of its batch](topics::Delivery::unacked).
     Delivery(MessageId, Body, Vec<i64>),
+    /// See [`Event::Withheld`].
+    Withheld(MessageId, Body),
     /// It is not attached. With an objection, trying again is of no use.
     Detached(Option<Objection>),
 }
@@ -57,6 +59,7 @@ impl Inbox {
             Event::Delivery(delivery) => {
                 Heard::Delivery(delivery.id, delivery.body.clone(), delivery.unacked.into())
             }
+            Event::Withheld(id, body) => Heard::Withheld(id, body.clone()),
             Event::SendRefused(_, refusal) | Event::Refused(_, refusal) => {
                 Heard::Detached(objection_to(refusal))
             }

@@ -259,7 +259,7 @@ impl Inlets {
                     lane.post(asker.answer(&topic, TopicNews::Refused(objection.clone())));
                 }
             }
-            Heard::Delivery(..) => unreachable!("a producer gets no deliveries"),
+            Heard::Delivery(..) | Heard::Withheld(..) => unreachable!("a producer gets no deliveries"),
         }
     }
 

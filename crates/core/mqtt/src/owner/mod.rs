@@ -177,7 +177,7 @@ impl Owner {
                 let news = TopicNews::Joined {
                     guest: number,
                     held: guest.held.keys().copied().collect(),
-                    filters: guest.filters.iter().map(|(filter, _)| filter.text.clone()).collect(),
+                    filters: guest.filters.iter().map(|(filter, _)| filter.clone()).collect(),
                     must_listen: guest.must_listen(),
                 };
                 lane.post(asker.answer(topic, news));

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use budget::Charge;
 use bytes::Bytes;
@@ -20,7 +21,7 @@ use topics::devices::{
 };
 use topics::stored::{GuestRecord, Handing};
 use topics::transactions::Letter;
-use topics::{Attachment, DeviceStore, DropReason, Guest};
+use topics::{Attachment, DeviceStore, DropReason, EntryPart, Guest, MessageId};
 
 use super::client::address_of;
 use super::tap::{Drawn, Tap, WINDOW_MAX};
@@ -35,6 +36,8 @@ const OFFERED_MAX: (usize, usize) = (128, 1 << 20);
 /// A large payload goes in slices of this size, and no more goes while so much is unconfirmed. All that may be repeated.
 const SLICE_BYTES: usize = 128 << 10;
 const UNCONFIRMED_BYTES_MAX: usize = 2 << 20;
+/// A socket shows that a slow device is reading only once in a megabyte or two.
+const PATIENCE_WITH_SLICES: Duration = Duration::from_secs(600);
 /// After looking at so many messages, it lets the lane's other work go first.
 const DRAWS_PER_TURN: usize = 512;
 
@@ -84,6 +87,7 @@ pub struct Outlet {
 
 struct Offered {
     bytes: usize,
+    has_slices: bool,
     /// Present at level 2.
     number: Option<u16>,
     /// Whether an earlier run has given it that number.
@@ -166,9 +170,42 @@ impl Outlet {
 
     /// Whether it has long held much memory for a device that takes nothing, while others lack it.
     pub fn is_in_the_way(&self, now: Time) -> bool {
-        self.charge.amount() > WINDOW_MAX.1
-            && self.charge.account().room() == 0
-            && now - self.moved_at > PATIENCE
+        let held = self.charge.amount();
+        let patience = if self.offered.values().any(|offered| offered.has_slices) {
+            PATIENCE_WITH_SLICES
+        } else {
+            PATIENCE
+        };
+        held > WINDOW_MAX.1 && self.charge.account().room() < held && now - self.moved_at > patience
+    }
+
+    /// Acks a message that waits for memory at the tap with this index, if no filter wants it. Returns whether it has.
+    pub fn pass_if_unwanted(
+        &self,
+        index: usize,
+        (id, body): (MessageId, &Body),
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) -> bool {
+        let (tap, Ok(store)) = (&self.taps[index], self.store(lane)) else { return false };
+        let Some((offset, guest)) = store.offset_of(id).zip(store.guest(self.guest)) else { return false };
+        // A batch shows its first key at most.
+        let shows_key = body.metadata().is_ok_and(|metadata| {
+            metadata.batch_size.is_none_or(|size| size == 1 && metadata.partition_key.is_some())
+        });
+        let is_unwanted =
+            shows_key && self.offer_of(Place { source: tap.source, offset, index: 0 }, body, guest).is_none();
+        if is_unwanted {
+            tap.ack(EntryPart { id, unacked: Vec::new() }, lane, out);
+        }
+        is_unwanted
+    }
+
+    /// A topic that is short of memory drops the ack of a part of a batch, for which a release may be waiting.
+    pub fn repeat_acks(&self, lane: &mut Lane, out: &mut impl Protocol) {
+        for tap in self.taps.iter().filter(|_| !self.unsettled.is_empty()) {
+            tap.save_progress(lane, out);
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -191,7 +228,8 @@ impl Outlet {
             match answer {
                 // If it is not on offer, it was in an earlier run, and the edge will answer its next offer too.
                 Answer::Taken(place) | Answer::Dropped(place, _) => {
-                    let Some(Offered { bytes, mut number, is_inherited, tap }) = self.offered.remove(&place)
+                    let Some(Offered { bytes, mut number, is_inherited, tap, .. }) =
+                        self.offered.remove(&place)
                     else {
                         continue;
                     };
@@ -233,6 +271,9 @@ impl Outlet {
             self.store(lane)?.change_guest(self.guest, GuestRecord::Paid(place.offset));
         } else if let Some(tap) = self.taps.iter_mut().find(|own| Some(own.consumer) == tap) {
             tap.finish(place, lane, out);
+            if number.is_some() {
+                tap.save_batch(place.offset, lane, out);
+            }
             // The ack has not counted if the consumer had gone, or has been sent away for it.
             if !lane.has_route(address_of(tap.consumer)) {
                 return Err(Broken);
@@ -252,8 +293,7 @@ impl Outlet {
         let first = Place { source: Source::Own, offset: 0, index: 0 };
         while let Some((&place, &number)) = self.unsettled.range(first..).next() {
             let store = self.store(lane)?;
-            if store.has_unacked(&store.guest(self.guest).ok_or(Broken)?.name, place.offset..place.offset + 1)
-            {
+            if store.is_unacked(&store.guest(self.guest).ok_or(Broken)?.name, place.offset, place.index) {
                 break;
             }
             self.unsettled.remove(&place);
@@ -352,21 +392,14 @@ impl Outlet {
             self.began_at.1 = self.began_at.1.saturating_sub(1);
             (place, None, offer, Vec::new())
         } else {
-            let Drawn { place, tap, message, is_alone } = match self.draw(lane, out) {
+            let Drawn { place, tap, message } = match self.draw(lane, out) {
                 Poll::Ready(Some(drawn)) => drawn,
                 Poll::Ready(None) => return Ok(Look::Idle),
                 Poll::Pending => return Ok(Look::Busy),
             };
             let offer =
                 self.offer_of(place, &message.entry, self.store(lane)?.guest(self.guest).ok_or(Broken)?);
-            // The parts of a batch are acked only at its end or the run's, so they may come again.
-            let level_max = if is_alone { 2 } else { 1 };
-            (
-                place,
-                Some(tap),
-                offer.map(|offer| Offer { level: offer.level.min(level_max), ..offer }),
-                message.front,
-            )
+            (place, Some(tap), offer, message.front)
         };
         let inherited = self.unsettled.remove(&place);
         let Some(mut offer) = offer else {
@@ -382,9 +415,10 @@ impl Outlet {
         let bytes = offer.entry.len() + front.iter().map(Bytes::len).sum::<usize>();
         self.offered_bytes += bytes;
         self.at_edge += bytes;
-        if let Some(earlier) =
-            self.offered.insert(place, Offered { bytes, number, is_inherited: inherited.is_some(), tap })
-        {
+        if let Some(earlier) = self.offered.insert(
+            place,
+            Offered { bytes, has_slices: !front.is_empty(), number, is_inherited: inherited.is_some(), tap },
+        ) {
             self.offered_bytes -= earlier.bytes;
         }
         for piece in front {

@@ -31,6 +31,8 @@ pub struct Outlets {
     unconfirmed: BTreeSet<u64>,
     /// How much memory they have given back since waiting entries last tried for some.
     freed: usize,
+    /// Whether they have passed over such an entry since then, so that those behind it may come.
+    has_passed_any: bool,
 }
 
 impl Outlets {
@@ -66,6 +68,7 @@ impl Outlets {
         if let Some(outlet) = self.wake(guest, lane, out) {
             outlet.heard_at = lane.now().time;
             outlet.stream.show_life();
+            outlet.repeat_acks(lane, out);
         }
     }
 
@@ -134,6 +137,9 @@ impl Outlets {
                     None => self.end(guest, lane, out),
                 }
             }
+            Heard::Withheld(id, body) => {
+                self.has_passed_any |= outlet.pass_if_unwanted(index, (id, &body), lane, out)
+            }
             Heard::Detached(objection) => {
                 if let Some(objection) = objection {
                     lane.post(outlet.asker.answer(&outlet.topic, TopicNews::Refused(objection)));
@@ -168,7 +174,7 @@ impl Outlets {
     }
 
     pub fn tick(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
-        if self.freed > WINDOW_MAX.1 {
+        if mem::take(&mut self.has_passed_any) || self.freed > WINDOW_MAX.1 {
             self.freed = 0;
             lane.retry_deliveries(out);
         }

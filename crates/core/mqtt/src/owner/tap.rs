@@ -88,7 +88,6 @@ pub struct Drawn {
     pub place: Place,
     pub tap: Attachment,
     pub message: Plain,
-    pub is_alone: bool,
 }
 
 impl Tap {
@@ -190,12 +189,8 @@ impl Tap {
             let (offset, open) =
                 (*offset, self.open.get_mut(offset).expect("an entry is open from its arrival"));
             let place = Place { source: self.source, offset, index: *index };
-            let drawn = ready!(unpacking.poll_next()).map(|message| Drawn {
-                place,
-                tap: self.consumer,
-                message,
-                is_alone: open.messages == 1,
-            });
+            let drawn =
+                ready!(unpacking.poll_next()).map(|message| Drawn { place, tap: self.consumer, message });
             if drawn.is_none() {
                 self.unreadable += u64::from(open.messages.saturating_sub(*index));
             }
@@ -234,14 +229,21 @@ impl Tap {
         }
     }
 
-    /// Acks the finished parts of batches. A device whose link always breaks within a large one would never get past it.
-    pub fn save_progress(&self, lane: &mut Lane, out: &mut impl Protocol) {
-        for open in self.open.values().filter(|open| !open.unacked.is_empty()) {
+    /// Acks the finished part of one batch.
+    pub fn save_batch(&self, offset: u64, lane: &mut Lane, out: &mut impl Protocol) {
+        if let Some(open) = self.open.get(&offset).filter(|open| !open.unacked.is_empty()) {
             self.ack(EntryPart { id: open.id, unacked: open.unacked.clone() }, lane, out);
         }
     }
 
-    fn ack(&self, part: EntryPart, lane: &mut Lane, out: &mut impl Protocol) {
+    /// The same for all batches. A device whose link always breaks within a large one would never get past it.
+    pub fn save_progress(&self, lane: &mut Lane, out: &mut impl Protocol) {
+        for &offset in self.open.keys() {
+            self.save_batch(offset, lane, out);
+        }
+    }
+
+    pub fn ack(&self, part: EntryPart, lane: &mut Lane, out: &mut impl Protocol) {
         let ack = Ack {
             entries: Ok([part].into()),
             index: None,

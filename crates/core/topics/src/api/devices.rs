@@ -253,7 +253,7 @@ pub struct Filter {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum TopicNews {
     /// The session is this guest. It holds those packet IDs, has those filters, and may be due deliveries.
-    Joined { guest: u64, held: Vec<u16>, filters: Vec<SmolStr>, must_listen: bool },
+    Joined { guest: u64, held: Vec<u16>, filters: Vec<Filter>, must_listen: bool },
     /// The session is no guest.
     Absent,
     /// There is no such guest any more.

@@ -41,6 +41,8 @@ pub enum Event<'a> {
     SendRefused(SendId, Refusal),
     /// An entry for a consumer.
     Delivery(Delivery<'a>),
+    /// The message with this id waits for memory on its way to a device, which may not want it. The entry is its first.
+    Withheld(MessageId, &'a Body),
     /// So many messages that the consumer's client is to pass over, and to count towards its next grant of permits.
     Padding(u32),
     /// The same, for a client that still holds an entry, and so must queue nothing for them.

@@ -116,6 +116,16 @@ impl<'a> DeviceStore<'a> {
         subscription.is_some_and(|subscription| subscription.cursor.next_unacked(offsets.start) < offsets.end)
     }
 
+    /// The same for one message of an entry.
+    pub fn is_unacked(&self, subscription: &str, offset: Offset, index: u32) -> bool {
+        let Some(subscription) = self.shard.table[self.ledger].subscriptions.named(subscription) else {
+            return false;
+        };
+        let has_bit =
+            |set: &Vec<i64>| set.get(index as usize / 64).is_some_and(|word| word >> (index % 64) & 1 == 1);
+        !subscription.cursor.is_acked(offset) && subscription.cursor.ack_set(offset).is_none_or(has_bit)
+    }
+
     /// A number that nobody can guess.
     pub fn random(&mut self) -> u64 {
         self.shared.secrets.random()

@@ -147,7 +147,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         Action::Emit(_, Event::Delivery(_) | Event::Active(_) | Event::EndOfTopic | Event::Evicted(_))
         | Action::Emit(_, Event::ProducerAttached(..) | Event::ProducerQueued(_))
         | Action::Emit(_, Event::LastId(..) | Event::Stats(..) | Event::Marked(..))
-        | Action::Emit(_, Event::Padding(_) | Event::LatePadding(_)) => {}
+        | Action::Emit(_, Event::Padding(_) | Event::LatePadding(_) | Event::Withheld(..)) => {}
         Action::State
         | Action::AwaitCommit(_)
         | Action::DropHeldReceipts(_)

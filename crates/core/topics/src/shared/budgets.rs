@@ -124,11 +124,16 @@ impl Budgets {
         self.to_devices.account(namespace)
     }
 
-    /// Whether an entry of this size may set out for one of them. Large ones stop first.
+    /// Whether an entry of this size may set out for one of them. Large ones stop first: each must fit, unless the
+    /// account is all but empty.
     pub(crate) fn admit_delivery(&mut self, namespace: &str, bytes: usize) -> bool {
         const LARGE_BYTES: usize = 256 << 10;
         let account = self.delivery_account(namespace);
-        let has_room = if bytes > LARGE_BYTES { account.room() > 0 } else { !account.is_overdrawn() };
+        let has_room = if bytes > LARGE_BYTES {
+            account.room() > bytes.min(8 * account.held())
+        } else {
+            !account.is_overdrawn()
+        };
         if !has_room {
             self.limits_hit.count(Limit::Memory);
             self.are_devices_held_back = true;

@@ -203,3 +203,49 @@ fn a_worker_may_pause_its_share_again_and_again() {
     depot.publish(Metadata::default(), b"next", 4);
     assert_eq!(payloads(&exchange(&mut depot.rig, worker, Vec::new())), [b"next"]);
 }
+
+#[test]
+fn downloads_that_fill_the_memory_hold_up_no_device_that_does_not_want_them() {
+    let mut tuning = Tuning::default();
+    tuning.topics.budgets.elastic_bytes = 32 << 20;
+    let mut depot = Depot::new(tuning);
+    let other = connected(&mut depot.rig, "other", 3600);
+    exchange(&mut depot.rig, other, [subscription("orders"), encode(v5::Disconnect::new_normal())].concat());
+    for number in 0..8 {
+        let truck = connected(&mut depot.rig, &format!("truck{number}"), 0);
+        exchange(&mut depot.rig, truck, subscription("maps"));
+        depot.rig.port.congested.insert(truck);
+    }
+    depot.publish(Metadata::default(), &map(6 << 20), 2 << 20);
+    depot.publish(Metadata::default(), &map(5_000_000), 5_000_000);
+    exchange(&mut depot.rig, depot.truck, encode(message(1, "orders", 1)));
+    let (other, mut packets) = resumed(&mut depot.rig, "other");
+    packets.extend(exchange(&mut depot.rig, other, Vec::new()));
+    assert_eq!(payloads(&packets), [[7]]);
+}
+
+/// Paho hands a message at level 2 on only at its release, so one at level 1 would overtake it.
+#[test]
+fn a_batch_s_messages_come_once_at_level_2() {
+    let mut depot = Depot::new(Tuning::default());
+    let mut batch = Vec::new();
+    for order in 0..3 {
+        append_to_batch(&[order], &mut batch);
+    }
+    depot.publish(Metadata { batch_size: Some(3), ..Metadata::default() }, &batch, batch.len());
+    let id_of = |packet: &Packet| match packet {
+        Packet::Publish(v5::Publish { qos_pid: QosPid::Level2(pid), .. })
+        | Packet::Pubrel(v5::Pubrel { pid, .. }) => *pid,
+        _ => panic!("{packet:?}"),
+    };
+    let ids: Vec<_> = depot.received().iter().map(id_of).collect();
+    let answers = exchange(&mut depot.rig, depot.truck, encode(v5::Pubrec::new_success(ids[0])));
+    assert!(matches!(answers[..], [Packet::Pubrel(_)]));
+    depot.rig.restart_broker();
+    for _ in 0..40 {
+        depot.rig.tick(None);
+    }
+    let (_, packets) = resumed(&mut depot.rig, "truck");
+    assert_eq!(payloads(&packets), [[1], [2]]);
+    assert_eq!(packets[1..].iter().map(id_of).collect::<Vec<_>>(), ids);
+}

@@ -28,12 +28,18 @@ use crate::packets::Frame;
 use crate::port::Devices;
 use crate::retry::{PATIENCE, Retry};
 
+/// The pause between tries to put filters back grows by this. Each may cost a question to etcd.
+const RESTORE_AFTER: Duration = Duration::from_secs(2);
+
 pub struct Connection {
     phase: Phase,
     pub links: Links,
     publishing: Publishing,
     deliveries: Deliveries,
     pending: Option<Box<Pending>>,
+    /// When it next tries to put back the filters that a topic has refused, and how often it has.
+    restore_at: Time,
+    restorations: u32,
     /// For what it asks of its home.
     retry: Retry,
     hold: Hold,
@@ -109,6 +115,8 @@ impl Connection {
             publishing,
             deliveries,
             pending: None,
+            restore_at: now + RESTORE_AFTER,
+            restorations: 0,
             retry: Retry::default(),
             heard_at: now,
             excused_at: now,
@@ -236,6 +244,12 @@ impl Connection {
         if keys.is_some() && matches!(self.phase, Phase::Open) {
             self.links.begin_runs(cx);
         }
+        if self.restore_at <= now.time
+            && !is_in_doubt
+            && matches!((&self.phase, &self.pending), (Phase::Open, None))
+        {
+            self.retry_restoration(now.time);
+        }
         if cx.lane.device_levels(&self.links.me.session.namespace) != self.links.me.levels {
             return Err(
                 Refusal::new(Code::AdministrativeAction, "the namespace's mqtt_levels has changed").into()
@@ -268,6 +282,16 @@ impl Connection {
         Ok(!self.is_at_rest(now.time))
     }
 
+    fn retry_restoration(&mut self, now: Time) {
+        self.restore_at = Time::NEVER;
+        if self.links.all.iter().any(|link| !link.expected.is_empty()) {
+            self.restorations += 1;
+            self.restore_at = now + RESTORE_AFTER * self.restorations;
+            self.pending = Some(Box::new(Pending::Restoration));
+            self.links.all.iter_mut().for_each(Link::restore_filters);
+        }
+    }
+
     /// Whether [`Self::speak`] has nothing to do until something happens.
     pub fn is_at_rest(&self, now: Time) -> bool {
         matches!(self.phase, Phase::Open)
@@ -298,11 +322,14 @@ impl Connection {
             {
                 self.links.socket.send((**connack).clone(), cx.driver);
                 self.phase = Phase::Open;
+                self.pending = None;
                 self.heard_at = now;
             }
             Phase::Open => {
-                if let Some(pending) = self.pending.take_if(|_| Pending::is_due(&self.links)) {
-                    self.links.socket.send(pending.into_packet(), cx.driver);
+                if let Some(pending) = self.pending.take_if(|_| Pending::is_due(&self.links))
+                    && let Some(packet) = pending.into_packet()
+                {
+                    self.links.socket.send(packet, cx.driver);
                 }
                 // Some devices take no message of a filter before its SUBACK.
                 if self.pending.is_none() {

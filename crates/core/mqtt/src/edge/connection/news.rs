@@ -3,13 +3,12 @@
 use mqtt_proto::v5::DisconnectReasonCode as Code;
 use records::TopicName;
 use security::Right;
-use smol_str::SmolStr;
 use topics::devices::{EdgeNews, Filter, Objection, TopicNews};
 
 use super::{Connection, End, Phase};
 use crate::edge::link::Stage;
 use crate::edge::socket::{Cx, Refusal};
-use crate::edge::subscribing;
+use crate::edge::subscribing::{self, Pending};
 
 impl Connection {
     pub fn on_news(&mut self, news: EdgeNews, cx: &mut Cx) -> Result<(), End> {
@@ -70,6 +69,7 @@ impl Connection {
             }
             self.links.add(topic, Stage::Resuming, cx).expected = filters;
         }
+        self.pending = Some(Box::new(Pending::Restoration));
         self.links.join_common_topic(cx);
     }
 
@@ -85,9 +85,13 @@ impl Connection {
             (TopicNews::Released(releases), _) => self.publishing.on_released(number, releases, links, cx),
             // A topic that cannot be made again must not lock its devices out.
             (TopicNews::Refused(Objection::OverLimit(reason) | Objection::Unfit(reason)), Stage::Joining)
-                if matches!(self.phase, Phase::Resuming(_)) && link.is_changing() =>
+                if matches!(self.pending.as_deref(), Some(Pending::Restoration))
+                    && link.is_changing()
+                    && link.guest.is_none() =>
             {
-                tracing::warn!(session = %links.me.session.name, topic = %link.topic, "a session's filters cannot be put back: {reason}");
+                if matches!(self.phase, Phase::Resuming(_)) {
+                    tracing::warn!(session = %links.me.session.name, topic = %link.topic, "a session's filters cannot be put back yet: {reason}");
+                }
                 link.subscriber = None;
                 link.enter(Stage::Absent);
             }
@@ -104,9 +108,12 @@ impl Connection {
             (TopicNews::Joined { guest, held, filters, must_listen }, Stage::Resuming) => {
                 link.enter(Stage::Joined(guest));
                 self.publishing.inherit(number, held);
-                if !filters.is_empty() {
-                    link.expected = Vec::new();
-                }
+                let uncopied =
+                    filters.iter().filter(|filter| links.me.is_kept && !link.expected.contains(filter));
+                let uncopied: Vec<_> = uncopied.cloned().collect();
+                link.expected.retain(|copy| filters.iter().all(|filter| filter.text != copy.text));
+                link.expected.extend(uncopied);
+                link.expected.shrink_to_fit();
                 link.restore_filters();
                 if must_listen {
                     self.resume_deliveries(index, filters, cx);
@@ -129,12 +136,9 @@ impl Connection {
             }
             (TopicNews::Changed(serial, refused), _) => {
                 if subscribing::on_changed(index, serial, refused.is_none(), links)
-                    && let Some(reason) = refused
+                    && let Some((reason, pending)) = refused.zip(self.pending.as_mut())
                 {
-                    match &mut self.pending {
-                        Some(pending) => pending.on_refused(index, &reason, links),
-                        None => return Err(End::CutShort(Refusal::new(Code::QuotaExceeded, reason))),
-                    }
+                    pending.on_refused(index, &reason, links);
                 }
             }
             (TopicNews::Parcels { run: number, key, segment }, Stage::Admitted(..)) => {
@@ -156,12 +160,12 @@ impl Connection {
         Ok(())
     }
 
-    fn resume_deliveries(&mut self, index: usize, filters: Vec<SmolStr>, cx: &mut Cx) {
+    fn resume_deliveries(&mut self, index: usize, filters: Vec<Filter>, cx: &mut Cx) {
         // The device cannot be told that its messages wait for the right, but the operator can.
         _ = self.links.check(&self.links.all[index].topic, Right::Consume, cx);
         let link = &mut self.links.all[index];
         let subscriber = link.subscriber.get_or_insert_default();
-        subscriber.filters = filters;
+        subscriber.filters = filters.into_iter().map(|filter| filter.text).collect();
         subscriber.is_resumed = true;
         self.links.kept.set(self.links.kept.amount() + subscriber.bytes());
     }

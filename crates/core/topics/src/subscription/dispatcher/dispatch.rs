@@ -158,7 +158,7 @@ impl Dispatcher {
                 from = offset;
                 continue;
             }
-            if !parts.make_room(taker, &entry, round) {
+            if !parts.make_room(taker, offset, &entry, round) {
                 from = offset;
                 continue;
             }

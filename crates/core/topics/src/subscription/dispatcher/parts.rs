@@ -3,7 +3,7 @@
 use budget::SMALL_BYTES;
 use ledger::log::Log;
 
-use crate::api::{Events, SubscriptionKind};
+use crate::api::{Event, Events, SubscriptionKind};
 use crate::cursor::Cursor;
 use crate::entries::{CachedEntry, Offset, metadata_of};
 use crate::quirks::SubscriptionQuirks;
@@ -34,6 +34,7 @@ impl Parts<'_> {
     pub(super) fn make_room(
         &mut self,
         taker: usize,
+        offset: Offset,
         entry: &CachedEntry,
         round: &mut Round<impl Log, impl Events>,
     ) -> bool {
@@ -48,9 +49,14 @@ impl Parts<'_> {
         if bytes <= SMALL_BYTES {
             return true;
         }
-        consumer.congested = (is_for_device
-            && !round.cx.shared.budgets.admit_delivery(round.name.namespace(), bytes))
-            || !round.cx.events.make_room(consumer.address.client, bytes);
+        if is_for_device && !round.cx.shared.budgets.admit_delivery(round.name.namespace(), bytes) {
+            if round.has_page(offset) {
+                round.cx.events.emit(consumer.address, Event::Withheld(round.chain.id(offset), &entry.body));
+            }
+            consumer.congested = true;
+            return false;
+        }
+        consumer.congested = !round.cx.events.make_room(consumer.address.client, bytes);
         !consumer.congested
     }
 

@@ -23,7 +23,7 @@ impl Dispatcher {
         round: &mut Round<impl Log, impl Events>,
     ) -> bool {
         // A shared subscription can park the entry instead.
-        let has_room = parts.consumers.are_shared() || parts.make_room(anyone, entry, round);
+        let has_room = parts.consumers.are_shared() || parts.make_room(anyone, offset, entry, round);
         if has_room {
             self.next = offset + 1;
             round.steps += parts.steps_for(entry);
@@ -48,7 +48,7 @@ impl Dispatcher {
             Some(_) => self.pick_consumer(parts, slot, round),
         };
         taker = taker.and_then(|taker| self.keeper(parts, taker, offset, round));
-        while taker.is_some_and(|taker| !parts.make_room(taker, entry, round)) {
+        while taker.is_some_and(|taker| !parts.make_room(taker, offset, entry, round)) {
             taker = self
                 .pick_consumer(parts, slot, round)
                 .and_then(|taker| self.keeper(parts, taker, offset, round));

@@ -245,7 +245,7 @@ impl Dispatcher {
                 )?;
                 let wanted = parcel.piece;
                 if piece_of(&entry).is_some_and(|piece| piece.is_of(&wanted) && piece.index == wanted.index) {
-                    if !parts.make_room(taker, &entry, round) {
+                    if !parts.make_room(taker, parcel.last, &entry, round) {
                         return Err(Halt::Later);
                     }
                     let id = self.id_of_chunk(parts, taker, offset, parcel.last, *is_scattered, round);

@@ -62,7 +62,7 @@ impl Dispatcher {
             }
             Step::Row(row) => {
                 let entry = row.entry();
-                parts.make_room(taker, &entry, round).then_some(())?;
+                parts.make_room(taker, offset, &entry, round).then_some(())?;
                 reading.walk.advance();
                 round.steps += parts.steps_for(&entry);
                 if reading.under_way.is_some() || self.is_wanted(&row, &entry, taker, parts) {

@@ -165,7 +165,7 @@ impl Dispatcher {
                     continue;
                 }
                 let taker = self.taker_of_forgotten(parts, offset, slot, round);
-                let Some(taker) = taker.filter(|&taker| parts.make_room(taker, &entry, round)) else {
+                let Some(taker) = taker.filter(|&taker| parts.make_room(taker, offset, &entry, round)) else {
                     rereading.held_at = Some((offset, slot));
                     return;
                 };
