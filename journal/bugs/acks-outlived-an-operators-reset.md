@@ -8,6 +8,9 @@
 
 **Fix.** After another's seek, a consumer of Java's or Go's that returns is sent nothing for 150 ms, also by a later owner. Its old acks then name entries that have not been sent, and are ignored. One that asks for a receipt in that time is refused.
 
-**What is left.** A group time above 150 ms outlasts that. Such an ack is the same as one of the replay.
+A group time of a second outlasted that. So the quiet now lasts until each consumer that had unacked messages at the seek has sent an ack, or for 1.2 s. A replay begins that much later if one had nothing to send.
 
-**Test.** `an_operators_reset_voids_the_acks_that_java_has_gathered`.
+**Why no broker can close it.** No command makes a client send what it has gathered, and it does not say how long it gathers. Until it acks it looks like one that has gathered nothing, which must be served some time. After that, its old ack is the same as one of the replay.
+A later owner waits only the 150 ms, since it cannot tell a recent seek from an old one, and would slow every failover.
+
+**Tests.** `an_operators_reset_voids_the_acks_that_java_has_gathered` and those after it.

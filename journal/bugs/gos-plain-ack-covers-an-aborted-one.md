@@ -24,5 +24,6 @@ The price is up to four more deliveries of a message that was acked plainly. At 
 A worker that sits on a delivery from before a takeover while others finish two more of the same batch could still cover a message whose ack was lost. If another acks out of order, one is enough.
 Its ack is then the same as that of a later delivery, in which the lost message is acked plainly. We tried believing only the last message of each such ack with a receipt.
 That closed it for acks in order, but two tests of gathered acks no longer finished: an ack of a list looks the same, and would need a delivery for each of its messages.
+No rule closes it for every order. Let *a* and *b* be left. Two plain acks of one delivery, gathered, name both, and must be believed some time or they come for ever. A plain ack of *b* after a lost one of *a* has the same bytes, and an application can send it at just that time.
 
 **Tests.** `pulsar/src/tests/mixed_acks.rs` tries seven fates for each of three messages, in three orders, and 2,000 random histories of eight. The case `transactions/go-mixed-acks` uses the stock client.

@@ -89,7 +89,7 @@ pub enum Record {
     Properties(SubscriptionId, Vec<(String, String)>),
     /// When the entries up to the checkpoint were stored. Each span builds on the one before it.
     Stored(SavedSpans),
-    /// Where a subscription's delayed entries are, given the acks before this record. It replaces the last such list.
+    /// An earlier build's `Delayed`. It is ignored, since it may take in a plain entry that a transaction held.
     Postponed(SubscriptionId, Vec<SavedStretch>),
     /// In a snapshot, follows `Checkpoint`. A name that a later checkpoint mentions has had a producer since.
     Aged(SavedAges),
@@ -133,6 +133,8 @@ pub enum Record {
     Devices(DeviceRecord),
     /// Tables, and who reads them.
     Compaction(CompactionRecord),
+    /// Where a subscription's delayed entries are, given the acks before this record. It replaces the last such list.
+    Delayed(SubscriptionId, Vec<SavedStretch>),
 }
 
 /// A chunked message that lacks its last chunk.

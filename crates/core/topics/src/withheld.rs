@@ -23,6 +23,8 @@ pub struct Withheld {
     undecided: BTreeMap<TransactionId, SmallVec<[Range<Offset>; 1]>>,
     /// The first entry of each of those.
     firsts: BTreeSet<Offset>,
+    /// Those that a salvage has found.
+    salvaged: BTreeSet<TransactionId>,
     void: Acked,
     /// Where each undecided or void range begins that may yet follow the last message which is shown. The last message
     /// id needs the batch size of the entry before it.
@@ -76,6 +78,14 @@ impl Withheld {
         true
     }
 
+    pub fn note_salvaged(&mut self, id: TransactionId) {
+        self.salvaged.insert(id);
+    }
+
+    pub fn is_salvaged(&self, id: TransactionId) -> bool {
+        self.salvaged.contains(&id)
+    }
+
     pub fn add_edge(&mut self, offset: Offset, batch_size_before: Option<u32>) {
         self.edges.insert(offset, batch_size_before);
     }
@@ -97,6 +107,7 @@ impl Withheld {
     pub fn end(&mut self, id: TransactionId, ending: Ending) {
         let Some(ranges) = self.undecided.remove(&id) else { return };
         self.firsts.remove(&ranges[0].start);
+        self.salvaged.remove(&id);
         for range in ranges {
             match ending {
                 Ending::Commit => {
@@ -158,6 +169,7 @@ impl Withheld {
         let sent = self.undecided.iter().flat_map(|(&id, ranges)| {
             ranges.iter().map(move |range| TransactionRecord::Sent(id, range.clone()))
         });
+        let sent = sent.chain(self.salvaged.iter().copied().map(TransactionRecord::Salvaged));
         let edges =
             self.edges.iter().map(|(&offset, &batch_size)| TransactionRecord::Edge(offset, batch_size));
         let rows = self.early_rows.iter().map(|(&edge, &start)| TransactionRecord::EarlyRow(start..edge));

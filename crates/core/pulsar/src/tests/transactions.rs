@@ -6,7 +6,7 @@ use probe::Bug;
 use pulsar_wire::{Ack, Command, Frame, GetLastMessageId, MessageId, Seek, ServerError, SubType};
 use records::Retention;
 use topics::ClientId;
-use topics::transactions::{Answer, Call, Caller, Ending, Fault, LaneId, Letter, Note};
+use topics::transactions::{Answer, Call, Caller, Ending, Fault, LaneId, Letter, Note, Status};
 
 use super::rig::*;
 
@@ -367,8 +367,7 @@ fn a_commit_whose_participants_are_not_all_known_is_kept_for_good() {
 }
 
 #[test]
-#[should_panic(expected = "the aborted message is delivered")]
-fn known_issue_an_abort_outlives_an_accepted_loss_of_state() {
+fn an_abort_outlives_an_accepted_loss_of_state() {
     let mut rig = with_producer();
     let id = rig.begin();
     rig.ask_all(A, send_in(id, send("p", 0)));
@@ -378,4 +377,64 @@ fn known_issue_an_abort_outlives_an_accepted_loss_of_state() {
     *super::loss::entries(&mut rig, ledger::LedgerId::STATE).last_mut().unwrap() = ledger::Payload::lost();
     super::loss::salvage(&mut rig);
     assert!(rig.unacked().is_empty(), "the aborted message is delivered");
+}
+
+/// Loses the state ledger's entries from `first` on, and accepts that. Returns what a consumer then gets.
+fn after_losing_state_from(mut rig: Rig, first: usize) -> Vec<u64> {
+    rig.wait(100);
+    newest_state(&mut rig)[first..].fill(ledger::Payload::lost());
+    super::loss::salvage(&mut rig);
+    while !rig.shared.letters.is_empty() {
+        rig.post();
+        rig.settle();
+    }
+    rig.unacked()
+}
+
+fn newest_state(rig: &mut Rig) -> &mut Vec<ledger::Payload> {
+    rig.log.ledgers.iter_mut().rfind(|((_, ledger), _)| *ledger == ledger::LedgerId::STATE).unwrap().1
+}
+
+#[test]
+fn a_commit_whose_every_record_is_lost_is_not_taken_for_an_abort() {
+    let mut rig = with_producer();
+    let (aborted, committed) = (rig.begin(), rig.begin());
+    for (number, id) in (0..).zip([committed, aborted, committed]) {
+        rig.ask_all(A, send_in(id, send("p", number)));
+        rig.roll();
+    }
+    rig.end(aborted, Ending::Abort).unwrap();
+    rig.wait(100);
+    let first = newest_state(&mut rig).len();
+    rig.end(committed, Ending::Commit).unwrap();
+    assert_eq!(after_losing_state_from(rig, first), [0, 2]);
+}
+
+#[test]
+fn a_salvaged_coordinator_remembers_a_commit_that_a_participant_has_yet_to_save() {
+    let mut rig = with_producer();
+    let id = rig.begin();
+    rig.ask_all(A, send_in(id, send("p", 0)));
+    rig.end(id, Ending::Commit).unwrap();
+    let first = newest_state(&mut rig).len();
+    rig.wait(100);
+    newest_state(&mut rig)[first..].fill(ledger::Payload::lost());
+    super::loss::salvage(&mut rig);
+    let Some(Letter::ToShard(_, query @ Note::Ask(..))) = rig.shared.letters.pop() else {
+        panic!("nobody asks")
+    };
+    rig.with(|topics, cx| topics.on_note(query, cx));
+    rig.settle();
+    let answer = rig.shared.letters.pop();
+    assert!(matches!(answer, Some(Letter::ToShard(_, Note::Status(_, _, Status::Ended(Ending::Commit))))));
+}
+
+#[test]
+#[should_panic(expected = "the aborted message is delivered")]
+fn known_issue_an_abort_outlives_the_loss_of_its_own_records() {
+    let mut rig = with_producer();
+    let (id, first) = (rig.begin(), newest_state(&mut rig).len());
+    rig.ask_all(A, send_in(id, send("p", 0)));
+    rig.end(id, Ending::Abort).unwrap();
+    assert!(after_losing_state_from(rig, first).is_empty(), "the aborted message is delivered");
 }

@@ -541,9 +541,7 @@ fn an_operators_reset_voids_the_acks_that_java_has_gathered() {
 }
 
 /// The client drops a message whose ack it has gathered, so the application sees only what comes after that ack.
-#[test]
-#[should_panic(expected = "the replay lacks the messages")]
-fn known_issue_an_operators_reset_voids_acks_that_were_gathered_for_a_second() {
+fn reset_under_acks_that_are_gathered_for(millis: u64) {
     let mut rig = Rig::new();
     let ids = rig.fill(3);
     greet(&mut rig, A, JAVA);
@@ -551,9 +549,20 @@ fn known_issue_an_operators_reset_voids_acks_that_were_gathered_for_a_second() {
     super::operator::run(&mut rig, Verb::SeekTime { name: "billing".into(), time: ledger::WallTime(0) });
     rig.heard(A);
     rig.consume(A, subscribe(SubType::Shared), 10);
-    rig.wait(1000);
+    rig.wait(millis);
     rig.ask(A, Ack { request_id: None, ..ack(&ids[1..]) });
     rig.wait(100);
     rig.crash();
     assert_eq!(rig.unacked(), [0, 1, 2], "the replay lacks the messages");
+}
+
+#[test]
+fn an_operators_reset_voids_acks_that_were_gathered_for_a_second() {
+    reset_under_acks_that_are_gathered_for(1000);
+}
+
+#[test]
+#[should_panic(expected = "the replay lacks the messages")]
+fn known_issue_an_operators_reset_voids_acks_however_long_they_were_gathered() {
+    reset_under_acks_that_are_gathered_for(5000);
 }

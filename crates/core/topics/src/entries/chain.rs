@@ -158,6 +158,18 @@ impl Chain {
         }
     }
 
+    /// The entries of the link that ends with this generation. If there is none, that is where it would be.
+    pub fn link_offsets(&self, generation: GenerationId) -> Range<Offset> {
+        let index = self.links.partition_point(|link| link.generation < generation);
+        let first = self.first_of(index);
+        first
+            ..self
+                .links
+                .get(index)
+                .filter(|link| link.generation == generation)
+                .map_or(first, |link| link.end)
+    }
+
     /// The entries that were confirmed in this generation. If there are none, that is where they would be.
     pub(super) fn offsets_in(&self, generation: GenerationId) -> Range<Offset> {
         let index = self.links.partition_point(|link| link.generation < generation);

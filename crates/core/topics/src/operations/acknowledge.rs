@@ -24,10 +24,11 @@ pub fn acknowledge(
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
     let may_mix_acks = subscription.quirks.may_mix_acks();
-    let outcome = if ack.request_id.is_some()
-        && subscription.quirks.may_get_old_acks(cx.now.time)
+    let outcome = if subscription.quirks.may_be_old_ack(handle, cx.now.time)
+        && ack.request_id.is_some()
         && names_unsent(shard, key, ack)
     {
+        shard.agenda.wake(key.ledger);
         Err(RefusalKind::TryAgain.because("a seek has voided that ack, and the message will come again"))
     } else {
         let verdict = if may_mix_acks { summed_acks::cut_down(shard, address, key, ack, cx) } else { Ok(()) };

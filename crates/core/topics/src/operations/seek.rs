@@ -246,6 +246,8 @@ fn move_knowingly(
     subscription.kept_until = cx.now.time + RECONNECTION;
     let has_bystanders = subscription.consumers.len() > 1
         || matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
+    let sender = if let Asker::Client(address, _) = asker { Some(address) } else { None };
+    let laden = (is_durable && has_bystanders).then(|| subscription.count_laden(sender));
     let is_one_of_several = match asker {
         Asker::Client(address, _) => {
             subscription.consumers.at(address).is_some_and(|it| it.quirks.seeks_with_siblings())
@@ -278,7 +280,7 @@ fn move_knowingly(
     }
     let (subscription, chain) = shard.table.subscription(key);
     subscription.reset(offset);
-    subscription.quirks.on_seek(offset, chain.stored_end(), is_durable && has_bystanders);
+    subscription.quirks.on_seek(offset, chain.stored_end(), laden);
     if !unacked.is_empty() {
         subscription.ack(offset, unacked);
     }

@@ -1,7 +1,7 @@
 //! Clients gather acks, and may send some from before a seek after it.
 //!
 //! - Client: all of them.
-//! - Timers: [`GATHERED_ACKS`].
+//! - Timers: [`GATHERED_ACKS`] and [`SLOWLY_GATHERED_ACKS`].
 //! - Bug: `journal/bugs/acks-outlived-a-seek.md`.
 //!
 //! So after a seek, an ack without a receipt counts only for an entry that has been sent since. A consumer that another's
@@ -11,11 +11,14 @@ use std::time::Duration;
 
 use ledger::Time;
 
+use crate::api::Handle;
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
 
 /// Go's client holds an ack back for 100 ms, and meanwhile drops that message if it comes again.
 pub const GATHERED_ACKS: Duration = Duration::from_millis(150);
+/// Applications raise that to a second. It is waited only for a consumer that had unacked messages, and until it acks.
+const SLOWLY_GATHERED_ACKS: Duration = Duration::from_millis(1200);
 
 /// What a subscription has sent since its last seek.
 #[derive(Debug)]
@@ -63,9 +66,30 @@ pub struct Bystanders {
     since: Option<Time>,
     /// Until when the last to come may send what it had gathered.
     gathering_until: Time,
+    /// How many had unacked messages at the seek, and who has acked since.
+    laden: usize,
+    relieved: Vec<Handle>,
 }
 
 impl Bystanders {
+    pub fn new(laden: usize) -> Self {
+        Self { laden, ..Self::default() }
+    }
+
+    /// A client sends all that it has gathered at once.
+    #[cold]
+    pub fn on_ack(&mut self, consumer: Handle) {
+        if self.relieved.len() < self.laden && !self.relieved.contains(&consumer) {
+            self.relieved.push(consumer);
+        }
+    }
+
+    /// Until when any of them may send what it had gathered.
+    pub fn quiet_until(&self) -> Time {
+        let since = self.since.filter(|_| self.relieved.len() < self.laden);
+        since.map_or(self.gathering_until, |since| self.gathering_until.max(since + SLOWLY_GATHERED_ACKS))
+    }
+
     /// Returns whether a consumer that joins now may be one of them.
     pub fn on_join(&mut self, now: Time) -> bool {
         let may_be_one = now < *self.since.get_or_insert(now) + RECONNECTION;
@@ -76,6 +100,6 @@ impl Bystanders {
     }
 
     pub fn may_send_old_acks(&self, now: Time) -> bool {
-        now < self.gathering_until
+        now < self.quiet_until()
     }
 }

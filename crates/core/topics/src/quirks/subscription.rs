@@ -12,7 +12,7 @@ use super::packed_start::PackedStart;
 use super::sibling_seeks::OTHER_SEEKS;
 use super::skip_at_a_crash::SkipWatch;
 use super::stale_acks::{Bystanders, GATHERED_ACKS, StaleAcks};
-use crate::api::MessageId;
+use crate::api::{Handle, MessageId};
 use crate::cursor::Cursor;
 use crate::entries::Offset;
 use crate::stored::{Host, QuirkRecord, SkipRisk, SubscriptionId};
@@ -201,10 +201,14 @@ impl SubscriptionQuirks {
         self.stale_acks.first()
     }
 
-    /// Whether even an ack that asks for a receipt may be from before a seek.
+    /// Notes a consumer's plain ack. Returns whether that may be from before a seek, even if it asks for a receipt.
     #[inline]
-    pub fn may_get_old_acks(&self, now: Time) -> bool {
-        self.bystanders.as_ref().is_some_and(|bystanders| bystanders.may_send_old_acks(now))
+    pub fn may_be_old_ack(&mut self, consumer: Handle, now: Time) -> bool {
+        let Some(bystanders) = self.bystanders.as_mut().filter(|others| others.may_send_old_acks(now)) else {
+            return false;
+        };
+        bystanders.on_ack(consumer);
+        true
     }
 
     /// Whether its consumer of Java's has acked, and never cumulatively.
@@ -218,7 +222,7 @@ impl SubscriptionQuirks {
 
     #[inline]
     pub fn quiet_until(&self) -> Time {
-        self.quiet_until
+        self.bystanders.as_ref().map_or(self.quiet_until, |others| others.quiet_until().max(self.quiet_until))
     }
 
     /// Sends nothing for at least this long.
@@ -229,9 +233,10 @@ impl SubscriptionQuirks {
 
 /// Seeks.
 impl SubscriptionQuirks {
-    /// Its cursor has been moved to `offset`, in a topic that ends at `end`. It `has_bystanders` unless its only consumer asked.
-    pub fn on_seek(&mut self, offset: Offset, end: Offset, has_bystanders: bool) {
-        self.bystanders = has_bystanders.then(Box::default);
+    /// Its cursor has been moved to `offset`, in a topic that ends at `end`. Unless its only consumer asked, it has
+    /// bystanders, of which so many are `laden` with unacked messages.
+    pub fn on_seek(&mut self, offset: Offset, end: Offset, laden: Option<usize>) {
+        self.bystanders = laden.map(|laden| Bystanders::new(laden).into());
         self.stale_acks = StaleAcks::from(offset, end);
         // An application that replays need not ack, and must not be taken for deaf.
         self.has_lost_consumer = false;

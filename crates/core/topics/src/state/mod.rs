@@ -11,6 +11,7 @@ mod loader;
 mod record;
 mod replay;
 mod salvage;
+mod salvaged_transactions;
 mod snapshot;
 mod writer;
 

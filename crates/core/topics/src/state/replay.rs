@@ -170,6 +170,7 @@ mod tests {
     use records::TopicName;
 
     use super::*;
+    use crate::stored::{SavedStretch, SubscriptionId};
 
     /// Returns the size of the snapshot.
     fn load(entries: impl IntoIterator<Item = Payload>) -> Result<usize, StateError> {
@@ -180,6 +181,18 @@ mod tests {
 
     fn entry(distance: u64) -> Payload {
         Header { snapshot_distance: Some(distance), first: true, last: true }.wrap(&[])
+    }
+
+    #[test]
+    fn an_earlier_builds_list_of_delayed_entries_hides_nothing() {
+        let (ledger, id, mut table) = (LedgerId(1), SubscriptionId::default(), Table::default());
+        let stretch = SavedStretch { offsets: 0..3, due: ledger::WallTime(u64::MAX), entries: 2 };
+        let topic = Record::Created(TopicName::parse("freight").unwrap());
+        for record in [topic, Record::Subscribed(id, "billing".into()), Record::Postponed(id, vec![stretch])]
+        {
+            record.apply(ledger, &mut table).unwrap();
+        }
+        assert_eq!(table[ledger].subscriptions[0].dispatcher.postponed().rest_from(1), None);
     }
 
     #[test]

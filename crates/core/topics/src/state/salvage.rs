@@ -11,13 +11,14 @@ use records::TopicName;
 use smol_str::SmolStr;
 
 use super::format::StateError;
+use super::salvaged_transactions::SalvagedTransactions;
 use crate::entries::{Offset, Recovered, Timeline};
 use crate::feed::{Source, Translation};
 use crate::stored::{FeedRecord, Header, Record, SubscriptionId};
 use crate::subscription::Subscription;
 use crate::topic::{Table, Topic};
 
-/// All that is taken from a record whose neighbours are missing: names.
+/// All that is taken from a record whose neighbours are missing: names, and what transactions have left.
 #[derive(Debug, Default)]
 struct Remains {
     name: Option<TopicName>,
@@ -28,6 +29,7 @@ struct Remains {
     exclusive_epoch: Option<u64>,
     translation: Vec<u32>,
     subscriptions: BTreeMap<SubscriptionId, SmolStr>,
+    transactions: SalvagedTransactions,
 }
 
 /// Names topics whose own names are lost.
@@ -199,6 +201,16 @@ impl Gathering {
         Ok(())
     }
 
+    /// What is to be restored once the topics have their chains.
+    pub fn take_transactions(&mut self) -> Result<Vec<(LedgerId, SalvagedTransactions)>, Unreadable> {
+        self.end_commit()?;
+        Ok(self
+            .topics
+            .iter_mut()
+            .map(|(&ledger, remains)| (ledger, std::mem::take(&mut remains.transactions)))
+            .collect())
+    }
+
     /// The topics, with their subscriptions at the start.
     pub fn finish(mut self, closed: &[ClosedGeneration], namer: LostTopicNamer) -> Result<Table, Unreadable> {
         self.end_commit()?;
@@ -228,12 +240,13 @@ impl Remains {
             Record::Subscribed(id, name) => drop(self.subscriptions.insert(id, name)),
             Record::Unsubscribed(id) => drop(self.subscriptions.remove(&id)),
             Record::Feed(FeedRecord::Translation(versions)) => self.translation = versions,
-            Record::Trimmed(_)
-            | Record::Checkpoint { .. }
+            Record::Trimmed(base) => self.transactions.base = Some(base),
+            Record::Anchor(anchor) => self.transactions.anchor = Some(anchor),
+            Record::Transaction(record) => self.transactions.note(record),
+            Record::Checkpoint { .. }
             | Record::Aged(_)
             | Record::Bygone(_)
             | Record::Place(..)
-            | Record::Anchor(_)
             | Record::Uploads(_)
             | Record::Crossings(_)
             | Record::TrackedFrom(_)
@@ -251,11 +264,11 @@ impl Remains {
             | Record::Properties(..)
             | Record::Stored(_)
             | Record::Quirk(_)
-            | Record::Transaction(_)
             | Record::Devices(_)
             | Record::Entries(_)
             | Record::Feed(_)
             | Record::Compaction(_)
+            | Record::Delayed(..)
             | Record::Postponed(..) => {}
         }
     }

@@ -29,6 +29,8 @@ pub enum TransactionRecord {
     EarlyRow(Range<u64>),
     /// A client has said that the transaction will send to this topic. With `None`, that no longer matters.
     Announced(TransactionId, Option<(Announcer, Sighting)>),
+    /// The record of its ending may have been lost. If its coordinator does not know it, its entries are shown.
+    Salvaged(TransactionId),
 }
 
 /// How sends have named a transaction that was announced. A later variant replaces an earlier one.

@@ -189,6 +189,7 @@ impl Topic {
                 self.announcements.get_or_insert_default().load(id, by, sighting)
             }
             TransactionRecord::Announced(id, None) => _ = self.forget_announcement(id),
+            TransactionRecord::Salvaged(id) => self.withheld.as_mut()?.note_salvaged(id),
             TransactionRecord::Void(offsets) => self.load_void(&offsets),
             TransactionRecord::Coordinator(record) => {
                 self.coordinator.get_or_insert_default().apply(&record)?

@@ -18,8 +18,12 @@ use crate::stored::{Record, TransactionRecord};
 pub fn settle(shard: &mut Shard, id: TransactionId, cx: &mut Context<impl Log, impl Events>) {
     let Some(participant) = shard.participant.as_mut() else { return };
     let Some(share) = participant.shares.get_mut(&id) else { return };
+    let is_salvaged =
+        |&ledger| shard.table[ledger].withheld.as_ref().is_some_and(|withheld| withheld.is_salvaged(id));
     let ending = match share.status {
         Some(Status::Ended(ending)) => ending,
+        // Most transactions commit, and to hide a commit would be a loss.
+        Some(Status::Unknown) if share.ledgers.iter().any(is_salvaged) => Ending::Commit,
         Some(Status::Unknown) => Ending::Abort,
         Some(Status::Open(_)) | None => return,
     };
