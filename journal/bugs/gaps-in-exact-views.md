@@ -18,6 +18,7 @@ A second independent test found more. Most came from telling a consumer's ack or
 | A seek to the end of an empty log was undone. | It moved no cursor. | The new rule. |
 | A subscription that was older than compaction lacked expired rows. | It had no such start. | The new rule. The start is used only if the topic keeps keys by then. |
 | A start at a topic's very first ID missed deletions. | Offset zero stood for the earliest. | The record `ViewStart` tells them apart. A takeover converts the old record. |
+| That fix refused the first view of a subscription made on an empty topic. | Its start was zero too. | That counts as the earliest. |
 | An idle first run cost a deletion of a key that had been read plainly. | Only a prepared subscription was taken to hold keys. | So is any that has acked anything. |
 | After a plain visitor, a skip of one took the table. | The visit lifted the refusal. | Only an ack or a seek does. |
 

@@ -9,11 +9,14 @@ A later batch of Go's with the same subject waits until a send names that transa
 The client would resend a refused batch for ever. So its next attach is refused with the error for a full backlog, at which it fails its pending sends with our explanation, and goes on.
 A producer is spared if it was created since, if its request IDs show it to be another client's, or if it or its namespace has `unmixed-batches`.
 
-**Cost.** A transaction of Go's waits for one more sync for each topic that it sends to. A worker that dies between its call and its send can fail the pending sends of a sound Go producer on that topic, once.
+**Cost.** A transaction of Go's waits for one more sync for each topic that it sends to. A worker that dies between its call and its send, or whose client fails that send, can fail the pending sends of a sound Go producer on that topic, once.
+
+**Bugs of the first fix,** from an independent test. A producer that batched by key, or began with a delayed message, still hid its second message; now whoever has named the transaction stays suspect.
+And another process's plain producer lost thousands of sends to a worker's oversized message. It is now also spared if the request that created it has a higher ID than the call, or too low a one for a client with transactions. That is not known after a reconnection.
 
 **Rejected.** Suspecting only the caller's host: behind two proxies, one client has two addresses.
 
 **What is left.** A batch passes if it reaches no broker until 90 s after the abort, or is still open in the client when its producer's other sends are failed.
-So does one whose transaction also sends to that topic through a second, unbatched producer.
+So does one whose transaction also sends to that topic through a second, unbatched producer, or had sent there before a takeover without leaving its label on later batches.
 
 **Tests.** `pulsar/src/tests/hidden_sends.rs`, and the case `transactions/go-aborted-joins-a-plain-batch`.

@@ -6,7 +6,7 @@
 
 **Cause.** A start took the first undecided entry, which can lie inside a finished transaction. A seek took the end of the log, which can lie inside an open one. No single offset is right.
 
-**Fix.** Both go to the first undecided entry, and a durable subscription has all that is decided beyond it acked (`bookmarks::pass_decided`).
+**Fix.** Both go to the first undecided entry, and a durable subscription has all that is decided beyond it acked (`bookmarks::pass_decided`). So does a device's subscription.
 
 **A limit.** A reader has only a position, and its client compares that with the last message ID. With gaps it would wait for a message that never comes. So it gets all from the first undecided entry on, as it would from any ID.
 

@@ -118,7 +118,7 @@ impl Host<'_> {
                 Some((earlier, _)) => *earlier = filter,
                 None => {
                     growth += NEW_BYTES + filter.text.len();
-                    filters.push((filter, store.end()));
+                    filters.push((filter, store.stable_end()));
                 }
             }
         }

@@ -41,7 +41,7 @@ impl Rig {
 fn with_gos_producer() -> Rig {
     let mut rig = Rig::new();
     rig.greet_as_go(A);
-    rig.produce(A, producer("p"));
+    rig.produce(A, Producer { request_id: ANNOUNCEMENT / 2, ..producer("p") });
     rig
 }
 
@@ -107,7 +107,7 @@ fn a_batch_under_the_label_of_a_committed_transaction_may_hide_a_message_too() {
 
 #[test]
 fn a_worker_that_dies_after_its_announcement_fails_no_batch_that_cannot_be_its_own() {
-    for excuse in ["java", "property", "new", "counter", "late"] {
+    for excuse in ["java", "property", "new", "counter", "late", "no transactions", "older client"] {
         let mut rig = Rig::new();
         let mut client = A;
         if excuse != "java" {
@@ -115,7 +115,12 @@ fn a_worker_that_dies_after_its_announcement_fails_no_batch_that_cannot_be_its_o
         }
         let value = (excuse == "property").to_string();
         let properties = vec![KeyValue { key: "unmixed-batches".into(), value }];
-        rig.produce(A, Producer { properties, ..producer("p") });
+        let request_id = match excuse {
+            "no transactions" => 3,
+            "older client" => ANNOUNCEMENT + 1,
+            _ => ANNOUNCEMENT / 2,
+        };
+        rig.produce(A, Producer { request_id, properties, ..producer("p") });
         let id = rig.announce();
         match excuse {
             "new" => drop(rig.produce(A, producer("p"))),
@@ -136,4 +141,29 @@ fn a_worker_that_dies_after_its_announcement_fails_no_batch_that_cannot_be_its_o
         rig.ask_all(client, batch(0, 2));
         assert_eq!(rig.stored(), [0], "{excuse}");
     }
+}
+
+#[test]
+fn a_producer_that_has_named_a_transaction_once_may_hide_its_next_message() {
+    // A delayed message is sent alone, and batches by key do not keep their label.
+    for first in [send("p", 0), batch(0, 1)] {
+        let mut rig = with_gos_producer();
+        let id = rig.announce();
+        rig.ask_all(A, send_in(id, first));
+        rig.tell(A, batch(1, 2));
+        rig.pass_seconds(4);
+        assert_eq!(rig.stored(), [0]);
+        assert_eq!(rig.return_as(B, ANNOUNCEMENT + 1), FAILS_SENDS);
+    }
+}
+
+/// Its request ids are those that the announcer's own producer would have.
+#[test]
+#[should_panic(expected = "the plain batch is not stored")]
+fn known_issue_a_send_that_is_announced_and_never_made_fails_no_other_clients_batch() {
+    let mut rig = with_gos_producer();
+    rig.announce();
+    rig.tell(A, batch(0, 2));
+    rig.pass_seconds(4);
+    assert_eq!(rig.stored(), [0], "the plain batch is not stored");
 }

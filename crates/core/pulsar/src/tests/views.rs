@@ -390,3 +390,13 @@ fn a_prepared_start_brings_nothing_expired_back_in_a_topic_that_is_not_compacted
     retain(&mut rig, Retention { ttl_seconds: Some(1), ..Retention::default() });
     assert_eq!(read(&mut rig, routing()), [""; 0]);
 }
+
+#[test]
+fn a_view_that_was_prepared_at_the_end_of_an_empty_topic_is_owed_no_deletion() {
+    let mut rig = Rig::new();
+    create_at(&mut rig, MessageId::LATEST);
+    write(&mut rig, "a1 b1 a");
+    compact(&mut rig);
+    retain(&mut rig, EXPIRING);
+    assert_eq!(read(&mut rig, routing()), ["b1"]);
+}

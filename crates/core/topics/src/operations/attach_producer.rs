@@ -186,6 +186,7 @@ pub fn admit_producer(
         is_returning,
         must_resume,
         has_unmixed_batches: request.has_unmixed_batches,
+        first_request: if reconnections == 0 { attach.request_id.try_into().unwrap_or(0) } else { 0 },
         presence,
     };
     Ok((ledger, producer))

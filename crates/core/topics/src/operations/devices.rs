@@ -105,6 +105,11 @@ impl<'a> DeviceStore<'a> {
         self.shard.table[self.ledger].entries.chain.stored_end()
     }
 
+    /// Where a new filter begins, so that it gets all of an open transaction.
+    pub fn stable_end(&self) -> u64 {
+        self.shard.table[self.ledger].entries.chain.readable_end()
+    }
+
     /// The offset of an entry that has just been delivered.
     pub fn offset_of(&self, id: MessageId) -> Option<u64> {
         self.shard.table[self.ledger].entries.chain.find(id).ok()
@@ -270,7 +275,9 @@ pub fn open_subscription(
     let topic = &shard.table[ledger];
     if topic.subscriptions.named(name).is_none() {
         topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
-        create::create_subscription(shard, ledger, name, true, topic.entries.chain.stored_end(), cx);
+        let key =
+            create::create_subscription(shard, ledger, name, true, topic.entries.chain.readable_end(), cx);
+        super::bookmarks::pass_decided(shard, key, cx.now);
     }
     Ok(())
 }

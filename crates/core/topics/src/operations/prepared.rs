@@ -25,7 +25,8 @@ pub fn set(shard: &mut Shard, key: SubscriptionKey, start: Option<ViewStart>, no
 /// Where an operator's `id` lies for one who sees tables, if it is at `offset` for others. An ID that is no longer known
 /// counts as being among the deletions, unless it follows them.
 pub fn start_of(topic: &Topic, id: MessageId, offset: Offset) -> ViewStart {
-    if id.entry < 0 && id.ledger < 0 {
+    // Nobody can hold a key of a topic that has never had a message.
+    if (id.entry < 0 && id.ledger < 0) || topic.entries.chain.readable_end() == 0 {
         return ViewStart::Earliest;
     }
     let chain = &topic.entries.chain;

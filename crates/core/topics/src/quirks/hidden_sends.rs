@@ -14,6 +14,7 @@ use std::time::Duration;
 use budget::{Budget, Charge};
 use ledger::Time;
 use message::TransactionId;
+use records::COORDINATORS;
 use smol_str::SmolStr;
 
 use super::client::Client;
@@ -52,6 +53,8 @@ struct Announcement {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Standing {
+    /// It has sent in the transaction, and may send more.
+    Sender,
     /// A batch of it may have the message.
     Suspect,
     /// It has been told on this connection to fail its sends.
@@ -64,6 +67,8 @@ enum Standing {
 pub struct SuspectBatch<'a> {
     pub client: &'a Client,
     pub producer: &'a SmolStr,
+    /// The id of the request that created that, unless it is zero.
+    pub first_request: u64,
     pub label: Option<TransactionId>,
     pub arrived: Time,
 }
@@ -89,10 +94,14 @@ impl Announcement {
             Sighting::InBatch => batch.label.is_some(),
             Sighting::Alone => false,
         };
-        is_possible
+        // A client numbers its requests from one counter, and first calls each coordinator if it has transactions.
+        let may_be_announcer =
+            batch.first_request == 0 || (COORDINATORS..=self.by.request_id).contains(&batch.first_request);
+        let standing = self.producers.get(batch.producer);
+        (standing.is_some() || (is_possible && may_be_announcer))
             && self.since <= batch.arrived
             && self.is_by(batch.client)
-            && self.producers.get(batch.producer) != Some(&Standing::Cleared)
+            && standing != Some(&Standing::Cleared)
     }
 
     fn begin(&mut self, now: Time, wait: Duration, budget: &mut Budget) {
@@ -136,15 +145,20 @@ impl Announcements {
     pub fn sight(
         &mut self,
         id: TransactionId,
+        producer: &SmolStr,
         client: &Client,
         sighting: Sighting,
     ) -> Option<TransactionRecord> {
         let announcement = self.0.get_mut(&id)?;
-        if announcement.by.subject != client.subject || announcement.sighting >= sighting {
+        if announcement.by.subject != client.subject {
+            return None;
+        }
+        announcement.producers.insert(producer.clone(), Standing::Sender);
+        if announcement.sighting >= sighting {
             return None;
         }
         announcement.sighting = sighting;
-        announcement.producers.retain(|_, standing| *standing == Standing::Cleared);
+        announcement.producers.retain(|_, standing| matches!(standing, Standing::Cleared | Standing::Sender));
         Some(announcement.record(id))
     }
 
@@ -176,7 +190,11 @@ impl Announcements {
     pub fn must_fail_sends(&mut self, producer: &str, connection: ClientId, request_id: u64) -> bool {
         let mut must_fail = false;
         for announcement in self.0.values_mut() {
-            let Some(standing) = announcement.producers.get_mut(producer) else { continue };
+            let Some(standing) =
+                announcement.producers.get_mut(producer).filter(|it| **it != Standing::Sender)
+            else {
+                continue;
+            };
             // A client numbers all its requests from one counter.
             let is_another_client = request_id < announcement.by.request_id;
             if is_another_client || [Standing::Cleared, Standing::Told(connection)].contains(standing) {

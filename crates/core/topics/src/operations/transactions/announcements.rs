@@ -61,7 +61,8 @@ pub fn on_send(
         !has_waited && judge(topic, (address, producer), metadata, (now, now), cx.shared) != BatchFate::Pass;
     let news = Membership::of(metadata).and_then(|Membership { id, is_doubtful }| {
         let sighting = if is_doubtful { Sighting::InBatch } else { Sighting::Alone };
-        topic.announcements.as_mut()?.sight(id, cx.shared.connections.client(address.client), sighting)
+        let name = &topic.producers.names.get(producer.name)?.text;
+        topic.announcements.as_mut()?.sight(id, name, cx.shared.connections.client(address.client), sighting)
     });
     let participant = shard.participant(cx.log);
     if must_wait {
@@ -107,7 +108,16 @@ fn judge(
         && let Some(name) = topic.producers.names.get(producer.name)
     {
         let label = Membership::of(metadata).map(|member| member.id);
-        return announcements.judge(&SuspectBatch { client, producer: &name.text, label, arrived }, now);
+        return announcements.judge(
+            &SuspectBatch {
+                client,
+                producer: &name.text,
+                first_request: producer.first_request.into(),
+                label,
+                arrived,
+            },
+            now,
+        );
     }
     BatchFate::Pass
 }
