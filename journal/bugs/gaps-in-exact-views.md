@@ -20,6 +20,7 @@ A second independent test found more. Most came from telling a consumer's ack or
 | A start at a topic's very first ID missed deletions. | Offset zero stood for the earliest. | The record `ViewStart` tells them apart. A takeover converts the old record. |
 | That fix refused the first view of a subscription made on an empty topic. | Its start was zero too. | That counts as the earliest. |
 | An idle first run cost a deletion of a key that had been read plainly. | Only a prepared subscription was taken to hold keys. | So is any that has acked anything. |
-| After a plain visitor, a skip of one took the table. | The visit lifted the refusal. | Only an ack or a seek does. |
+| After a plain visitor, a skip of one took the table. | The visit lifted the refusal. | Only an ack, a seek or an attached consumer does. |
+| A view that was prepared at the latest got half of an earlier commit. | It always went back to its start. | It does only for the table, or after a drop. |
 
 **Tests.** `views::what_a_view_is_spared_by_a_time_to_live_holds_no_producer` and those after it.

@@ -13,6 +13,7 @@ A producer is spared if it was created since, if its request IDs show it to be a
 
 **Bugs of the first fix,** from an independent test. A producer that batched by key, or began with a delayed message, still hid its second message; now whoever has named the transaction stays suspect.
 And another process's plain producer lost thousands of sends to a worker's oversized message. It is now also spared if the request that created it has a higher ID than the call, or too low a one for a client with transactions. That is not known after a reconnection.
+It also lost them while a worker's send was stuck at a paused broker. So while any of the topic's clients has yet to come back, the wait is 75 s.
 
 **Rejected.** Suspecting only the caller's host: behind two proxies, one client has two addresses.
 

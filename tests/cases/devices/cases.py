@@ -178,6 +178,20 @@ def offline_queue(folder):
     return reaches_an_absent_truck(folder, restart)
 
 
+def subscribes_inside_a_transaction(folder):
+    """A truck subscribes between a transaction's two orders, and must get both. Control: it subscribes before them."""
+    with fleet(folder, brokers=1) as (cluster, _):
+        truck = Truck("truck")
+        if CONTROL:
+            truck.subscribe("orders")
+        program = subprocess.Popen(["java", "-Xmx256m", "TwoOrders", cluster.url], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        require("half\n" in program.stdout, "the first order was not sent")
+        truck.subscribe("orders")
+        program.communicate("\n", PATIENCE)
+        got = [message.payload for message in truck.until(b"leave")]
+        return got == [b"unload"], f"before the second order it got {got}"
+
+
 def publish_and_leave(folder):
     """A bare mosquitto_pub waits for nothing at QoS 0. All its lines are stored, and its session leaves nothing behind."""
     with fleet(folder, brokers=1) as (cluster, client):
@@ -193,4 +207,5 @@ def publish_and_leave(folder):
         return is_tidy and service.by_key["scans"] == lines, f"{len(service.by_key['scans'])} lines are stored; the subscriptions are {subscriptions()}"
 
 
-CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL, *returns.ALL)
+CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, subscribes_inside_a_transaction,
+                publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL, *returns.ALL)

@@ -167,3 +167,18 @@ fn known_issue_a_send_that_is_announced_and_never_made_fails_no_other_clients_ba
     rig.pass_seconds(4);
     assert_eq!(rig.stored(), [0], "the plain batch is not stored");
 }
+
+#[test]
+fn a_plain_batch_outwaits_a_worker_that_is_stuck_at_the_last_owner() {
+    let mut rig = with_gos_producer();
+    rig.greet_as_go(B);
+    rig.produce(B, producer("unbatched"));
+    rig.crash();
+    assert_eq!(rig.return_as(A, ANNOUNCEMENT + 1), None);
+    let id = rig.announce();
+    rig.tell(A, batch(0, 2));
+    rig.pass_seconds(8);
+    rig.produce(B, Producer { epoch: 1, ..producer("unbatched") });
+    rig.ask_all(B, send_in(id, send("unbatched", 7)));
+    assert_eq!(rig.stored(), [7, 0]);
+}

@@ -4,10 +4,12 @@ use message::{Metadata, append_keyed_to_batch};
 use pulsar_wire::{AckId, MessageId, Seek, ServerError, SubType, Subscribe};
 use records::{BacklogPolicy, Retention};
 use topics::admin::{Outcome, Verb};
+use topics::transactions::Ending;
 
 use super::compaction::{AT_ONCE, compact, compacted, last_id, publish, read, retain, seen, view, write};
 use super::operator::run;
 use super::rig::*;
+use super::transactions::send_in;
 
 const EXPIRING: Retention = Retention { ttl_seconds: Some(1), ..AT_ONCE };
 const EVICTING: Retention =
@@ -399,4 +401,29 @@ fn a_view_that_was_prepared_at_the_end_of_an_empty_topic_is_owed_no_deletion() {
     compact(&mut rig);
     retain(&mut rig, EXPIRING);
     assert_eq!(read(&mut rig, routing()), ["b1"]);
+}
+
+#[test]
+fn an_operator_may_skip_the_first_message_of_a_plain_consumer_that_is_stuck_at_it() {
+    let (mut rig, _) = prepared(topics::MessageId::EARLIEST);
+    rig.consume(A, subscribe(SubType::Exclusive), 1);
+    assert_eq!(run(&mut rig, Verb::Skip { name: "billing".into(), entries: 1 }), Outcome::Done);
+}
+
+#[test]
+fn a_view_that_is_prepared_at_the_latest_gets_nothing_of_an_earlier_commit() {
+    let mut rig = Rig::new();
+    write(&mut rig, "a1");
+    compact(&mut rig);
+    rig.produce(A, producer("p"));
+    let (earlier, later) = (rig.begin(), rig.begin());
+    for (number, id) in (0..).zip([earlier, later, earlier]) {
+        rig.ask_all(A, send_in(id, send("p", number)));
+    }
+    rig.end(earlier, Ending::Commit).unwrap();
+    create_at(&mut rig, MessageId::LATEST);
+    rig.end(later, Ending::Abort).unwrap();
+    visit(&mut rig, subscribe(SubType::Exclusive));
+    rig.consume(B, routing(), 10);
+    assert_eq!(rig.received(B), [0; 0]);
 }

@@ -211,7 +211,9 @@ fn apply_verb(
         Verb::Skip { name, entries } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let (subscription, chain) = shard.table.subscription(key);
-            if subscription.prepared_start(chain).is_some_and(|start| start < chain.start()) {
+            if subscription.consumers.is_empty()
+                && subscription.prepared_start(chain).is_some_and(|start| start < chain.start())
+            {
                 let reason = "no consumer has shown whether this subscription begins with the compacted table; seek instead";
                 return Err(Outcome::Refused(reason.into()));
             }

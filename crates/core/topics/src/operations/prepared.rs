@@ -45,7 +45,9 @@ pub fn on_skip(shard: &mut Shard, key: SubscriptionKey, end: Offset, now: Now) {
 /// A consumer is about to get a view. What limits have dropped comes back only if the topic `keeps_keys`.
 pub fn on_view(shard: &mut Shard, key: SubscriptionKey, keeps_keys: bool, now: Now) {
     let (subscription, chain) = shard.table.subscription(key);
-    let floor = subscription.cursor.floor();
+    // A cursor that no limit has moved has passed only what it was never to get.
+    let has_drops = subscription.drops().iter().any(|(_, messages)| messages > 0);
+    let floor = if has_drops { subscription.cursor.floor() } else { chain.start() };
     if let Some(start) = subscription.prepared_start(chain).filter(|&start| keeps_keys && start < floor) {
         subscription.reset(start);
         shard.writer.record(key.ledger, &Record::Rewound(key.id), now);

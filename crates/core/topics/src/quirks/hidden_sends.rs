@@ -1,7 +1,7 @@
 //! A batch names only the transaction of its first message, so a transaction's message can pass for a plain one.
 //!
 //! - Client: Go, in every release.
-//! - Timers: [`WAIT`], [`WAIT_AFTER_TAKEOVER`] and [`ANNOUNCEMENT_LINGERS`].
+//! - Timers: [`WAIT`], [`WAIT_AFTER_TAKEOVER`], [`WAIT_FOR_ABSENTEES`] and [`ANNOUNCEMENT_LINGERS`].
 //! - Bug: `journal/bugs/go-hides-a-transaction-in-a-plain-batch.md`.
 //!
 //! Before a transaction's first send to a topic, the client *announces* that topic. A later batch of the same
@@ -26,6 +26,8 @@ use crate::stored::{Sighting, TransactionRecord};
 const WAIT: Duration = Duration::from_secs(3);
 /// Its producer must first find the new owner.
 const WAIT_AFTER_TAKEOVER: Duration = Duration::from_secs(15);
+/// With the default keep-alive it stays at a silent broker for a minute.
+const WAIT_FOR_ABSENTEES: Duration = Duration::from_secs(75);
 /// An announcement outlives an abort by more than the client's longest backoff.
 pub const ANNOUNCEMENT_LINGERS: Duration = Duration::from_secs(90);
 const ANNOUNCEMENT_BYTES: usize = 512;
@@ -71,6 +73,8 @@ pub struct SuspectBatch<'a> {
     pub first_request: u64,
     pub label: Option<TransactionId>,
     pub arrived: Time,
+    /// Whether some of the topic's clients have yet to come back, perhaps with the send.
+    pub has_absentees: bool,
 }
 
 /// What becomes of it.
@@ -169,7 +173,9 @@ impl Announcements {
                 continue;
             }
             fate = fate.max(BatchFate::Wait);
-            if now >= announcement.overdue_at {
+            if now >= announcement.overdue_at
+                && !(batch.has_absentees && now < announcement.since + WAIT_FOR_ABSENTEES)
+            {
                 announcement.producers.insert(batch.producer.clone(), Standing::Suspect);
                 fate = BatchFate::Fail;
             }

@@ -108,12 +108,14 @@ fn judge(
         && let Some(name) = topic.producers.names.get(producer.name)
     {
         let label = Membership::of(metadata).map(|member| member.id);
+        let has_absentees = topic.expected_clients.is_awaited(now);
         return announcements.judge(
             &SuspectBatch {
                 client,
                 producer: &name.text,
                 first_request: producer.first_request.into(),
                 label,
+                has_absentees,
                 arrived,
             },
             now,
