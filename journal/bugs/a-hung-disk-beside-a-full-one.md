@@ -12,4 +12,11 @@
 
 **Test.** `storage/hung-disk-beside-a-full-one`.
 
-**It is still open.** With the fix, the case failed in one of two runs of CI, for an unknown reason. It is now expected to fail by chance.
+## A second cause: repair took the reserve
+
+With that fix, the case still failed in one of two runs of CI. The small node's log showed 3 MB free, and none 0.3 s later.
+
+Repair stores up to 8 MiB at once, and the node took all of it if it had any room beyond its reserve. A measurement of the free space also forgot what such stores had yet to write.
+Now a store is cut short at the reserve, and counts until it is written.
+
+`storage/repair-fills-a-third-disk` forces it, and so does `a_pull_that_is_larger_than_the_disk_leaves_the_reserve`.

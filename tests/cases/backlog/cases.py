@@ -90,6 +90,25 @@ def uneven_sizes(folder):
         return is_right, f"10 MB are shown as {shown}, before and after a crash"
 
 
+def compressed_batch_expires(folder):
+    """A thousand tiny messages expire in one compressed batch, and single ones remain."""
+    with namespace(folder, messageTTL=4 * LOOK_SECONDS) as (cluster, client):
+        client.subscribe(TOPIC, "billing").close()
+        zstd = pulsar.CompressionType.ZSTD
+        batching = client.create_producer(TOPIC, batching_enabled=not CONTROL, compression_type=zstd, block_if_queue_full=True)
+        single = client.create_producer(TOPIC, batching_enabled=False)
+        for number in range(1000):
+            batching.send_async(b"scan %d" % number, None)
+        batching.flush()
+        time.sleep(2 * LOOK_SECONDS)
+        for _ in range(40):
+            single.send(b"scan")
+        require(wait_until(lambda: is_acked_but(cluster, 40), 60), "nothing expired")
+        billing = stats(cluster)["subscriptions"]["billing"]
+        left, counted, shown = billing["msgBacklog"], billing["droppedMessages"]["expired"], billing["backlogMessages"]
+        return (counted, shown) == (1040 - left, left), f"{left} of 1040 are left; {counted} drops are counted, and {shown} shown"
+
+
 def expiry_leaves_a_trace(folder):
     with namespace(folder, messageTTL=3) as (cluster, client):
         consumer = client.subscribe(TOPIC, "billing", **SHARED)
@@ -181,6 +200,7 @@ CASES = drops.CASES | by_name(
     evicting_limit_spares_a_delayed_message,
     holding_limit_counts_only_what_is_unacked,
     uneven_sizes,
+    compressed_batch_expires,
     expiry_leaves_a_trace,
     rewind_beyond_the_time_to_live,
     rewind_beyond_an_evicting_limit,

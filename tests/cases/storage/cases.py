@@ -275,6 +275,21 @@ def third_disk_fills(folder):
         return is_read, f"reads: {is_read}; the full node has {cluster.metric('storage_free_bytes', 'storage-2'):.0f} bytes free"
 
 
+def repair_fills_a_third_disk(folder):
+    """A small node returns, and has missed more than it can hold. Then another node is lost, and the two must serve readers."""
+    with Cluster(folder, PORT, brokers=1, meta=1, shards=2, racks=3) as cluster:
+        cluster.nodes["storage-2"]["command"] += ["--set", f"capacity_bytes={16 * MIB}"]
+        cluster.up()
+        require(cluster.publish([("kept", "first")], 60), "the first publish failed")
+        cluster.kill("storage-2")
+        store(cluster, TOPIC, 50 if CONTROL else 200, 100_000, keys=1)
+        cluster.start("storage-2")
+        require(CONTROL or wait_until(lambda: cluster.metric("storage_full", "storage-2"), 60), "never full")
+        cluster.kill("storage-0")
+        is_read = bool(wait_until(lambda: cluster.read("kept", 10)[0], 45))
+        return is_read, f"reads: {is_read}; the full node has {cluster.metric('storage_free_bytes', 'storage-2'):.0f} bytes free"
+
+
 def hung_disk_beside_a_full_one(folder):
     """One of three nodes is full, and another's disk hangs while it answers pings. Readers must go on."""
     with Cluster(folder, PORT, brokers=1, meta=1, shards=2, racks=3) as cluster:
@@ -461,5 +476,5 @@ def slow_disks_and_small_generations(folder):
 CASES = by_name(
     dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow,
     slow_disks_and_small_generations, table_too_large, full_until_compacted, acks_on_full_disks, third_disk_fills,
-    second_compactions_fill_the_disks, uneven_table_too_large, hung_disk_beside_a_full_one,
+    second_compactions_fill_the_disks, uneven_table_too_large, hung_disk_beside_a_full_one, repair_fills_a_third_disk,
 )

@@ -16,10 +16,10 @@
 use std::time::Duration;
 
 use ledger::protocol::{Room, Status};
-use ledger::{EntryRef, Time};
+use ledger::{Entry, EntryRef, Time};
 
 use crate::error::{DIRECTORY, DiskResult};
-use crate::{Disk, Files, Result, Settings};
+use crate::{Disk, Files, MaintenanceId, Result, Settings};
 
 /// How often the free space is measured, and how soon a write that found no room is tried again.
 const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,6 +33,11 @@ const PUBLISHES_PART: u64 = 10;
 /// Topics' entries leave this part of the reserve, and shards' records that part.
 const ENTRIES_LEAVE: u64 = 4;
 const RECORDS_LEAVE: u64 = 8;
+
+/// About what an entry takes in the journal or in a chunk.
+pub(crate) fn cost(entry: &EntryRef) -> u64 {
+    (entry.bytes.len() + size_of::<EntryRef>()) as u64
+}
 
 /// What the file system has left.
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +78,8 @@ pub(crate) struct Space {
     /// `None` while a measurement is under way.
     next_measurement: Option<Time>,
     failed_at: Option<Time>,
+    /// What repair is writing. The reconciler has only a few pulls at once.
+    pulled: Vec<(MaintenanceId, u64)>,
 }
 
 impl Space {
@@ -119,6 +126,9 @@ impl Space {
         // If the disk were still full, a retry would have failed again by now.
         self.failed_at.take_if(|failed_at| now - *failed_at > 3 * MEASURE_INTERVAL);
         let free_bytes = free.as_bytes(self.reserve).min(self.capacity.saturating_sub(used));
+        // It may show any part of what repair is writing. The last figure has counted all of that.
+        let pulled = self.pulled.iter().map(|&(_, bytes)| bytes).sum();
+        let free_bytes = self.status.free_bytes.clamp(free_bytes.saturating_sub(pulled), free_bytes);
         let room = if self.is_exhausted() { Room::None } else { self.room_in(free_bytes) };
         self.status = Status { free_bytes, room };
         self.headroom = free_bytes.saturating_add(used) / PUBLISHES_PART;
@@ -160,6 +170,23 @@ impl Space {
     pub fn consume(&mut self, bytes: u64) {
         self.status.free_bytes = self.status.free_bytes.saturating_sub(bytes);
         self.status.room = self.status.room.min(self.room_in(self.status.free_bytes));
+    }
+
+    /// Keeps only those that come before the reserve is reached, since one pull can be larger than all of that.
+    /// The survey after the pull finds the others missing.
+    pub fn admit_pulled(&mut self, task: MaintenanceId, entries: &mut Vec<Entry>) {
+        entries.retain(|entry| {
+            let fits = self.status.room == Room::Ample;
+            if fits {
+                self.consume(cost(&entry.to_ref()));
+            }
+            fits
+        });
+        self.pulled.push((task, entries.iter().map(|entry| cost(&entry.to_ref())).sum()));
+    }
+
+    pub fn on_task_done(&mut self, task: MaintenanceId) {
+        self.pulled.retain(|&(other, _)| other != task);
     }
 
     pub fn write_failed(&mut self, now: Time) {

@@ -352,6 +352,41 @@ fn single_messages_are_not_taken_for_the_batches_of_like_bytes_that_follow_them(
 }
 
 #[test]
+fn a_skipped_batch_of_tiny_messages_is_not_taken_for_the_single_ones_that_follow_it() {
+    let mut books = Books::new(Retention::default());
+    books.publish(3_000, |metadata| metadata.batch_size = Some(400));
+    (0..40).for_each(|_| _ = books.plain(8));
+    books.rig.wait(3 * LOOK);
+    run(&mut books.rig, Verb::Skip { name: "billing".into(), entries: 1 });
+    assert_eq!((books.dropped(), books.report().backlog_messages), (vec![(DropReason::Skipped, 400)], 40));
+}
+
+#[test]
+fn batches_of_any_sizes_are_counted_exactly_as_they_expire() {
+    let (mut books, mut random) = (Books::new(living(120)), SmallRng::seed_from_u64(1));
+    let mut expired = 0;
+    for round in 0..60 {
+        for _ in 0..random.random_range(1..30) {
+            let batch_size = Some(random.random_range(1..20));
+            books.publish(200, |metadata| metadata.batch_size = batch_size);
+        }
+        books.rig.wait(LOOK);
+        if round == 15 {
+            books.crash();
+        }
+        while books.unacked.len() as u64 > books.report().backlog {
+            expired += books.unacked.pop_first().unwrap().1.1;
+        }
+        let report = books.report();
+        assert_eq!(
+            (report.dropped[DropReason::Expired], report.backlog_messages),
+            (expired, books.truth()[1])
+        );
+    }
+    assert!(expired > 1000);
+}
+
+#[test]
 fn a_delayed_message_makes_nobody_late_before_its_time() {
     let mut books = Books::new(Retention::default());
     let due = books.rig.now.wall.0 + HOUR;

@@ -6,6 +6,7 @@ use probe::Bug;
 use smallvec::SmallVec;
 
 use super::{AfterSave, Node};
+use crate::space::cost;
 use crate::{ConnectionId, Key};
 
 impl Node {
@@ -79,11 +80,6 @@ impl Node {
         self.space.consume(cost(&entry));
         self.store.insert(key, entry, self.journal.pin());
     }
-}
-
-/// About what an entry takes in the journal or in a chunk.
-pub(super) fn cost(entry: &EntryRef) -> u64 {
-    (entry.bytes.len() + size_of::<EntryRef>()) as u64
 }
 
 /// The highest ID is refused because no half-open range could contain it.

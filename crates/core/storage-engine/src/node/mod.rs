@@ -164,7 +164,7 @@ impl Node {
         }
         let mut buffered = Buffered::default();
         let mut result = None;
-        match &task {
+        match &mut task {
             Maintenance::List => buffered.buffers = self.store.unwritten().cloned().collect(),
             Maintenance::Survey(key) => {
                 buffered.entries = self.store.buffered_entries(*key);
@@ -177,7 +177,7 @@ impl Node {
             }
             Maintenance::Adopt(..) if !self.space.has_spare_room() => result = Some(MaintenanceResult::Full),
             Maintenance::Store(key, entries) | Maintenance::Adopt(key, entries) => {
-                self.space.consume(ledger::payload_bytes(entries));
+                self.space.admit_pulled(id, entries);
                 self.replica.observe(*key);
             }
             Maintenance::Drop { key, .. } => self.store.give_up(*key, &[]),
@@ -270,7 +270,12 @@ impl Node {
             Outcome::Tidied(step) => self.store.finish_tidying(step, fitted),
             Outcome::Probed => self.sync_times.on_probed(now),
             Outcome::Measured(free) => self.measured(free),
-            Outcome::Answered(output) => self.outputs.push_back(*output),
+            Outcome::Answered(output) => {
+                if let Output::Maintenance(id, _) = *output {
+                    self.space.on_task_done(id);
+                }
+                self.outputs.push_back(*output);
+            }
         }
     }
 

@@ -9,9 +9,10 @@ use ledger::protocol::{
 use ledger::{Entry, Time};
 use probe::Bug;
 
-use super::appends::{cost, is_sound};
+use super::appends::is_sound;
 use super::{AfterSave, Node};
 use crate::job::Work;
+use crate::space::cost;
 use crate::store::{Harvest, Tail};
 use crate::{ConnectionId, Key, Output};
 

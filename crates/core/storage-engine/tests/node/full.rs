@@ -219,3 +219,16 @@ fn other_nodes_seats_leave_a_tenth_of_the_room_to_publishes() {
     assert_eq!(rig.task(Maintenance::Store(KEY, entries(KEY, 2, 0..1))), MaintenanceResult::Done);
     rig.fill(key(2, 1), 1, 0..100);
 }
+
+#[test]
+fn a_pull_that_is_larger_than_the_disk_leaves_the_reserve() {
+    for task in [Maintenance::Store, Maintenance::Adopt] {
+        let settings =
+            Settings { capacity_bytes: Some(400 << 10), reserve_bytes: 50 << 10, ..Settings::tiny() };
+        let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
+        rig.task(task(KEY, entries(KEY, 1, 0..20_000)));
+        rig.pass_seconds(2);
+        assert_eq!(rig.node.status().room, Room::Reserve);
+        assert_eq!(rig.unreadable(KEY, 1, 0..100), []);
+    }
+}

@@ -67,7 +67,9 @@ impl Sizes {
                 }
                 SavedSizeSpan::Summed { total, error, gaps } => {
                     let gaps = gaps.map(|gaps| weight(gaps).into());
-                    (total[0], Detail::Summed(Sum { total: weight(total), error, gaps, are_single: false }))
+                    let total = weight(total);
+                    let miscount = miscount_within(total, error);
+                    (total.entries, Detail::Summed(Sum { total, error, miscount, gaps, are_single: false }))
                 }
             };
             end = end.checked_add(entries).filter(|_| entries > 0)?;
@@ -75,6 +77,14 @@ impl Sizes {
         }
         (end < Offset::MAX / 2).then(|| Self { spans, fresh_from: end, ..Self::default() })
     }
+}
+
+/// The most messages that a saved `error` can stand for.
+fn miscount_within(total: Weight, error: u64) -> u64 {
+    if total.messages == total.entries {
+        return 0;
+    }
+    error.div_ceil((total.bytes / total.messages.max(1)).max(1)).min(total.messages)
 }
 
 fn save_each(sizes: &[Size]) -> SavedSizes {

@@ -165,7 +165,13 @@ impl Sizes {
             let (entries, end) = (link.end - start, link.end.min(checkpoint));
             if start < end {
                 let total = Weight { entries, messages: entries, bytes: link.bytes }.share(end - start);
-                let sum = Sum { total, error: total.bytes, gaps: None, are_single: false };
+                let sum = Sum {
+                    total,
+                    error: total.bytes,
+                    miscount: total.messages,
+                    gaps: None,
+                    are_single: false,
+                };
                 self.spans.push(Span::new(end, Detail::Summed(sum)));
             }
             start = link.end;
@@ -223,7 +229,7 @@ mod tests {
         sizes.push(Size { messages: 0, bytes: 0 });
         sizes.push(Size { messages: 2, bytes: 10 });
         sizes.save_all();
-        sizes.tidy(&entries, &[]);
+        sizes.tidy(&entries, &[], false);
         assert_eq!(sizes.messages_at(21), None);
     }
 
@@ -232,7 +238,7 @@ mod tests {
         let (mut sizes, entries) = guessed();
         sizes.push(Size { messages: 1, bytes: 100 });
         sizes.save_all();
-        sizes.tidy(&entries, &[]);
+        sizes.tidy(&entries, &[], false);
         let mut cursor = Cursor::default();
         cursor.ack(3, &[]);
         assert_eq!(sizes.guessed_bytes(&cursor, &(0..20), &entries.chain), 900);

@@ -64,6 +64,9 @@ pub struct Sum {
     /// By how many bytes that may misjudge its first entries, however many are taken. A miscounted message counts as one of
     /// the mean size. If this is all of its bytes, the whole is a guess.
     pub error: u64,
+    /// By how many messages it may miscount them. Compressed messages weigh so little that `error` would allow thousands.
+    /// It is 0 only if all have the same number, and is not saved.
+    pub miscount: u64,
     /// Those among them that acks had passed by. Delayed messages, say, need not resemble their neighbours.
     pub gaps: Option<Box<Weight>>,
     /// Whether each is known to have one message. The totals cannot tell: they may be a guess, and early chunks make up for

@@ -11,10 +11,11 @@ use crate::cursor::Cursor;
 use crate::entries::{Entries, Offset};
 use crate::subscription::Subscription;
 
-/// A span may misjudge this part of the bytes that follow it, which a cursor inside it has yet to ack.
+/// A span may misjudge this part of the bytes, and of the messages, that follow it, which a cursor inside it has yet to ack.
 const ERROR_DIVISOR: u64 = 16;
 /// Or this much, so that a topic of small messages needs only one span.
 const ERROR_BYTES_MIN: u64 = 16 << 10;
+const MISCOUNT_MIN: u64 = 16;
 /// So many entries beyond a subscription's last ack keep their sizes, if they are on their way to its consumers.
 const IN_FLIGHT_ENTRIES_MAX: u64 = 1 << 15;
 /// So many words with gaps keep theirs. Of later ones, unless a consumer holds an entry there, the gaps are summed apart.
@@ -28,11 +29,14 @@ struct Needs<'a> {
     in_flight: Vec<Range<Offset>>,
     /// Those that have acked beyond their floors, each with the offsets between.
     gapped: Vec<(&'a Cursor, Range<Offset>)>,
+    entries: &'a Entries,
+    /// The first entry that a limit may yet drop.
+    droppable_from: Offset,
 }
 
 impl Sizes {
-    /// Returns whether it has something new for the state ledger.
-    pub fn tidy(&mut self, entries: &Entries, subscriptions: &[Box<Subscription>]) -> bool {
+    /// Returns whether it has something new for the state ledger. A topic `is_limited` if unacked messages may be dropped.
+    pub fn tidy(&mut self, entries: &Entries, subscriptions: &[Box<Subscription>], is_limited: bool) -> bool {
         let start = entries.chain.start();
         let is_loose =
             |span: &Span| span.end <= start || !matches!(span.detail, Detail::Summed(Sum { gaps: None, .. }));
@@ -41,17 +45,17 @@ impl Sizes {
             return self.standing == Standing::Unsaved;
         }
         let durable = || subscriptions.iter().filter(|subscription| subscription.durable);
-        let needs = Needs::of(durable().map(AsRef::as_ref), entries);
+        let needs = Needs::of(durable().map(AsRef::as_ref), entries, is_limited);
         let held = LazyCell::new(|| {
             durable().flat_map(|each| each.dispatcher.held()).map(|offset| offset / WORD).collect()
         });
         let old = std::mem::take(&mut self.spans);
         let left = old.iter().map(Span::total).sum::<Weight>() + total_of(&self.fresh);
-        let mut tidier = Tidier { spans: Vec::new(), needs, held, left: left.bytes, gapped_words: 0 };
+        let mut tidier = Tidier { spans: Vec::new(), needs, held, left, gapped_words: 0 };
         for span in old {
             let offsets = span.offsets();
             match span.detail {
-                _ if offsets.end <= start => tidier.left = tidier.left.saturating_sub(span.total().bytes),
+                _ if offsets.end <= start => tidier.left = tidier.left.less(span.total()),
                 Detail::Each(sizes) => tidier.take_each(offsets.start, &sizes),
                 Detail::Summed(sum) => tidier.take_sum(&offsets, sum),
             }
@@ -75,12 +79,20 @@ impl Sizes {
 }
 
 impl<'a> Needs<'a> {
-    fn of(subscriptions: impl Iterator<Item = &'a Subscription>, entries: &Entries) -> Self {
-        let mut needs = Self { frontiers: Vec::new(), in_flight: Vec::new(), gapped: Vec::new() };
+    fn of(
+        subscriptions: impl Iterator<Item = &'a Subscription>,
+        entries: &'a Entries,
+        is_limited: bool,
+    ) -> Self {
+        let (frontiers, in_flight, gapped) = Default::default();
+        let mut needs = Self { frontiers, in_flight, gapped, entries, droppable_from: Offset::MAX };
         needs.in_flight.extend(entries.tail.first().map(|first| first..Offset::MAX));
         for subscription in subscriptions {
             let (cursor, frontier) = (&subscription.cursor, subscription.cursor.acked_end());
             needs.frontiers.push(frontier);
+            if is_limited {
+                needs.droppable_from = needs.droppable_from.min(cursor.floor());
+            }
             let in_flight =
                 frontier..subscription.dispatcher.read_end().min(frontier + IN_FLIGHT_ENTRIES_MAX);
             if !in_flight.is_empty() {
@@ -102,6 +114,14 @@ impl<'a> Needs<'a> {
         needs
     }
 
+    /// Whether a limit may drop just what lies before `offset`. That is counted exactly, so no sum of unlike batches reaches across.
+    fn may_drop_up_to(&self, offset: Offset) -> bool {
+        let Entries { timeline, chain, .. } = self.entries;
+        offset > self.droppable_from
+            && (timeline.divides_at(offset)
+                || chain.links().binary_search_by_key(&offset, |link| link.end).is_ok())
+    }
+
     fn is_in_flight(&self, offsets: &Range<Offset>) -> bool {
         let index = self.in_flight.partition_point(|each| each.end <= offsets.start);
         self.in_flight.get(index).is_some_and(|each| each.start < offsets.end)
@@ -121,8 +141,8 @@ struct Tidier<'a, F> {
     needs: Needs<'a>,
     /// The words in which consumers hold entries. Those are about to be acked, and the other gaps may not be.
     held: LazyCell<BTreeSet<u64>, F>,
-    /// The bytes that follow the spans so far.
-    left: u64,
+    /// What follows the spans so far.
+    left: Weight,
     gapped_words: usize,
 }
 
@@ -139,7 +159,7 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
             let keeps_gaps =
                 gaps != 0 && (self.gapped_words <= GAPPED_WORDS_MAX || self.held.contains(&(start / WORD)));
             if keeps_gaps || self.needs.is_in_flight(&offsets) {
-                self.left = self.left.saturating_sub(total_of(word).bytes);
+                self.left = self.left.less(total_of(word));
                 self.spans.push(Span::new(offsets.end, Detail::Each(word.into())));
             } else {
                 self.sum_up(start, word, gaps);
@@ -156,18 +176,25 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
                 *surplus += (u64::from(amount(size)) * total.entries).cast_signed() - whole.cast_signed();
                 Some(surplus.unsigned_abs())
             });
-            surpluses.max().unwrap_or(0) / total.entries
+            surpluses.max().unwrap_or(0)
         };
-        let error =
-            in_bytes(total, worst(|it| it.messages, total.messages), worst(|it| it.bytes, total.bytes));
-        if error > tolerance(self.left.saturating_sub(total.bytes)) {
+        let worst_count = worst(|size| size.messages, total.messages);
+        let miscount = worst_count.div_ceil(total.entries);
+        let error = in_bytes(
+            total,
+            worst_count / total.entries,
+            worst(|size| size.bytes, total.bytes) / total.entries,
+        );
+        let blurs_a_drop = miscount > 0
+            && (start + 1..start + total.entries).any(|offset| self.needs.may_drop_up_to(offset));
+        if blurs_a_drop || !is_tolerable(error, miscount, self.left.less(total)) {
             let half = sizes.len() / 2;
             self.sum_up(start, &sizes[..half], gaps & ((1 << half) - 1));
             self.sum_up(start + half as u64, &sizes[half..], gaps >> half);
         } else {
             let gaps = (gaps != 0).then(|| total_where(sizes, gaps).into());
             let are_single = sizes.iter().all(|size| size.messages == 1);
-            self.append(start, Sum { total, error, gaps, are_single });
+            self.append(start, Sum { total, error, miscount, gaps, are_single });
         }
     }
 
@@ -181,18 +208,23 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
     /// Joins it to the last span, if the two are alike enough.
     fn append(&mut self, start: Offset, later: Sum) {
         let end = start + later.total.entries;
-        self.left = self.left.saturating_sub(later.total.bytes);
+        self.left = self.left.less(later.total);
         if let Some(Span { end: last_end, detail: Detail::Summed(earlier), .. }) = self.spans.last_mut()
             && self.needs.frontiers.binary_search(&start).is_err()
             && !(earlier.is_guess() || later.is_guess())
         {
             let total = earlier.total + later.total;
             let (judged, truth) = (total.share(earlier.total.entries), earlier.total);
-            let at_joint =
-                in_bytes(total, judged.messages.abs_diff(truth.messages), judged.bytes.abs_diff(truth.bytes));
+            let miscounted = judged.messages.abs_diff(truth.messages);
+            let at_joint = in_bytes(total, miscounted, judged.bytes.abs_diff(truth.bytes));
             let error = earlier.error.max(later.error).saturating_add(at_joint).min(total.bytes);
-            if error <= tolerance(self.left) {
+            let is_uneven = !total.messages.is_multiple_of(total.entries);
+            let miscount = (earlier.miscount.max(later.miscount) + miscounted).max(is_uneven.into());
+            if is_tolerable(error, miscount, self.left)
+                && (miscount == 0 || !self.needs.may_drop_up_to(start))
+            {
                 (*last_end, earlier.total, earlier.error) = (end, total, error);
+                earlier.miscount = miscount;
                 earlier.are_single &= later.are_single;
                 if let Some(gaps) = later.gaps {
                     **earlier.gaps.get_or_insert_default() += *gaps;
@@ -209,6 +241,7 @@ fn in_bytes(total: Weight, messages: u64, bytes: u64) -> u64 {
     bytes.max(messages.saturating_mul(total.bytes / total.messages.max(1)))
 }
 
-fn tolerance(bytes_after: u64) -> u64 {
-    ERROR_BYTES_MIN.max(bytes_after / ERROR_DIVISOR)
+fn is_tolerable(error: u64, miscount: u64, after: Weight) -> bool {
+    error <= ERROR_BYTES_MIN.max(after.bytes / ERROR_DIVISOR)
+        && miscount <= MISCOUNT_MIN.max(after.messages / ERROR_DIVISOR)
 }

@@ -110,6 +110,11 @@ impl Timeline {
         self.start_of(self.spans.partition_point(|span| span.stored_by < time.0))
     }
 
+    /// Whether [`Self::stored_before`] can return this offset.
+    pub fn divides_at(&self, offset: Offset) -> bool {
+        self.spans.binary_search_by_key(&offset, |span| span.end).is_ok()
+    }
+
     /// When the entry was stored, or a little later. `None` if it is not stored yet.
     pub fn stored_by(&self, offset: Offset) -> Option<WallTime> {
         let index = self.spans.partition_point(|span| span.end <= offset);

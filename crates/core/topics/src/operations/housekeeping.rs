@@ -187,7 +187,8 @@ impl Housekeeper {
         topic.tidy_withheld();
         look.paged.extend(topic.entries.chain.has_spare_pages().then_some(ledger));
         topic.subscriptions.shrink(topic.entries.tail.first().unwrap_or(topic.entries.chain.stored_end()));
-        if topic.tidy_sizes() {
+        let policy = cx.shared.policies.retention_of(&topic.name);
+        if topic.tidy_sizes(policy) {
             shard.writer.touch(ledger, cx.now);
         }
         if topic.life == Life::Deleted {
@@ -204,7 +205,6 @@ impl Housekeeper {
             look.expired_bytes += clear_away(shard, ledger, cx);
             return;
         }
-        let policy = cx.shared.policies.retention_of(&topic.name);
         topic.review_policies(&cx.shared.policies);
         if topic.all_expected_clients().map(|each| each.expire(cx.now.time)).filter(|&did| did).count() > 0 {
             shard.writer.touch(ledger, cx.now);

@@ -22,8 +22,8 @@ use budget::Limit;
 use ledger::meta::LimitsVersion;
 use ledger::{GenerationId, LedgerId, Time};
 use message::Metadata;
-use records::TopicName;
 use records::intents::IntentId;
+use records::{Retention, TopicName};
 
 use self::meter::Meter;
 pub use self::obstacle::Obstacle;
@@ -200,9 +200,10 @@ impl Topic {
         self.subscriptions.iter_mut().flat_map(|each| each.dispatcher.fetchers_mut()).chain(of_pass)
     }
 
-    /// Sums the sizes that no longer matter one by one. Returns whether it must be saved.
-    pub fn tidy_sizes(&mut self) -> bool {
-        self.sizes.tidy(&self.entries, &self.subscriptions)
+    /// Sums the sizes that no longer matter one by one. Returns whether it must be saved. An unknown `policy` may drop.
+    pub fn tidy_sizes(&mut self, policy: Option<Retention>) -> bool {
+        let drops = |policy: Retention| policy.ttl_seconds.is_some() || skipping_limit(policy).is_some();
+        self.sizes.tidy(&self.entries, &self.subscriptions, policy.is_none_or(drops))
     }
 
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
