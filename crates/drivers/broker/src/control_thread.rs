@@ -30,7 +30,7 @@ use crate::relays::Relays;
 use crate::seat_polls::SeatPolls;
 use crate::shutdown::{self, Signals};
 use crate::status::Overview;
-use crate::{Config, Error, aside, backup, door, greeter, memory, protocols, threads, watchdog};
+use crate::{Config, Error, aside, backup, door, greeter, memory, post_mortem, protocols, threads, watchdog};
 
 /// The kernel takes eight bytes for each.
 const DESCRIPTORS_RESERVED_MAX: usize = 1_000_000;
@@ -97,7 +97,12 @@ async fn serve(config: &Config) -> Result<(), Error> {
             }
             return Err(error);
         }
-        () = watchdog::until_a_lane_is_lost(has_hung_lane) => return Err(Error::HungLane),
+        () = watchdog::until_a_lane_is_lost(has_hung_lane) => {
+            if let Some(index) = overview.stillest_lane() {
+                post_mortem::log(&thread_name(index));
+            }
+            return Err(Error::HungLane);
+        }
         never = aside::look_for_ever(config, &overview, &membership) => match never {},
         () = until_handed_over => {}
     }
@@ -261,6 +266,10 @@ fn bind(key: &'static str, address: SocketAddr) -> Result<TcpListener, Error> {
     transport::bind(address).map_err(|error| Error::Listen { key, address, error })
 }
 
+fn thread_name(lane: usize) -> String {
+    format!("lane-{lane}")
+}
+
 /// A lane whose port is open, so that it can be advertised, but whose thread has not started.
 struct IdleLane {
     index: u16,
@@ -310,7 +319,7 @@ impl IdleLane {
         let traffic = Traffic::new(&limits, config.pacing(), protocols::FRAME_BYTES_MAX, clock.time());
         let wiring = Wiring::new(limits, traffic, metadata, connections, (handle, siblings), clock);
         let mqtt_port = config.mqtt.map(|address| address.port());
-        thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
+        thread::Builder::new().name(thread_name(index.into())).spawn(move || {
             let _span = tracing::info_span!("lane", index).entered();
             let server = protocols::server(lane, clock.now());
             let Err(error) = EventLoop::new(server, wiring, mqtt_port).run(&mut network, &inbox);

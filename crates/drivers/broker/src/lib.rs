@@ -22,6 +22,7 @@ mod metrics;
 mod neighbours;
 mod operator;
 mod ports;
+mod post_mortem;
 mod protocols;
 mod provider_keys;
 mod relays;

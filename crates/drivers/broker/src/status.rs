@@ -113,6 +113,11 @@ impl Overview {
         self.state().lanes.iter().any(LaneHandle::is_hung)
     }
 
+    /// The index of the lane that has been silent for longest.
+    pub fn stillest_lane(&self) -> Option<usize> {
+        self.state().lanes.iter().enumerate().max_by_key(|(_, lane)| lane.still_for()).map(|(index, _)| index)
+    }
+
     pub fn owned_shards(&self) -> usize {
         self.reports().iter().map(|report| report.lane.owned_shards).sum()
     }
