@@ -66,7 +66,7 @@ Memory still grows with the data: about 65 bytes for each generation in each gro
 
 ## What got worse
 
-- **A deletion is only in memory** until its chunk is tidied or its index written. A restart brings it back, and the reconciler repeats it. Holes in an old file can then pass for damage, so the reconciler gives trimmed ledgers up before it scrubs, if it may delete by then.
+- **A deletion is only in memory** until its chunk is tidied or its index written. A restart brings it back, and the reconciler repeats it. Holes in an old file [are not reported as damage](bugs/holes-were-reported-as-damage.md) meanwhile.
 - **A deleted message can stay on the disk** as long as its neighbours do, if less than a third of its chunk and a quarter of its node are dead.
 - **A chunk with a damaged live entry is never rewritten**, even after repair has stored that entry again. It goes when the entry dies.
 - **A generation is scattered**: on five nodes it has 40 KB in each chunk, so a scrub or a repair makes more and smaller reads.

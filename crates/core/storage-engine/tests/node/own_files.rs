@@ -106,3 +106,19 @@ fn without_room_to_rewrite_them_their_dead_ledgers_become_holes() {
     assert!(rig.disk.used_bytes() < before - 5000);
     assert_eq!(rig.after_power_cut(1).unreadable(KEY, 2, 0..100), []);
 }
+
+#[test]
+fn after_a_restart_holes_are_reported_as_damage_only_if_their_ledger_is_wanted() {
+    for (keep, is_damage) in [(vec![LedgerId(2)], false), (vec![LedgerId(1), LedgerId(2)], true)] {
+        let mut rig = with(WHOLE[0], WHOLE[1]);
+        rig.settle();
+        rig.disk.capacity.set(Some(rig.disk.used_bytes() + 100));
+        rig.pass_seconds(1);
+        rig.task(Maintenance::Reclaim(KEY, vec![LedgerId(2)]));
+        let mut rig = rig.after_power_cut(1);
+        rig.task(Maintenance::Scrub(KEY));
+        assert_eq!(rig.node.stats().damaged_runs, 0);
+        rig.task(Maintenance::Reclaim(KEY, keep));
+        assert_eq!(rig.node.stats().damaged_runs > 0, is_damage);
+    }
+}

@@ -37,6 +37,9 @@ pub(super) struct Groups {
     pub removals: u64,
     /// The numbers and lengths of the chunks whose headers could not be read at the start.
     pub unreadable: Vec<(u64, u64)>,
+    /// The generations from before this start, until the reconciler says which of their ledgers are wanted. Each has the
+    /// ledger and the file of its runs in which zeros were found. Those are holes, and no damage, if they were deleted.
+    pub unreviewed: BTreeMap<Key, Vec<(LedgerId, String)>>,
     /// The groups whose indexes are due, because they are complete or damaged, or must go, because they are empty.
     pub unindexed: BTreeSet<u64>,
     /// Something has happened that may call for removing or rewriting chunks.

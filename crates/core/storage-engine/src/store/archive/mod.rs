@@ -84,6 +84,7 @@ impl Archive {
             }
         }
         groups.unindexed.remove(&split(groups.next_chunk).0);
+        groups.unreviewed = groups.generations.keys().map(|&key| (key, Vec::new())).collect();
         groups.may_be_wasteful = !groups.groups.is_empty();
         Ok(Self {
             cluster,

@@ -198,7 +198,7 @@ impl Archive {
 
     /// Returns the run's intact entries, and records whether those are all of them.
     fn verify(&self, view: &View, run: &Run, bytes: Bytes) -> Vec<Entry> {
-        let entries: Vec<_> = run.decode(self.binding(view), bytes, 0).collect();
+        let entries: Vec<_> = run.decode(self.binding(view), bytes.clone(), 0).collect();
         let is_intact = entries.len() == usize::from(run.entries);
         if is_intact && view.chunks[&run.chunk].damaged.is_empty() {
             return entries;
@@ -216,20 +216,33 @@ impl Archive {
         if is_intact {
             chunk.damaged.remove(&run.offset);
         } else if chunk.damaged.insert(run.offset, intact.iter().cloned().collect()).is_none_or(has_grown) {
-            drop(groups);
             probe::reached("store: damaged run");
-            tracing::warn!(
-                file = view.file_name(run.chunk),
-                "found entries of {} that fail their checksum",
-                view.key
-            );
-            self.counters.damaged_runs.fetch_add(1, Relaxed);
+            let file = view.file_name(run.chunk);
+            let is_blank = touches_a_hole(chunk.start.saturating_add(run.offset), &bytes);
+            match groups.unreviewed.get_mut(&view.key).filter(|_| is_blank) {
+                Some(blanks) => blanks.push((run.ledger, file)),
+                None => self.report_damage(view.key, &file),
+            }
+            drop(groups);
             lock(&self.damaged).insert(view.key);
         }
         entries
     }
 
+    /// Tells the operator. Repair does not wait for it.
+    pub(super) fn report_damage(&self, key: Key, file: &str) {
+        tracing::warn!(file, "found entries of {key} that fail their checksum");
+        self.counters.damaged_runs.fetch_add(1, Relaxed);
+    }
+
     pub(super) fn binding(&self, view: &View) -> Binding {
         Binding::of_generation(self.cluster, view.key)
     }
+}
+
+/// Whether these bytes, from this offset in a file, are all zeros within some block of the file system.
+fn touches_a_hole(offset: u64, bytes: &[u8]) -> bool {
+    const BLOCK_BYTES: usize = 4 << 10;
+    let (head, rest) = bytes.split_at(bytes.len().min(BLOCK_BYTES - offset as usize % BLOCK_BYTES));
+    head.chunks(BLOCK_BYTES).chain(rest.chunks(BLOCK_BYTES)).any(|block| block.iter().all(|&byte| byte == 0))
 }

@@ -109,6 +109,12 @@ impl Archive {
                 lock(&self.cache).take((key, view.group));
             }
         }
+        let blanks = lock(&self.groups).unreviewed.remove(&key).unwrap_or_default();
+        for (_, file) in
+            blanks.iter().filter(|(ledger, _)| keep.is_some_and(|keep| keep.binary_search(ledger).is_ok()))
+        {
+            self.report_damage(key, file);
+        }
         Ok(())
     }
 }
