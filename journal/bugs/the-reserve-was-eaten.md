@@ -22,7 +22,7 @@ behind it. So owners also keep to shares of what is left (`topics/src/shared/dis
 
 **A bug of that fix.** An independent test found that a table of 1 MB was never made on full disks with 32 MiB of reserve, since its share was divided among all lanes. Retention then freed nothing. A pass may now take a quarter of what is left, and asks again for each block (`a_small_table_fits_on_full_disks_however_many_lanes_there_are`).
 
-**What is left.** The same test showed that passes reserve no room. Several that each fit, behind older tables, can fill the disks together and wait for good, with producers refused until a topic is deleted (`storage/second-compactions-fill-the-disks`).
+The same test showed that [several passes could fill the disks together](compactions-filled-the-disks-together.md).
 
 **Tests.** `storage/table-too-large`, `storage/acks-on-full-disks` and `storage/third-disk-fills` fail on 451d1bec. `storage/full-until-compacted` guards the small table.
 Also `a_full_node_has_a_seat_only_while_producers_are_refused` and `a_node_at_its_capacity_resumes_once_a_generation_is_dropped`.

@@ -88,10 +88,9 @@ impl Space {
         Self { capacity, reserve: settings.reserve_bytes, ..Self::default() }
     }
 
-    /// What owners are told. A full node offers them only half of its reserve.
+    /// What owners are told. They are offered only half of the reserve, so that what they plan still fits once the node is full.
     pub fn status(&self) -> Status {
-        let kept = if self.status.room == Room::Ample { 0 } else { self.reserve / 2 };
-        Status { free_bytes: self.status.free_bytes.saturating_sub(kept), ..self.status }
+        Status { free_bytes: self.status.free_bytes.saturating_sub(self.reserve / 2), ..self.status }
     }
 
     pub fn free_bytes(&self) -> u64 {

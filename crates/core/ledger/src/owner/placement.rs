@@ -131,7 +131,10 @@ impl Env {
     /// About how much more the cluster can store. Once it is out of room, any full node may be sent all of that.
     pub fn free_bytes(&self) -> u64 {
         if !self.is_out_of_room() {
-            return self.ample_bytes();
+            // Each entry needs a second node, however much room the first has.
+            let roomiest = self.free_of_ample_nodes().max().filter(|_| self.replication.ack_quorum() > 1);
+            let elsewhere = self.free_of_ample_nodes().fold(0, u64::saturating_add) - roomiest.unwrap_or(0);
+            return self.ample_bytes().min(elsewhere);
         }
         let full = self.nodes.iter().filter(|(_, node)| node.health(self.now.time) == Health::Full);
         full.map(|(_, node)| node.status().free_bytes).min().unwrap_or(0)
@@ -139,14 +142,17 @@ impl Env {
 
     /// For how much, in all its copies, the nodes that are not full have room.
     fn ample_bytes(&self) -> u64 {
+        self.free_of_ample_nodes().fold(0, u64::saturating_add) / self.replication.write_quorum() as u64
+    }
+
+    fn free_of_ample_nodes(&self) -> impl Iterator<Item = u64> {
         let has_room = |node: &&Node| {
             node.record.state == StorageState::Active
                 && node.status().room == Room::Ample
                 && self.may_have_seats(node)
         };
         let nodes = self.nodes.iter().map(|(_, node)| node).filter(has_room);
-        let free = nodes.map(|node| node.status().free_bytes).fold(0, u64::saturating_add);
-        free / self.replication.write_quorum() as u64
+        nodes.map(|node| node.status().free_bytes)
     }
 
     /// Up to E good seats, as many as the racks allow. Poor and then empty ones serve only to make up a write set, and
@@ -334,6 +340,15 @@ mod tests {
             env.nodes.get_mut("small").unwrap().seats = seats;
             assert_eq!(env.candidates()[0].seat.node, first);
         }
+    }
+
+    #[test]
+    fn one_large_disk_makes_no_room_by_itself() {
+        let mut env = env(3, &["a", "b", "c"]);
+        for name in ["a", "b"] {
+            env.nodes.set_status(name, Status { free_bytes: 1 << 20, room: Room::Ample });
+        }
+        assert!(env.free_bytes() <= 2 << 20);
     }
 
     #[test]

@@ -148,7 +148,7 @@ pub struct Welcome {
 /// A storage node's space, by which owners choose seats.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// What is left on the disk or under the configured capacity, whichever is less. A full node counts only the part of
+    /// What is left on the disk or under the configured capacity, whichever is less. A node counts only the part of
     /// its reserve that owners may plan with.
     pub free_bytes: u64,
     /// What it will still accept.

@@ -212,7 +212,7 @@ fn other_nodes_seats_leave_a_tenth_of_the_room_to_publishes() {
     (0..10_000).find(adopt).expect("it never stopped");
     let status = rig.node.status();
     assert!(
-        status.room == Room::Ample && status.free_bytes > settings.reserve_bytes + (30 << 10),
+        status.room == Room::Ample && rig.node.stats().free_bytes > settings.reserve_bytes + (30 << 10),
         "{status:?}"
     );
     assert_eq!(rig.node.presence().free_bytes, 1);
@@ -227,8 +227,9 @@ fn a_pull_that_is_larger_than_the_disk_leaves_the_reserve() {
             Settings { capacity_bytes: Some(400 << 10), reserve_bytes: 50 << 10, ..Settings::tiny() };
         let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
         rig.task(task(KEY, entries(KEY, 1, 0..20_000)));
-        rig.pass_seconds(2);
         assert_eq!(rig.node.status().room, Room::Reserve);
+        rig.pass_seconds(2);
+        assert!(rig.node.stats().free_bytes > settings.reserve_bytes / 8 * 7);
         assert_eq!(rig.unreadable(KEY, 1, 0..100), []);
     }
 }

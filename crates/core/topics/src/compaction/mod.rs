@@ -6,6 +6,7 @@
 mod draft;
 mod keys;
 mod pass;
+mod right_of_way;
 mod survey;
 
 use ledger::LedgerId;

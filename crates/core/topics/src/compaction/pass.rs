@@ -4,7 +4,7 @@
 //! whose keys it has not met, and then the stretch's own survivors. It works in its topic's rounds, a little at a time, and
 //! reads as a subscription with a backlog does. Nothing of it is durable, so a takeover only leaves some unused blocks.
 //!
-//! A table that would not fit on the disks is not begun, and a pass stops if they fill up all the same.
+//! A table that would not fit on the disks is not begun, and a pass [waits](super::right_of_way) while its rest would not.
 
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use probe::Bug;
 use rand::RngExt;
 
 use super::draft::Draft;
+use super::right_of_way::RightOfWay;
 use super::survey::Survey;
 use crate::api::{Events, MessageId};
 use crate::entries::{CachedEntry, Offset};
@@ -60,6 +61,7 @@ pub struct Pass {
     awaited_chunks: (Offset, Offset),
     survey: Survey,
     draft: Draft,
+    right_of_way: RightOfWay,
     log: Fetcher,
     old_table: Walk,
     /// Whether a deleted key may have had values before the stretch: in the old table, or in entries that no pass has seen.
@@ -98,6 +100,7 @@ impl Pass {
             awaited_chunks: (chain.stored_end(), first_chunks.unfinished),
             survey: Survey::new(start, &round.cx.shared.secrets.random(), keys_max),
             draft,
+            right_of_way: RightOfWay::default(),
             log: Fetcher::default(),
             old_table: Walk::default(),
             deletes_older: shelf.tables.is_empty() && start > 0,
@@ -277,13 +280,8 @@ impl Pass {
 
     fn append_block(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<()> {
         (self.unconfirmed_blocks(round) < UNCONFIRMED_BLOCKS_MAX).then_some(())?;
-        if !self.has_room_on_disks(round) {
-            // A shelf is trimmed from its start, so blocks behind a table are better finished later than left.
-            if shelf_of(round).tables.is_empty() {
-                self.stage = Stage::TooLarge(2 * self.expected_bytes(round).max(self.draft.table.bytes));
-            }
-            round.wake_after(ROOM_POLL);
-            return None;
+        if self.draft.block_bytes() > 0 {
+            self.take_room_on_disks(round)?;
         }
         if let Some(block) = self.draft.take_block() {
             let shelf = shelf_of(round).ledger;
@@ -298,12 +296,27 @@ impl Pass {
         shelf_of(round).tables.last().map_or(0, |table| table.bytes) + self.survey.surviving_bytes()
     }
 
-    /// On full disks a pass goes on only if it can end, since only then can it free anything.
-    fn has_room_on_disks(&self, round: &Round<impl Log, impl Events>) -> bool {
-        let Shared { disk_room, passes, .. } = &*round.cx.shared;
-        let rest = self.expected_bytes(round).saturating_sub(self.draft.table.bytes);
-        let share = disk_room.for_tables() / passes.reserved_keys().div_ceil(self.keys_max()) as u64;
-        !disk_room.is_full() || rest.max(self.draft.block_bytes() as u64) <= share
+    /// `None` if the present block must wait.
+    fn take_room_on_disks(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<()> {
+        let (expected, written) = (self.expected_bytes(round), self.draft.table.bytes);
+        let (block, now) = (self.draft.block_bytes() as u64, round.cx.now.time);
+        let rest = expected.saturating_sub(written).max(block);
+        // A shelf is trimmed from its start, so blocks behind a table are better finished later than left.
+        let can_be_undone = shelf_of(round).tables.is_empty();
+        let Shared { disk_room, secrets, .. } = &mut *round.cx.shared;
+        let wait = if can_be_undone && disk_room.is_full() && rest > disk_room.free_bytes() {
+            self.stage = Stage::TooLarge(2 * expected.max(written));
+            ROOM_POLL
+        } else if now < disk_room.next_block_at() {
+            disk_room.next_block_at() - now
+        } else if self.right_of_way.allows(rest, disk_room.free_bytes(), now, secrets) {
+            disk_room.spend_on_block(block, now);
+            return Some(());
+        } else {
+            ROOM_POLL
+        };
+        round.wake_after(wait);
+        None
     }
 
     fn unconfirmed_blocks(&self, round: &Round<impl Log, impl Events>) -> u64 {

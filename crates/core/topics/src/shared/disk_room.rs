@@ -16,6 +16,12 @@ const STATE_BYTES_MIN: u64 = 32 << 10;
 /// About how long it takes from a snapshot until the nodes have freed what it replaces.
 const FREED_AFTER: Duration = Duration::from_secs(5);
 const SNAPSHOT_BYTES_MIN: u64 = 256 << 10;
+/// Tables would take at least this long to use all the room, so that each lane sees in time what the others take.
+const TABLES_FILL_AFTER: Duration = Duration::from_secs(4);
+/// That pace is shared among at most so many lanes, or a lone pass in a large cluster would crawl.
+const RIVAL_LANES_MAX: usize = 16;
+/// Blocks may be this far ahead of the pace, so that on roomy disks none waits for a timer.
+const BLOCKS_AHEAD: Duration = Duration::from_millis(20);
 
 /// What the lane last heard of the disks.
 #[derive(Debug)]
@@ -27,6 +33,9 @@ pub struct DiskRoom {
     bytes: u64,
     shards: u64,
     next_snapshot_at: Time,
+    rival_lanes: u32,
+    /// When the blocks that tables have had so far were due.
+    blocks_due_at: Time,
 }
 
 impl Default for DiskRoom {
@@ -37,6 +46,8 @@ impl Default for DiskRoom {
             bytes: u64::MAX,
             shards: 1,
             next_snapshot_at: Time::default(),
+            rival_lanes: 1,
+            blocks_due_at: Time::default(),
         }
     }
 }
@@ -48,6 +59,7 @@ impl DiskRoom {
         self.free_bytes = free_bytes;
         self.bytes = free_bytes / PART_WHEN_FULL / lanes as u64;
         self.shards = shards.max(1) as u64;
+        self.rival_lanes = lanes.min(RIVAL_LANES_MAX) as u32;
     }
 
     /// Whether producers are refused.
@@ -59,6 +71,22 @@ impl DiskRoom {
     /// be all that keeps retention from a long log. That is not divided among lanes, since each pass asks again for every block.
     pub(crate) fn for_tables(&self) -> u64 {
         if self.is_full { self.free_bytes / PART_WHEN_FULL } else { self.free_bytes / 4 * 3 }
+    }
+
+    /// What the whole cluster can still store, short of half of the nodes' reserves.
+    pub(crate) fn free_bytes(&self) -> u64 {
+        self.free_bytes
+    }
+
+    /// When the lane may next write a table's block.
+    pub(crate) fn next_block_at(&self) -> Time {
+        Time(self.blocks_due_at.0.saturating_sub(BLOCKS_AHEAD.as_micros() as u64))
+    }
+
+    pub(crate) fn spend_on_block(&mut self, bytes: u64, now: Time) {
+        let share = bytes as f64 / self.free_bytes.max(bytes) as f64;
+        self.blocks_due_at =
+            self.blocks_due_at.max(now) + (TABLES_FILL_AFTER * self.rival_lanes).mul_f64(share);
     }
 
     /// How large a shard's state ledger may grow before it must be replaced, if there is a limit.

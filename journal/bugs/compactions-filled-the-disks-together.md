@@ -1,0 +1,19 @@
+# Several compactions filled the disks together, and none could end
+
+**Found by** an independent test of [the fix that keeps the reserve](the-reserve-was-eaten.md).
+
+**How it showed.** Four topics were compacted for the second time at once. Each table would have fitted. The disks filled, every pass waited, and producers were refused until a topic was deleted.
+
+**Cause.** A pass looked at the room when it began, and then only once the disks were full. Its blocks lie behind the old table, so they cannot be trimmed before it ends.
+The room that it saw also had the nodes' whole reserves in it, and shrank to a part of those once they were full. So even a lone pass could be caught.
+
+**Fix.** A pass writes a block only while all the rest of its table fits, so the last to write can always end. Lanes learn the free space late, so tables are paced to take seconds over it,
+and a pass pauses at random when others take half of what it could spare (`topics/src/compaction/right_of_way.rs`). Nodes always offer half of their reserve, and one large disk makes no room by itself.
+
+**Rejected, by reasoning.** A reservation in etcd or on the nodes would need a lease, and a new message.
+
+**Cost.** A lane writes tables at no more than a quarter of the free space a second, divided by the lanes up to 16. With 100 GB free that is 1.5 GB a second.
+
+**Limits.** Publishes can still take the room that a pass needs. That is a table which does not fit, as in [the runbook](../../docs/operate/runbooks.md).
+
+**Tests.** `storage/second-compactions-fill-the-disks`, `passes_that_begin_together_all_finish_although_only_one_table_fits` and `one_large_disk_makes_no_room_by_itself`.
