@@ -227,8 +227,9 @@ def second_compactions_fill_the_disks(folder):
         list(pool.map(lambda topic: compaction(cluster, topic, "PUT"), topics))
         wait_until(lambda: cluster.metric("storage_full", "storage") >= 2, 20)
         shorten_retention(cluster, "public/default")
+        have_ended = bool(wait_until(lambda: all("SUCCESS" in compaction(cluster, topic, "GET") for topic in topics), 240, every=1))
         resumes = publishing_resumes(cluster)
-        return resumes, f"free MiB {free_mib(cluster)}; retention made room: {resumes}"
+        return have_ended and resumes, f"free MiB {free_mib(cluster)}; all ended: {have_ended}; retention made room: {resumes}"
 
 
 def acks_on_full_disks(folder):

@@ -309,7 +309,7 @@ impl Pass {
             ROOM_POLL
         } else if now < disk_room.next_block_at() {
             disk_room.next_block_at() - now
-        } else if self.right_of_way.allows(rest, disk_room.free_bytes(), now, secrets) {
+        } else if self.right_of_way.allows(rest, disk_room, now, secrets) {
             disk_room.spend_on_block(block, now);
             return Some(());
         } else {

@@ -7,13 +7,10 @@
 //! The free space is known a moment late, so passes that kept step would all overdraw it together. Each therefore pauses
 //! for a random time once others have taken half of what it could spare, and the first to go on gets ahead.
 
-use std::time::Duration;
-
 use ledger::Time;
 use rand::{Rng, RngExt};
 
-/// Many times as long as news of the free space takes.
-const PAUSE_MAX: Duration = Duration::from_secs(5);
+use crate::shared::DiskRoom;
 
 #[derive(Debug, Default)]
 pub struct RightOfWay {
@@ -23,17 +20,17 @@ pub struct RightOfWay {
 }
 
 impl RightOfWay {
-    /// Whether a pass that has yet to write `rest` bytes may write a block, while `free` are left.
-    pub fn allows(&mut self, rest: u64, free: u64, now: Time, random: &mut impl Rng) -> bool {
+    /// Whether a pass that has yet to write `rest` bytes may write a block.
+    pub fn allows(&mut self, rest: u64, room: &DiskRoom, now: Time, random: &mut impl Rng) -> bool {
         if now < self.paused_until {
             return false;
         }
-        if let Some(spare) = free.checked_sub(rest)
+        if let Some(spare) = room.free_bytes().checked_sub(rest)
             && spare >= *self.spare_min.get_or_insert(spare / 2)
         {
             return true;
         }
-        *self = Self { paused_until: now + PAUSE_MAX.mul_f64(random.random()), spare_min: None };
+        *self = Self { paused_until: now + room.time_to_fill().mul_f64(random.random()), spare_min: None };
         false
     }
 }
@@ -44,7 +41,6 @@ mod tests {
     use rand::rngs::SmallRng;
 
     use super::*;
-    use crate::shared::DiskRoom;
 
     const BLOCK: u64 = 512 << 10;
     const ROOM: u64 = 1000 * BLOCK;
@@ -55,7 +51,7 @@ mod tests {
         let mut passes: Vec<_> =
             (0..lanes).map(|_| (table, RightOfWay::default(), DiskRoom::default())).collect();
         let (mut free, mut reported) = (ROOM, ROOM);
-        for millis in (0..600_000).step_by(10) {
+        for millis in (0..3_600_000).step_by(50) {
             let now = Time(millis * 1000);
             if millis % 100 == 0 {
                 let heard = std::mem::replace(&mut reported, free);
@@ -64,7 +60,7 @@ mod tests {
                 }
             }
             for (rest, way, room) in &mut passes {
-                if room.next_block_at() <= now && way.allows(*rest, room.free_bytes(), now, &mut random) {
+                if room.next_block_at() <= now && way.allows(*rest, room, now, &mut random) {
                     room.spend_on_block(BLOCK, now);
                     *rest -= BLOCK;
                     free = free - BLOCK + if *rest == 0 { table } else { 0 };

@@ -78,6 +78,11 @@ impl DiskRoom {
         self.free_bytes
     }
 
+    /// How long this lane's tables would take to use all the room, at their present pace.
+    pub(crate) fn time_to_fill(&self) -> Duration {
+        TABLES_FILL_AFTER * self.rival_lanes
+    }
+
     /// When the lane may next write a table's block.
     pub(crate) fn next_block_at(&self) -> Time {
         Time(self.blocks_due_at.0.saturating_sub(BLOCKS_AHEAD.as_micros() as u64))
@@ -85,8 +90,7 @@ impl DiskRoom {
 
     pub(crate) fn spend_on_block(&mut self, bytes: u64, now: Time) {
         let share = bytes as f64 / self.free_bytes.max(bytes) as f64;
-        self.blocks_due_at =
-            self.blocks_due_at.max(now) + (TABLES_FILL_AFTER * self.rival_lanes).mul_f64(share);
+        self.blocks_due_at = self.blocks_due_at.max(now) + self.time_to_fill().mul_f64(share);
     }
 
     /// How large a shard's state ledger may grow before it must be replaced, if there is a limit.
