@@ -6,4 +6,4 @@
 
 **Fix.** It saturates. The other fields of 8 and 16 bits that the topics and MQTT count in were read too, and each has a bound.
 
-**Test.** `a_doubt_may_rest_for_any_time`.
+**Test.** `a_pong_may_stay_in_doubt_for_any_time`.
