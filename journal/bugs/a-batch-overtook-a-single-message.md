@@ -8,4 +8,4 @@
 
 **Fix.** They come at the filter's level. Each is acked by itself, and [released once the cursor shows that](a-release-overtook-its-ack.md). That costs a subscriber at QoS 2 what any other message does.
 
-**Test.** `a_batch_s_messages_come_once_at_level_2`.
+**Test.** `a_batch_s_messages_come_once_at_level_2`, and the case `devices/owner-dies-within-batches`.

@@ -63,6 +63,28 @@ def owner_dies_within_a_map(folder):
         return (body[5:], pong, order) == (payload, b"\xd0\0", b"next"), f"the map is whole: {body[5:] == payload}; then came {pong} and {order}"
 
 
+def owner_dies_within_batches(folder):
+    """A truck at QoS 2 is sent batches and single messages while their topic's owner dies. Paho hands each on once, in order."""
+    with fleet(folder, brokers=2) as (cluster, client):
+        producer = client.create_producer("mqtt", batching_enabled=True, block_if_queue_full=True)
+        owner = owner_of(cluster, "public/default/mqtt")
+        port = port_of(next(name for name in cluster.names("broker") if name != owner))
+        truck = Truck("truck", port)
+        truck.subscribe("#")
+        truck.leave()
+        for number in range(20_000):
+            producer.send_async(b"%d" % number, lambda *_: None)
+            if number % 700 < 2:
+                producer.flush()
+        producer.send(b"end")
+        truck = Truck("truck", port)
+        came = [truck.messages.get(timeout=PATIENCE) for _ in range(1000)]
+        if not CONTROL:
+            cluster.kill(owner)
+        numbers = [int(message.payload) for message in came + truck.until(b"end")]
+        return numbers == list(range(20_000)), f"{len(numbers)} came, of which {len(set(numbers))} differ; in order: {numbers == sorted(numbers)}"
+
+
 def broadcast_beside_publishes(folder):
     """150 trucks have yet to ack a map of 4 MB, which is more than a broker's budget. Their reports are taken all the same."""
     with fleet(folder, brokers=1, has_firewall=True) as (cluster, client):
@@ -115,4 +137,4 @@ def encrypted(folder):
         return opened == orders, f"{sum(map(orders.count, opened))} of 2 orders were opened"
 
 
-ALL = [chunked_and_large, broadcast_beside_publishes, owner_dies_within_a_map, encrypted]
+ALL = [chunked_and_large, owner_dies_within_batches, broadcast_beside_publishes, owner_dies_within_a_map, encrypted]
