@@ -11,7 +11,7 @@ to deliver the entry breaks the order, and to store it again shows readers two c
 **The same in a feed.** There even a prompt resend was acknowledged and never delivered, since it gave a new life only to its source's entry. It now gives one to the feed's recovered pointers too. Nothing says which is its own,
 so all of them count as stored at the takeover. What a feed has dropped is noted in its sources. The test is `a_resend_after_a_long_outage_reaches_the_feed_or_fails`.
 
-**Cost.** The state ledger has a new record. The producer attaches again after each refusal. The send also fails if another subscription has had the message.
+**Cost.** The state ledger has a new record. At first the producer had to attach again after each refusal, and an independent test found that 257 of them took 27 s. It now stays, since the refused send leaves no gap. The send also fails if another subscription has had the message.
 
 **What is left.** Go's client, Java's before 2.8, a replicator and a device cannot be told to fail a send, and C++'s before 3.2 cannot always be told from Java's. They would repeat it for ever and send nothing else, so they still get the receipt.
 

@@ -440,7 +440,6 @@ impl Producer {
             {
                 let refused = self.instance.pending.pop_front().expect("it is the oldest");
                 session.env.checker.on_expired_resend(self.plan.topic, &refused.body.bytes);
-                return Wish::Reattach;
             }
             Command::SendError(error) if error.error() == ServerError::Checksum => self.transmit(session, 0),
             // Java's client fails the chunk at once. The others resend it until it times out.

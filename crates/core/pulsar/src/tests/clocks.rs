@@ -234,7 +234,6 @@ fn the_resend_of_a_message_that_has_expired_unseen_fails_and_its_producer_goes_o
         for crashes in [false, true] {
             let (mut rig, heard) = resend_too_late(version, crashes);
             assert!(matches!(&heard[0], Command::SendError(it) if it.error() == expected), "{heard:?}");
-            rig.produce(B, Producer { epoch: 2, ..producer("p") });
             rig.ask(B, send("p", 2));
             assert_eq!(rig.stored(), [0, 1, 7, 2]);
         }

@@ -5,7 +5,7 @@ use ledger::log::Log;
 use message::Metadata;
 
 use super::incoming::Incoming;
-use super::refusals::{fail_send, resume};
+use super::refusals::{fail_send, report, resume};
 use crate::api::{Address, ClientId, Event, Events, RefusalKind};
 use crate::deduplication::{NameId, Verdict};
 use crate::entries::Spot;
@@ -41,7 +41,9 @@ pub fn carry_out(
             {
                 let message = "this message was stored before an outage, and its time to live has run out since; \
                                publish it anew if it is still wanted";
-                return fail_send(shard, address, send, kind.because(message), cx);
+                // It is stored, so the sends behind it follow no gap, and its producer may stay.
+                report(shard, address, send, kind.because(message), cx);
+                return;
             }
             if is_early_chunk {
                 // That tells a detach that receipts may be held.
