@@ -11,7 +11,7 @@ Time in which that replicator is silent counts only against a week, whatever oth
 
 **Cost.** A message that was abandoned at its origin holds up its topic's retention for that long. The record `Uploads` has one more field.
 
-**A second fix.** The week does not run while no whole message follows the first chunk, unless the topic is in a feed. So a topic that only its replicator writes to outlasts any outage, at the cost of the ledgers with those chunks.
+**A second fix.** The week becomes eight if no whole message has followed the first chunk by then, unless the topic is in a feed. At first there was no limit, and the simulator showed an abandoned chunk keeping its generation for good.
 And replicators are sure of half the topic's places for unfinished messages. Before, other producers' abandoned ones could push theirs out.
 
 **What remains.** A replicator that has been removed in mid-message looks like one that is away. To wait for ever would let the topic fill the disks, so some outage

@@ -884,6 +884,11 @@ fn a_replicator_may_pause_for_weeks_between_two_chunks_if_the_topic_takes_nothin
 }
 
 #[test]
+fn a_replicated_chunk_that_nothing_follows_is_not_kept_for_ever() {
+    assert!(!survives_a_replicators_pause(57 * 24 * 60, None, |_| {}));
+}
+
+#[test]
 fn the_unfinished_messages_of_producers_and_of_replicators_do_not_crowd_each_other_out() {
     for is_replicated in [true, false] {
         let mut rig = keeping_nothing();

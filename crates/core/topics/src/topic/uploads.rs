@@ -25,6 +25,8 @@ use crate::stored::{EntriesRecord, Record, SavedUpload};
 const UPLOADS_MAX: usize = 1024;
 /// The same in a namespace that has overdrawn its memory, for replicators and again for other producers.
 const UPLOADS_MAX_OVERDRAWN: usize = 32;
+/// A replicator may pause this many times as long if its upload holds up only its own ledgers. Those too must go in the end.
+const UNFOLLOWED_PAUSES: u64 = 8;
 /// The end of a crossing that stands for uploads which a feed no longer follows one by one. There is at most one such.
 const UNKNOWN: Offset = Offset::MAX;
 
@@ -55,6 +57,8 @@ struct Idle {
     /// For how much of that time its replicator has sent other things, and whether it has since.
     passed_over: Duration,
     is_passed_over: bool,
+    /// Whether no message had followed it by the end of a replicator's usual pause.
+    has_waited_alone: bool,
 }
 
 impl Idle {
@@ -287,21 +291,19 @@ impl Uploads {
         self.confirmed.0.iter().map(|upload| upload.first).min()
     }
 
-    /// A replicator's silence does not count while no whole message follows its upload, which then holds up nothing.
-    pub fn excuse_silence(&mut self, chain: &Chain, now: Time) {
-        let whole_end = self.whole_end(chain.stored_end());
-        for upload in &mut self.confirmed.0 {
-            if upload.is_replicated() && upload.first >= whole_end {
-                upload.idle.seen = upload.idle.seen.map(|(_, last)| (now, last));
-            }
-        }
-    }
-
     /// Gives up the uploads that have been idle under this owner for as long as a producer is remembered, or for less if
     /// they begin before `unwanted_end`. Forgets what the chain has let go. Returns whether there is anything to save.
     ///
-    /// A replicator's last chunk cannot be refused, so to give up its upload may lose a message. Its outages count for little.
-    pub fn tidy(&mut self, chain: &Chain, unwanted_end: Offset, tuning: &TopicTuning, now: Time) -> bool {
+    /// A replicator's last chunk cannot be refused, so to give up its upload may lose a message. Its outages count for little,
+    /// and less still if it begins at `unfollowed_from` or later, where it holds up no other message.
+    pub fn tidy(
+        &mut self,
+        chain: &Chain,
+        unwanted_end: Offset,
+        unfollowed_from: Offset,
+        tuning: &TopicTuning,
+        now: Time,
+    ) -> bool {
         let counts = [self.confirmed.0.len(), self.crossings.len()];
         self.crossings
             .retain(|crossing| crossing.start >= chain.base().offset && crossing.end >= chain.start());
@@ -309,8 +311,11 @@ impl Uploads {
             let idle = upload.idle.count(now);
             let memory = Duration::from_secs(tuning.producer_memory_seconds);
             let is_awaited = if upload.is_replicated() {
+                upload.idle.has_waited_alone |= upload.first >= unfollowed_from
+                    && idle >= Duration::from_secs(tuning.replicator_pause_seconds);
+                let pauses = if upload.idle.has_waited_alone { UNFOLLOWED_PAUSES } else { 1 };
                 upload.idle.passed_over < memory
-                    && idle < Duration::from_secs(tuning.replicator_pause_seconds)
+                    && idle < Duration::from_secs(tuning.replicator_pause_seconds.saturating_mul(pauses))
             } else if upload.first < unwanted_end {
                 idle < Duration::from_secs(tuning.chunk_pause_seconds)
             } else {
