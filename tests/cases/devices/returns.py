@@ -25,11 +25,13 @@ def property_with_a_newline(folder):
 
 def share_with_a_member_at_level_0(folder):
     """A share's queue is not dropped when its member at QoS 0 is the first to return."""
-    with fleet(folder, brokers=1) as (_, client):
+    with fleet(folder, brokers=1) as (cluster, client):
         for name, level in (("worker", 1), ("helper", int(CONTROL))):
             member = Truck(name)
             member.subscribe("$share/billing/#", level)
             member.leave()
+        members = lambda: cluster.must("GET", "persistent/public/default/mqtt/stats")["subscriptions"]["$share/billing/#"]["consumers"]
+        require(wait_until(lambda: not members(), PATIENCE), "a member has not left")
         producer = client.create_producer("mqtt")
         for number in range(100):
             producer.send(b"%d" % number)
