@@ -19,5 +19,6 @@ and under TLS any wrong seek of Python's within 30 s of any fault. No stall fail
 
 **What is left.** Under TLS the tap cannot tell whose connection has ended. The seats of a partitioned topic are not known, so its waits at a cold start are still excused.
 On a starved machine Go's own keep-alive closes connections without any fault, and its subscribe then hangs with no excuse.
+Two listed faults of Go's need the wire, and so still fail the check under TLS: a begun batch that it never acks, and the partitions that it closes at a growth.
 
 **Test.** `make promises-self-test` plants each of these. With the earlier excuses, 13 of its planted findings passed.

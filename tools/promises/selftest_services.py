@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from billing import BOOKS, Event, of_kind
 from devices import from_source
-from record import Record, entry_of
+from record import SECOND, Record, entry_of
 from selftest import doctor, keep_only, middle
 
 
@@ -65,8 +65,10 @@ def retain_an_old_position(r: Record) -> None:
 
 @doctor("devices-recover", "clerks-recover")
 def never_finish(r: Record) -> None:
+    """The end moves, so that the finding is a new one even if an open bug has held a service up in this run."""
     for history in r.fleet, r.clerks:
-        history.remove(of_kind(history, "done")[0])
+        history[:] = [event for event in history if event["e"] != "done"]
+    next(event for event in r.noted("phase") if event["name"] == "closing")["t"] += SECOND
 
 
 # Transactions
