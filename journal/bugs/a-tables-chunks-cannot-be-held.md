@@ -1,6 +1,4 @@
-# Java cannot ack a table's chunked row in a transaction
-
-**This is open.** Nothing is lost.
+# Java could not ack a table's chunked row in a transaction
 
 **Found by** the promise check, whose clerk on a compacted topic never settled one claim.
 
@@ -10,6 +8,6 @@ After the abort the row comes again, and is refused again: in that run a hundred
 **Cause,** by reading. Java's ack names every chunk. `hold_of` passes over an early chunk only if the topic's sizes still say that this entry has no message. Those of a compacted
 range can have been summed, and the subscription has passed the early chunks on its way to the row. So they look like messages that were acked before.
 
-**A fix** could let the table's reader tell `hold_of` which IDs it has sent as early chunks. None has been tried.
+**Fix.** The table's reader remembers which IDs it has sent as early chunks, and `hold_of` passes over those.
 
-**Test.** `transactions/java-acks-a-tables-chunks` is expected to fail.
+**Test.** `transactions/java-acks-a-tables-chunks`.

@@ -26,6 +26,8 @@ pub struct Reading {
     pub under_way: Option<ChunkedRow>,
     /// How many messages each row has that was sent and is unacked, for a client whose acks do not say.
     counts: BTreeMap<Offset, u32>,
+    /// The chunks that were sent of such rows and that others follow, each with its row. Only the table knows of them.
+    early_chunks: BTreeMap<(i64, i64), Offset>,
 }
 
 /// A message of the table whose first chunks have been sent.
@@ -47,6 +49,7 @@ impl Reading {
             walk: Walk::default(),
             under_way: None,
             counts: BTreeMap::new(),
+            early_chunks: BTreeMap::new(),
         }
     }
 
@@ -69,7 +72,19 @@ impl Reading {
     }
 
     pub fn counted_rows(&self) -> usize {
-        self.counts.len()
+        self.counts.len() + self.early_chunks.len()
+    }
+
+    pub fn note_early_chunk(&mut self, id: MessageId, row: Offset, cursor: &Cursor) {
+        self.settle_oldest(cursor);
+        if self.early_chunks.len() >= COUNTED_ROWS_MAX {
+            self.early_chunks.clear();
+        }
+        self.early_chunks.insert((id.ledger, id.entry), row);
+    }
+
+    pub fn is_early_chunk(&self, id: MessageId) -> bool {
+        self.early_chunks.contains_key(&(id.ledger, id.entry))
     }
 
     /// Forgets the count of a row that is acked.
@@ -80,6 +95,11 @@ impl Reading {
     /// The same for all rows below the floor.
     pub fn settle_oldest(&mut self, cursor: &Cursor) {
         while let Some(oldest) = self.counts.first_entry().filter(|oldest| *oldest.key() < cursor.floor()) {
+            oldest.remove();
+        }
+        while let Some(oldest) =
+            self.early_chunks.first_entry().filter(|oldest| cursor.is_acked(*oldest.get()))
+        {
             oldest.remove();
         }
     }

@@ -213,6 +213,9 @@ fn hold_of(
 ) -> Result<Option<Hold>, Obstacle> {
     let chain = &topic.entries.chain;
     let Some(id) = chain.meant_by_ack(part.id, ack.is_cumulative) else { return Ok(None) };
+    if subscription.dispatcher.reading.as_ref().is_some_and(|reading| reading.is_early_chunk(id)) {
+        return Ok(None);
+    }
     let offset = match chain.find_for(true, id) {
         _ if chain.is_foreign(id) => return Err(not_allowed("that id is another topic's")),
         Ok(offset) => offset,

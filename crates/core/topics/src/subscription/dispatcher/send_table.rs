@@ -143,6 +143,9 @@ impl Dispatcher {
                 (Some(_), _) if !parts.durable => id,
                 (Some((ledger, entry)), _) | (None, (ledger, entry)) => MessageId { ledger, entry },
             };
+            if parts.durable {
+                reading.note_early_chunk(id, row.offset, parts.cursor);
+            }
             let begin = || ChunkedRow {
                 offset: row.offset,
                 uuid: handling.needs_new_uuid.then(|| new_uuid(row.offset, round)),
