@@ -9,6 +9,8 @@ That is done only if another message ends between the chunks. Otherwise the mess
 
 **Cost.** Such a topic keeps about one ledger more than its retention asks for. The state ledger has a new record.
 
+The simulator's checker learnt of a size limit's work only by a trim. In seed 89321100070598 at `770fdc6e` it therefore expected an acked message of such a ledger after a seek. It now allows for that, as it does for a volume.
+
 **What is left.** A feed's reader can still meet the gap, since each source lets go of its own oldest message. So can any reader of a message that an earlier build stored.
 
 **Tests.** `retention_leaves_no_gap_where_a_message_crosses_from_a_ledger_that_it_lets_go` and `the_first_table_has_a_message_whose_first_chunk_lies_before_the_topics_start`.

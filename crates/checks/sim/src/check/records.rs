@@ -168,7 +168,8 @@ impl Checker {
 
     /// Whether retention may have moved the topic's start past this entry, with no sign of it. By true clocks a trim
     /// soon shows that. But a successor whose clock is behind keeps the rest of the ledger, and a Shared consumer shows no gap.
-    /// So does a volume, if a size limit has passed only some of its generations.
+    /// So does a volume, if a size limit has passed only some of its generations, and so does a ledger that stays for
+    /// the first chunks of a message which has another between its chunks.
     pub(super) fn may_have_aged_unseen(&self, index: usize, ordinal: Ordinal) -> bool {
         let is_protected = |(earlier, stored): (Ordinal, &Stored)| {
             let mut subscriptions = self.subscriptions.iter();
@@ -176,9 +177,16 @@ impl Checker {
         };
         let (topic, Some(retention)) = (&self.topics[index], self.retention) else { return false };
         let generation = topic.log[ordinal].position.generation;
-        let is_passed_in_a_volume = self.trimmed_along_with(topic.shard, generation) > generation
+        let straddles = |(last, stored): (Ordinal, &Stored)| {
+            stored.chunks.first().is_some_and(|&first| {
+                (topic.log[first].position.generation..stored.position.generation).contains(&generation)
+                    && topic.log[first..last].iter().any(|between| between.is_message)
+            })
+        };
+        let is_passed_and_kept = (self.trimmed_along_with(topic.shard, generation) > generation
+            || topic.log.iter().enumerate().any(straddles))
             && retention.bytes.is_some_and(|limit| self.bytes_after(topic, generation) >= limit);
-        (is_passed_in_a_volume || (!self.has_true_clocks && retention.age_seconds.is_some()))
+        (is_passed_and_kept || (!self.has_true_clocks && retention.age_seconds.is_some()))
             && !topic.log[..=ordinal].iter().enumerate().any(is_protected)
     }
 
