@@ -44,6 +44,9 @@ impl Checker {
             let open = rebuilt.and_then(|rebuilt| Some(rebuilt.record.open.as_ref()?.key(shard)));
             let closed = rebuilt.iter().flat_map(|rebuilt| &rebuilt.closed);
             let closed: BTreeMap<_, _> = closed.map(|closed| (closed.key(shard), closed.clone())).collect();
+            if let Some(open) = open {
+                self.note_early_trims(open, &closed);
+            }
             if open == Some(self.open_generation(shard)) {
                 probe::reached("rebuild: a shard has all its generations");
                 self.check_rebuilt_ends(shard, &closed);
@@ -73,6 +76,17 @@ impl Checker {
         }
     }
 
+    /// A note of a trim may be on one disk alone, so a second rebuild from the same contents may lack it.
+    fn note_early_trims(&mut self, open: Key, rebuilt: &BTreeMap<Key, ledger::ClosedGeneration>) {
+        for (&key, closed) in self.closed.iter().filter(|(key, _)| key.shard == open.shard) {
+            for (&ledger, &extent) in &closed.ledgers {
+                if rebuilt.get(&key).is_none_or(|rebuilt| !rebuilt.ledgers.contains_key(&ledger)) {
+                    self.rebuilds.trimmed_early.insert((open, key, ledger), extent);
+                }
+            }
+        }
+    }
+
     /// The records are the lost ones, less any trims that were about to be made.
     fn check_rebuilt_ends(&mut self, shard: ShardId, rebuilt: &BTreeMap<Key, ledger::ClosedGeneration>) {
         let open = self.open_generation(shard);
@@ -97,9 +111,6 @@ impl Checker {
             let is_gone =
                 |ledger: &_| rebuilt.get(&key).is_none_or(|closed| !closed.ledgers.contains_key(ledger));
             let ledgers: Vec<_> = closed.ledgers.keys().copied().filter(is_gone).collect();
-            self.rebuilds
-                .trimmed_early
-                .extend(ledgers.iter().map(|&ledger| ((open, key, ledger), closed.ledgers[&ledger])));
             self.on_trim(&Trim {
                 shard,
                 epoch: Default::default(),
