@@ -168,6 +168,26 @@ def filters_wait_for_room(folder):
         return is_back and truck.ends.empty(), f"its subscription is back: {is_back}"
 
 
+def unsubscribes_from_a_deleted_topic(folder):
+    """A truck drops one of two filters while their topic cannot be made again. Only the other comes back."""
+    with fleet(folder, brokers=1, levels=1) as (cluster, client):
+        truck, path = Truck("truck"), "persistent/public/default/orders"
+        for name in ("orders/old", "orders/new"):
+            truck.subscribe(name)
+        truck.leave()
+        cluster.must("POST", "namespaces/public/default/autoTopicCreation", {"allowAutoTopicCreation": bool(CONTROL)})
+        cluster.must("DELETE", f"{path}?force=true")
+        with call("broker-0", "truck", False) as link, link.makefile("rb") as stream:
+            link.sendall(packet(0xA2, b"\0\1" + text("orders/old")))
+            require(stream.read(8)[4] == 0xB0, "no UNSUBACK")
+        cluster.admin("PUT", path)
+        truck, producer = Truck("truck"), client.create_producer("orders")
+        for name in ("old", "new"):
+            producer.send(name.encode(), partition_key=f"orders/{name}")
+        came = [message.topic for message in truck.until(b"new")]
+        return not came, f"{came} came besides"
+
+
 def will_at_a_full_backlog(folder, policy):
     with fleet(folder, brokers=1) as (cluster, client):
         fill_the_queue(cluster, client, policy)
@@ -191,4 +211,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]

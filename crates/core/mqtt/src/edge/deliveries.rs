@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use budget::{Account, Charge};
 use bytes::Bytes;
+use ledger::Time;
 use mqtt_proto::v5::{Publish, Pubrec};
 use mqtt_proto::{Pid, QosPid};
 use smol_str::SmolStr;
@@ -18,6 +19,7 @@ use super::links::Links;
 use super::socket::Cx;
 use crate::entries::contents_of;
 use crate::packets::pubrel;
+use crate::retry::PATIENCE;
 use crate::stream::NUMBERS;
 
 /// Set in the packet IDs of level 2. Below it come the topic's place in the session, and the topic's own number.
@@ -48,6 +50,7 @@ struct Leaving {
     bytes: usize,
     /// At level 0, its topic is then told that it is taken.
     unanswered: Option<Place>,
+    moved_at: Time,
     /// Present once its run is over, and its topic pays no more.
     charge: Option<Charge>,
 }
@@ -111,9 +114,12 @@ impl Deliveries {
     }
 
     /// Whether it holds a message that no topic bounds, while others lack memory.
-    pub fn is_in_the_way(&self) -> bool {
-        let charge = self.leaving.as_ref().and_then(|leaving| leaving.charge.as_ref());
-        charge.is_some_and(|charge| charge.account().room() == 0)
+    pub fn is_in_the_way(&self, now: Time) -> bool {
+        let Some(Leaving { charge: Some(charge), bytes, moved_at, .. }) = self.leaving.as_deref() else {
+            return false;
+        };
+        let room = charge.account().room();
+        room == 0 || (room < *bytes && now - *moved_at > PATIENCE)
     }
 
     pub fn on_parcel(&mut self, index: usize, parcel: Parcel, links: &mut Links, cx: &mut Cx) {
@@ -196,7 +202,13 @@ impl Deliveries {
             }
             if links.socket.is_within_packet() {
                 let unanswered = (offer.level == 0).then_some(offer.place);
-                self.leaving = Some(Box::new(Leaving { index, bytes, unanswered, charge: None }));
+                self.leaving = Some(Box::new(Leaving {
+                    index,
+                    bytes,
+                    unanswered,
+                    moved_at: cx.lane.now().time,
+                    charge: None,
+                }));
             } else {
                 free(index, bytes, links);
             }
@@ -206,8 +218,11 @@ impl Deliveries {
 
     /// Goes on with a large message. Returns whether the next may begin.
     fn write_on(&mut self, links: &mut Links, cx: &mut Cx) -> bool {
-        let Some(leaving) = &self.leaving else { return true };
+        let Some(leaving) = &mut self.leaving else { return true };
         let has_moved = links.socket.write_on(cx.driver);
+        if has_moved {
+            leaving.moved_at = cx.lane.now().time;
+        }
         let is_over = !links.socket.is_within_packet();
         if leaving.charge.is_none() && has_moved {
             // Even with nothing freed, this shows the topic that the device is reading.

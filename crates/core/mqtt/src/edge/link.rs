@@ -293,7 +293,8 @@ impl Link {
     /// Sends what is new, and repeats what is overdue. `index` is the connection's for this link.
     pub fn speak(&mut self, index: u8, me: &Identity, lane: &mut Lane) {
         let now = lane.now().time;
-        if self.stage == Stage::Absent && (!self.queue.is_empty() || self.is_changing()) {
+        let is_copying = self.subscriber.as_ref().is_some_and(|subscriber| subscriber.is_copying);
+        if self.stage == Stage::Absent && (!self.queue.is_empty() || (self.is_changing() && !is_copying)) {
             self.stage = Stage::Joining;
         }
         match self.stage {
@@ -309,7 +310,7 @@ impl Link {
                 }
                 self.repeat_change(index, me, lane);
             }
-            Stage::Absent => {}
+            Stage::Absent => self.repeat_change(index, me, lane),
             _ if !self.joining.is_due(now) => {}
             Stage::Joined(guest) => {
                 let ask = HomeAsk::Use { edge: me.edge, topic: self.topic.clone(), guest };

@@ -9,7 +9,7 @@ use records::TopicName;
 use security::Right;
 use topics::devices::{Change, Filter};
 
-use super::link::{Link, Subscriber};
+use super::link::{Link, Stage, Subscriber};
 use super::links::Links;
 use super::socket::{Cx, Refusal};
 use crate::names::{NAME_BYTES_MAX, has_wildcard, is_filter, is_shared, pattern_of, root_of};
@@ -61,8 +61,17 @@ impl Pending {
     pub fn unsubscribe(unsubscribe: Unsubscribe, links: &mut Links) -> Self {
         let mut codes = Vec::new();
         for text in &unsubscribe.topics {
-            if let Some(index) = links.find(pattern_of(text)) {
-                links.all[index].expected.retain(|filter| *filter.text != **text);
+            if let Some(link) = links.find(pattern_of(text)).map(|index| &mut links.all[index])
+                && let Some(place) = link.expected.iter().position(|filter| *filter.text == **text)
+            {
+                // It has yet to be put back. If its topic is still gone, only the home need be told.
+                link.expected.remove(place);
+                let is_gone = link.stage() == Stage::Absent;
+                let subscriber = link.subscriber.get_or_insert_default();
+                subscriber.is_copying = is_gone;
+                change_of(subscriber).removed.push((**text).into());
+                codes.push(UnsubscribeReasonCode::Success);
+                continue;
             }
             let subscriber =
                 links.find(pattern_of(text)).and_then(|index| links.all[index].subscriber.as_mut());

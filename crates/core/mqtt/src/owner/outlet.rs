@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::task::{Poll, ready};
-use std::time::Duration;
 
 use budget::Charge;
 use bytes::Bytes;
@@ -36,8 +35,6 @@ const OFFERED_MAX: (usize, usize) = (128, 1 << 20);
 /// A large payload goes in slices of this size, and no more goes while so much is unconfirmed. All that may be repeated.
 const SLICE_BYTES: usize = 128 << 10;
 const UNCONFIRMED_BYTES_MAX: usize = 2 << 20;
-/// A socket shows that a slow device is reading only once in a megabyte or two.
-const PATIENCE_WITH_SLICES: Duration = Duration::from_secs(600);
 /// After looking at so many messages, it lets the lane's other work go first.
 const DRAWS_PER_TURN: usize = 512;
 
@@ -87,7 +84,6 @@ pub struct Outlet {
 
 struct Offered {
     bytes: usize,
-    has_slices: bool,
     /// Present at level 2.
     number: Option<u16>,
     /// Whether an earlier run has given it that number.
@@ -171,12 +167,7 @@ impl Outlet {
     /// Whether it has long held much memory for a device that takes nothing, while others lack it.
     pub fn is_in_the_way(&self, now: Time) -> bool {
         let held = self.charge.amount();
-        let patience = if self.offered.values().any(|offered| offered.has_slices) {
-            PATIENCE_WITH_SLICES
-        } else {
-            PATIENCE
-        };
-        held > WINDOW_MAX.1 && self.charge.account().room() < held && now - self.moved_at > patience
+        held > WINDOW_MAX.1 && self.charge.account().room() < held && now - self.moved_at > PATIENCE
     }
 
     /// Acks a message that waits for memory at the tap with this index, if no filter wants it. Returns whether it has.
@@ -228,8 +219,7 @@ impl Outlet {
             match answer {
                 // If it is not on offer, it was in an earlier run, and the edge will answer its next offer too.
                 Answer::Taken(place) | Answer::Dropped(place, _) => {
-                    let Some(Offered { bytes, mut number, is_inherited, tap, .. }) =
-                        self.offered.remove(&place)
+                    let Some(Offered { bytes, mut number, is_inherited, tap }) = self.offered.remove(&place)
                     else {
                         continue;
                     };
@@ -415,10 +405,9 @@ impl Outlet {
         let bytes = offer.entry.len() + front.iter().map(Bytes::len).sum::<usize>();
         self.offered_bytes += bytes;
         self.at_edge += bytes;
-        if let Some(earlier) = self.offered.insert(
-            place,
-            Offered { bytes, has_slices: !front.is_empty(), number, is_inherited: inherited.is_some(), tap },
-        ) {
+        if let Some(earlier) =
+            self.offered.insert(place, Offered { bytes, number, is_inherited: inherited.is_some(), tap })
+        {
             self.offered_bytes -= earlier.bytes;
         }
         for piece in front {

@@ -249,3 +249,23 @@ fn a_batch_s_messages_come_once_at_level_2() {
     assert_eq!(payloads(&packets), [[1], [2]]);
     assert_eq!(packets[1..].iter().map(id_of).collect::<Vec<_>>(), ids);
 }
+
+#[test]
+fn devices_that_freeze_within_a_download_soon_give_way() {
+    let mut tuning = Tuning::default();
+    tuning.topics.budgets.elastic_bytes = 32 << 20;
+    let mut depot = Depot::new(tuning);
+    depot.rig.input(Input::ClientClosed(depot.truck));
+    for number in 0..4 {
+        let truck = connected(&mut depot.rig, &format!("truck{number}"), 0);
+        exchange(&mut depot.rig, truck, subscription("maps"));
+        depot.rig.port.congested.insert(truck);
+    }
+    depot.publish(Metadata::default(), &map(5 << 20), 2 << 20);
+    let (truck, packets) = resumed(&mut depot.rig, "truck");
+    assert!(payloads(&packets).is_empty(), "the memory is not full");
+    for _ in 0..4 * 45 {
+        depot.rig.tick(None);
+    }
+    assert_eq!(payloads(&exchange(&mut depot.rig, truck, Vec::new())).len(), 1);
+}

@@ -255,9 +255,9 @@ impl Connection {
                 Refusal::new(Code::AdministrativeAction, "the namespace's mqtt_levels has changed").into()
             );
         }
-        if self.deliveries.is_in_the_way() {
+        if self.deliveries.is_in_the_way(now.time) {
             let reason =
-                "a large message has outlasted its topic's owner, and memory is short; connect again";
+                "a large message is stuck on its way to this device, and memory is short; connect again";
             return Err(Refusal::new(Code::ServerBusy, reason).into());
         }
         if self.hold.has_lapsed(is_in_doubt, now.time) {

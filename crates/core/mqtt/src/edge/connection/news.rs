@@ -92,7 +92,10 @@ impl Connection {
                 if matches!(self.phase, Phase::Resuming(_)) {
                     tracing::warn!(session = %links.me.session.name, topic = %link.topic, "a session's filters cannot be put back yet: {reason}");
                 }
-                link.subscriber = None;
+                if let Some(subscriber) = &mut link.subscriber {
+                    subscriber.change = None;
+                    subscriber.changing.end();
+                }
                 link.enter(Stage::Absent);
             }
             (TopicNews::Refused(Objection::OverLimit(_) | Objection::Unfit(_)), Stage::Absent) => {}
