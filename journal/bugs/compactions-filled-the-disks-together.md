@@ -10,10 +10,12 @@ The room that it saw also had the nodes' whole reserves in it, and shrank to a p
 **Fix.** A pass writes a block only while all the rest of its table fits, so the last to write can always end. Lanes learn the free space late, so tables are paced to take seconds over it,
 and a pass pauses at random when others take half of what it could spare (`topics/src/compaction/right_of_way.rs`). Nodes always offer half of their reserve, and one large disk makes no room by itself.
 
+A topic's first pass gives up on full disks, and then asks for twice the room. One that had only waited for another asks for no more than before.
+
 **Rejected, by reasoning.** A reservation in etcd or on the nodes would need a lease, and a new message.
 
 **Cost.** A lane writes tables at no more than a quarter of the free space a second, divided by the lanes up to 16. With 100 GB free that is 1.5 GB a second.
 
 **Limits.** Publishes can still take the room that a pass needs. That is a table which does not fit, as in [the runbook](../../docs/operate/runbooks.md).
 
-**Tests.** `storage/second-compactions-fill-the-disks`, `passes_that_begin_together_all_finish_although_only_one_table_fits` and `one_large_disk_makes_no_room_by_itself`.
+**Tests.** `storage/first-compactions-fill-the-disks`, `storage/second-compactions-fill-the-disks`, `passes_that_begin_together_all_finish_although_only_one_table_fits` and `one_large_disk_makes_no_room_by_itself`.

@@ -215,14 +215,23 @@ def full_until_compacted(folder):
         return resumes, f"free MiB {free_mib(cluster)}; retention made room: {resumes}"
 
 
+def first_compactions_fill_the_disks(folder):
+    return compactions_fill_the_disks(folder, have_tables=False)
+
+
 def second_compactions_fill_the_disks(folder):
-    """Four topics with a table each are compacted again at once. Each new table would fit, and all four do not."""
+    return compactions_fill_the_disks(folder, have_tables=True)
+
+
+def compactions_fill_the_disks(folder, have_tables):
+    """Four topics are compacted at once. Each new table would fit, and all four do not."""
     topics = [f"{TOPIC}-{number}" for number in range(4)]
     with on_small_disks(folder, "size=40m", *TINY, meta=1, shards=4) as cluster, ThreadPoolExecutor(4) as pool:
         for topic in topics:
-            store(cluster, topic, 50, 100, keys=50)
-            compaction(cluster, topic, "PUT")
-            require(wait_until(lambda topic=topic: "SUCCESS" in compaction(cluster, topic, "GET"), 60), "no first table")
+            if have_tables:
+                store(cluster, topic, 50, 100, keys=50)
+                compaction(cluster, topic, "PUT")
+                require(wait_until(lambda topic=topic: "SUCCESS" in compaction(cluster, topic, "GET"), 60), "no first table")
             store(cluster, topic, 50 if CONTROL else 600, 10_000, keys=600)
         list(pool.map(lambda topic: compaction(cluster, topic, "PUT"), topics))
         wait_until(lambda: cluster.metric("storage_full", "storage") >= 2, 20)
@@ -478,4 +487,5 @@ CASES = by_name(
     dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow,
     slow_disks_and_small_generations, table_too_large, full_until_compacted, acks_on_full_disks, third_disk_fills,
     second_compactions_fill_the_disks, uneven_table_too_large, hung_disk_beside_a_full_one, repair_fills_a_third_disk,
+    first_compactions_fill_the_disks,
 )

@@ -95,11 +95,10 @@ impl Work {
         }
         let pass = self.pass.as_mut()?;
         let table = pass.advance(round);
-        if let Some(bytes) = pass.lacked_bytes() {
+        if let Some(bytes) = pass.lacked_bytes(self.lacked_bytes) {
             probe::reached("compaction: a table waits for room on the disks");
             tracing::warn!(topic = %round.name, bytes, "a compaction waits until the storage nodes have room for its table");
-            // Each attempt may fill the disks, so each must find more room than the last.
-            self.lacked_bytes = bytes.max(self.lacked_bytes + self.lacked_bytes / 2);
+            self.lacked_bytes = bytes;
         } else if table.is_some() {
             self.lacked_bytes = 0;
         } else {

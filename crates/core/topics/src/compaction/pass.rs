@@ -50,6 +50,8 @@ enum Stage {
     Confirming,
     /// The table would take about so many bytes, for which the disks have no room.
     TooLarge(u64),
+    /// The same, but only because others have taken the room since it began.
+    Displaced(u64),
 }
 
 #[derive(Debug)]
@@ -112,9 +114,14 @@ impl Pass {
         self.survey.keys_max
     }
 
-    /// The room that it would have needed, if it has ended for lack of that.
-    pub fn lacked_bytes(&self) -> Option<u64> {
-        if let Stage::TooLarge(bytes) = self.stage { Some(bytes) } else { None }
+    /// The room that the next must find, if it has ended for lack of that. It had to find `asked` itself.
+    pub fn lacked_bytes(&self, asked: u64) -> Option<u64> {
+        match self.stage {
+            // Each attempt may fill the disks, so each must find more room than the last.
+            Stage::TooLarge(bytes) => Some(bytes.max(asked + asked / 2)),
+            Stage::Displaced(bytes) => Some(bytes.max(asked)),
+            _ => None,
+        }
     }
 
     /// Where on the shelf its table begins.
@@ -165,7 +172,7 @@ impl Pass {
                 Some(0)
             }
             Stage::CopyingLog { next, chunks } => self.copy_entry(next, chunks, round),
-            Stage::Confirming | Stage::TooLarge(_) => None,
+            Stage::Confirming | Stage::TooLarge(_) | Stage::Displaced(_) => None,
         }
     }
 
@@ -305,7 +312,12 @@ impl Pass {
         let can_be_undone = shelf_of(round).tables.is_empty();
         let Shared { disk_room, secrets, .. } = &mut *round.cx.shared;
         let wait = if can_be_undone && disk_room.is_full() && rest > disk_room.free_bytes() {
-            self.stage = Stage::TooLarge(2 * expected.max(written));
+            let has_filled_them = written >= expected / 4;
+            self.stage = if has_filled_them {
+                Stage::TooLarge(2 * expected.max(written))
+            } else {
+                Stage::Displaced(expected)
+            };
             ROOM_POLL
         } else if now < disk_room.next_block_at() {
             disk_room.next_block_at() - now
