@@ -11,6 +11,7 @@ use crossbeam_channel::Sender;
 use ledger::Time;
 use ledger::protocol::{Class, Reply};
 use storage_engine::{Job, MaintenanceId, MaintenanceResult, Node, Output, Queue};
+use tokio::sync::oneshot;
 use transport::{Clock, Socket, Waker};
 
 pub const CLASSES: [Class; 3] = [Class::Write, Class::Tail, Class::Backlog];
@@ -39,7 +40,7 @@ pub struct Core {
     pub node: Node,
     pub mailboxes: [Vec<Mail>; 3],
     /// Who waits for each task.
-    pub tasks: BTreeMap<MaintenanceId, Sender<MaintenanceResult>>,
+    pub tasks: BTreeMap<MaintenanceId, oneshot::Sender<MaintenanceResult>>,
     accepted_appends: bool,
 }
 
@@ -48,7 +49,7 @@ pub struct Core {
 struct AfterUnlock {
     wake: [bool; 3],
     jobs: Vec<Job>,
-    results: Vec<(Sender<MaintenanceResult>, MaintenanceResult)>,
+    results: Vec<(oneshot::Sender<MaintenanceResult>, MaintenanceResult)>,
 }
 
 impl Hub {

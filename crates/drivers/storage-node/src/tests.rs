@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledger::protocol::{self, Append, Class, Frame, FrameId, Hello, Read, ReadId, Reply, Request, Span};
 use ledger::{ClusterId, DiskId, Entry, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure};
-use storage_engine::{Settings, Setup};
+use storage_engine::{Maintenance, MaintenanceResult, Settings, Setup};
 
 use crate::{Directory, Error, Server};
 
@@ -200,4 +200,20 @@ fn a_directory_is_refused_while_it_is_in_use() {
     let data = tempfile::tempdir().unwrap();
     let _first = Directory::lock(&data.path().join("new/data")).unwrap();
     assert!(matches!(Directory::lock(&data.path().join("new/data")), Err(Error::InUse { .. })));
+}
+
+#[test]
+fn tasks_that_wait_for_their_turn_take_no_threads() {
+    let data = tempfile::tempdir().unwrap();
+    let running = start(&data);
+    let (started, threads) = crossbeam_channel::unbounded();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.on_thread_start(move || started.send(()).unwrap()).build().unwrap();
+    let mut tasks = tokio::task::JoinSet::new();
+    for _ in 0..100 {
+        let handle = running.server.tasks();
+        tasks.spawn_on(async move { handle.run(Maintenance::List).await }, runtime.handle());
+    }
+    assert_eq!(runtime.block_on(tasks.join_all()), vec![MaintenanceResult::Listed(Vec::new()); 100]);
+    assert_eq!(threads.len(), 0);
 }

@@ -233,14 +233,9 @@ impl Driver {
 
 impl Reconciling {
     pub async fn task(&self, task: Maintenance) -> MaintenanceResult {
-        let tasks = self.tasks.clone();
-        let result = tokio::task::spawn_blocking(move || tasks.run(task)).await;
+        let result = self.tasks.run(task).await;
         self.report().last_task = Instant::now();
-        match result {
-            Ok(result) => result,
-            // The runtime is shutting down, and the process with it.
-            Err(_) => std::future::pending().await,
-        }
+        result
     }
 
     pub fn progress(&self) -> Progress {
