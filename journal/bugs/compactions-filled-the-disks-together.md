@@ -14,8 +14,9 @@ A topic's first pass gives up on full disks, and then asks for twice the room. O
 
 **Rejected, by reasoning.** A reservation in etcd or on the nodes would need a lease, and a new message.
 
-**Cost.** A lane writes tables at no more than a quarter of the free space a second, divided by the lanes up to 16. With 100 GB free that is 1.5 GB a second.
+**Cost.** Until a pass has written a sixth of the free space without seeing a rival, its lane writes tables at no more than a quarter of the free space a second, divided by the lanes up to 16. With 100 GB free that is 1.5 GB a second.
 
 **Limits.** Publishes can still take the room that a pass needs. That is a table which does not fit, as in [the runbook](../../docs/operate/runbooks.md).
+The pauses are random, so passes can still overdraw together. In the unit test's model that happened in 1 of 500 runs with 16 lanes whose tables each took 70% of the room, and in none of 4,000 with fewer or smaller ones.
 
 **Tests.** `storage/first-compactions-fill-the-disks`, `storage/second-compactions-fill-the-disks`, `passes_that_begin_together_all_finish_although_only_one_table_fits` and `one_large_disk_makes_no_room_by_itself`.

@@ -319,13 +319,10 @@ impl Pass {
                 Stage::Displaced(expected)
             };
             ROOM_POLL
-        } else if now < disk_room.next_block_at() {
-            disk_room.next_block_at() - now
-        } else if self.right_of_way.allows(rest, disk_room, now, secrets) {
-            disk_room.spend_on_block(block, now);
-            return Some(());
+        } else if let Err(due_at) = self.right_of_way.take(block, rest, disk_room, now, secrets) {
+            (due_at - now).clamp(TIMER_RESOLUTION, ROOM_POLL)
         } else {
-            ROOM_POLL
+            return Some(());
         };
         round.wake_after(wait);
         None

@@ -12,26 +12,55 @@ use rand::{Rng, RngExt};
 
 use crate::shared::DiskRoom;
 
+/// Once a pass has written this part of the room at its lane's pace, it would have seen any rival.
+const PACED_PART: u64 = 6;
+/// Its pauses double each time that it has had to stop, at most so often.
+const CONTESTS_MAX: u32 = 3;
+
 #[derive(Debug, Default)]
 pub struct RightOfWay {
     paused_until: Time,
-    /// It pauses when it has less than this to spare. `None` until it goes on.
-    spare_min: Option<u64>,
+    contests: u32,
+    /// What it had yet to write, and what it could spare, when it last went on.
+    outset: Option<(u64, u64)>,
+    /// It has no rival, so it keeps to no pace. Publishes would otherwise have longer to take its room.
+    is_alone: bool,
 }
 
 impl RightOfWay {
-    /// Whether a pass that has yet to write `rest` bytes may write a block.
-    pub fn allows(&mut self, rest: u64, room: &DiskRoom, now: Time, random: &mut impl Rng) -> bool {
-        if now < self.paused_until {
-            return false;
+    /// Lets a pass write a `block` of the `rest` of its table, or says when to ask again.
+    pub fn take(
+        &mut self,
+        block: u64,
+        rest: u64,
+        room: &mut DiskRoom,
+        now: Time,
+        random: &mut impl Rng,
+    ) -> Result<(), Time> {
+        let due_at = if self.is_alone { now } else { self.paused_until.max(room.next_block_at()) };
+        if now < due_at {
+            return Err(due_at);
         }
-        if let Some(spare) = room.free_bytes().checked_sub(rest)
-            && spare >= *self.spare_min.get_or_insert(spare / 2)
-        {
-            return true;
+        if !self.may_go_on(rest, room.free_bytes()) {
+            // Each contest uses up some of what all can spare, so they must become rare.
+            self.contests = CONTESTS_MAX.min(self.contests + u32::from(self.outset.take().is_some()));
+            self.paused_until = now + (room.time_to_fill() * (1 << self.contests)).mul_f64(random.random());
+            self.is_alone = false;
+            return Err(self.paused_until);
         }
-        *self = Self { paused_until: now + room.time_to_fill().mul_f64(random.random()), spare_min: None };
-        false
+        if !self.is_alone {
+            room.spend_on_block(block, now);
+        }
+        Ok(())
+    }
+
+    fn may_go_on(&mut self, rest: u64, free: u64) -> bool {
+        let Some(spare) = free.checked_sub(rest) else { return false };
+        let (first_rest, first_spare) = *self.outset.get_or_insert((rest, spare));
+        let (written, taken_by_others) = (first_rest.saturating_sub(rest), first_spare.saturating_sub(spare));
+        let is_ahead = written / 2 > taken_by_others;
+        self.is_alone = is_ahead && written >= (first_rest + first_spare) / PACED_PART;
+        is_ahead || taken_by_others <= first_spare / 2
     }
 }
 
@@ -51,7 +80,7 @@ mod tests {
         let mut passes: Vec<_> =
             (0..lanes).map(|_| (table, RightOfWay::default(), DiskRoom::default())).collect();
         let (mut free, mut reported) = (ROOM, ROOM);
-        for millis in (0..3_600_000).step_by(50) {
+        for millis in (0..20_000_000).step_by(50) {
             let now = Time(millis * 1000);
             if millis % 100 == 0 {
                 let heard = std::mem::replace(&mut reported, free);
@@ -60,8 +89,7 @@ mod tests {
                 }
             }
             for (rest, way, room) in &mut passes {
-                if room.next_block_at() <= now && way.allows(*rest, room, now, &mut random) {
-                    room.spend_on_block(BLOCK, now);
+                if way.take(BLOCK, *rest, room, now, &mut random).is_ok() {
                     *rest -= BLOCK;
                     free = free - BLOCK + if *rest == 0 { table } else { 0 };
                 }
