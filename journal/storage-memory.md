@@ -34,6 +34,8 @@ With rolls and deletion the nodes then grew from 200 MB to 400 in 13 minutes, so
 | 120 MB | 57 to 65 | 83 to 101 | 113 to 131, with 2,100 generations awaiting deletion | |
 
 We think that the large node's excess is blocks of every size in each of 44 threads, all resident in full. So it now turns sparing before it reaches its setting. In five minutes at 384 MiB one node did, and ended at 146 MB; no longer run has tried it.
-The small node's growth has not been traced. A profile of its heap is the next step.
+Part of the small node's growth was threads. Each task of the reconciler held one of a pool while it waited, and on a busy machine that pool had 33 after ten minutes, each with a heap.
+Tasks now take none (`tasks_that_wait_for_their_turn_take_no_threads`). With 2,500 messages a second and generations of 64 KiB, debug builds had 40 to 42 MB after ten minutes, and 47 to 48 before (one run each).
+That is still up from 30, with a steady number of generations, and the rest has not been traced. Twice the rolls made it grow little faster.
 
 Not counted against the setting: one unfinished frame for each connection, and [what describes the chunks](shared-chunks.md#a-node-that-holds-3-tb).

@@ -119,6 +119,9 @@ def history_is_read_and_sought(folder):
 def lost_node_has_no_history_to_repair(folder):
     with archiving(folder, shards=1) as (bucket, cluster):
         fill(cluster, 100, 10)
+        # That may leave the last generation, of 20 MB, on the disks, and repair would rightly copy it. It rolls in two seconds.
+        time.sleep(4)
+        require(wait_until(lambda: cluster.metric("storage_generations", "storage") <= 3, 90), "closed generations stay")
         lost = max(cluster.names("storage"), key=lambda name: cluster.metric("storage_generations", name))
         cluster.kill(lost)
         cluster.replace_disk(lost)

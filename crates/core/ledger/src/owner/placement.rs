@@ -131,10 +131,7 @@ impl Env {
     /// About how much more the cluster can store. Once it is out of room, any full node may be sent all of that.
     pub fn free_bytes(&self) -> u64 {
         if !self.is_out_of_room() {
-            // Each entry needs a second node, however much room the first has.
-            let roomiest = self.free_of_ample_nodes().max().filter(|_| self.replication.ack_quorum() > 1);
-            let elsewhere = self.free_of_ample_nodes().fold(0, u64::saturating_add) - roomiest.unwrap_or(0);
-            return self.ample_bytes().min(elsewhere);
+            return self.ample_bytes().min(self.room_beside_the_roomiest().unwrap_or(u64::MAX));
         }
         let full = self.nodes.iter().filter(|(_, node)| node.health(self.now.time) == Health::Full);
         full.map(|(_, node)| node.status().free_bytes).min().unwrap_or(0)
@@ -142,17 +139,33 @@ impl Env {
 
     /// For how much, in all its copies, the nodes that are not full have room.
     fn ample_bytes(&self) -> u64 {
-        self.free_of_ample_nodes().fold(0, u64::saturating_add) / self.replication.write_quorum() as u64
+        let free = self.ample_nodes().map(|node| node.status().free_bytes).fold(0, u64::saturating_add);
+        free / self.replication.write_quorum() as u64
     }
 
-    fn free_of_ample_nodes(&self) -> impl Iterator<Item = u64> {
+    /// For how much there is room in the copies that the roomiest rack, or node, cannot take. `None` if it needs no other.
+    fn room_beside_the_roomiest(&self) -> Option<u64> {
+        let write_quorum = self.replication.write_quorum();
+        let share_max = self.nodes.racks().share_max(self.replication, write_quorum);
+        let mut places = BTreeMap::<_, u64>::new();
+        for (index, node) in self.ample_nodes().enumerate() {
+            let place = if share_max.is_some() { (node.record.rack.as_ref(), 0) } else { (None, index) };
+            let free = places.entry(place).or_default();
+            *free = free.saturating_add(node.status().free_bytes);
+        }
+        let others = places.values().copied().fold(0, u64::saturating_add) - places.values().max()?;
+        let share = share_max.unwrap_or(1);
+        let copies = write_quorum.min(places.len() * share).saturating_sub(share);
+        others.checked_div(copies as u64).filter(|_| self.replication.ack_quorum() > 1)
+    }
+
+    fn ample_nodes(&self) -> impl Iterator<Item = &Node> {
         let has_room = |node: &&Node| {
             node.record.state == StorageState::Active
                 && node.status().room == Room::Ample
                 && self.may_have_seats(node)
         };
-        let nodes = self.nodes.iter().map(|(_, node)| node).filter(has_room);
-        nodes.map(|node| node.status().free_bytes)
+        self.nodes.iter().map(|(_, node)| node).filter(has_room)
     }
 
     /// Up to E good seats, as many as the racks allow. Poor and then empty ones serve only to make up a write set, and
@@ -344,11 +357,13 @@ mod tests {
 
     #[test]
     fn one_large_disk_makes_no_room_by_itself() {
-        let mut env = env(3, &["a", "b", "c"]);
-        for name in ["a", "b"] {
-            env.nodes.set_status(name, Status { free_bytes: 1 << 20, room: Room::Ample });
+        for names in [&["a1", "a2", "a3"][..], &["a", "b", "c"], &["a", "b", "c1", "c2"]] {
+            let mut env = env(3, names);
+            for name in &names[..2] {
+                env.nodes.set_status(name, Status { free_bytes: 1 << 20, room: Room::Ample });
+            }
+            assert_eq!(env.free_bytes(), 1 << 20, "{names:?}");
         }
-        assert!(env.free_bytes() <= 2 << 20);
     }
 
     #[test]

@@ -64,6 +64,7 @@ pub struct Pass {
     survey: Survey,
     draft: Draft,
     right_of_way: RightOfWay,
+    has_logged_wait: bool,
     log: Fetcher,
     old_table: Walk,
     /// Whether a deleted key may have had values before the stretch: in the old table, or in entries that no pass has seen.
@@ -103,6 +104,7 @@ impl Pass {
             survey: Survey::new(start, &round.cx.shared.secrets.random(), keys_max),
             draft,
             right_of_way: RightOfWay::default(),
+            has_logged_wait: false,
             log: Fetcher::default(),
             old_table: Walk::default(),
             deletes_older: shelf.tables.is_empty() && start > 0,
@@ -320,6 +322,9 @@ impl Pass {
             };
             ROOM_POLL
         } else if let Err(due_at) = self.right_of_way.take(block, rest, disk_room, now, secrets) {
+            if rest > disk_room.free_bytes() && !std::mem::replace(&mut self.has_logged_wait, true) {
+                tracing::warn!(topic = %round.name, rest, "a compaction waits until the storage nodes have room for the rest of its table");
+            }
             (due_at - now).clamp(TIMER_RESOLUTION, ROOM_POLL)
         } else {
             return Some(());
