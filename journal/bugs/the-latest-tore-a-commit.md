@@ -9,5 +9,6 @@
 **Fix.** Both go to the first undecided entry, and a durable subscription has all that is decided beyond it acked (`bookmarks::pass_decided`). So does a device's subscription.
 
 **A limit.** A reader has only a position, and its client compares that with the last message ID. With gaps it would wait for a message that never comes. So it gets all from the first undecided entry on, as it would from any ID.
+A device's further filter has only a position too. At that entry it brought old commands, and a retained message twice, as an independent test showed. So it begins at the end, and can get half of a later commit.
 
 **Test.** `a_subscription_that_is_put_at_the_latest_tears_neither_an_earlier_commit_nor_a_later_one`.

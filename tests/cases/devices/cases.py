@@ -181,15 +181,26 @@ def offline_queue(folder):
 def subscribes_inside_a_transaction(folder):
     """A truck subscribes between a transaction's two orders, and must get both. Control: it subscribes before them."""
     with fleet(folder, brokers=1) as (cluster, _):
-        truck = Truck("truck")
+        truck, other = Truck("truck"), Truck("other")
+        other.subscribe("news")
         if CONTROL:
             truck.subscribe("orders")
         program = subprocess.Popen(["java", "-Xmx256m", "TwoOrders", cluster.url], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         require("half\n" in program.stdout, "the first order was not sent")
         truck.subscribe("orders")
+        # A further filter gets no earlier message, and a retained one does not wait for the transaction.
+        truck.publish("door", "open", 1)
+        truck.publish("state", "parked", 1, retain=True)
+        truck.settle()
+        other.subscribe("door")
+        newcomer = Truck("newcomer")
+        newcomer.subscribe("state")
+        newcomer.until(b"parked")
+        truck.publish("news", "end", 1)
         program.communicate("\n", PATIENCE)
         got = [message.payload for message in truck.until(b"leave")]
-        return got == [b"unload"], f"before the second order it got {got}"
+        stale = other.until(b"end")
+        return got == [b"unload"] and not stale, f"before the second order it got {got}; the other got {len(stale)} old messages"
 
 
 def publish_and_leave(folder):

@@ -118,7 +118,8 @@ impl Host<'_> {
                 Some((earlier, _)) => *earlier = filter,
                 None => {
                     growth += NEW_BYTES + filter.text.len();
-                    filters.push((filter, store.stable_end()));
+                    // Only a new subscription leaves out the earlier messages that lie among open transactions'.
+                    filters.push((filter, if had.contains(name) { store.end() } else { store.stable_end() }));
                 }
             }
         }

@@ -105,7 +105,7 @@ impl<'a> DeviceStore<'a> {
         self.shard.table[self.ledger].entries.chain.stored_end()
     }
 
-    /// Where a new filter begins, so that it gets all of an open transaction.
+    /// Where a new subscription begins, so that it gets all of an open transaction.
     pub fn stable_end(&self) -> u64 {
         self.shard.table[self.ledger].entries.chain.readable_end()
     }
@@ -115,10 +115,17 @@ impl<'a> DeviceStore<'a> {
         self.shard.table[self.ledger].entries.chain.find(id).ok()
     }
 
-    /// Whether a subscription of this name has yet to count an ack of any of these entries.
+    /// Whether a subscription of this name has yet to count an ack of any of these entries, but for open transactions'.
     pub fn has_unacked(&self, subscription: &str, offsets: Range<Offset>) -> bool {
         let subscription = self.shard.table[self.ledger].subscriptions.named(subscription);
-        subscription.is_some_and(|subscription| subscription.cursor.next_unacked(offsets.start) < offsets.end)
+        let Some(subscription) = subscription else { return false };
+        let mut next = subscription.cursor.next_unacked(offsets.start);
+        for open in self.shard.table[self.ledger].withheld.iter().flat_map(|withheld| withheld.undecided()) {
+            if open.contains(&next) {
+                next = subscription.cursor.next_unacked(open.end);
+            }
+        }
+        next < offsets.end
     }
 
     /// The same for one message of an entry.
