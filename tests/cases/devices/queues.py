@@ -188,6 +188,22 @@ def unsubscribes_from_a_deleted_topic(folder):
         return not came, f"{came} came besides"
 
 
+def deleted_topic_without_etcd(folder):
+    """A truck whose topic has been deleted is let in while etcd is away, at its second call at the latest."""
+    with fleet(folder, brokers=1, levels=1) as (cluster, _):
+        truck = Truck("truck")
+        truck.subscribe("orders")
+        truck.leave()
+        if not CONTROL:
+            cluster.must("DELETE", "persistent/public/default/orders?force=true")
+        cluster.kill("meta")
+        for _ in range(2):
+            with call("broker-0", "truck", False) as link:
+                if link.recv(4)[3:] == b"\0":
+                    return True, "it is let in"
+        return False, "it is refused twice"
+
+
 def will_at_a_full_backlog(folder, policy):
     with fleet(folder, brokers=1) as (cluster, client):
         fill_the_queue(cluster, client, policy)
@@ -211,4 +227,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, deleted_topic_without_etcd, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]

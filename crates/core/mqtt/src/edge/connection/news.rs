@@ -106,7 +106,10 @@ impl Connection {
             (TopicNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
             (TopicNews::Absent, Stage::Resuming) => {
                 link.enter(Stage::Absent);
-                link.restore_filters();
+                // No topic can be made without etcd, and the device must not wait for that.
+                if cx.lane.is_registered() {
+                    link.restore_filters();
+                }
             }
             (TopicNews::Joined { guest, held, filters, must_listen }, Stage::Resuming) => {
                 link.enter(Stage::Joined(guest));
