@@ -33,7 +33,7 @@ Left to run it passes in 205 s, and with the default window in 53 s. We did not 
 
 ## The simulator's own faults
 
-Neither is mended.
+Both are mended as the last column says. The seeds died with their commit, so neither has been replayed.
 
 | Seed | Lacks | What the replay shows | What would mend it |
 |---|---|---|---|

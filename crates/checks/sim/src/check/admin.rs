@@ -69,7 +69,11 @@ impl Checker {
                 // An entry that the broker must deliver is unacked there too, so the skip cannot reach further.
                 let is_unacked = |&ordinal: &usize| {
                     self.subscriptions[&key].protects(ordinal, &log[ordinal])
-                        && !self.is_beyond_backlog_limit(&self.topics[topic], ordinal)
+                        && !self.is_beyond_backlog_limit(
+                            &self.topics[topic],
+                            Some(&self.subscriptions[&key]),
+                            ordinal,
+                        )
                 };
                 let end = (0..log.len()).filter(is_unacked).nth(*entries as usize).unwrap_or(log.len());
                 self.subscriptions.get_mut(&key).expect("it was listed").skip(now, log, end);
@@ -163,7 +167,7 @@ impl Checker {
         let is_owed = |(ordinal, stored)| {
             attachment.is_owed(Some(subscription), ordinal, stored)
                 && subscription.protects(ordinal, stored)
-                && !self.is_beyond_backlog_limit(topic, ordinal)
+                && !self.is_beyond_backlog_limit(topic, Some(subscription), ordinal)
         };
         ensure!(
             !topic.log.iter().enumerate().any(is_owed),

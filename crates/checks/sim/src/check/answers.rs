@@ -298,7 +298,11 @@ impl Checker {
             let gap = format!("{name}: {:?} gets {position:?} without {skipped:?}", attachment.subscription);
             let has_age_limit = self.retention.is_some_and(|retention| retention.age_seconds.is_some());
             ensure!(has_age_limit || skipped.generation < position.generation, Order, "{gap}");
-            self.expire(index, overtaken).unwrap_or_else(|reason| violated!(Order, "{gap}, and {reason}"));
+            // A backlog limit moves only this subscription, and the others are still owed what it has passed.
+            if !self.is_beyond_backlog_limit(topic, subscription, overtaken) {
+                self.expire(index, overtaken)
+                    .unwrap_or_else(|reason| violated!(Order, "{gap}, and {reason}"));
+            }
         }
         if let Some(subscription) =
             subscription_name.and_then(|name| self.subscriptions.get_mut(&(index, name)))

@@ -7,6 +7,7 @@ mod admin;
 mod answers;
 mod archives;
 mod attachment;
+mod backlog;
 mod chunks;
 mod compacted;
 mod duplicates;
@@ -245,17 +246,18 @@ impl Checker {
         if !has_strayed || self.follows_given_up_history(key) {
             self.ledgers.note_append(now, broker, append);
         }
+        let of_topics = append.entries.iter().filter(|entry| entry.ledger.is_topic());
+        for entry in of_topics.clone().filter(|entry| compacted::is_compacted(&entry.payload.bytes)) {
+            self.compacted.insert((append.shard, entry.ledger));
+        }
         if has_strayed {
             return;
         }
-        for entry in append.entries.iter().filter(|entry| entry.ledger.is_topic()) {
+        for entry in of_topics {
             if crate::billing::is_billing(&entry.payload.bytes)
                 || crate::devices::is_from_device(&entry.payload.bytes)
                 || compacted::is_block(&entry.payload.bytes)
             {
-                if compacted::is_compacted(&entry.payload.bytes) {
-                    self.compacted.insert((append.shard, entry.ledger));
-                }
                 continue;
             }
             let chain = (append.shard, entry.ledger);
@@ -401,11 +403,13 @@ impl Checker {
                     if it.position.generation > generation {
                         begins_earlier(it)
                     } else {
-                        !self.is_beyond_backlog_limit(topic, later)
+                        !self.is_beyond_backlog_limit(topic, None, later)
                     }
                 })
             };
-            let may_be_skipped = |ordinal| self.is_beyond_backlog_limit(topic, ordinal) && is_held(ordinal);
+            let may_be_skipped = |ordinal| {
+                self.is_beyond_backlog_limit(topic, Some(subscription), ordinal) && is_held(ordinal)
+            };
             let mut entries = topic.log.iter().enumerate().filter(|(_, stored)| !stored.trimmed);
             let (_, owed) = entries.find(|(ordinal, stored)| {
                 subscription.owed(*ordinal, stored) != 0

@@ -123,17 +123,22 @@ impl Checker {
             .filter(|&it| !topic.log[it].trimmed && self.is_replicated_too_late(topic, it))
             .collect();
         let is_touched = |ordinal, stored: &Stored| stored.chunks.first().copied().unwrap_or(ordinal) < end;
+        for (ordinal, stored) in topic.log.iter().enumerate() {
+            if stored.trimmed || !is_touched(ordinal, stored) || overdue.contains(&ordinal) {
+                continue;
+            }
+            let begun_in = topic.log[topic.beginning_of(ordinal)].position.generation;
+            for ((_, name), each) in self.subscriptions.iter().filter(|((topic, _), _)| *topic == index) {
+                if each.protects(ordinal, stored) && !self.may_have_skipped(topic, Some(each), begun_in) {
+                    return Err(format!("{name} has not acked {:?}", stored.position));
+                }
+            }
+        }
         let owner = self.open_generation(topic.shard).tenure;
         let log = self.topics[index].log.iter_mut().enumerate();
         for (ordinal, stored) in
             log.filter(|(ordinal, stored)| !stored.trimmed && is_touched(*ordinal, stored))
         {
-            let is_protected = retention.backlog_bytes.is_none() && !overdue.contains(&ordinal);
-            let mut subscriptions =
-                self.subscriptions.iter().filter(|((topic, _), _)| *topic == index && is_protected);
-            if let Some(((_, name), _)) = subscriptions.find(|(_, each)| each.protects(ordinal, stored)) {
-                return Err(format!("{name} has not acked {:?}", stored.position));
-            }
             if ordinal < end {
                 stored.trimmed = true;
                 if retention.backlog_bytes.is_none() {
@@ -148,7 +153,7 @@ impl Checker {
     }
 
     /// The most that the topic may hold in later generations.
-    fn bytes_after(&self, topic: &Topic, generation: GenerationId) -> u64 {
+    pub(super) fn bytes_after(&self, topic: &Topic, generation: GenerationId) -> u64 {
         let open = self.ledgers.open_generation(topic.shard);
         // An entry of the open generation may be confirmed although no client has heard of it.
         let unclosed = (0..)
@@ -156,14 +161,6 @@ impl Checker {
         let is_between = |stored: &&Stored| (generation.next()..open).contains(&stored.position.generation);
         let closed = topic.log.iter().filter(is_between).map(|stored| &stored.payload);
         closed.chain(unclosed.map(|written| &written.payload)).map(|payload| payload.bytes.len() as u64).sum()
-    }
-
-    /// Whether a backlog limit may have made the subscriptions skip this entry. Nothing on the wire shows when it does.
-    pub(super) fn is_beyond_backlog_limit(&self, topic: &Topic, ordinal: Ordinal) -> bool {
-        let generation = topic.log[ordinal].position.generation;
-        let limit = self.retention.and_then(|retention| retention.backlog_bytes);
-        generation < self.ledgers.open_generation(topic.shard)
-            && limit.is_some_and(|limit| self.bytes_after(topic, generation) >= limit)
     }
 
     /// Whether retention may have moved the topic's start past this entry, with no sign of it. By true clocks a trim

@@ -56,7 +56,7 @@ impl Checker {
             rival.lent().any(|held| {
                 log[held].key == log[ordinal].key
                     && rival.is_owed(subscription, held, &log[held])
-                    && !checker.is_beyond_backlog_limit(&checker.topics[rival.topic], held)
+                    && !checker.is_beyond_backlog_limit(&checker.topics[rival.topic], subscription, held)
             })
         });
     }

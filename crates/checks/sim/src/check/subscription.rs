@@ -101,6 +101,15 @@ impl Subscription {
         known.fold(0, |messages, receipt| messages | receipt.messages)
     }
 
+    /// From when on no owner can count the entry as unacked.
+    pub fn acked_for_good_at(&self, ordinal: Ordinal, stored: &Stored) -> Option<Step> {
+        let receipts = &self.acks.get(ordinal)?.receipts;
+        let unacked =
+            receipts.iter().fold(stored.all_messages(), |messages, receipt| messages & !receipt.messages);
+        let last = receipts.iter().map(|receipt| receipt.at).max()?;
+        (unacked == 0 && stored.is_message && self.seeks_open == 0).then_some(last.max(self.sought_at))
+    }
+
     pub fn note_ack(&mut self, now: Step, ordinal: Ordinal, messages: Messages) {
         let acks = self.acks(ordinal);
         acks.requested |= messages;

@@ -33,6 +33,7 @@ pub struct Depot {
     next_at: Time,
     /// The request id of the phase's last call.
     call: u64,
+    has_true_clocks: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -50,7 +51,16 @@ impl Depot {
             (dice.within(2..=16), dice.pick(&[0.0, 0.0, 0.1]), dice.pick(&[0.0, 0.1]));
         let mut endpoints = Endpoints::new(host, Kind::Java, scenario.brokers, dice);
         endpoints.add(POSITIONS, None);
-        Self { endpoints, trucks, sealing, transacting, phase: Phase::Plain, next_at: Time(0), call: 0 }
+        Self {
+            endpoints,
+            trucks,
+            sealing,
+            transacting,
+            phase: Phase::Plain,
+            next_at: Time(0),
+            call: 0,
+            has_true_clocks: scenario.has_true_clocks(),
+        }
     }
 
     pub fn tick(&mut self, env: &mut Env, history: &mut History) {
@@ -167,6 +177,15 @@ impl Depot {
             (Phase::Ending(_, first, wish), error @ (None | Some(ServerError::InvalidTransactionStatus))) => {
                 for sending in &mut history.sendings[first..] {
                     sending.is_committed = wish == Commit && error.is_none();
+                }
+                Phase::Plain
+            }
+            // A clock that has jumped makes the coordinator forget early.
+            (Phase::Ending(_, first, wish), Some(ServerError::TransactionNotFound))
+                if !self.has_true_clocks =>
+            {
+                if wish == Commit {
+                    history.in_doubt.push(first..history.sendings.len());
                 }
                 Phase::Plain
             }
