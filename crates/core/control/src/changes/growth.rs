@@ -236,17 +236,20 @@ impl<'a> Heirs<'a> {
         Ok(has_news)
     }
 
-    /// Every durable subscription of the old partitions, with the first of them that has it.
+    /// The durable subscriptions of the first partition or of most, each with a partition that has it. The others are meant
+    /// for single partitions, and nobody would read their copies.
     async fn bequest(&self) -> Result<BTreeMap<SmolStr, (&'a TopicName, SubscriptionReport)>, Failure> {
-        let mut all = BTreeMap::new();
+        let (mut all, mut counts) = (BTreeMap::new(), BTreeMap::<SmolStr, usize>::new());
         for holders in self.old.chunks(AT_ONCE) {
             let reports = for_each(holders, |holder| self.author.inspect(holder, true)).await?;
             for (holder, report) in holders.iter().zip(reports) {
                 for each in report.subscriptions.into_iter().filter(|each| each.durable) {
+                    *counts.entry(each.name.clone()).or_default() += 1;
                     all.entry(each.name.clone()).or_insert((holder, each));
                 }
             }
         }
+        all.retain(|name, (holder, _)| **holder == self.old[0] || 2 * counts[name] > self.old.len());
         Ok(all)
     }
 
