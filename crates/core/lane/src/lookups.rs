@@ -175,7 +175,8 @@ fn destination<'a>(
         (directory.next_to_ask(shard), Referral::Search)
     } else if known.is_none() {
         // The shard may have got its first owner since.
-        (directory.first_successor(shard), Referral::Search)
+        let first = directory.first_successor(shard).filter(|first| first.name != directory.me().name);
+        (first.or_else(|| directory.next_to_ask(shard)), Referral::Search)
     } else if is_recorded_here(shard, cluster) || known.is_some_and(|known| known.is_claimed) {
         // Other brokers' records may lead here.
         (broker_for(shard, shards, cluster), Referral::Search)
