@@ -15,6 +15,7 @@ A topic outside any feed gave its numbers out again too, as Pulsar's does, and s
 After those two, a schema that comes back gets its old number. Former versions give up their room to new ones, and set no rule for a later feed.
 
 To keep them for ever would fill etcd where topics come and go. So those of a name that no topic has go after a day or two, or when the namespace's quota would refuse another schema (`schemas/leftovers.rs`).
+At first a caller was refused if another had just made that room, as an independent test showed. It now tries again.
 A resend carries only a number, so a broker that has forgotten cannot tell it from a new producer's. Numbers that never repeat in a namespace would need no memory, but programs expect a new topic's first version to be 0.
 
 **Tests.** `a_number_keeps_its_meaning_when_a_plain_topic_or_its_schemas_are_deleted` and the three after it, and the case `feeds/version-outlives-a-plain-topics-deletion`.

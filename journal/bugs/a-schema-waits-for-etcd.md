@@ -5,8 +5,8 @@
 **Cause.** `release` in `lane/src/attaching.rs` holds every attach that brings a schema until the catalogue has answered. A lane remembers nothing between questions, so that a deleted schema admits nobody.
 
 **Fix.** An owner remembers the last 16 schemas that each topic has admitted (`lane/src/shards/admitted.rs`), and goes by them only while it does not follow etcd. A deletion's hold or a refusal makes it forget.
-That is safe because a deleted version now still decodes its messages, so admitting one is no worse than a producer's staying attached. A schema that this owner has never admitted waits, as a new topic does.
+So does the deletion of its schemas: without that, an independent test had a deleted one admitted beside its incompatible successor. A schema that this owner has never admitted waits, as a new topic does.
 
-**Cost.** A hash of the schema at each attach, and about 80 bytes for each topic that has one. The format `metadata` has the new mark `Aside::Deleted`.
+**Cost.** A hash of the schema at each attach, and about 80 bytes for each topic that has one. The format `metadata` has the new mark `Aside::Deleted`, and `node-api` a new verb.
 
-**Test.** The case `feeds/schema-without-etcd`.
+**Tests.** The cases `feeds/schema-without-etcd` and `feeds/deleted-schema-without-etcd`.

@@ -120,7 +120,25 @@ def schema_without_etcd(folder):
         return True, "the producer has attached"
 
 
+def deleted_schema_without_etcd(folder):
+    """A topic's schema is deleted, and another takes its place. A producer brings the first while etcd is down."""
+    with small_cluster(folder) as cluster:
+        client, text = begin(cluster), pulsar.schema.StringSchema()
+        producer(client, "vehicle-1", schema=text).close()
+        cluster.must("DELETE", "schemas/freight/eu/vehicle-1/schema")
+        producer(client, "vehicle-1", schema=scan_schema("weight")).close()
+        if not CONTROL:
+            cluster.kill("meta")
+        producer(client, "vehicle-1", schema=scan_schema("weight")).close()
+        try:
+            producer(stock_client(cluster.url, operation_timeout_seconds=3), "vehicle-1", schema=text)
+        except pulsar.PulsarException as error:
+            return True, f"it is not admitted: {error}"
+        return False, "it is admitted"
+
+
 CASES = [
+    deleted_schema_without_etcd,
     older_schemas,
     source_keeps_its_latest_schema,
     schema_by_message_in_an_added_partition,

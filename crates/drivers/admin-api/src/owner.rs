@@ -176,6 +176,7 @@ pub fn is_harmless_twice(verb: &Verb) -> bool {
     matches!(
         verb,
         Verb::Compact
+            | Verb::ForgetSchemas
             | Verb::Inspect { .. }
             | Verb::Mark
             | Verb::HoldsLookup(_)

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::http::StatusCode;
+use control::changes::Author;
 use metadata::catalogue::{deletions, namespaces, schemas};
 use records::catalogue::SchemaUse;
-use records::{Reach, Schema, SchemaVersion};
+use records::{Reach, Schema, SchemaVersion, TopicName};
 use security::Right;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::sleep;
+use topics::admin::Verb;
 
 use crate::api::{Answer, Api, Broker};
 use crate::failure::Failure;
@@ -97,12 +99,24 @@ async fn check(
 async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Answer {
     let path = names.topic.path();
     let (version, _) = schemas::get(&api.store, &path, None).await?;
+    // The first time, an owner that cannot be told still stops the deletion.
+    tell_owners(&api, &names.topic).await?;
     if force {
         schemas::remove(&api.store, &path).await?;
     } else {
         schemas::delete(&api.store, &path).await?;
     }
+    tell_owners(&api, &names.topic).await?;
     Ok(Json(json!({ "version": version })))
+}
+
+async fn tell_owners(api: &Api, topic: &TopicName) -> Result<(), Failure> {
+    let members = match api.members(&api.whole_of(topic).await?).await {
+        Err(Failure { status: StatusCode::NOT_FOUND, .. }) => return Ok(()),
+        members => members?,
+    };
+    Author(api).ask_all(&members, &Verb::ForgetSchemas).await?;
+    Ok(())
 }
 
 fn describe((version, schema): (SchemaVersion, Schema)) -> Result<Value, Failure> {
@@ -134,7 +148,7 @@ pub async fn forget_those_of_deleted_topics(broker: &dyn Broker) {
         sleep(KEPT_AFTER_DELETION).await;
         let Some(store) = broker.catalogue().map(|catalogue| catalogue.share("")) else { continue };
         if let Some(until) = earlier {
-            let _ = schemas::forget_deleted(&store, until).await;
+            let _ = schemas::forget_deleted(&store, "", until).await;
         }
         earlier = deletions::now(&store).await.ok().or(earlier);
     }

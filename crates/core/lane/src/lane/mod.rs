@@ -185,7 +185,7 @@ impl Lane {
                 self.shards.routes.attached_clients().into_iter().for_each(|client| self.ping(client, out))
             }
             Input::Admin(id, request) => {
-                if matches!(request.verb.bare(), Verb::Hold { .. }) {
+                if matches!(request.verb.bare(), Verb::Hold { .. } | Verb::ForgetSchemas) {
                     let shard = self.cluster.shard_of(&request.topic);
                     self.attaching(out).forget_admissions(shard, &request.topic);
                 }

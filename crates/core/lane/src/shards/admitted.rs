@@ -1,12 +1,11 @@
 //! The schemas that the catalogue has admitted to a shard's topics under this owner.
 //!
-//! They count only while the metadata store is away, so that a client can return to a topic that carries on. A version that has
-//! been deleted since still decodes its messages.
+//! They count only while the metadata store is away, so that a client can return to a topic that carries on.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use records::{SchemaVersion, TopicName};
+use records::{SchemaVersion, TopicName, feed};
 use topics::{Attach, Role};
 
 /// Of one topic. The one that was admitted longest ago gives way.
@@ -29,8 +28,12 @@ impl Admitted {
         known.iter().find(|&&(other, _)| other == key).map(|&(_, version)| version)
     }
 
+    /// A feed's partition stands for its sources too, which share its schemas.
     pub fn forget(&mut self, topic: &TopicName) {
         self.0.remove(topic);
+        if let Some(whole) = feed::of_partition(topic.as_str()) {
+            self.0.retain(|source, _| !feed::covers(whole, source.as_str()));
+        }
     }
 
     /// A refusal says that the catalogue has changed its mind.

@@ -168,6 +168,8 @@ pub enum Verb {
     TranslateSchemas(Vec<u32>),
     /// Has all that can be read now compacted. It is answered once that has begun.
     Compact,
+    /// Says that the topic's schemas have been deleted, so that its owner admits none from memory.
+    ForgetSchemas,
 }
 
 /// A request for bookmarks.

@@ -98,6 +98,8 @@ fn apply_verb(
             }
             conditions::hold(shard, ledger, deletion, cx.now);
         }
+        // The lane has done that.
+        Verb::ForgetSchemas => {}
         Verb::Release => conditions::release(shard, ledger?, cx.now),
         Verb::Unload => unload::begin(shard, ledger?, cx),
         Verb::Transactions(inquiry) => return Ok(Some(inquiries::answer(shard, ledger?, inquiry, cx))),

@@ -5,12 +5,11 @@
 //! *history*: what it has used itself, or else what the family shares. So no stranger's schema is ever taken for its own.
 
 use ledger::Revision;
-use records::catalogue::Refusal;
 use records::versions::{Aside, Summary};
 use records::{Compatibility, Layout, Schema, SchemaVersion, compatibility, namespace_of};
 
 use super::kept::{Kept, may_name_partition};
-use super::leftovers::make_room;
+use super::leftovers::commit_with_room;
 use crate::catalogue::usage::Change;
 use crate::catalogue::{CatalogueStore, Failure, feed_record};
 use crate::key;
@@ -191,12 +190,6 @@ impl Index {
     ) -> Result<bool, Failure> {
         let namespace = namespace_of(&self.family.name);
         let txn = txn.guarded(key::feeds(namespace), self.feeds_revision);
-        let verdict = store.commit(namespace, Change { txn, charge }).await;
-        if let Err(Failure::Refused(Refusal::OverLimit(_))) = verdict
-            && make_room(store, namespace).await?
-        {
-            return Ok(false);
-        }
-        verdict
+        commit_with_room(store, namespace, Change { txn, charge }).await
     }
 }

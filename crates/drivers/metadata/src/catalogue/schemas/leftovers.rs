@@ -3,6 +3,7 @@
 //! Deleted ones stay for the messages that name them. They go when their namespace needs the room, or in time if their topic is gone.
 
 use ledger::Revision;
+use records::catalogue::Refusal;
 use records::namespace_of;
 
 use super::kept::{Kept, change_of};
@@ -24,9 +25,13 @@ fn is_all_deleted(kept: &Kept) -> bool {
     kept.index.is_former(0) && kept.index.is_of_deleted_topic() && !records::feed::is_feed(&kept.name)
 }
 
-/// Forgets those of all the topics that had been deleted by the revision `until`.
-pub async fn forget_deleted(store: &impl CatalogueStore, until: Revision) -> Result<(), Failure> {
-    let mut indexes = Indexes::under("");
+/// Forgets those of the topics whose paths begin with `prefix`, and that had been deleted by the revision `until`.
+pub async fn forget_deleted(
+    store: &impl CatalogueStore,
+    prefix: &str,
+    until: Revision,
+) -> Result<(), Failure> {
+    let mut indexes = Indexes::under(prefix);
     while let Some(kept) = indexes.next(store).await? {
         if kept.revision <= until && is_all_deleted(&kept) {
             forget(store, &kept).await?;
@@ -35,21 +40,38 @@ pub async fn forget_deleted(store: &impl CatalogueStore, until: Revision) -> Res
     Ok(())
 }
 
-/// Gives up a namespace's deleted schemas: those of topics that are gone if there are any, and else the others.
-/// Returns whether there were any.
-pub(super) async fn make_room(store: &impl CatalogueStore, namespace: &str) -> Result<bool, Failure> {
-    let (prefix, mut has_any_gone) = (format!("{namespace}/"), false);
-    let mut indexes = Indexes::under(&prefix);
+/// Commits a change, and gives up as many deleted schemas as the quota demands: first those of topics that are gone.
+pub(super) async fn commit_with_room(
+    store: &impl CatalogueStore,
+    namespace: &str,
+    Change { txn, charge }: Change,
+) -> Result<bool, Failure> {
+    let (prefix, mut has_forgotten, mut has_more) = (format!("{namespace}/"), false, true);
+    loop {
+        let verdict = store.commit(namespace, Change { txn: txn.clone(), charge }).await;
+        if !has_more || !matches!(verdict, Err(Failure::Refused(Refusal::OverLimit(_)))) {
+            return verdict;
+        }
+        // It is tried again even after a step that finds nothing, since another caller may just have made the room.
+        if std::mem::replace(&mut has_forgotten, true) {
+            has_more = retire_some(store, &prefix).await?;
+        } else {
+            forget_deleted(store, &prefix, Revision(u64::MAX)).await?;
+        }
+    }
+}
+
+/// Retires the deleted versions of one index. Returns false if none has any.
+async fn retire_some(store: &impl CatalogueStore, prefix: &str) -> Result<bool, Failure> {
+    let mut indexes = Indexes::under(prefix);
     while let Some(kept) = indexes.next(store).await? {
-        has_any_gone |= is_all_deleted(&kept) && forget(store, &kept).await?;
-    }
-    let mut indexes = Indexes::under(&prefix);
-    while !has_any_gone && let Some(kept) = indexes.next(store).await? {
         let rest = kept.index.without_former();
-        has_any_gone =
-            rest != kept.index && store.commit(namespace, kept.replace(rest, change_of([]))).await?;
+        if rest != kept.index {
+            store.commit(namespace_of(&kept.name), kept.replace(rest, change_of([]))).await?;
+            return Ok(true);
+        }
     }
-    Ok(has_any_gone)
+    Ok(false)
 }
 
 /// Forgets all that a namespace had at the revision `asked`, and what the deletion of its topics has left since.

@@ -231,7 +231,7 @@ async fn a_deleted_topics_schemas_go_in_time_or_when_their_room_is_needed() {
     let yesterday = deletions::now(&store).await.unwrap();
     topics::remove(&store, TWO, None).await.unwrap();
     let is_kept = async |topic| get(&store, topic, Some(0)).await.is_ok();
-    forget_deleted(&store, yesterday).await.unwrap();
+    forget_deleted(&store, "", yesterday).await.unwrap();
     assert_eq!([is_kept(ONE).await, is_kept(TWO).await, is_kept(THREE).await], [false, true, true]);
 
     let used = quota::report(&store, "public/default").await.unwrap().used.schema_bytes;
