@@ -116,6 +116,9 @@ def was_cut_short(r: Record, asked: Event, answered: Event, kind: str) -> bool:
     replies = [command["answer"] for command in commands if "answer" in command and command["answer"]["t"] < answered["t"]]
     if replies:
         return r.ends[replies[-1]["c"]] <= ended
+    # Through a door the tap sees an attach twice, and the door's own connection may outlast the client's.
+    if any(attach.request["t"] < began < attach.ended and r.ends[attach.request["c"]] <= ended for attach in attaches_of(r, asked)):
+        return True
     lasting = [attach for attach in attaches_of(r, asked) if attach.request["answer"]["t"] < began and ended < attach.ended]
     return all(was_dropped(r, began, ended, attach.request["port"]) for attach in lasting)
 
