@@ -1,9 +1,19 @@
 # Seeds that still fail
 
 Only the first section has wrong answers. A seed replays only at its own commit, with its flag: `sim --replay SEED FLAG`.
-Those that begin with 93 fail at `60d73d47`, those with 91 at `f1970df3`, and the others at `451d1bec`, but for the last section's.
+Those that begin with 28 fail at `1620a49e`, those with 93 at `60d73d47`, those with 91 at `f1970df3`, and the others at `451d1bec`, but for the last section's.
 
 The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
+
+## At 1620a49e
+
+The first two come from [the stricter measure of a backlog](the-simulator-missed-early-drops.md). We printed every entry's size, and when it was written and acked. Neither has a directed test yet.
+
+| Seed | What the checker says | What its replay shows |
+|---|---|---|
+| 28106100015971 | A subscription skips unacked messages. | The limit is 731 bytes. The later generation has 736, of which 32 were acked with a receipt before its last two entries were written. There was a seek before. So the broker dropped 4% early. |
+| 28106100013444 | A generation with an unacked message is trimmed. | The limit is 1,824 bytes, and about 1,710 were unacked at most. There were takeovers before. We suspect summed sizes in both, but have not shown that. |
+| 28106100032934 | A feed's subscription is still owed a message. | Not traced. |
 
 ## Five of 100,000 at 60d73d47
 

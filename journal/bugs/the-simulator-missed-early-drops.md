@@ -7,5 +7,5 @@
 **Fix.** A skip is allowed only if that subscription's unacked bytes of later generations can have reached the limit at some one moment (`sim/src/check/backlog.rs`). An entry counts until its ack has had a receipt.
 It still does not check that the broker has counted each drop.
 
-**Test.** None shows it yet. A broker that counts acked bytes was planted, and escaped 7,000 seeds: the simulated consumers seldom leave one old message among many acked ones.
+**Test.** [Two seeds](open-seeds.md) fail by the new measure. A broker that counts acked bytes was planted, and escaped 7,000 seeds: the simulated consumers seldom leave one old message among many acked ones.
 So `a_delayed_message_outlives_any_number_of_acked_ones` still guards that alone.

@@ -5,7 +5,7 @@
 //! Each later entry of that ledger is a list of [`Trims`], which is confirmed before the store is asked to make them.
 //! So a rebuilt record never lists what the nodes were allowed to delete.
 //!
-//! The contents of a long history would outgrow a frame, so they are [split] over the first few tickets, and count only whole.
+//! The contents of a long history would outgrow a frame, so they are split over the first few tickets, and count only whole.
 
 use std::collections::BTreeMap;
 

@@ -149,6 +149,13 @@ fn one_that_hears_any_client_or_is_only_idle_stays_although_it_cannot_reach_itse
 }
 
 #[test]
+#[should_panic(expected = "it stands aside")]
+fn known_issue_rare_lookups_move_no_idle_broker_behind_a_translated_address() {
+    let world = World { is_sent_clients: |it| it % 100 < 4, reaches_itself: |_| false, ..FIREWALL };
+    assert!(world.changes().is_empty(), "it stands aside");
+}
+
+#[test]
 fn a_broker_stands_aside_however_seldom_its_barred_client_looks_it_up() {
     assert_eq!(World { is_sent_clients: |it| it % 70 > 65, ..FIREWALL }.changes()[..1], [138]);
     assert_eq!(World { is_sent_clients: |it| it % 400 > 395, ..FIREWALL }.changes()[..1], [798]);
