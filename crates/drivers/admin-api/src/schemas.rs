@@ -111,9 +111,9 @@ async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) ->
 }
 
 async fn tell_owners(api: &Api, topic: &TopicName) -> Result<(), Failure> {
-    let members = match api.members(&api.whole_of(topic).await?).await {
+    let members = match api.whole_of(topic).await {
         Err(Failure { status: StatusCode::NOT_FOUND, .. }) => return Ok(()),
-        members => members?,
+        whole => api.members(&whole?).await?,
     };
     Author(api).ask_all(&members, &Verb::ForgetSchemas).await?;
     Ok(())
