@@ -1,9 +1,18 @@
 # Seeds that still fail
 
-Only the first section has wrong answers. A seed replays only at its own commit, with its flag: `sim --replay SEED FLAG`.
-Those that begin with 28 fail at `1620a49e`, those with 93 at `60d73d47`, those with 91 at `f1970df3`, and the others at `451d1bec`, but for the last section's.
+A seed replays only at its own commit, with its flag: `sim --replay SEED FLAG`.
+Those that begin with 42 fail at `649cfcc6`, those with 28 at `1620a49e`, those with 93 at `60d73d47`, those with 91 at `f1970df3`, and the others at `451d1bec`, but for the last section's.
 
 The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
+
+## Three of 100,000 at 649cfcc6
+
+None has been traced.
+
+| Seed | What the checker says |
+|---|---|
+| 42637600063533 | A shard is stuck after healing: entry 1:5 of its state ledger is on none of its holders. |
+| 42637600024067, 42637600048527 | A generation with an unacked message is trimmed. Both have a backlog limit that evicts, as the first two below do. |
 
 ## At 1620a49e
 
