@@ -7,11 +7,9 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 
 ## Three of 100,000 at 649cfcc6
 
-None has been traced.
-
 | Seed | What the checker says |
 |---|---|
-| 42637600063533 | A shard is stuck after healing: entry 1:5 of its state ledger is on none of its holders. |
+| 42637600063533 | A state entry is on none of its holders. [The simulator spoiled too many disks](a-repairs-target-counted-as-a-copy.md), which is mended. |
 | 42637600024067, 42637600048527 | A generation with an unacked message is trimmed. Both have a backlog limit that evicts, as the first two below do. |
 
 ## At 1620a49e

@@ -158,7 +158,8 @@ impl World {
         }
     }
 
-    /// Whether each generation from before the last rebuild is closed, and has Qa copies of every entry.
+    /// Whether each generation from before the last rebuild is closed, and has Qa copies of every entry with its holders.
+    /// A repair's target does not count: it will replace a copy, and add none.
     pub fn has_ack_quorums_on_disk(&mut self) -> bool {
         let records: BTreeMap<_, _> = self.records().into_iter().collect();
         let is_old = |key: Key| key.generation < records[&key.shard].given_up_below;
@@ -166,13 +167,17 @@ impl World {
             return false;
         }
         let kept: Vec<_> = (0..self.storage.len()).filter(|&node| self.nemesis.lost != Some(node)).collect();
-        let mut disks: Vec<_> = kept.into_iter().map(|node| self.inspect(node)).collect();
+        let mut disks: Vec<_> =
+            kept.into_iter().map(|node| (Host::Storage(node).name(), self.inspect(node))).collect();
         for (key, closed) in
             self.closed_generations().filter(|&(key, closed)| is_old(key) && closed.is_on_disks())
         {
             for (&ledger, extent) in &closed.ledgers {
                 for entry in (0..extent.entries).filter(|&entry| !is_given_up(closed, ledger, entry)) {
-                    let copies = disks.iter_mut().filter_map(|disk| disk.read(key, ledger, entry).pop());
+                    let holders = disks
+                        .iter_mut()
+                        .filter(|(name, _)| closed.holders().any(|holder| holder.node == *name));
+                    let copies = holders.filter_map(|(_, disk)| disk.read(key, ledger, entry).pop());
                     if copies.count() < self.scenario.settings.replication.ack_quorum() {
                         return false;
                     }
