@@ -34,14 +34,14 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 
 | About | Files |
 |---|---|
-| Deduplication | [a count of rests could overflow](bugs/a-count-of-rests-could-overflow.md), [attach overtook its own sends](bugs/attach-overtook-its-own-sends.md), [overdraft locked out producers](bugs/overdraft-locked-out-producers.md), [takeover evicted its own fingerprints](bugs/takeover-evicted-its-own-fingerprints.md), [name forgotten before its sends](bugs/name-forgotten-before-its-sends.md), [number outlived a lost entry](bugs/number-outlived-a-lost-entry.md), [numbers dropped new messages](bugs/numbers-dropped-new-messages.md), [generated names collided](bugs/generated-names-collided.md), [stolen name](bugs/stolen-name.md), [Go client not recognised](bugs/go-client-not-recognised.md), [highest sequence ID spoiled a name](bugs/highest-sequence-id-spoiled-a-name.md), [rule by number outlived its policy](bugs/rule-by-number-outlived-its-policy.md), [doubtful resends doubled or held](bugs/doubtful-resends-doubled-or-held.md), [overtaken send called duplicate](bugs/overtaken-send-called-duplicate.md), [chunks doubled and dropped](bugs/chunks-doubled-and-dropped.md), [replaced producer called duplicate](bugs/replaced-producer-called-duplicate.md), [pulsar-rs hung up and doubled](bugs/pulsar-rs-hung-up-and-doubled.md), [throttle answered for the client](bugs/throttle-answered-for-the-client.md), [a name expired before its receipts](bugs/a-name-expired-before-its-receipts.md), [an early return doubled a resend](bugs/an-early-return-doubled-a-resend.md), [a deletion forgot a withheld receipt](bugs/a-deletion-forgot-a-withheld-receipt.md), [a paused producer answered too early](bugs/a-paused-producer-answered-too-early.md) |
+| Deduplication | [a deletion forgets its producers](bugs/a-deletion-forgets-its-producers.md), [a count of rests could overflow](bugs/a-count-of-rests-could-overflow.md), [attach overtook its own sends](bugs/attach-overtook-its-own-sends.md), [overdraft locked out producers](bugs/overdraft-locked-out-producers.md), [takeover evicted its own fingerprints](bugs/takeover-evicted-its-own-fingerprints.md), [name forgotten before its sends](bugs/name-forgotten-before-its-sends.md), [number outlived a lost entry](bugs/number-outlived-a-lost-entry.md), [numbers dropped new messages](bugs/numbers-dropped-new-messages.md), [generated names collided](bugs/generated-names-collided.md), [stolen name](bugs/stolen-name.md), [Go client not recognised](bugs/go-client-not-recognised.md), [highest sequence ID spoiled a name](bugs/highest-sequence-id-spoiled-a-name.md), [rule by number outlived its policy](bugs/rule-by-number-outlived-its-policy.md), [doubtful resends doubled or held](bugs/doubtful-resends-doubled-or-held.md), [overtaken send called duplicate](bugs/overtaken-send-called-duplicate.md), [chunks doubled and dropped](bugs/chunks-doubled-and-dropped.md), [replaced producer called duplicate](bugs/replaced-producer-called-duplicate.md), [pulsar-rs hung up and doubled](bugs/pulsar-rs-hung-up-and-doubled.md), [throttle answered for the client](bugs/throttle-answered-for-the-client.md), [a name expired before its receipts](bugs/a-name-expired-before-its-receipts.md), [an early return doubled a resend](bugs/an-early-return-doubled-a-resend.md), [a deletion forgot a withheld receipt](bugs/a-deletion-forgot-a-withheld-receipt.md), [a paused producer answered too early](bugs/a-paused-producer-answered-too-early.md) |
 | Message IDs | [equal ids in two topics](bugs/equal-ids-in-two-topics.md), [a salvage gave a topic another's messages](bugs/a-salvage-gave-a-topic-anothers-messages.md), [deleted topic repeated its ids](bugs/deleted-topic-repeated-its-ids.md), [untagged id rewound](bugs/untagged-id-rewound.md), [ids fell after a loss](bugs/ids-fell-after-a-loss.md) |
 | Compaction | [a peek before the log ended the broker](bugs/a-peek-before-the-log.md), [a view changed its table](bugs/a-view-changed-its-table.md), [faults of table views](bugs/faults-of-table-views.md) |
-| Limits and retention | [expired batches were miscounted](bugs/expired-batches-were-miscounted.md), [a feed gave up chunks first](bugs/a-feed-gave-up-chunks-first.md), [a backlog kept the read budget](bugs/a-backlog-kept-the-read-budget.md), [the last ID named a void entry](bugs/the-last-id-named-a-void-entry.md), [Go keeps only the last chunk](bugs/go-keeps-only-the-last-chunk.md), [delayed messages waited for their own gaps](bugs/delayed-messages-waited-for-their-own-gaps.md), [expired by the producer's clock](bugs/expired-by-the-producers-clock.md), [younger after a takeover](bugs/younger-after-a-takeover.md), [receipts waited for a snapshot](bugs/receipts-waited-for-a-snapshot.md), [deposed owner delivered expired messages](bugs/deposed-owner-delivered-expired-messages.md), [slow successor expired a backlog](bugs/slow-successor-expired-a-backlog.md), [backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md), [slow roll counted many times](bugs/slow-roll-counted-many-times.md), [retention of size zero](bugs/retention-of-size-zero.md), [limits hid retained messages](bugs/limits-hid-retained-messages.md), [new topic inherited a time to live](bugs/new-topic-inherited-a-time-to-live.md) |
+| Limits and retention | [a resend prolongs its neighbours](bugs/a-resend-prolongs-its-neighbours.md), [a limit overtakes a reader](bugs/a-limit-overtakes-a-reader.md), [expired batches were miscounted](bugs/expired-batches-were-miscounted.md), [a feed gave up chunks first](bugs/a-feed-gave-up-chunks-first.md), [a backlog kept the read budget](bugs/a-backlog-kept-the-read-budget.md), [the last ID named a void entry](bugs/the-last-id-named-a-void-entry.md), [Go keeps only the last chunk](bugs/go-keeps-only-the-last-chunk.md), [delayed messages waited for their own gaps](bugs/delayed-messages-waited-for-their-own-gaps.md), [expired by the producer's clock](bugs/expired-by-the-producers-clock.md), [younger after a takeover](bugs/younger-after-a-takeover.md), [receipts waited for a snapshot](bugs/receipts-waited-for-a-snapshot.md), [deposed owner delivered expired messages](bugs/deposed-owner-delivered-expired-messages.md), [slow successor expired a backlog](bugs/slow-successor-expired-a-backlog.md), [backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md), [slow roll counted many times](bugs/slow-roll-counted-many-times.md), [retention of size zero](bugs/retention-of-size-zero.md), [limits hid retained messages](bugs/limits-hid-retained-messages.md), [new topic inherited a time to live](bugs/new-topic-inherited-a-time-to-live.md) |
 | Consumers and producers | [a late send wedged Java's producer](bugs/a-late-send-wedged-javas-producer.md), [Go's plain ack covers an aborted one](bugs/gos-plain-ack-covers-an-aborted-one.md), [a dead broker in the URL](bugs/a-dead-broker-in-the-url.md), [a bookmark outlived its subscription](bugs/a-bookmark-outlived-its-subscription.md), [delays stopped a subscription](bugs/delays-stopped-a-subscription.md), [overdue delays drained slowly](bugs/overdue-delays-drained-slowly.md), [key ranges ignored](bugs/key-ranges-ignored.md), [forged batch starved consumers](bugs/forged-batch-starved-consumers.md), [seek misled by a slow clock](bugs/seek-misled-by-a-slow-clock.md), [non persistent waited for acks](bugs/non-persistent-waited-for-acks.md), [cleared delays blocked a subscription](bugs/cleared-delays-blocked-a-subscription.md), [standby refused for its name](bugs/standby-refused-for-its-name.md) |
 | Takeovers | [a stuck shard hid its owner](bugs/a-stuck-shard-hid-its-owner.md), [marooned owner kept its clients](bugs/marooned-owner-kept-its-clients.md), [new seats unwatched](bugs/new-seats-unwatched.md), [idle cluster moved a shard](bugs/idle-cluster-moved-a-shard.md), [noise moved a shard](bugs/noise-moved-a-shard.md), [faded burst moved a shard](bugs/faded-burst-moved-a-shard.md), [endless flush](bugs/endless-flush.md), [topic starts in the future](bugs/topic-starts-in-the-future.md), [questions crowded out claims](bugs/questions-crowded-out-claims.md) |
 | Repair | [a copy swept the original's archive](bugs/a-copy-swept-the-originals-archive.md), [a late read made a volume a draft](bugs/a-late-read-made-a-volume-a-draft.md), [seat moved onto the other copy](bugs/seat-moved-onto-the-other-copy.md), [emptied node counted twice](bugs/emptied-node-counted-twice.md), [close counted an emptied node](bugs/close-counted-an-emptied-node.md), [extra holder caught up](bugs/extra-holder-caught-up.md), [neither readable nor lost](bugs/neither-readable-nor-lost.md), [deleted before the watch](bugs/deleted-before-the-watch.md), [read overtaken by a rewrite](bugs/read-overtaken-by-a-rewrite.md) |
-| Damaged disks | [holes were reported as damage](bugs/holes-were-reported-as-damage.md), [torn flush taken for damage](bugs/torn-flush-taken-for-damage.md), [old journal gap counted again](bugs/old-journal-gap-counted-again.md), [unreadable journal came back](bugs/unreadable-journal-came-back.md), [truncated entries came back](bugs/truncated-entries-came-back.md), [bad sectors fetch for ever](bugs/bad-sectors-fetch-for-ever.md), [unreadable identity](bugs/unreadable-identity.md) |
+| Damaged disks | [a write can fail unreported](bugs/a-write-can-fail-unreported.md), [holes were reported as damage](bugs/holes-were-reported-as-damage.md), [torn flush taken for damage](bugs/torn-flush-taken-for-damage.md), [old journal gap counted again](bugs/old-journal-gap-counted-again.md), [unreadable journal came back](bugs/unreadable-journal-came-back.md), [truncated entries came back](bugs/truncated-entries-came-back.md), [bad sectors fetch for ever](bugs/bad-sectors-fetch-for-ever.md), [unreadable identity](bugs/unreadable-identity.md) |
 | Upgrades | [ordinary commit taken for a snapshot](bugs/ordinary-commit-taken-for-a-snapshot.md), [older format called a loss](bugs/older-format-called-a-loss.md), [unreadable files taken for damage](bugs/unreadable-files-taken-for-damage.md), [up started the old binary](bugs/up-started-the-old-binary.md) |
 | Syncs and checks | [open seeds](bugs/open-seeds.md), [no test saw a missing sync](bugs/no-test-saw-a-missing-sync.md), [directory name never synced](bugs/directory-name-never-synced.md), [sync believed after a failed one](bugs/sync-believed-after-a-failed-one.md), [restart trusted the page cache](bugs/restart-trusted-the-page-cache.md), [tests that judged nothing](bugs/tests-that-judged-nothing.md) |
 | One tenant against another | [partial acks killed every owner](bugs/partial-acks-killed-every-owner.md), [held requests kept their properties](bugs/held-requests-kept-their-properties.md), [subscriptions stalled a lane](bugs/subscriptions-stalled-a-lane.md), [buffers had no sum](bugs/buffers-had-no-sum.md), [silent sockets blocked a port](bugs/silent-sockets-blocked-a-port.md), [large entry overran the read budget](bugs/large-entry-overran-the-read-budget.md), [dispatch had no end](bugs/dispatch-had-no-end.md), [consumers left one by one](bugs/consumers-left-one-by-one.md), [memory that no budget saw](bugs/memory-that-no-budget-saw.md), [topics could crowd one shard](bugs/topics-could-crowd-one-shard.md), [one backlog starved the others](bugs/one-backlog-starved-the-others.md), [answers outgrew their questions](bugs/answers-outgrew-their-questions.md), [a byte bought a roll](bugs/a-byte-bought-a-roll.md), [defaults too small for one lane](bugs/defaults-too-small-for-one-lane.md) |

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import beats
 import damage
+import policies
 import pulsar
 import stores
 from disaster import JAVA, site_lost_under_load
@@ -426,7 +427,7 @@ def open_transaction_outlives_a_hand_over(folder):
     return open_transaction(folder, "commitAfterHandOver", lambda old: require(*old.command("cluster", "hand-over", "--yes", seconds=150)))
 
 
-CASES = beats.CASES | damage.CASES | stores.CASES | by_name(
+CASES = beats.CASES | damage.CASES | policies.CASES | stores.CASES | by_name(
     restore_brings_everything_back,
     restore_brings_a_table_back,
     earlier_point_and_a_second_restore,

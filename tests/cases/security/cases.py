@@ -14,6 +14,7 @@ import credentials
 import harness
 import logins
 import odd_provider
+import rights
 from devices import confined_truck, consume_is_revoked_and_granted, will_after_revocation
 from harness import CONTROL, PROGRAMS, by_name
 from secured import *
@@ -374,6 +375,7 @@ CASES = by_name(
     *credentials.CASES,
     *logins.CASES,
     *odd_provider.CASES,
+    *rights.CASES,
     crossed_id_skips,
     crossed_id_publishes,
     crossed_id_crashes,

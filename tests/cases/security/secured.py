@@ -68,11 +68,12 @@ def topic_in(shard, prefix, shards=SHARDS):
 
 
 class Cluster(contextlib.AbstractContextManager):
-    def __init__(self, *settings, brokers=1, meta=1, shards=SHARDS):
+    def __init__(self, *settings, brokers=1, meta=1, shards=SHARDS, port=None):
         self.folder = Path(tempfile.mkdtemp(prefix="cluster-"))
         self.vault, self.running, self.shards = self.folder / "vault", {}, shards
         ledgerline("security", "init", "--dir", self.vault)
         options = ["--meta", meta, "--brokers", brokers, "--shards", shards, "--credentials", self.vault]
+        options += ["--base-port", port] if port else []
         settings = ("storage:journal_bytes=67108864", *settings)
         options += [word for setting in settings for word in ("--set", setting)]
         ledgerline("cluster", "init", "--dir", self.folder / "cluster", *options)
