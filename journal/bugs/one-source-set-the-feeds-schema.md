@@ -8,6 +8,6 @@
 
 A refusal was simpler, but would have stopped every fleet whose trucks have a token each, which is what the manual advises.
 
-**Cost.** Until someone with a right on the feed has brought a schema, trucks with their own tokens are not held to each other's.
+**Cost.** Until someone with a right on the feed has brought a schema, trucks with their own tokens are not held to each other's. No rule can give both: to refuse one truck's schema because of another's is just the lock-out above.
 
 **Tests.** `a_token_for_one_source_sets_no_rule_for_the_others`, and the case `security/one-source-sets-no-feeds-schema`.
