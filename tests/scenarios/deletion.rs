@@ -234,8 +234,7 @@ fn two_deletions_of_a_namespace_both_end_with_it_and_its_limits_go_too() {
 }
 
 #[test]
-#[should_panic(expected = "the new partition lacks billing")]
-fn known_issue_a_growth_copies_a_subscription_that_the_first_of_two_partitions_lacks() {
+fn a_growth_copies_a_subscription_that_the_first_of_two_partitions_lacks() {
     let cluster = Cluster::up(SHAPE);
     expect(&cluster, "PUT N/orders/partitions", "2", 204);
     expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
@@ -243,6 +242,22 @@ fn known_issue_a_growth_copies_a_subscription_that_the_first_of_two_partitions_l
     expect(&cluster, "POST N/orders/partitions", "3", 204);
     let names = expect(&cluster, "GET N/orders-partition-2/subscriptions", "", 200);
     assert!(names.contains("billing"), "the new partition lacks billing");
+}
+
+#[test]
+fn a_first_partition_remembers_its_subscriptions_until_the_whole_topic_is_deleted() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "2", 204);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    expect(&cluster, "DELETE N/orders-partition-0/subscription/billing", "", 204);
+    expect(&cluster, "DELETE N/orders-partition-0", "", 204);
+    expect(&cluster, "POST N/orders/partitions", "3", 204);
+    assert_eq!(expect(&cluster, "GET N/orders-partition-2/subscriptions", "", 200), r#"["billing"]"#);
+    expect(&cluster, "DELETE N/orders/partitions", "", 204);
+    expect(&cluster, "PUT N/orders/partitions", "2", 204);
+    expect(&cluster, "PUT N/orders-partition-1/subscription/billing", "", 204);
+    expect(&cluster, "POST N/orders/partitions", "3", 204);
+    assert_eq!(expect(&cluster, "GET N/orders-partition-2/subscriptions", "", 200), "[]");
 }
 
 #[test]

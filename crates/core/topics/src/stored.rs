@@ -32,8 +32,8 @@ pub use self::feed::{FeedRecord, Pointer};
 pub use self::quirks::{PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 pub use self::transactions::{CoordinatorRecord, SavedHold, SavedSet, Sighting, TransactionRecord};
-use crate::api::Counting;
 pub use crate::api::Host;
+use crate::api::{Counting, FormerNames};
 use crate::expected_clients::Clients;
 
 /// Follows the version byte in each entry, and is followed by some of a commit's bytes.
@@ -135,6 +135,8 @@ pub enum Record {
     Compaction(CompactionRecord),
     /// Where a subscription's delayed entries are, given the acks before this record. It replaces the last such list.
     Delayed(SubscriptionId, Vec<SavedStretch>),
+    /// The topic is a first partition, and these subscriptions have been deleted from it. It replaces the last such set.
+    FormerSubscriptions(FormerNames),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -236,20 +236,25 @@ impl<'a> Heirs<'a> {
         Ok(has_news)
     }
 
-    /// The durable subscriptions of the first partition or of most, each with a partition that has it. The others are meant
-    /// for single partitions, and nobody would read their copies.
+    /// The durable subscriptions that most partitions have, or that the first has ever had, each with a partition that has it.
+    /// The others are meant for single partitions, and nobody would read their copies.
     async fn bequest(&self) -> Result<BTreeMap<SmolStr, (&'a TopicName, SubscriptionReport)>, Failure> {
         let (mut all, mut counts) = (BTreeMap::new(), BTreeMap::<SmolStr, usize>::new());
+        let mut unsubscribed = None;
         for holders in self.old.chunks(AT_ONCE) {
             let reports = for_each(holders, |holder| self.author.inspect(holder, true)).await?;
             for (holder, report) in holders.iter().zip(reports) {
+                unsubscribed.get_or_insert(report.unsubscribed);
                 for each in report.subscriptions.into_iter().filter(|each| each.durable) {
                     *counts.entry(each.name.clone()).or_default() += 1;
                     all.entry(each.name.clone()).or_insert((holder, each));
                 }
             }
         }
-        all.retain(|name, (holder, _)| **holder == self.old[0] || 2 * counts[name] > self.old.len());
+        let unsubscribed = unsubscribed.unwrap_or_default();
+        all.retain(|name, (holder, _)| {
+            **holder == self.old[0] || unsubscribed.may_have(name) || 2 * counts[name] > self.old.len()
+        });
         Ok(all)
     }
 

@@ -17,6 +17,7 @@ use smol_str::SmolStr;
 use super::backlog::Drops;
 use super::event::LastId;
 use super::flow::Rate;
+pub use super::former_names::FormerNames;
 use super::message_id::MessageId;
 use super::refusal::Refusal;
 
@@ -325,6 +326,9 @@ pub struct TopicReport {
     /// Whether it has been compacted, or has a threshold for that.
     #[serde(default)]
     pub keeps_keys: bool,
+    /// If it is a first partition, the durable subscriptions that have been deleted from it.
+    #[serde(default)]
+    pub unsubscribed: FormerNames,
 }
 
 /// How far a topic is compacted.

@@ -1,7 +1,7 @@
 //! Creating topics and subscriptions, and removing subscriptions. Each change is recorded in the state ledger.
 
-use ledger::LedgerId;
 use ledger::log::Log;
+use ledger::{LedgerId, Now};
 use records::TopicName;
 
 use super::{bookmarks, feed_life};
@@ -117,5 +117,14 @@ pub fn remove_subscription(shard: &mut Shard, key: SubscriptionKey, cx: &mut Con
     }
     if subscription.durable {
         shard.writer.record(key.ledger, &Record::Unsubscribed(key.id), cx.now);
+    }
+}
+
+/// A durable subscription has been deleted from a topic that stays. A first partition remembers that for later growths.
+pub fn note_former_subscription(shard: &mut Shard, ledger: LedgerId, name: &str, now: Now) {
+    let topic = &mut shard.table[ledger];
+    if topic.name.partition_index() == Some(0) && !topic.unsubscribed.may_have(name) {
+        topic.unsubscribed.insert(name);
+        shard.writer.record(ledger, &Record::FormerSubscriptions(topic.unsubscribed.clone()), now);
     }
 }

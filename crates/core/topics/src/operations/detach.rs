@@ -187,6 +187,7 @@ pub fn unsubscribe(
     detach(shard, address, cx);
     create::remove_subscription(shard, key, cx);
     if let Some(name) = durable_name {
+        create::note_former_subscription(shard, key.ledger, &name, cx.now);
         bookmarks::note_unsubscribe(shard, key.ledger, &name, cx);
     }
     shard.writer.when_durable(Action::Unsubscribed(address, request_id));

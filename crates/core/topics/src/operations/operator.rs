@@ -85,6 +85,10 @@ fn apply_verb(
             if !conditions::pass(shard, topic, condition, &verb, cx.log) {
                 return Err(Outcome::Changed);
             }
+            if matches!((condition, &*verb), (Condition::HeldFor(_), Verb::Delete)) {
+                // The whole topic goes, so nothing is left to a successor.
+                shard.table[ledger?].unsubscribed = Default::default();
+            }
             let end = if let Condition::Unchanged(mark) = condition { mark.end } else { asked_end };
             return apply_verb(shard, id, topic, *verb, end, cx);
         }
@@ -106,7 +110,7 @@ fn apply_verb(
         Verb::Delete if ledger.as_ref().is_ok_and(|&ledger| shard.table[ledger].coordinator.is_some()) => {
             return Err(Outcome::UnusedTopic);
         }
-        Verb::Delete => delete(shard, ledger?, cx),
+        Verb::Delete => empty(shard, topic, ledger?, cx)?,
         Verb::Terminate if cx.shared.sharding.is_feeds(topic) => {
             return Err(Outcome::Refused(
                 "a feed goes on for as long as it exists; terminate its topics".into(),
@@ -229,8 +233,12 @@ fn apply_verb(
             if !force {
                 conditions::check_unused(shard, key.ledger, Some(&name), cx)?;
             }
+            let is_durable = shard.table.subscription(key).0.durable;
             detach::evict_consumers(shard, key, cx);
             create::remove_subscription(shard, key, cx);
+            if is_durable {
+                create::note_former_subscription(shard, ledger, &name, cx.now);
+            }
         }
     }
     Ok(Some(Outcome::Done))
@@ -351,6 +359,28 @@ fn limit_unacked(
     topic.subscriptions.iter_mut().for_each(|subscription| subscription.limit_unacked(unacked_max));
     shard.agenda.wake(topic.ledger);
     shard.writer.record(ledger, &Record::UnackedMax(limit), cx.now);
+}
+
+/// Deletes a topic. A first partition that is only emptied is made anew in the same step, if a growth needs what it remembers.
+fn empty(
+    shard: &mut Shard,
+    name: &TopicName,
+    ledger: LedgerId,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(), Refusal> {
+    let topic = &mut shard.table[ledger];
+    let (unsubscribed, held_for) = (std::mem::take(&mut topic.unsubscribed), topic.held_for);
+    delete(shard, ledger, cx);
+    if unsubscribed.is_empty() {
+        return Ok(());
+    }
+    let heir = create::topic_for(shard, name, cx)?;
+    shard.writer.record(heir, &Record::FormerSubscriptions(unsubscribed.clone()), cx.now);
+    shard.table[heir].unsubscribed = unsubscribed;
+    if let Some(deletion) = held_for {
+        conditions::hold(shard, heir, deletion, cx.now);
+    }
+    Ok(())
 }
 
 /// The topic is gone at once. Housekeeping trims its chain, and then frees its ledger id.

@@ -44,6 +44,7 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
         ledgers: topic.entries.chain.report(),
         last: last.map(|id| (id, topic.last_shown().1)),
         unacked_max: topic.subscriptions.own_unacked_max,
+        unsubscribed: topic.unsubscribed.clone(),
         exclusive_epoch: topic.producers.exclusive_epoch,
         producers: attached
             .map(|(address, name)| ProducerReport {

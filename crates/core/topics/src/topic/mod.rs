@@ -37,6 +37,7 @@ pub use self::room::TopicBudget;
 use self::room::TopicCharge;
 use self::subscriptions::Subscriptions;
 pub use self::table::Table;
+use crate::api::FormerNames;
 use crate::api::{Refusal, RefusalKind};
 use crate::backlog::Sizes;
 use crate::compaction::Compaction;
@@ -106,6 +107,8 @@ pub struct Topic {
     pub held_for: Option<IntentId>,
     /// If it is a first partition, the others that growths have added.
     pub grown: Range<u32>,
+    /// If it is a first partition, the durable subscriptions that have been deleted from it.
+    pub unsubscribed: FormerNames,
     /// The shard's count of changes when it was made, or last changed by an operator.
     pub changed_at: u64,
     /// Its time to live, as of the last [review](Self::review_policies).
@@ -153,6 +156,7 @@ impl Topic {
             expected_clients: ExpectedClients::default(),
             held_for: None,
             grown: 0..0,
+            unsubscribed: FormerNames::default(),
             changed_at: 0,
             ttl_seconds: None,
             policies_edition: 0,
