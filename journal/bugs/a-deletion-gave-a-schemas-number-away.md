@@ -16,6 +16,17 @@ After those two, a schema that comes back gets its old number. Former versions g
 
 To keep them for ever would fill etcd where topics come and go. So those of a name that no topic has go after a day or two, or when the namespace's quota would refuse another schema (`schemas/leftovers.rs`).
 At first a caller was refused if another had just made that room, as an independent test showed. It now tries again.
-A resend carries only a number, so a broker that has forgotten cannot tell it from a new producer's. Numbers that never repeat in a namespace would need no memory, but programs expect a new topic's first version to be 0.
 
 **Tests.** `a_number_keeps_its_meaning_when_a_plain_topic_or_its_schemas_are_deleted` and the three after it, and the case `feeds/version-outlives-a-plain-topics-deletion`.
+
+## After a day, or at the quota
+
+A resend carries only a number, so a name whose index had gone could still be misread. So could one whose namespace had been deleted and made anew.
+
+**Fix.** After a day, or a deletion by force, only the schemas go. The index stays as a count of spent numbers, and takes about 150 bytes of the quota. An index goes altogether only at the quota, beyond 10,000 in a namespace, with its namespace, or with a deleted feed's schemas.
+Before that, the namespace's *floor* is raised above its numbers, and every new index begins at the floor (`schemas/floor.rs`). The floor outlives the namespace. A source's index stays for as long as its feed's, even if a schema is refused for that.
+A message that names a spent number finds no schema, so its consumer gets an error.
+
+**Cost.** In a namespace with a floor, a new topic's first version is not 0. Namespaces share 65,536 floors by a hash, so rarely that is another's doing. The format `metadata` has a new key and a new field.
+
+**Tests.** `no_number_is_given_out_again_however_its_schema_is_forgotten`, `a_sources_numbers_stay_spent_when_its_feeds_schemas_are_forgotten`.

@@ -39,6 +39,8 @@ pub struct SchemaIndex {
     pub brought: Vec<(SchemaVersion, Summary)>,
     /// How many of the last versions have been added since sources note what they use. Any source may have used the others.
     pub tracked: u64,
+    /// How many numbers precede its versions. They may have been given to schemas that are forgotten. The other fields count from here.
+    pub spent: SchemaVersion,
 }
 
 /// Why a version is set aside.
@@ -59,7 +61,13 @@ impl SchemaIndex {
     pub fn cost(&self, name: &str) -> Amounts {
         let brought = (!self.brought.is_empty()).then_some(size_of_val(&self.brought[..]) as u32);
         let sizes = self.versions.0.iter().map(|summary| summary.map_or(0, |summary| summary.bytes));
-        sizes.chain(brought).map(|bytes| Amounts::of_schema(name, bytes)).sum()
+        let spent = (self.spent > 0 && self.versions.0.is_empty()).then_some(0);
+        sizes.chain(brought).chain(spent).map(|bytes| Amounts::of_schema(name, bytes)).sum()
+    }
+
+    /// The number after its last.
+    pub fn end(&self) -> SchemaVersion {
+        self.spent + self.versions.0.len() as SchemaVersion
     }
 
     /// Whether its versions have outlived their topic.
@@ -70,7 +78,7 @@ impl SchemaIndex {
     /// What is left when they are deleted: every number keeps its meaning, and the history is empty.
     pub fn after_deletion(&self, how: Aside) -> Self {
         let aside = (0..self.versions.0.len() as SchemaVersion).map(|version| (version, how));
-        Self { versions: self.versions.clone(), aside: aside.collect(), ..Self::default() }
+        Self { versions: self.versions.clone(), aside: aside.collect(), spent: self.spent, ..Self::default() }
     }
 
     /// The same with its former versions retired: their numbers stay taken, and decode nothing.

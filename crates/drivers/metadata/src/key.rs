@@ -63,6 +63,8 @@ pub(crate) const PROVIDER_KEYS: &str = "/ledgerline/provider-keys";
 const NOTES: &str = "/ledgerline/notes/";
 pub const SCHEMAS: &str = "/ledgerline/schema/";
 pub const SCHEMA_INDEXES: &str = "/ledgerline/schema-index/";
+/// For some namespaces, a number above those of all their forgotten schemas. It outlives them.
+const SCHEMA_FLOORS: &str = "/ledgerline/schema-floor/";
 const QUOTAS: &str = "/ledgerline/quota/";
 pub const USAGE: &str = "/ledgerline/usage/";
 const WATCHERS: &str = "/ledgerline/watchers/";
@@ -127,6 +129,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
     NOTES,
     SCHEMAS,
     SCHEMA_INDEXES,
+    SCHEMA_FLOORS,
     QUOTAS,
     USAGE,
     ABORTED_BELOW,
@@ -241,6 +244,11 @@ pub fn skip(path: &str, subscription: &str) -> String {
 
 pub fn schema_index(path: &str) -> String {
     format!("{SCHEMA_INDEXES}{path}")
+}
+
+/// Namespaces may share one, so that no more than 65,536 are ever left behind.
+pub fn schema_floor(namespace: &str) -> String {
+    format!("{SCHEMA_FLOORS}{:05}", crc32c::crc32c(namespace.as_bytes()) as u16)
 }
 
 pub fn schema(path: &str, version: u64) -> String {
@@ -388,6 +396,7 @@ mod tests {
             topic,
             partitioned,
             schema_index,
+            schema_floor,
             quota,
             notes,
         ] {

@@ -62,7 +62,7 @@ records! {
     "watchers" => Census,
     "impasse" => impasse::Record,
     "barrier, clock, seat, skip" => (),
-    "mark, limits-saved, bucket" => u64,
+    "mark, limits-saved, bucket, schema-floor" => u64,
     "deletion" => records::intents::Deletion,
     "growth" => records::intents::Growth,
     "feeds" => records::feed::Feeds,

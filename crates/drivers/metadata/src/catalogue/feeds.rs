@@ -101,7 +101,7 @@ pub async fn adopt_schemas(
             return Err(Refusal::NotNow(format!("{path} is being deleted")).into());
         }
         let own: SchemaIndex = index.decode()?;
-        if let Some(partitions) = standing.record::<u32>(2 * place)?.filter(|_| !own.versions.0.is_empty()) {
+        if let Some(partitions) = standing.record::<u32>(2 * place)?.filter(|_| own.end() > 0) {
             let translation = adoption.translation(store, path, own).await?;
             older.push(OlderTopic { path: path.into(), partitions: partitions.value, translation });
         }

@@ -3,6 +3,7 @@
 
 mod admission;
 mod adoption;
+mod floor;
 mod index;
 mod kept;
 mod leftovers;
@@ -116,7 +117,7 @@ async fn set_aside(store: &impl CatalogueStore, topic: &str, how: Aside) -> Resu
     }
 }
 
-/// The same, but if no topic or feed has the name, it also frees the numbers.
+/// The same, but if no topic or feed has the name, it also frees their room.
 pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
     loop {
         let kept = deletable(store, topic).await?;
@@ -131,7 +132,12 @@ pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
             );
             return Err(Refusal::Conflict(reason).into());
         }
-        if leftovers::forget(store, &kept).await? {
+        let is_done = if records::feed::is_feed(&kept.name) {
+            leftovers::forget_feed(store, &kept).await?
+        } else {
+            leftovers::empty(store, &kept).await?
+        };
+        if is_done {
             return Ok(());
         }
     }

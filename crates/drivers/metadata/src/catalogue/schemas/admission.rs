@@ -29,7 +29,8 @@ struct Offer<'a> {
 
 impl<'a> Offer<'a> {
     async fn new(store: &impl CatalogueStore, topic: &str, schema: &'a Schema) -> Result<Self, Failure> {
-        let (summary, index) = (summarize(store, topic, schema).await?, Index::of_topic(store, topic).await?);
+        let (summary, index) =
+            (summarize(store, topic, schema).await?, Index::for_adding(store, topic).await?);
         let former = index.find_among(index.standing(Some(Aside::Former)), store, schema, summary).await?;
         Ok(Self { found: index.find(store, schema, summary).await?, former, schema, summary, index })
     }
@@ -80,14 +81,14 @@ impl<'a> Offer<'a> {
     /// The change that makes it the topic's latest, and its version then.
     fn enter(&self, topic: &str, reach: Reach) -> Result<(Change, SchemaVersion), Refusal> {
         let Self { schema, summary, index, found, former } = self;
-        let (mut family, mut change, own_count) =
-            (index.family.index.clone(), change_of([]), index.own_count());
+        let (mut family, mut change, start) =
+            (index.family.index.clone(), change_of([]), index.family_start());
         let (may_share, source, history) = (self.may_share(reach), index.source(), index.history());
         let in_family = match found.or(*former) {
-            Some(version) if found.is_some() && (source.is_some() || !may_share) => version - own_count,
+            Some(version) if found.is_some() && (source.is_some() || !may_share) => version - start,
             Some(version) if may_share && history.last() < Some(&version) => {
-                family.aside.remove(&(version - own_count));
-                version - own_count
+                family.aside.remove(&(version - start));
+                version - start
             }
             _ => {
                 let version = family.add(topic, *summary, (!may_share).then_some(Aside::Guest))?;
@@ -99,7 +100,7 @@ impl<'a> Offer<'a> {
             source.filter(|_| family.aside.contains_key(&in_family) || !index.own_history().is_empty())
         {
             let mut own = source.index.clone();
-            let earlier = history.iter().filter_map(|version| version.checked_sub(own_count));
+            let earlier = history.iter().filter_map(|version| version.checked_sub(start));
             let with_summary = |version| Some((version, family.versions.0[version as usize]?));
             own.brought = earlier.chain([in_family]).filter_map(with_summary).collect();
             change = source.replace(own, change);
@@ -107,7 +108,7 @@ impl<'a> Offer<'a> {
         if family != index.family.index {
             change = index.family.replace(family, change);
         }
-        Ok((change, in_family + own_count))
+        Ok((change, in_family + start))
     }
 }
 

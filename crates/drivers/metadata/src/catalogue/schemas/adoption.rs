@@ -29,8 +29,8 @@ impl Adoption {
         if let Some((_, known)) = self.0.iter().find(|(history, _)| *history == own) {
             return Ok(known.clone());
         }
-        let (numbers, do_digests_tell) = adopt(store, topic, Index::of_topic(store, topic).await?).await?;
-        if do_digests_tell && numbers.len() == own.versions.0.len() {
+        let (numbers, do_digests_tell) = adopt(store, topic, Index::for_adding(store, topic).await?).await?;
+        if do_digests_tell && numbers.len() as u64 == own.end() {
             self.0.push((own, numbers.clone()));
         }
         Ok(numbers)
@@ -57,7 +57,7 @@ pub async fn check_room(store: &impl CatalogueStore, feed: &str) -> Result<(), F
 
 /// The feed's number for each of a topic's own versions. It is empty unless the topic is a source of a feed that exists.
 pub async fn translation(store: &impl CatalogueStore, topic: &str) -> Result<Vec<u32>, Failure> {
-    let index = Index::of_topic(store, topic).await?;
+    let index = Index::for_adding(store, topic).await?;
     if index.own_count() == 0 || !feed_record::is_in_use(store, &index.family.name).await? {
         return Ok(Vec::new());
     }
@@ -86,7 +86,7 @@ async fn adopt(
                 numbers.push((shared - index.own_count()) as u32);
                 continue;
             }
-            Some(shared) => drop(family.aside.insert(shared - index.own_count(), Aside::Adopted)),
+            Some(shared) => drop(family.aside.insert(shared - index.family_start(), Aside::Adopted)),
             None if is_former && !family.has_spare_room(summary) => {
                 numbers.push(RETIRED);
                 continue;
@@ -98,7 +98,7 @@ async fn adopt(
             }
         }
         index.commit(store, index.family.replace(family, change)).await?;
-        index = Index::of_topic(store, topic).await?;
+        index = Index::for_adding(store, topic).await?;
     }
     // It may have been deleted meanwhile.
     numbers.truncate(index.own_count() as usize);

@@ -8,6 +8,7 @@ use ledger::Revision;
 use records::versions::{Aside, Summary};
 use records::{Compatibility, Layout, Schema, SchemaVersion, compatibility, namespace_of};
 
+use super::floor;
 use super::kept::{Kept, may_name_partition};
 use super::leftovers::commit_with_room;
 use crate::catalogue::usage::Change;
@@ -22,6 +23,8 @@ pub struct Index {
     pub own: Option<Kept>,
     /// That of the namespace's feeds, by which the family was chosen.
     feeds_revision: Revision,
+    /// That of the namespace's floor, if the family is to begin there.
+    floor_revision: Option<Revision>,
 }
 
 impl Index {
@@ -30,14 +33,30 @@ impl Index {
             let (own, (feeds, feeds_revision)) =
                 tokio::try_join!(Kept::own_of(store, topic), feed_record::read(store, namespace_of(topic)))?;
             let Some(family) = feeds.family_of(topic).filter(|&family| *family != own.name) else {
-                return Ok(Self { family: own, own: None, feeds_revision });
+                return Ok(Self { family: own, own: None, feeds_revision, floor_revision: None });
             };
             if own.name == topic || may_name_partition(topic) || feeds.family_of(&own.name).is_some() {
-                return Ok(Self { family: Kept::read(store, family).await?, own: Some(own), feeds_revision });
+                return Ok(Self {
+                    family: Kept::read(store, family).await?,
+                    own: Some(own),
+                    feeds_revision,
+                    floor_revision: None,
+                });
             }
             // Its namesake is no source, so those versions may grow, and would then renumber the feed's.
             own.copy_to(store, topic).await?;
         }
+    }
+
+    /// The same, for one who may add a version.
+    pub async fn for_adding(store: &impl CatalogueStore, topic: &str) -> Result<Self, Failure> {
+        let mut index = Self::of_topic(store, topic).await?;
+        if index.family.index.end() == 0 {
+            let (floor, revision) = floor::read(store, namespace_of(topic)).await?;
+            index.family.index.spent = floor;
+            index.floor_revision = Some(revision);
+        }
+        Ok(index)
     }
 
     /// What the topic has of its own, if it is a source. A feed within a deleted wider one is none.
@@ -45,38 +64,42 @@ impl Index {
         self.own.as_ref().filter(|own| !records::feed::is_feed(&own.name))
     }
 
-    /// The topic's number for the family's first version.
+    /// By how much the topic's numbers for the family's versions exceed the feed's.
     pub fn own_count(&self) -> SchemaVersion {
-        self.own.as_ref().map_or(0, |own| own.index.versions.0.len() as SchemaVersion)
+        self.own.as_ref().map_or(0, |own| own.index.end())
     }
 
-    /// Where a version is kept, and its number there.
-    fn locate(&self, version: SchemaVersion) -> (&Kept, SchemaVersion) {
+    /// The topic's number for the family's first version.
+    pub fn family_start(&self) -> SchemaVersion {
+        self.own_count() + self.family.index.spent
+    }
+
+    /// Where a version is kept, and its place there. `None` if its number is spent.
+    fn locate(&self, version: SchemaVersion) -> Option<(&Kept, SchemaVersion)> {
         match &self.own {
-            Some(own) if version < self.own_count() => (own, version),
-            _ => (&self.family, version - self.own_count()),
+            Some(own) if version < self.own_count() => Some((own, version.checked_sub(own.index.spent)?)),
+            _ => Some((&self.family, version.checked_sub(self.family_start())?)),
         }
     }
 
     /// `None` if there is no such version, or it is retired.
     pub fn summary(&self, version: SchemaVersion) -> Option<Summary> {
-        let (kept, version) = self.locate(version);
+        let (kept, version) = self.locate(version)?;
         *kept.index.versions.0.get(version as usize)?
     }
 
     pub fn aside(&self, version: SchemaVersion) -> Option<Aside> {
-        let (kept, version) = self.locate(version);
+        let (kept, version) = self.locate(version)?;
         kept.index.aside.get(&version).copied()
     }
 
     pub fn is_former(&self, version: SchemaVersion) -> bool {
-        let (kept, version) = self.locate(version);
-        kept.index.is_former(version)
+        self.locate(version).is_none_or(|(kept, version)| kept.index.is_former(version))
     }
 
     /// The family's versions that have not been retired, with the former ones.
     pub fn decodable(&self) -> Vec<SchemaVersion> {
-        self.family.index.versions.live().map(|(version, _)| version + self.own_count()).collect()
+        self.family.index.versions.live().map(|(version, _)| version + self.family_start()).collect()
     }
 
     /// Those of them that have not been deleted.
@@ -93,13 +116,16 @@ impl Index {
     pub fn own_history(&self) -> Vec<SchemaVersion> {
         let Some(Kept { index, .. }) = self.source() else { return Vec::new() };
         let had = index.versions.live().filter(|(version, _)| !index.aside.contains_key(version));
-        let brought = index.brought.iter().map(|&(version, summary)| (version + self.own_count(), summary));
+        let had = had.map(|(version, summary)| (version + index.spent, summary));
+        let brought =
+            index.brought.iter().map(|&(version, summary)| (version + self.family_start(), summary));
         let is_live =
             |&(version, summary): &_| self.summary(version) == Some(summary) && !self.is_former(version);
         let mut history: Vec<_> = had.chain(brought).filter(is_live).map(|(version, _)| version).collect();
         if index.brought.is_empty() && !history.is_empty() {
             let family = &self.family.index;
-            let tracked_from = self.own_count() + family.versions.0.len() as SchemaVersion - family.tracked;
+            let tracked_from =
+                self.family_start() + family.versions.0.len() as SchemaVersion - family.tracked;
             history.extend(self.of_family().into_iter().filter(|&version| version < tracked_from));
         }
         history
@@ -118,7 +144,7 @@ impl Index {
 
     /// `None` if the version has been deleted since the index was read.
     pub async fn fetch(&self, store: &impl Store, version: SchemaVersion) -> Result<Option<Schema>, Failure> {
-        let (kept, version) = self.locate(version);
+        let Some((kept, version)) = self.locate(version) else { return Ok(None) };
         Ok(store.get(key::schema(&kept.name, version)).await?.map(|record| record.value))
     }
 
@@ -189,7 +215,10 @@ impl Index {
         Change { txn, charge }: Change,
     ) -> Result<bool, Failure> {
         let namespace = namespace_of(&self.family.name);
-        let txn = txn.guarded(key::feeds(namespace), self.feeds_revision);
+        let mut txn = txn.guarded(key::feeds(namespace), self.feeds_revision);
+        if let Some(revision) = self.floor_revision {
+            txn = txn.guarded(key::schema_floor(namespace), revision);
+        }
         commit_with_room(store, namespace, Change { txn, charge }).await
     }
 }

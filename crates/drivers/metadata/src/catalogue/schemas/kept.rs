@@ -17,13 +17,19 @@ pub struct Kept {
     pub name: TopicPath,
     pub revision: Revision,
     pub index: SchemaIndex,
+    /// What the stored record takes of the quota.
+    cost: Amounts,
 }
 
 impl Kept {
+    pub fn new(name: &str, revision: Revision, index: SchemaIndex) -> Self {
+        Self { name: name.into(), revision, cost: index.cost(name), index }
+    }
+
     pub async fn read(store: &impl Store, name: &str) -> Result<Self, Failure> {
         let record = store.get(key::schema_index(name)).await?;
         let revision = revision_of(&record);
-        Ok(Self { name: name.into(), revision, index: record.map(|record| record.value).unwrap_or_default() })
+        Ok(Self::new(name, revision, record.map(|record| record.value).unwrap_or_default()))
     }
 
     /// A partitioned topic's partitions share its schemas.
@@ -103,13 +109,8 @@ impl Kept {
         let key = key::schema_index(&self.name);
         let is_empty = index == SchemaIndex::default();
         txn.then.push(if is_empty { Op::Delete(key.clone()) } else { Op::put(key.clone(), &index) });
-        let charge = charge + index.cost(&self.name) - self.index.cost(&self.name);
+        let charge = charge + index.cost(&self.name) - self.cost;
         Change { txn: txn.guarded(key, self.revision), charge }
-    }
-
-    /// Deletes every version, and frees its number.
-    pub fn clear(&self) -> Change {
-        self.replace(SchemaIndex::default(), change_of([]))
     }
 }
 

@@ -1,40 +1,73 @@
 //! The schemas that have been deleted, or are kept under a name which no topic has.
 //!
 //! Deleted ones stay for the messages that name them. They go when their namespace needs the room, or in time if their topic is gone.
+//! Their numbers are never given out again: an *emptied* index still counts them, and the [floor] rises above one that is forgotten.
+
+use std::collections::BTreeMap;
 
 use ledger::Revision;
 use records::catalogue::Refusal;
-use records::namespace_of;
+use records::versions::SchemaIndex;
+use records::{feed, namespace_of};
 
+use super::floor;
 use super::kept::{Kept, change_of};
 use crate::catalogue::listing::Pages;
 use crate::catalogue::usage::Change;
-use crate::catalogue::{CatalogueStore, Failure};
+use crate::catalogue::{CatalogueStore, Failure, feed_record};
 use crate::key;
 use crate::kv::Item;
 
-/// Forgets them, unless the name has become a topic's or they have changed since they were read.
-pub(super) async fn forget(store: &impl CatalogueStore, kept: &Kept) -> Result<bool, Failure> {
-    let Change { txn, charge } = kept.clear();
+/// A caller that needs room looks whether it has enough after so many.
+const FORGOTTEN_AT_ONCE: usize = 32;
+/// Of one namespace. Where more topics come and go, their indexes would fill the store.
+pub(super) const EMPTIED_MAX: usize = if cfg!(test) { 4 } else { 10_000 };
+
+/// Replaces an index, unless the name has become a topic's or the index has changed since it was read.
+async fn replace_unused(
+    store: &impl CatalogueStore,
+    kept: &Kept,
+    index: SchemaIndex,
+    change: Change,
+) -> Result<bool, Failure> {
+    let Change { txn, charge } = kept.replace(index, change);
     let txn = txn.guarded(key::topic(&kept.name), Revision::ABSENT);
     store.commit(namespace_of(&kept.name), Change { txn, charge }).await
 }
 
-/// A deleted feed's sources go on numbering by its index.
-fn is_all_deleted(kept: &Kept) -> bool {
-    kept.index.is_former(0) && kept.index.is_of_deleted_topic() && !records::feed::is_feed(&kept.name)
+/// Deletes the schemas of a name that no topic has, and keeps the count of their numbers.
+pub(super) async fn empty(store: &impl CatalogueStore, kept: &Kept) -> Result<bool, Failure> {
+    let emptied = SchemaIndex { spent: kept.index.end(), ..SchemaIndex::default() };
+    replace_unused(store, kept, emptied, change_of([])).await
 }
 
-/// Forgets those of the topics whose paths begin with `prefix`, and that had been deleted by the revision `until`.
+/// Deletes the index too.
+async fn forget(store: &impl CatalogueStore, kept: &Kept, change: Change) -> Result<bool, Failure> {
+    floor::raise(store, namespace_of(&kept.name), kept.index.end()).await?;
+    replace_unused(store, kept, SchemaIndex::default(), change).await
+}
+
+/// A deleted feed's sources go on numbering by its index.
+fn is_all_deleted(kept: &Kept) -> bool {
+    kept.index.end() > 0 && kept.index.is_of_deleted_topic() && !feed::is_feed(&kept.name)
+}
+
+/// Empties the indexes of the topics whose paths begin with `prefix`, and that had been deleted by the revision `until`.
 pub async fn forget_deleted(
     store: &impl CatalogueStore,
     prefix: &str,
     until: Revision,
 ) -> Result<(), Failure> {
-    let mut indexes = Indexes::under(prefix);
+    let (mut indexes, mut counts) = (Indexes::under(prefix), BTreeMap::<String, usize>::new());
     while let Some(kept) = indexes.next(store).await? {
-        if kept.revision <= until && is_all_deleted(&kept) {
-            forget(store, &kept).await?;
+        if kept.revision > until || !is_all_deleted(&kept) {
+            continue;
+        }
+        let count = counts.entry(namespace_of(&kept.name).into()).or_default();
+        *count += 1;
+        let is_forgotten = *count > EMPTIED_MAX && forget_unless_source(store, &kept).await?;
+        if !is_forgotten && !kept.index.versions.0.is_empty() {
+            empty(store, &kept).await?;
         }
     }
     Ok(())
@@ -46,19 +79,35 @@ pub(super) async fn commit_with_room(
     namespace: &str,
     Change { txn, charge }: Change,
 ) -> Result<bool, Failure> {
-    let (prefix, mut has_forgotten, mut has_more) = (format!("{namespace}/"), false, true);
+    let (prefix, mut has_more) = (format!("{namespace}/"), true);
     loop {
         let verdict = store.commit(namespace, Change { txn: txn.clone(), charge }).await;
         if !has_more || !matches!(verdict, Err(Failure::Refused(Refusal::OverLimit(_)))) {
             return verdict;
         }
         // It is tried again even after a step that finds nothing, since another caller may just have made the room.
-        if std::mem::replace(&mut has_forgotten, true) {
-            has_more = retire_some(store, &prefix).await?;
-        } else {
-            forget_deleted(store, &prefix, Revision(u64::MAX)).await?;
-        }
+        has_more = forget_some(store, &prefix).await? || retire_some(store, &prefix).await?;
     }
+}
+
+/// Forgets the indexes of some topics that are gone. Returns false if there is none.
+async fn forget_some(store: &impl CatalogueStore, prefix: &str) -> Result<bool, Failure> {
+    let (mut indexes, mut count) = (Indexes::under(prefix), 0);
+    while count < FORGOTTEN_AT_ONCE
+        && let Some(kept) = indexes.next(store).await?
+    {
+        count += usize::from(is_all_deleted(&kept) && forget_unless_source(store, &kept).await?);
+    }
+    Ok(count > 0)
+}
+
+/// A source's index stays, since the numbers by which that source names its feed's versions depend on it.
+async fn forget_unless_source(store: &impl CatalogueStore, kept: &Kept) -> Result<bool, Failure> {
+    let namespace = namespace_of(&kept.name);
+    let (feeds, revision) = feed_record::read(store, namespace).await?;
+    let mut change = change_of([]);
+    change.txn = change.txn.guarded(key::feeds(namespace), revision);
+    Ok(feeds.family_of(&kept.name).is_none() && forget(store, kept, change).await?)
 }
 
 /// Retires the deleted versions of one index. Returns false if none has any.
@@ -74,16 +123,59 @@ async fn retire_some(store: &impl CatalogueStore, prefix: &str) -> Result<bool, 
     Ok(false)
 }
 
+/// Forgets the index of a deleted feed, and then those that its deleted sources have left.
+pub(super) async fn forget_feed(store: &impl CatalogueStore, family: &Kept) -> Result<bool, Failure> {
+    if family.index.end() == 0 {
+        return Ok(true);
+    }
+    let (prefix, is_source) =
+        (feed::prefix(&family.name), |kept: &Kept| feed::covers(&family.name, &kept.name));
+    let end = highest_end(store, prefix, is_source).await? + family.index.end();
+    floor::raise(store, namespace_of(&family.name), end).await?;
+    if !forget(store, family, change_of([])).await? {
+        return Ok(false);
+    }
+    forget_all(store, prefix, is_source).await.and(Ok(true))
+}
+
 /// Forgets all that a namespace had at the revision `asked`, and what the deletion of its topics has left since.
 pub async fn forget_with_namespace(
     store: &impl CatalogueStore,
     namespace: &str,
     asked: Revision,
 ) -> Result<(), Failure> {
-    let mut indexes = Indexes::under(&format!("{namespace}/"));
+    let prefix = &format!("{namespace}/");
+    let goes = |kept: &Kept| kept.revision <= asked || kept.index.is_of_deleted_topic();
+    // A source has numbered its feed's versions on from its own.
+    let of_feeds = highest_end(store, prefix, |kept| goes(kept) && feed::is_feed(&kept.name)).await?;
+    let of_topics = highest_end(store, prefix, |kept| goes(kept) && !feed::is_feed(&kept.name)).await?;
+    floor::raise(store, namespace, of_feeds + of_topics).await?;
+    forget_all(store, prefix, goes).await
+}
+
+async fn highest_end(
+    store: &impl CatalogueStore,
+    prefix: &str,
+    counts: impl Fn(&Kept) -> bool,
+) -> Result<u64, Failure> {
+    let (mut indexes, mut end) = (Indexes::under(prefix), 0);
     while let Some(kept) = indexes.next(store).await? {
-        if kept.revision <= asked || kept.index.is_of_deleted_topic() {
-            forget(store, &kept).await?;
+        if counts(&kept) {
+            end = end.max(kept.index.end());
+        }
+    }
+    Ok(end)
+}
+
+async fn forget_all(
+    store: &impl CatalogueStore,
+    prefix: &str,
+    goes: impl Fn(&Kept) -> bool,
+) -> Result<(), Failure> {
+    let mut indexes = Indexes::under(prefix);
+    while let Some(kept) = indexes.next(store).await? {
+        if goes(&kept) {
+            forget(store, &kept, change_of([])).await?;
         }
     }
     Ok(())
@@ -103,8 +195,8 @@ impl Indexes {
     async fn next(&mut self, store: &impl CatalogueStore) -> Result<Option<Kept>, Failure> {
         loop {
             if let Some(item) = self.page.next() {
-                let name = item.key[key::SCHEMA_INDEXES.len()..].into();
-                return Ok(Some(Kept { name, revision: item.revision, index: item.decode()? }));
+                let name = &item.key[key::SCHEMA_INDEXES.len()..];
+                return Ok(Some(Kept::new(name, item.revision, item.decode()?)));
             }
             let Some(page) = self.pages.next(store).await? else { return Ok(None) };
             self.page = page.into_iter();

@@ -214,7 +214,10 @@ async fn a_topic_that_is_made_anew_has_room_for_all_its_own_versions() {
         topics::remove(&store, ONE, None).await.unwrap();
     }
     remove(&store, ONE).await.unwrap();
-    assert_eq!(quota::report(&store, "public/default").await.unwrap().used, Default::default());
+    assert_eq!(
+        quota::report(&store, "public/default").await.unwrap().used,
+        records::quota::Amounts::of_schema(ONE, 0)
+    );
     assert_eq!(store.get::<Schema>(key::schema(ONE, 0)).await, Ok(None));
 }
 
@@ -235,11 +238,92 @@ async fn a_deleted_topics_schemas_go_in_time_or_when_their_room_is_needed() {
     assert_eq!([is_kept(ONE).await, is_kept(TWO).await, is_kept(THREE).await], [false, true, true]);
 
     let used = quota::report(&store, "public/default").await.unwrap().used.schema_bytes;
+    let used = used - records::quota::Amounts::of_schema(ONE, 0).schema_bytes;
     quota::update(&store, "public/default", |quota| quota.schema_bytes = used + 150).await.unwrap();
-    assert_eq!(write(&store, ONE, "w").await, Some(0));
+    assert_eq!(write(&store, ONE, "w").await, Some(1));
     assert_eq!([is_kept(TWO).await, is_kept(THREE).await], [false, true]);
-    assert_eq!((write(&store, ONE, "wp").await, is_kept(THREE).await), (Some(1), false));
+    assert_eq!((write(&store, ONE, "wp").await, is_kept(THREE).await), (Some(2), false));
     assert_eq!(write(&store, ONE, "wpx").await, None);
+}
+
+#[tokio::test]
+async fn no_number_is_given_out_again_however_its_schema_is_forgotten() {
+    for how in ["time", "force", "quota", "namespace"] {
+        for has_feed in [false, true] {
+            let store = store();
+            write(&store, ONE, "wp").await.unwrap();
+            topics::remove(&store, ONE, None).await.unwrap();
+            let now = deletions::now(&store).await.unwrap();
+            let limit = async |bytes| {
+                quota::update(&store, "public/default", |quota| quota.schema_bytes = bytes).await.unwrap()
+            };
+            match how {
+                "time" => forget_deleted(&store, "", now).await.unwrap(),
+                "force" => remove(&store, ONE).await.unwrap(),
+                "quota" => drop(
+                    limit(quota::report(&store, "public/default").await.unwrap().used.schema_bytes).await,
+                ),
+                _ => forget_with_namespace(&store, "public/default", now).await.unwrap(),
+            }
+            let first = write(&store, "public/default/other", "w").await;
+            assert_eq!(first, Some(u64::from(matches!(how, "quota" | "namespace"))), "{how}");
+            limit(1 << 20).await;
+            if has_feed {
+                declare(&store).await;
+            }
+            assert_eq!(write(&store, ONE, "pw").await, Some(1), "{how}");
+            assert!(get(&store, ONE, Some(0)).await.is_err());
+            assert_eq!(get(&store, ONE, None).await, Ok((1, avro("pw"))));
+        }
+    }
+}
+
+#[tokio::test]
+async fn topics_that_come_and_go_leave_only_so_many_indexes() {
+    let store = store();
+    let names = Vec::from_iter((0..=leftovers::EMPTIED_MAX).map(|n| format!("public/default/job-{n}")));
+    for name in &names {
+        write(&store, name, "wp").await.unwrap();
+        topics::remove(&store, name, None).await.unwrap();
+    }
+    forget_deleted(&store, "", deletions::now(&store).await.unwrap()).await.unwrap();
+    assert_eq!(store.get::<SchemaIndex>(key::schema_index(names.last().unwrap())).await, Ok(None));
+    for name in &names {
+        assert_eq!(write(&store, name, "pw").await, Some(1));
+    }
+}
+
+#[tokio::test]
+async fn a_sources_numbers_stay_spent_when_its_feeds_schemas_are_forgotten() {
+    let store = store();
+    let mut last = None;
+    for with_namespace in [false, true, false] {
+        let own = write(&store, ONE, "wp").await;
+        declare(&store).await;
+        let shared = write(&store, ONE, "pw").await;
+        assert!(last < own && own < shared, "{last:?} {own:?} {shared:?}");
+        let numbers = translation(&store, ONE).await.unwrap();
+        for (version, fields) in [(own.unwrap(), "wp"), (shared.unwrap(), "pw")] {
+            let of_feed =
+                numbers.get(version as usize).map_or_else(|| version - numbers.len() as u64, |&it| it.into());
+            assert_eq!(get(&store, FEED, Some(of_feed)).await.unwrap().1, avro(fields));
+            assert_eq!(get(&store, ONE, Some(version)).await.unwrap().1, avro(fields));
+        }
+        last = shared;
+        for topic in [FEED, ONE] {
+            topics::remove(&store, topic, None).await.unwrap();
+        }
+        if with_namespace {
+            forget_with_namespace(&store, "public/default", deletions::now(&store).await.unwrap())
+                .await
+                .unwrap();
+        } else {
+            remove(&store, FEED).await.unwrap();
+        }
+        assert_eq!(quota::report(&store, "public/default").await.unwrap().used, Default::default());
+        // This drops the deleted feed from the namespace's record.
+        feeds::reserve(&store, &format!("public/default/x{}-*", last.unwrap())).await.unwrap();
+    }
 }
 
 #[tokio::test]
