@@ -272,6 +272,25 @@ fn a_growth_copies_a_subscription_that_the_first_partition_lacks() {
 }
 
 #[test]
+fn a_rewind_that_one_partition_refuses_moves_none() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "2", 204);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    assert!(cluster.operate("retention set public/default --age 1h --ttl 8s").0);
+    cluster.produce("orders-partition-1", &["old"]);
+    eventually("it has expired", || backlog(&cluster, "orders-partition-1") == 0);
+    cluster.produce("orders-partition-0", &["young"]);
+    expect(&cluster, "POST N/orders/subscription/billing/skip_all", "", 204);
+    for (path, body) in [("/0", ""), ("", r#"{"ledgerId":-1,"entryId":-1}"#)] {
+        expect(&cluster, &format!("POST N/orders/subscription/billing/resetcursor{path}"), body, 412);
+        assert_eq!(backlog(&cluster, "orders-partition-0"), 0);
+    }
+    assert!(cluster.operate("retention set public/default --ttl 1h").0);
+    expect(&cluster, "POST N/orders/subscription/billing/resetcursor/0", "", 204);
+    assert_eq!([0, 1].map(|index| backlog(&cluster, &format!("orders-partition-{index}"))), [1, 1]);
+}
+
+#[test]
 fn one_partition_is_emptied_only_if_it_is_unused() {
     let cluster = Cluster::balanced("");
     expect(&cluster, "PUT N/orders/partitions", "2", 204);

@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use ::topics::admin::{Bookmark, Location, Outcome, Relayed, Request, TopicReport, Verb};
+use ::topics::admin::{Bookmark, Location, Outcome, Relayed, Request, ResetStep, TopicReport, Verb};
 use axum::http::{HeaderValue, StatusCode, header};
 use control::changes;
 pub use control::changes::{QUESTION_PATIENCE, RETRY};
@@ -182,6 +182,7 @@ pub fn is_harmless_twice(verb: &Verb) -> bool {
             | Verb::HoldsLookup(_)
             | Verb::CheckUnused(_)
             | Verb::Bookmark(_)
+            | Verb::Reset(ResetStep::Check, _)
             | Verb::Transactions(_)
             | Verb::Relay { request: Relayed::LastId | Relayed::Queued(_), .. }
     )

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use ::topics::admin::{Outcome, TopicReport, Verb};
+use ::topics::admin::{Outcome, ResetStep, TopicReport, Verb};
 use ::topics::{MessageId, NAME_BYTES_MAX};
 use axum::Json;
 use axum::http::StatusCode;
@@ -219,16 +219,30 @@ async fn seek_id(api: Api, names: Names, Body(position): Body<Position>) -> Done
         return Err(Failure::not_honoured("field", "properties", &json!(properties)));
     }
     let Start { id, unacked } = position.resolve(&api, &names).await?;
-    apply(&api, &names, Verb::SeekId { name: names.get("subscription")?, id, unacked }).await
+    reset(&api, &names, Verb::SeekId { name: names.get("subscription")?, id, unacked }).await
 }
 
 async fn seek_time(api: Api, names: Names) -> Done {
-    apply(
+    reset(
         &api,
         &names,
         Verb::SeekTime { name: names.get("subscription")?, time: WallTime(names.get("time")?) },
     )
     .await
+}
+
+/// Moves no partition unless all would let it.
+async fn reset(api: &Api, names: &Names, seek: Verb) -> Done {
+    let members = api.members(&names.topic).await?;
+    if members.len() == 1 {
+        return apply(api, names, seek).await;
+    }
+    api.ask_all(&members, &Verb::Reset(ResetStep::Check, seek.clone().into())).await?;
+    let outcomes = api.change(&names.topic, &Verb::Reset(ResetStep::Move, seek.into())).await;
+    let half_done = |failure: Failure| {
+        Failure::new(failure.status, format!("{}; other partitions may have moved", failure.reason()))
+    };
+    conclude(names, &outcomes.map_err(half_done)?)
 }
 
 async fn apply(api: &Api, names: &Names, verb: Verb) -> Done {

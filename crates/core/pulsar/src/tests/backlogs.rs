@@ -326,6 +326,22 @@ fn an_operators_rewind_that_expiry_would_undo_is_refused() {
 }
 
 #[test]
+fn a_resets_check_moves_nothing_and_no_limit_refuses_the_move_after_it() {
+    use topics::admin::ResetStep;
+    let mut books = Books::new(living(60));
+    let old = books.plain(8);
+    books.ack(&[old]);
+    let step = |books: &mut Books, step| {
+        let seek = Verb::SeekTime { name: "billing".into(), time: WallTime(0) };
+        run(&mut books.rig, Verb::Reset(step, seek.into()))
+    };
+    assert_eq!((step(&mut books, ResetStep::Check), books.report().backlog), (Outcome::Done, 0));
+    books.rig.wait(100_000);
+    assert!(matches!(step(&mut books, ResetStep::Check), Outcome::Refused(_)));
+    assert_eq!(step(&mut books, ResetStep::Move), Outcome::Done);
+}
+
+#[test]
 fn an_operators_reset_past_unacked_messages_is_counted() {
     let mut books = Books::new(Retention::default());
     let ids = [(); 5].map(|()| books.plain(8));

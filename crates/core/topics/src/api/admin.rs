@@ -171,6 +171,19 @@ pub enum Verb {
     Compact,
     /// Says that the topic's schemas have been deleted, so that its owner admits none from memory.
     ForgetSchemas,
+    /// One of the two steps of a [`Self::SeekId`] or a [`Self::SeekTime`] that must move several partitions or none.
+    Reset(ResetStep, Box<Verb>),
+}
+
+/// How much of an operator's seek is to be done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResetStep {
+    /// It is refused if the seek would be, and moves nothing.
+    Check,
+    /// Every partition has passed the check, so no limit that has been reached since refuses it.
+    Move,
+    /// Both at once.
+    Both,
 }
 
 /// A request for bookmarks.
@@ -209,7 +222,7 @@ pub enum Relayed {
 impl Verb {
     /// What is to be done, whatever the condition.
     pub fn bare(&self) -> &Self {
-        if let Self::If(_, verb) = self { verb.bare() } else { self }
+        if let Self::If(_, verb) | Self::Reset(_, verb) = self { verb.bare() } else { self }
     }
 
     /// Whether it gives its topic a place in the shard, if it has none.

@@ -69,7 +69,7 @@ fn subscription_of(verb: &Verb) -> Option<&str> {
     | Verb::SeekTime { name, .. }
     | Verb::Expire { name, .. }
     | Verb::Skip { name, .. }
-    | Verb::SetProperties { name, .. } = verb
+    | Verb::SetProperties { name, .. } = verb.bare()
     {
         return Some(name);
     }

@@ -11,7 +11,7 @@ use super::{
     bookmarks, conditions, create, detach, feed_life, pages, peek, relayed_requests, report, retention, seek,
     unload,
 };
-use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
+use crate::api::admin::{self, Condition, Outcome, RequestId, ResetStep, Verb};
 use crate::api::{DropReason, Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
 use crate::log::Action;
@@ -182,31 +182,11 @@ fn apply_verb(
                 .map_err(Outcome::Refused)?;
             create::set_properties(shard, key, properties, cx);
         }
-        Verb::SeekId { name, id: to, unacked } => {
-            let key = idle_key_of(shard, ledger?, &name)?;
-            let (subscription, chain) = shard.table.subscription(key);
-            let sees_tables = subscription.view().is_some();
-            let offset =
-                place_of(to, chain)?.min(chain.offset_for(sees_tables, to)).min(asked_end.max(chain.start()));
-            let is_there = chain.find_for(sees_tables, to) == Ok(offset);
-            let with_tables = super::prepared::start_of(&shard.table[key.ledger], to, offset);
-            seek::move_cursor(
-                shard,
-                key,
-                offset,
-                if is_there { &unacked } else { &[] },
-                Asker::Operator(id),
-                cx,
-            );
-            if shard.table.subscription(key).0.cursor.floor() == offset {
-                super::prepared::set(shard, key, Some(with_tables), cx.now);
-            }
-            return Ok(None);
+        Verb::SeekId { .. } | Verb::SeekTime { .. } => {
+            return reset(shard, id, ledger?, verb, ResetStep::Both, asked_end, cx).and(Ok(None));
         }
-        Verb::SeekTime { name, time } => {
-            let key = idle_key_of(shard, ledger?, &name)?;
-            seek::search_for(shard, key, time, Asker::Operator(id));
-            return Ok(None);
+        Verb::Reset(step, verb) => {
+            return reset(shard, id, ledger?, *verb, step, asked_end, cx).and(Ok(None));
         }
         Verb::Expire { name, before } => {
             let key = idle_key_of(shard, ledger?, &name)?;
@@ -242,6 +222,47 @@ fn apply_verb(
         }
     }
     Ok(Some(Outcome::Done))
+}
+
+/// Begins a seek, which answers by itself.
+fn reset(
+    shard: &mut Shard,
+    id: RequestId,
+    ledger: LedgerId,
+    verb: Verb,
+    step: ResetStep,
+    asked_end: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(), Outcome> {
+    match verb {
+        Verb::SeekId { name, id: to, unacked } => {
+            let key = idle_key_of(shard, ledger, &name)?;
+            let (subscription, chain) = shard.table.subscription(key);
+            let sees_tables = subscription.view().is_some();
+            let offset =
+                place_of(to, chain)?.min(chain.offset_for(sees_tables, to)).min(asked_end.max(chain.start()));
+            let is_there = chain.find_for(sees_tables, to) == Ok(offset);
+            let with_tables = super::prepared::start_of(&shard.table[key.ledger], to, offset);
+            seek::move_cursor(
+                shard,
+                key,
+                offset,
+                if is_there { &unacked } else { &[] },
+                Asker::Operator(id),
+                step,
+                cx,
+            );
+            if step != ResetStep::Check && shard.table.subscription(key).0.cursor.floor() == offset {
+                super::prepared::set(shard, key, Some(with_tables), cx.now);
+            }
+        }
+        Verb::SeekTime { name, time } => {
+            let key = idle_key_of(shard, ledger, &name)?;
+            seek::search_for(shard, key, time, Asker::Operator(id), step);
+        }
+        _ => return Err(Outcome::Refused("only a seek has steps".into())),
+    }
+    Ok(())
 }
 
 /// An id that this topic never gave out says nothing of its messages, and taking it at its word would skip some, if it has any.

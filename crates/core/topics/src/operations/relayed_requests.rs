@@ -4,7 +4,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 
 use super::{create, detach, kept_start, questions, readers, seek};
-use crate::api::admin::{Outcome, Relayed, RequestId};
+use crate::api::admin::{Outcome, Relayed, RequestId, ResetStep};
 use crate::api::{Ack, Address, EntryPart, Events, Request, SubscriptionKind};
 use crate::cursor::ACK_SET_WORDS_MAX;
 use crate::settings::RECONNECTION;
@@ -79,7 +79,7 @@ pub fn carry_out(
             subscription
                 .seek
                 .replace_absent_seeker(reader.map(|place| AbsentSeeker { place, will_name_it: false }));
-            seek::search_for(shard, key, time, Asker::Operator(id));
+            seek::search_for(shard, key, time, Asker::Operator(id), ResetStep::Move);
         }
         Relayed::SeekId { id: target, unacked, will_name_it, index }
             if unacked.is_empty()

@@ -8,7 +8,7 @@ use ledger::log::Log;
 use ledger::{Time, WallTime};
 
 use super::{detach, kept_start, quiet_eviction, readers, retention};
-use crate::api::admin::Outcome;
+use crate::api::admin::{Outcome, RequestId, ResetStep};
 use crate::api::{
     Address, DropReason, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request,
     SeekTarget,
@@ -117,8 +117,9 @@ pub fn seek_entry(
 }
 
 /// Begins a seek to a publish time. Rounds of dispatch carry it on.
-pub fn search_for(shard: &mut Shard, key: SubscriptionKey, time: WallTime, asker: Asker) {
-    let search = Search::for_seek(time, &shard.table[key.ledger].entries, asker);
+pub fn search_for(shard: &mut Shard, key: SubscriptionKey, time: WallTime, asker: Asker, step: ResetStep) {
+    let mut search = Search::for_seek(time, &shard.table[key.ledger].entries, asker);
+    search.step = step;
     shard.table.subscription(key).0.seek.begin(search);
     shard.agenda.wake(key.ledger);
 }
@@ -131,6 +132,7 @@ pub fn finish_search(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let search = shard.table.subscription(key).0.seek.end();
+    let step = search.as_ref().map_or(ResetStep::Both, |search| search.step);
     match search.and_then(|search| search.into_request()) {
         Some((asker, SeekTarget::Entry(part, index))) => seek_entry(shard, key, &part, index, asker, cx),
         Some((Asker::Client(address, request_id), _))
@@ -138,7 +140,7 @@ pub fn finish_search(
         {
             send_back(shard, key, address, request_id, refusal, cx)
         }
-        Some((asker, _)) => move_cursor(shard, key, offset, &[], asker, cx),
+        Some((asker, _)) => move_cursor(shard, key, offset, &[], asker, step, cx),
         None => {
             shard.table.subscription(key).0.reset(offset);
             readers::note_start(shard, key, cx);
@@ -154,13 +156,19 @@ pub fn move_cursor(
     offset: Offset,
     unacked: &[i64],
     asker: Asker,
+    step: ResetStep,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    if let Asker::Operator(id) = asker
-        && let Err(reason) = kept_start::check_rewind(shard, key, offset, cx.now.time)
-    {
-        shard.agenda.wake(key.ledger);
-        return shard.writer.when_durable(Action::Outcome(id, Outcome::Refused(reason)));
+    if let Asker::Operator(id) = asker {
+        let verdict = check_reset(shard, key, id, offset, step, cx);
+        if verdict.is_err() || step == ResetStep::Check {
+            shard.agenda.wake(key.ledger);
+            return shard.writer.when_durable(Action::Outcome(id, verdict.err().unwrap_or(Outcome::Done)));
+        }
+        if !RelayedRequests::is_own(id) {
+            let end_of = |_: &Topic, each: &Subscription| if each.id == key.id { offset } else { 0 };
+            retention::drop_unacked(shard, key.ledger, DropReason::Skipped, end_of, cx);
+        }
     }
     move_knowingly(shard, key, offset, unacked, asker, None, cx);
 }
@@ -185,22 +193,25 @@ fn tells_of_its_end(
     !known.is_some_and(|id| place.may_seek_by_itself(id, topic.entries.chain.start(), now))
 }
 
-/// Refuses an operator's rewind that the limits would undo, and counts what a move forward drops. A client's seek is its own
+/// Refuses an operator's rewind that the limits would undo, or that would end a consumer. A client's seek is its own
 /// affair, and the client for C++ ends its process if two topics refuse one.
-fn admit_reset(
+fn check_reset(
     shard: &mut Shard,
     key: SubscriptionKey,
+    id: RequestId,
     offset: Offset,
+    step: ResetStep,
     cx: &mut Context<impl Log, impl Events>,
-) -> Result<(), Refusal> {
+) -> Result<(), Outcome> {
+    kept_start::check_rewind(shard, key, offset, cx.now.time).map_err(Outcome::Refused)?;
+    if RelayedRequests::is_own(id) || step == ResetStep::Move {
+        return Ok(());
+    }
     let topic = &mut shard.table[key.ledger];
     topic.review_policies(&cx.shared.policies);
     let subscription = topic.subscriptions.iter().find(|each| each.id == key.id).expect("it is being moved");
     let retention = cx.shared.policies.retention_of(&topic.name).unwrap_or_default();
-    topic.check_rewind(subscription, offset, retention, cx.now.wall)?;
-    let end_of = |_: &Topic, each: &Subscription| if each.id == key.id { offset } else { 0 };
-    retention::drop_unacked(shard, key.ledger, DropReason::Skipped, end_of, cx);
-    Ok(())
+    Ok(topic.check_rewind(subscription, offset, retention, cx.now.wall)?)
 }
 
 /// `known` is the id that the client has sought to, which it will name when it comes back.
@@ -213,13 +224,6 @@ fn move_knowingly(
     known: Option<(MessageId, Option<u32>)>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    if let Asker::Operator(id) = asker
-        && !RelayedRequests::is_own(id)
-        && let Err(refusal) = admit_reset(shard, key, offset, cx)
-    {
-        shard.agenda.wake(key.ledger);
-        return shard.writer.when_durable(Action::Outcome(id, refusal.into()));
-    }
     let (subscription, chain) = shard.table.subscription(key);
     // The end lies before the messages of open transactions, as for a new subscription.
     let is_at_end = offset >= chain.stored_end()

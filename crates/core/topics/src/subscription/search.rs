@@ -7,7 +7,7 @@ use ledger::{Time, WallTime};
 
 use super::fetch::Fetcher;
 use super::round::Round;
-use crate::api::admin::{Outcome, RequestId};
+use crate::api::admin::{Outcome, RequestId, ResetStep};
 use crate::api::{Address, EntryPart, Event, Events, SeekTarget};
 use crate::entries::{CachedEntry, Candidates, Chain, Entries, Offset};
 use crate::log::Action;
@@ -48,6 +48,8 @@ pub struct Search {
     scan_left: u64,
     /// A reader that starts in the past has none.
     pub asker: Option<Asker>,
+    /// What is done once it has ended.
+    pub step: ResetStep,
     /// When it began, if a client has asked for it.
     pub read_at: WallTime,
     /// It ends no sooner.
@@ -150,6 +152,7 @@ impl Search {
             candidates: offsets,
             scan_left: SCAN_ENTRIES_MAX,
             asker,
+            step: ResetStep::Both,
             not_before: Time::default(),
             read_at: WallTime::default(),
             entry: None,
