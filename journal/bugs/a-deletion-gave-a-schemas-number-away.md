@@ -25,7 +25,7 @@ A resend carries only a number, so a name whose index had gone could still be mi
 
 **Fix.** After a day, or a deletion by force, only the schemas go. The index stays as a count of spent numbers, and takes about 150 bytes of the quota. An index goes altogether only at the quota, beyond 10,000 in a namespace, with its namespace, or with a deleted feed's schemas.
 Before that, the namespace's *floor* is raised above its numbers, and every new index begins at the floor (`schemas/floor.rs`). The floor outlives the namespace. A source's index stays for as long as its feed's, even if a schema is refused for that.
-A message that names a spent number finds no schema, so its consumer gets an error.
+A message that names a spent number finds no schema, so its consumer is told an error. Python's client then decodes it by its own schema, whatever the error.
 
 **Cost.** In a namespace with a floor, a new topic's first version is not 0. Namespaces share 65,536 floors by a hash, so rarely that is another's doing. The format `metadata` has a new key and a new field.
 

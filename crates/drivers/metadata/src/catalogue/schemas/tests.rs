@@ -260,9 +260,9 @@ async fn no_number_is_given_out_again_however_its_schema_is_forgotten() {
             match how {
                 "time" => forget_deleted(&store, "", now).await.unwrap(),
                 "force" => remove(&store, ONE).await.unwrap(),
-                "quota" => drop(
-                    limit(quota::report(&store, "public/default").await.unwrap().used.schema_bytes).await,
-                ),
+                "quota" => {
+                    limit(quota::report(&store, "public/default").await.unwrap().used.schema_bytes).await
+                }
                 _ => forget_with_namespace(&store, "public/default", now).await.unwrap(),
             }
             let first = write(&store, "public/default/other", "w").await;
