@@ -34,7 +34,7 @@ The first design summed all the gaps beyond that bound. But what a consumer hold
 and each look would have added some. So a word in which a consumer holds an entry keeps its sizes.
 
 The first limit that evicts took what would be left from the sums alone. But a sum may cover several ledgers, and the simulator's limits are far below 16 KiB. One seed in 2,000 dropped a ledger too many.
-It now goes by the ledgers' own bytes wherever no gap follows.
+It now goes by the ledgers' own bytes wherever no gap follows, and [by bounds](bugs/a-limit-dropped-on-estimates.md) elsewhere.
 
 ## What it costs elsewhere
 

@@ -10,16 +10,13 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 | Seed | What the checker says |
 |---|---|
 | 42637600063533 | A state entry is on none of its holders. [The simulator spoiled too many disks](a-repairs-target-counted-as-a-copy.md), which is mended. |
-| 42637600024067, 42637600048527 | A generation with an unacked message is trimmed. Both have a backlog limit that evicts, as the first two below do. |
 
 ## At 1620a49e
 
-The first two come from [the stricter measure of a backlog](the-simulator-missed-early-drops.md). We printed every entry's size, and when it was written and acked. Neither has a directed test yet.
+Two more, and two of those at `649cfcc6`, were [a limit that dropped early](a-limit-dropped-on-estimates.md), which is mended.
 
 | Seed | What the checker says | What its replay shows |
 |---|---|---|
-| 28106100015971 | A subscription skips unacked messages. | The limit is 731 bytes. The later generation has 736, of which 32 were acked with a receipt before its last two entries were written. There was a seek before. So the broker dropped 4% early. |
-| 28106100013444 | A generation with an unacked message is trimmed. | The limit is 1,824 bytes, and about 1,710 were unacked at most. There were takeovers before. We suspect summed sizes in both, but have not shown that. |
 | 28106100032934 | A feed's subscription is still owed a message. | Not traced. |
 
 ## Five of 100,000 at 60d73d47

@@ -142,6 +142,12 @@ impl Scenario {
         !self.has_skew && !self.faults.contains(&Fault::JumpClock)
     }
 
+    /// Whether a backlog limit makes subscriptions skip.
+    pub fn evicts(&self) -> bool {
+        self.retention
+            .is_some_and(|it| it.backlog_bytes.is_some() && it.backlog_policy == BacklogPolicy::Skip)
+    }
+
     /// Whether a producer can stay away for long enough to be forgotten.
     pub fn is_forgetful(&self) -> bool {
         self.tuning.topics.producer_memory_seconds != TopicTuning::default().producer_memory_seconds

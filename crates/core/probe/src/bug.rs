@@ -192,6 +192,8 @@ pub enum Bug {
     DropOpenGeneration,
     /// Retention deletes messages that a subscription has not acked.
     TrimUnacked,
+    /// A backlog limit counts the acked messages that follow an unacked one.
+    LimitCountsAcked,
     /// A build decodes the state ledger differently from the one that wrote it, under the same version.
     #[strum(props(caught_by = "a_broker_that_cannot_read_a_shard_is_not_ready_and_hands_it_back"))]
     MisreadsState,

@@ -14,18 +14,18 @@ use topics::admin::{Outcome, SubscriptionReport, Verb};
 use super::operator::run;
 use super::rig::*;
 
-const LOOK: u64 = 5_000;
+pub(super) const LOOK: u64 = 5_000;
 const HOUR: u64 = 3_600_000;
 
 /// A subscription, and what its backlog truly is: the messages and bytes of each unacked entry.
-struct Books {
-    rig: Rig,
-    unacked: BTreeMap<(i64, i64), (MessageId, u64, u64)>,
+pub(super) struct Books {
+    pub rig: Rig,
+    pub unacked: BTreeMap<(i64, i64), (MessageId, u64, u64)>,
     sent: u64,
 }
 
 impl Books {
-    fn new(retention: Retention) -> Self {
+    pub fn new(retention: Retention) -> Self {
         let mut rig = Rig::tuned(|tuning| tuning.backlog_bytes_per_second = u64::MAX);
         rig.shared.policies.set_retention("public/default".into(), Some(retention));
         rig.consume(A, subscribe(SubType::Shared), 0);
@@ -33,7 +33,7 @@ impl Books {
         Self { rig, unacked: BTreeMap::new(), sent: 0 }
     }
 
-    fn publish(&mut self, bytes: usize, shape: impl Fn(&mut Metadata)) -> MessageId {
+    pub fn publish(&mut self, bytes: usize, shape: impl Fn(&mut Metadata)) -> MessageId {
         let mut metadata = metadata("p", self.sent);
         shape(&mut metadata);
         let mut frame = send_with(&metadata, self.sent);
@@ -51,22 +51,22 @@ impl Books {
         id
     }
 
-    fn plain(&mut self, bytes: usize) -> MessageId {
+    pub fn plain(&mut self, bytes: usize) -> MessageId {
         self.publish(bytes, |_| {})
     }
 
-    fn delayed(&mut self, bytes: usize) -> MessageId {
+    pub fn delayed(&mut self, bytes: usize) -> MessageId {
         let due = (self.rig.now.wall.0 + HOUR).cast_signed();
         self.publish(bytes, |metadata| metadata.deliver_at = Some(due))
     }
 
-    fn ack(&mut self, ids: &[MessageId]) {
+    pub fn ack(&mut self, ids: &[MessageId]) {
         self.rig.ask(A, ack(ids));
         ids.iter().for_each(|id| _ = self.unacked.remove(&(id.ledger, id.entry)));
     }
 
     /// What the consumer is sent, given all the permits that it could use.
-    fn receive(&mut self) -> Vec<MessageId> {
+    pub fn receive(&mut self) -> Vec<MessageId> {
         self.rig.flow(A, 100_000);
         self.rig.messages(A).into_iter().map(|(_, message)| message.message_id).collect()
     }
@@ -82,7 +82,7 @@ impl Books {
         self.rig.inspect().subscriptions.remove(0)
     }
 
-    fn truth(&self) -> [u64; 3] {
+    pub fn truth(&self) -> [u64; 3] {
         let add = |[entries, messages, bytes]: [u64; 3], entry: &(_, u64, u64)| {
             [entries + 1, messages + entry.1, bytes + entry.2]
         };
@@ -95,14 +95,14 @@ impl Books {
         assert_eq!([report.backlog, report.backlog_messages, report.backlog_bytes], self.truth());
     }
 
-    fn dropped(&self) -> Vec<(DropReason, u64)> {
+    pub fn dropped(&self) -> Vec<(DropReason, u64)> {
         let of_lane = self.rig.shared.dropped.iter().map(|(_, drops)| drops);
         assert!(of_lane.into_iter().all(|drops| drops == self.report().dropped));
         self.report().dropped.iter().filter(|&(_, messages)| messages > 0).collect()
     }
 }
 
-fn limited(bytes: u64, backlog_policy: BacklogPolicy) -> Retention {
+pub(super) fn limited(bytes: u64, backlog_policy: BacklogPolicy) -> Retention {
     Retention { backlog_bytes: Some(bytes), backlog_policy, ..Retention::default() }
 }
 

@@ -529,6 +529,21 @@ fn a_feeds_backlog_limit_goes_by_its_messages_and_not_by_its_pointers() {
 }
 
 #[test]
+fn a_feeds_backlog_limit_does_not_take_small_messages_for_their_large_neighbours() {
+    let mut rig = fleet();
+    let padding = [0; 2_000];
+    for number in 0..10 {
+        let partition_key = (number < 5).then_some(&padding[..]);
+        rig.ask(A, send_with(&Metadata { partition_key, ..metadata("gps", number) }, number));
+    }
+    (0..3).for_each(|_| rig.wait(5_000));
+    let retention = super::backlogs::limited(5_000, BacklogPolicy::Skip);
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    rig.wait(5_000);
+    assert!(unacked(&mut rig).ends_with(&[2, 3, 4, 5, 6, 7, 8, 9]));
+}
+
+#[test]
 fn after_an_accepted_loss_of_state_a_feed_has_every_message_that_is_left() {
     let mut rig = fleet();
     limit(&mut rig, "van-a", Retention { age_seconds: Some(0), ..Retention::default() });

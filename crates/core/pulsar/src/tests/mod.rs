@@ -1,6 +1,7 @@
 //! A shard's topics over a log in memory, which confirms, answers and changes owner when told to.
 
 mod attaching;
+mod backlog_limits;
 mod backlogs;
 mod begun_batches;
 mod behind;

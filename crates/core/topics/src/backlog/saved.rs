@@ -69,7 +69,7 @@ impl Sizes {
                     let gaps = gaps.map(|gaps| weight(gaps).into());
                     let total = weight(total);
                     let miscount = miscount_within(total, error);
-                    (total.entries, Detail::Summed(Sum { total, error, miscount, gaps, are_single: false }))
+                    (total.entries, Detail::Summed(Sum::unseen(total, error, miscount, gaps)))
                 }
             };
             end = end.checked_add(entries).filter(|_| entries > 0)?;

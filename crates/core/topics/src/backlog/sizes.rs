@@ -143,7 +143,8 @@ impl Sizes {
             }
             let before = rest.share(known.start - whole.start);
             let part = |end, total: Weight| {
-                let sum = Sum { total, error: sum.error.min(total.bytes), ..sum.clone() };
+                let error = sum.error.min(total.bytes);
+                let sum = Sum { total, error, is_part: true, are_gaps_exact: false, ..sum.clone() };
                 (total.entries > 0).then_some(Span::new(end, Detail::Summed(sum)))
             };
             let parts = [part(known.start, before), Some(middle), part(whole.end, rest.less(before))];
@@ -165,13 +166,7 @@ impl Sizes {
             let (entries, end) = (link.end - start, link.end.min(checkpoint));
             if start < end {
                 let total = Weight { entries, messages: entries, bytes: link.bytes }.share(end - start);
-                let sum = Sum {
-                    total,
-                    error: total.bytes,
-                    miscount: total.messages,
-                    gaps: None,
-                    are_single: false,
-                };
+                let sum = Sum::unseen(total, total.bytes, total.messages, None);
                 self.spans.push(Span::new(end, Detail::Summed(sum)));
             }
             start = link.end;
@@ -197,7 +192,7 @@ impl Sizes {
     }
 
     /// The spans that hold any of these offsets.
-    fn indices_of(&self, offsets: &Range<Offset>) -> Range<usize> {
+    pub(super) fn indices_of(&self, offsets: &Range<Offset>) -> Range<usize> {
         let first = self.spans.partition_point(|span| span.end <= offsets.start);
         first..first + self.spans[first..].partition_point(|span| span.offsets().start < offsets.end)
     }

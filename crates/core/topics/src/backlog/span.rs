@@ -72,6 +72,12 @@ pub struct Sum {
     /// Whether each is known to have one message. The totals cannot tell: they may be a guess, and early chunks make up for
     /// batches. It is not saved.
     pub are_single: bool,
+    /// Whether a read may have cut it from a larger sum, so that `total` is itself an estimate. It is not saved.
+    pub is_part: bool,
+    /// Whether `gaps` is the true sum of so many entries. It is not saved.
+    pub are_gaps_exact: bool,
+    /// No entry has fewer bytes. It is not saved.
+    pub smallest: u32,
 }
 
 impl Span {
@@ -105,6 +111,20 @@ impl Span {
 }
 
 impl Sum {
+    /// Of entries that this owner has not seen.
+    pub fn unseen(total: Weight, error: u64, miscount: u64, gaps: Option<Box<Weight>>) -> Self {
+        Self {
+            total,
+            error,
+            miscount,
+            gaps,
+            are_single: false,
+            is_part: true,
+            are_gaps_exact: false,
+            smallest: 0,
+        }
+    }
+
     /// Whether nobody has seen its entries, so that all of its bytes may be in any one of them.
     pub fn is_guess(&self) -> bool {
         self.error >= self.total.bytes.max(1)

@@ -114,12 +114,17 @@ impl<'a> Needs<'a> {
         needs
     }
 
-    /// Whether a limit may drop just what lies before `offset`. That is counted exactly, so no sum of unlike batches reaches across.
-    fn may_drop_up_to(&self, offset: Offset) -> bool {
+    /// Whether a sum must not reach across `offset`, since a limit may drop just what lies before that. The messages that
+    /// it drops are counted exactly, and so are the bytes of the gaps that it leaves.
+    fn parts_at(&self, offset: Offset, miscount: u64, has_gaps: bool) -> bool {
         let Entries { timeline, chain, .. } = self.entries;
+        let ends_ledger = || chain.links().binary_search_by_key(&offset, |link| link.end).is_ok();
         offset > self.droppable_from
-            && (timeline.divides_at(offset)
-                || chain.links().binary_search_by_key(&offset, |link| link.end).is_ok())
+            && if miscount > 0 {
+                timeline.divides_at(offset) || ends_ledger()
+            } else {
+                has_gaps && ends_ledger()
+            }
     }
 
     fn is_in_flight(&self, offsets: &Range<Offset>) -> bool {
@@ -185,8 +190,9 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
             worst_count / total.entries,
             worst(|size| size.bytes, total.bytes) / total.entries,
         );
-        let blurs_a_drop = miscount > 0
-            && (start + 1..start + total.entries).any(|offset| self.needs.may_drop_up_to(offset));
+        let blurs_a_drop = (miscount > 0 || gaps != 0)
+            && (start + 1..start + total.entries)
+                .any(|offset| self.needs.parts_at(offset, miscount, gaps != 0));
         if blurs_a_drop || !is_tolerable(error, miscount, self.left.less(total)) {
             let half = sizes.len() / 2;
             self.sum_up(start, &sizes[..half], gaps & ((1 << half) - 1));
@@ -194,15 +200,29 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
         } else {
             let gaps = (gaps != 0).then(|| total_where(sizes, gaps).into());
             let are_single = sizes.iter().all(|size| size.messages == 1);
-            self.append(start, Sum { total, error, miscount, gaps, are_single });
+            let smallest = sizes.iter().map(|size| size.bytes).min().unwrap_or(0);
+            let sum = Sum {
+                total,
+                error,
+                miscount,
+                gaps,
+                are_single,
+                is_part: false,
+                are_gaps_exact: true,
+                smallest,
+            };
+            self.append(start, sum);
         }
     }
 
     fn take_sum(&mut self, offsets: &Range<Offset>, sum: Sum) {
         let gapped = self.needs.gapped.iter();
         let counts = gapped.map(|(cursor, between)| cursor.unacked_in(&overlap(between, offsets)));
-        let gaps = counts.max().filter(|&count| count > 0).map(|count| sum.gaps_like().share(count).into());
-        self.append(offsets.start, Sum { gaps, ..sum });
+        let count = counts.max().filter(|&count| count > 0);
+        let is_unchanged = count == sum.gaps.as_ref().map(|gaps| gaps.entries);
+        let are_gaps_exact = count.is_none() || (sum.are_gaps_exact && is_unchanged);
+        let gaps = count.map(|count| sum.gaps_like().share(count).into());
+        self.append(offsets.start, Sum { gaps, are_gaps_exact, ..sum });
     }
 
     /// Joins it to the last span, if the two are alike enough.
@@ -220,12 +240,14 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
             let error = earlier.error.max(later.error).saturating_add(at_joint).min(total.bytes);
             let is_uneven = !total.messages.is_multiple_of(total.entries);
             let miscount = (earlier.miscount.max(later.miscount) + miscounted).max(is_uneven.into());
-            if is_tolerable(error, miscount, self.left)
-                && (miscount == 0 || !self.needs.may_drop_up_to(start))
-            {
+            let has_gaps = earlier.gaps.is_some() || later.gaps.is_some();
+            if is_tolerable(error, miscount, self.left) && !self.needs.parts_at(start, miscount, has_gaps) {
                 (*last_end, earlier.total, earlier.error) = (end, total, error);
                 earlier.miscount = miscount;
                 earlier.are_single &= later.are_single;
+                earlier.is_part |= later.is_part;
+                earlier.are_gaps_exact &= later.are_gaps_exact;
+                earlier.smallest = earlier.smallest.min(later.smallest);
                 if let Some(gaps) = later.gaps {
                     **earlier.gaps.get_or_insert_default() += *gaps;
                 }

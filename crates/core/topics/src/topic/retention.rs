@@ -30,27 +30,13 @@ pub fn skipping_limit(retention: Retention) -> Option<u64> {
 impl Topic {
     /// The end of the oldest ledgers that could go and still leave at least `limit` bytes.
     fn beyond_backlog(&self, limit: u64) -> Offset {
-        if self.feed.is_some() {
-            let mut all = Cursor::default();
-            all.ack_before(self.entries.chain.start());
-            return self.end_leaving(&all, limit);
-        }
-        let mut left = self.entries.chain.bytes_from(0);
-        let beyond = self.entries.chain.links().iter().take_while(|link| {
-            left -= link.bytes;
-            left >= limit
-        });
-        beyond.last().map_or(0, |link| link.end)
+        self.excess_end(&unacked_from(self.entries.chain.start()), limit, Offset::MAX)
     }
 
-    /// The bytes that are unacked at these offsets, less any guess. A limit drops and refuses nothing on a guess.
+    /// The bytes that are unacked at these offsets, less any guess. A limit refuses nothing on a guess.
     fn surely_unacked(&self, cursor: &Cursor, offsets: &Range<Offset>) -> u64 {
         let guessed = self.sizes.guessed_bytes(cursor, offsets, &self.entries.chain);
         self.sizes.unacked_in(cursor, offsets).bytes.saturating_sub(guessed)
-    }
-
-    fn sure_backlog(&self, cursor: &Cursor) -> u64 {
-        self.surely_unacked(cursor, &(cursor.floor()..self.sizes.end()))
     }
 
     /// Whether the backlog limit lets producers attach. A reader's backlog does not count, nor what has expired of a view's.
@@ -77,36 +63,36 @@ impl Topic {
 
     /// The end of the oldest ledgers up to `closed_end` that a subscription could skip, and still have `limit` bytes unacked.
     pub fn excess_end(&self, cursor: &Cursor, limit: u64, closed_end: Offset) -> Offset {
+        let forgetful = probe::planted(probe::Bug::LimitCountsAcked).then(|| unacked_from(cursor.floor()));
+        let cursor = forgetful.as_ref().unwrap_or(cursor);
         if self.feed.is_some() {
             return self.end_leaving(cursor, limit);
         }
-        let mut left = self.sure_backlog(cursor);
-        let mut end = cursor.floor();
         let links = self.entries.chain.links();
-        let links = &links[links.partition_point(|link| link.end <= end)..];
-        // A sum of sizes may reach across ledgers, and then only guesses where their bytes part. The chain knows.
-        let mut stored: u64 = links.iter().map(|link| link.bytes).sum();
-        // It also counts the chunks of messages that were never finished, which are in no backlog.
+        let links = &links[links.partition_point(|link| link.end <= cursor.floor())..];
+        // A ledger's bytes include the chunks of messages that were never finished, and a chunked message's size is only
+        // its producer's word. So where there are chunks, the ledgers and the sizes must both reach the limit.
         let has_chunks = self.producers.uploads.is_some();
-        for link in links {
-            stored -= link.bytes;
-            left = left.saturating_sub(self.surely_unacked(cursor, &(end..link.end)));
-            let unacked =
-                if link.end >= cursor.acked_end() && !has_chunks { stored } else { left.min(stored) };
-            if unacked < limit || link.end > closed_end {
-                break;
+        let mut left = 0;
+        for (before, link) in links.iter().zip(links.iter().skip(1)).rev() {
+            let bounds = self.sizes.bounds(cursor, &(before.end..link.end));
+            let stored = link.bytes.saturating_sub(bounds.acked_max);
+            left += if has_chunks { stored } else { stored.max(bounds.unacked_min) };
+            if left >= limit {
+                let by_sizes = if has_chunks { self.end_leaving(cursor, limit) } else { Offset::MAX };
+                let latest = before.end.min(by_sizes).min(closed_end);
+                return links.iter().rfind(|link| link.end <= latest).map_or(cursor.floor(), |link| link.end);
             }
-            end = link.end;
         }
-        end
+        cursor.floor()
     }
 
-    /// The latest offset from which on `limit` bytes are unacked. It is for feeds, whose ledgers say nothing of sizes.
+    /// The latest offset from which on `limit` bytes are unacked, by the sizes alone. A feed's ledgers say nothing of those.
     fn end_leaving(&self, cursor: &Cursor, limit: u64) -> Offset {
         let (mut enough, mut too_late) = (cursor.floor(), self.entries.chain.readable_end());
         while enough + 1 < too_late {
             let middle = enough.midpoint(too_late);
-            if self.sizes.unacked_in(cursor, &(middle..self.sizes.end())).bytes >= limit {
+            if self.sizes.least_from(cursor, middle) >= limit {
                 enough = middle;
             } else {
                 too_late = middle;
@@ -139,6 +125,12 @@ impl Topic {
             "the messages there {why}, and would be dropped at once; go back less far, raise that, or use a reader"
         )))
     }
+}
+
+fn unacked_from(floor: Offset) -> Cursor {
+    let mut cursor = Cursor::default();
+    cursor.ack_before(floor);
+    cursor
 }
 
 /// The size of a topic's open ledger, if it has been open too long for the age limit. One that a

@@ -1,0 +1,98 @@
+//! A limit that evicts leaves at least that much unacked, however little is known of the sizes.
+
+use message::{Chunk, Metadata};
+use pulsar_wire::SubType;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use records::BacklogPolicy;
+use topics::DropReason;
+
+use super::backlogs::{Books, LOOK, limited};
+use super::rig::*;
+
+#[test]
+fn a_chunked_message_that_overstates_its_size_makes_no_acked_one_count() {
+    let mut books = Books::new(limited(10_000, BacklogPolicy::Skip));
+    books.plain(8);
+    books.rig.roll();
+    let acked = books.plain(20_000);
+    books.ack(&[acked]);
+    for index in 0..2 {
+        let chunk = Some(Chunk { uuid: b"p-2", index, count: 2 });
+        books.rig.ask(B, send_with(&Metadata { chunk, chunked_bytes: 65_536, ..metadata("p", 2) }, 2));
+    }
+    (0..2).for_each(|_| books.rig.wait(LOOK));
+    assert_eq!((books.rig.inspect().subscriptions[0].backlog, books.dropped()), (3, vec![]));
+}
+
+#[test]
+fn small_gaps_in_a_sum_of_large_messages_evict_nothing() {
+    let mut books = Books::new(limited(1 << 30, BacklogPolicy::Skip));
+    books.plain(8);
+    books.rig.roll();
+    let large: Vec<_> = (0..50).map(|_| [books.plain(5_000), books.plain(8)][0]).collect();
+    (0..3).for_each(|_| books.rig.wait(LOOK));
+    books.ack(&large);
+    books
+        .rig
+        .shared
+        .policies
+        .set_retention("public/default".into(), Some(limited(20_000, BacklogPolicy::Skip)));
+    (0..2).for_each(|_| books.rig.wait(LOOK));
+    assert_eq!(books.dropped(), []);
+}
+
+/// More words have gaps than keep their sizes one by one, and those that do weigh next to nothing.
+#[test]
+fn gaps_that_are_summed_still_reach_the_limit() {
+    let mut books = Books::new(limited(200_000, BacklogPolicy::Skip));
+    for (words, sizes) in [(1, [8, 8]), (260, [8, 8]), (24, [8, 10_000]), (24, [8, 10_000])] {
+        assert_eq!(books.dropped(), []);
+        for word in 0..words {
+            books.delayed(sizes[word % 2]);
+            (0..63).for_each(|_| _ = books.plain(8));
+        }
+        let ids = books.receive();
+        books.ack(&ids);
+        books.rig.roll();
+        (0..3).for_each(|_| books.rig.wait(LOOK));
+    }
+    assert_eq!(books.dropped(), [(DropReason::BacklogLimit, 261)]);
+}
+
+#[test]
+fn whatever_is_acked_read_or_taken_over_a_limit_leaves_that_much() {
+    const LIMIT: u64 = 40_000;
+    let mut drops = 0;
+    for seed in 0..200 {
+        let mut books = Books::new(limited(LIMIT, BacklogPolicy::Skip));
+        let mut random = SmallRng::seed_from_u64(seed);
+        for _ in 0..60 {
+            match random.random_range(0..12) {
+                0..3 => {
+                    let scale = random.random_range(1..11);
+                    (0..random.random_range(1..100))
+                        .for_each(|_| _ = books.plain(8 << random.random_range(0..scale)));
+                }
+                3 => {
+                    let large =
+                        books.unacked.values().filter(|entry| entry.2 > 1_000 && random.random_bool(0.5));
+                    books.ack(&large.map(|entry| entry.0).collect::<Vec<_>>());
+                }
+                4 => books.rig.flow(A, random.random_range(1..100)),
+                5..8 => books.rig.wait(LOOK),
+                8..11 => books.rig.roll(),
+                _ => {
+                    books.rig.crash();
+                    books.rig.consume(A, subscribe(SubType::Shared), 0);
+                    books.rig.produce(B, producer("p"));
+                }
+            }
+            let dropped = books.truth()[0] - books.rig.inspect().subscriptions[0].backlog;
+            (0..dropped).for_each(|_| _ = books.unacked.pop_first());
+            assert!(dropped == 0 || books.truth()[2] >= LIMIT, "seed {seed} leaves {:?}", books.truth());
+            drops += u32::from(dropped > 0);
+        }
+    }
+    assert!(drops > 150, "only {drops} drops");
+}
