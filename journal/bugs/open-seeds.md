@@ -13,11 +13,7 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 
 ## At 1620a49e
 
-Two more, and two of those at `649cfcc6`, were [a limit that dropped early](a-limit-dropped-on-estimates.md), which is mended.
-
-| Seed | What the checker says | What its replay shows |
-|---|---|---|
-| 28106100032934 | A feed's subscription is still owed a message. | Not traced. |
+All three are mended. Two, like two of those at `649cfcc6`, were [a limit that dropped early](a-limit-dropped-on-estimates.md). The third was [an idle window](an-idle-window-kept-the-read-budget.md).
 
 ## Five of 100,000 at 60d73d47
 
@@ -28,7 +24,7 @@ Two more, and two of those at `649cfcc6`, were [a limit that dropped early](a-li
 
 ## The settings give too little
 
-**The scenario's.** In these the read budget is about one read, where the default is 128 MiB. Every consumer that is behind still gets new messages in the last 20 s.
+**[Mended](an-idle-window-kept-the-read-budget.md)**, though these seeds died with their commits. In these the read budget is about one read, where the default is 128 MiB. Every consumer that is behind still gets new messages in the last 20 s.
 But reads go one at a time, one that brings more than it reserved is dropped and made again, and all reads pause for seconds at a time. By our reading, an idle window then holds the whole budget until it is swept.
 
 | Seed | Read budget, bytes | Left to run, passes in | With the default budget |

@@ -9,11 +9,11 @@ use super::{quiet_eviction, retention, seek};
 use crate::api::Events;
 use crate::compaction::FirstChunks;
 use crate::cursor::Cursor;
-use crate::settings::SWEEP_INTERVAL;
+use crate::settings::{READ_BUDGET_POLL, SWEEP_INTERVAL};
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::subscription::Round;
-use crate::topic::Intake;
+use crate::topic::{Intake, Topic};
 
 /// A topic gets this many steps even when its namespace has had its share, so that its neighbours cannot starve it.
 const STEPS_MIN: usize = 64;
@@ -85,7 +85,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         (messages, FirstChunks { straddling, unfinished: first_upload.unwrap_or(u64::MAX) })
     };
     let new_table = work.and_then(|work| work.advance(plan, &mut round));
-    let Round { alarm, deliveries, has_expired_any, passed_chunk, steps, .. } = round;
+    let Round { alarm, deliveries, has_expired_any, passed_chunk, steps, steps_max, .. } = round;
     if let Some(offset) = passed_chunk {
         topic.producers.uploads.get_or_insert_default().note_passed(offset, &topic.entries.chain);
     }
@@ -100,6 +100,9 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     topic.meter.totals.messages_out += cx.shared.stats.delivered_messages - messages_before;
     topic.meter.totals.bytes_out += cx.shared.stats.delivered_bytes - bytes_before;
     shard.agenda.set_alarm(ledger, alarm);
+    if cx.shared.do_windows_block_reads() {
+        shard.agenda.set_alarm(ledger, yield_windows(topic, steps < steps_max, cx));
+    }
 
     let cached = &mut cx.shared.stats.tail_cache_bytes;
     topic.entries.trim_tail(oldest_wanted, cached, cx.shared.tuning.tail_cache_bytes);
@@ -112,6 +115,29 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     for (id, offset) in found {
         seek::finish_search(shard, SubscriptionKey { ledger, id }, offset, cx);
     }
+}
+
+/// Gives up what a topic has read and cannot send yet, if another read waits for that room. Returns when to look again.
+///
+/// The windows of the topics that do not look hold too little to block a read, or their last rounds would have come here.
+#[cold]
+fn yield_windows(
+    topic: &mut Topic,
+    has_sent_all_it_can: bool,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Time {
+    if topic.fetchers().all(|fetcher| fetcher.window.is_empty()) {
+        return Time::NEVER;
+    }
+    if !has_sent_all_it_can || cx.shared.read_wait(cx.now.time).is_none() {
+        return cx.now.time + READ_BUDGET_POLL;
+    }
+    probe::reached("dispatch: an idle window makes room for a read");
+    for fetcher in topic.fetchers_mut() {
+        fetcher.window.clear(&mut cx.shared.stats.read_bytes);
+        fetcher.window.shrink();
+    }
+    Time::NEVER
 }
 
 /// Takes memory back from consumers that have stalled, so that they cannot starve the others.

@@ -51,7 +51,7 @@ use crate::api::{Ack, Address, Attach, ClientId, Event, Events, Handle, Request,
 use crate::connections::Connections;
 use crate::deduplication::Leftovers;
 use crate::quirks::{Outgrown, UnheededAnswers};
-use crate::settings::TopicTuning;
+use crate::settings::{READ_BUDGET_POLL, TopicTuning};
 
 /// When others have taken all of a turn's steps, a shard still gets this part of them, so small ones need not wait.
 const ASSURED_SHARE: usize = 256;
@@ -98,6 +98,8 @@ pub struct Shared {
     pub(crate) background: Background,
     /// From when to when a read was last seen to have waited for the budget, and longer than any other.
     pub(crate) longest_read_wait: Option<std::ops::Range<Time>>,
+    /// How much of the read budget is reserved by reads in flight. Windows hold the rest of what is in use.
+    pub(crate) reserved_read_bytes: usize,
     /// What each shard has appended to its state ledger and not had confirmed.
     pub(crate) state_window: Budget<ShardId>,
     pub(crate) commit_buffers: CommitBuffers,
@@ -145,6 +147,7 @@ impl Shared {
             leftovers: Leftovers::default(),
             unheeded: UnheededAnswers::default(),
             longest_read_wait: None,
+            reserved_read_bytes: 0,
             background: Background::new(tuning.backlog_bytes_per_second),
             tuning,
             stats: TopicStats::default(),
@@ -212,6 +215,23 @@ impl Shared {
     /// Whether so much has been read that nobody should keep more than it is about to deliver.
     pub(crate) fn are_reads_tight(&self) -> bool {
         self.stats.read_bytes > self.tuning.read_budget_bytes / 4
+    }
+
+    /// Whether windows alone hold so much that no backlog can be read.
+    #[inline]
+    pub(crate) fn do_windows_block_reads(&self) -> bool {
+        self.stats.read_bytes - self.reserved_read_bytes > self.backlog_read_budget()
+    }
+
+    /// A read of a backlog starts only while no more than this is in use.
+    #[inline]
+    pub(crate) fn backlog_read_budget(&self) -> usize {
+        self.tuning.read_budget_bytes / 2
+    }
+
+    /// The longest wait for the read budget, unless that is over.
+    pub(crate) fn read_wait(&self, now: Time) -> Option<std::ops::Range<Time>> {
+        self.longest_read_wait.clone().filter(|wait| now <= wait.end + 2 * READ_BUDGET_POLL)
     }
 
     /// Notes who is asking to attach, since a consumer may send requests before it has been answered.

@@ -127,7 +127,7 @@ impl Fetcher {
         let bytes_max = owed_bytes.clamp(usual_bytes, usual_bytes.saturating_mul(TIMES_READ_BYTES_MAX));
         let mut span = span_of(round, offsets.clone(), bytes_max);
         let (class, budget) = if is_backlog {
-            (Class::Backlog, round.cx.shared.tuning.read_budget_bytes / 2)
+            (Class::Backlog, round.cx.shared.backlog_read_budget())
         } else {
             (Class::Tail, round.cx.shared.tuning.read_budget_bytes)
         };
@@ -157,6 +157,7 @@ impl Fetcher {
         let overhead = u32::try_from(entries * size_of::<CachedEntry>() as u64).unwrap_or(u32::MAX);
         let reserved = span.bytes_max.saturating_add(overhead).max(self.dropped_bytes);
         cx.shared.stats.read_bytes += reserved as usize;
+        cx.shared.reserved_read_bytes += reserved as usize;
         let reader = Reader::Subscription(SubscriptionKey { ledger: round.ledger, id });
         self.read = Some((round.reads.start(reader, offsets.start, span, class, cx.log), reserved));
     }
@@ -165,8 +166,7 @@ impl Fetcher {
     /// backlog. So a read of a backlog yields to any that has waited more than twice as long.
     fn waits_for_budget(&mut self, class: Class, budget: usize, shared: &mut Shared, now: Time) -> bool {
         let since = self.waiting_since.unwrap_or(now);
-        let longest = shared.longest_read_wait.take().filter(|wait| now <= wait.end + 2 * READ_BUDGET_POLL);
-        let longer = longest.filter(|wait| wait.start < since);
+        let longer = shared.read_wait(now).filter(|wait| wait.start < since);
         let is_used_up = shared.stats.read_bytes > budget;
         let yields = class == Class::Backlog
             && longer.as_ref().is_some_and(|wait| now - wait.start > 2 * (now - since));
@@ -235,15 +235,16 @@ impl Fetcher {
 
     /// A read reserves what its entries are likely to take, and a producer can make that guess very wrong by
     /// hiding a large entry among small ones. If the budget has no room for the difference, the entries are
-    /// dropped, and are read again once there is room for their true size.
+    /// dropped, and are read again once there is room for their true size. They stay if that read could start at once.
     pub fn on_read(&mut self, mut fetched: Fetched, shared: &mut Shared) {
         let reserved = self.read.map_or(0, |(_, reserved)| reserved as usize);
         self.release(shared);
+        let would_wait = shared.stats.read_bytes > shared.backlog_read_budget();
         let total = &mut shared.stats.read_bytes;
         let bytes: usize =
             fetched.payloads().map(|payload| payload.bytes.len() + size_of::<CachedEntry>()).sum();
         self.dropped_bytes = 0;
-        if bytes > 2 * reserved && *total + bytes > shared.tuning.read_budget_bytes {
+        if would_wait && bytes > 2 * reserved && *total + bytes > shared.tuning.read_budget_bytes {
             probe::reached("dispatch: a read brought more than the budget holds");
             self.dropped_bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
             return;
@@ -291,6 +292,7 @@ impl Fetcher {
         self.window.clear(total);
         let (id, reserved) = self.read.take()?;
         *total -= reserved as usize;
+        shared.reserved_read_bytes -= reserved as usize;
         Some(id)
     }
 }
