@@ -4,7 +4,6 @@
 
 | Check | What could pass unseen | What would close it |
 |---|---|---|
-| `devices/topic-is-deleted-under-it` waits for the subscription | Orders lost after the `CONNACK` | Check at once, and mend the product |
 | `on_expired_resend` | A fresh message refused as expired | Demand that it has expired, and the matching sequence ID |
 | The model in `right_of_way.rs` has 20,000 s, and had 3,600 | Compactions that take five hours | Restore the limit |
 | `pattern_gave_up` | A sound broker ignores a subscribe | No excuse if `was_ignored` |
@@ -16,8 +15,5 @@
 | `check/rebuilds.rs` | A wrongly dropped ledger that returns | Judge early trims by `on_trim` |
 | `Checker::compacted` | A strayed shard's ledger number, used again | Key it by generation |
 | `before_confirmation`, `no-exit` | Consumers from before the restore; any node's exit | Bound them by time, and by role |
-| `go-aborted-joins-a-plain-batch` | The default send timeout; an abort after the refusal | Run both |
-| `devices/connack-comes-first` | Its fault, if one broker has all shards | Wait until both own a topic |
-| An empty message in a batch for a device has no test | Its loss | Port the old one |
 
 Two more changed tests have their old forms back, as known issues: a growth from two partitions, and an idle broker behind a translated address.

@@ -145,12 +145,15 @@ def first_topic_dies_without_etcd(folder):
 
 def connack_comes_first(folder):
     """Trucks return with a release to come from one topic, while the broker of another is paused."""
-    with fleet(folder, levels=1, brokers=2) as (cluster, client):
-        # These stand in if one broker has started first, and taken every shard.
-        topics = {"broker-0": text("orders"), "broker-1": text("maps")}
-        for number in range(16):
-            client.create_producer(f"depot{number:x}")
-            topics[owner_of(cluster, f"public/default/depot{number:x}")] = text(f"depot{number:x}")
+    with fleet(folder, levels=1, brokers=2, balance="true") as (cluster, client):
+        depots = [f"depot{number:x}" for number in range(16)]
+        for depot in depots:
+            client.create_producer(depot)
+        # One broker may have started first, and taken every shard.
+        by_owner = lambda: {owner_of(cluster, f"public/default/{depot}"): text(depot) for depot in depots}
+        is_even = lambda: all(cluster.metric("broker_shards", name) >= 7 for name in cluster.names("broker"))
+        require(wait_until(lambda: is_even() and len(by_owner()) == 2, PATIENCE), "the topics are not shared")
+        topics = by_owner()
         names = [f"truck{number}" for number in range(12)]
         for name in names:
             with call("broker-0", name, False) as link, link.makefile("rb") as stream:

@@ -143,7 +143,7 @@ def topic_is_deleted_under_it(folder):
                 cluster.must("DELETE", f"persistent/public/default/{topic}?force=true")
             cluster.must("PUT", "persistent/public/default/maps/partitions", 2)
             truck.connacks.get(timeout=PATIENCE)
-        if not wait_until(lambda: "mqtt:truck" in cluster.admin("GET", "persistent/public/default/orders/subscriptions")[1], PATIENCE):
+        if "mqtt:truck" not in cluster.admin("GET", "persistent/public/default/orders/subscriptions")[1]:
             return False, "it is back without its subscription"
         client.create_producer("orders").send(b"go")
         code = Truck("barred").code

@@ -67,6 +67,10 @@ def go_aborted_joins_a_plain_batch(folder):
     return scripted(folder, GO, "joins-plain-batch")
 
 
+def go_aborted_joins_a_batch_without_a_timeout(folder):
+    return scripted(folder, GO, "joins-patient-batch")
+
+
 def go_mixed_acks(folder):
     return scripted(folder, GO, "mixed-acks")
 
@@ -256,6 +260,7 @@ CASES = by_name(
     go_plain_after_commit,
     go_mixed_batch,
     go_aborted_joins_a_plain_batch,
+    go_aborted_joins_a_batch_without_a_timeout,
     go_batch_acks,
     go_mixed_acks,
     go_conflict_holds_nothing_back,

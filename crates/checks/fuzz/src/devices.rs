@@ -191,6 +191,7 @@ fn any_packet(rig: &Rig, device: &Device, choices: &mut Choices) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    mod deletions;
     mod deliveries;
     mod large;
     mod sessions;

@@ -57,6 +57,8 @@ pub struct Port {
     pub packets: Vec<(ClientId, Vec<u8>)>,
     /// Only for those that read frames as a turn does.
     pub traffic: Option<lane::traffic::Traffic>,
+    /// Whether questions to the catalogue are left unanswered.
+    pub is_catalogue_slow: bool,
     clients_opened: u64,
     requests: VecDeque<(LinkId, Request)>,
     meta_requests: VecDeque<(MetaId, MetaRequest)>,
@@ -215,33 +217,39 @@ impl Rig {
             self.flush();
             if self.port.requests.is_empty()
                 && self.port.meta_requests.is_empty()
-                && self.port.questions.is_empty()
+                && (self.port.questions.is_empty() || self.port.is_catalogue_slow)
             {
                 return;
             }
             while let Some((id, request)) = self.port.meta_requests.pop_front() {
                 self.input(Input::Cluster(lane::Input::Meta(id, self.ask_meta(request))));
             }
-            while let Some((id, question)) = self.port.questions.pop_front() {
+            while let Some((id, question)) =
+                self.port.questions.pop_front_if(|_| !self.port.is_catalogue_slow)
+            {
                 let answer = metadata::at_once(metadata::catalogue::answer(&self.meta, question));
                 self.input(Input::Cluster(lane::Input::Catalogue(id, Some(answer))));
             }
-            while let Some((link, request)) = self.port.requests.pop_front() {
-                if let Request::Read(reads) = &request {
-                    let of_state = reads.iter().filter(|read| read.span.ledger == LedgerId::STATE);
-                    self.state_reads.extend(of_state.map(|read| read.id));
-                }
-                self.storage.node.handle(self.now.time, ConnectionId(link.0), request);
-            }
-            self.storage.now = self.now.time;
-            for (to, mut reply) in self.storage.settle() {
-                if let Some(choices) = &mut forger {
-                    self.forge(&mut reply, choices);
-                }
-                self.input(Input::Cluster(lane::Input::Storage(LinkId(to.0), reply)));
-            }
+            self.answer_storage(forger.as_deref_mut());
         }
         panic!("the lane never comes to rest");
+    }
+
+    pub fn answer_storage(&mut self, mut forger: Option<&mut Choices>) {
+        while let Some((link, request)) = self.port.requests.pop_front() {
+            if let Request::Read(reads) = &request {
+                let of_state = reads.iter().filter(|read| read.span.ledger == LedgerId::STATE);
+                self.state_reads.extend(of_state.map(|read| read.id));
+            }
+            self.storage.node.handle(self.now.time, ConnectionId(link.0), request);
+        }
+        self.storage.now = self.now.time;
+        for (to, mut reply) in self.storage.settle() {
+            if let Some(choices) = &mut forger {
+                self.forge(&mut reply, choices);
+            }
+            self.input(Input::Cluster(lane::Input::Storage(LinkId(to.0), reply)));
+        }
     }
 
     /// The node copies no volume, but is said to have. So merges come into force, and their pages can never be read.

@@ -25,7 +25,8 @@ func main() {
 	}))
 	map[string]func(){
 		"work": work, "aborted": aborted, "plain-after-commit": plainAfterCommit, "mixed-batch": mixedBatch, "batch-acks": batchAcks,
-		"conflict": conflict, "mixed-acks": mixedAcks, "joins-plain-batch": joinsPlainBatch,
+		"conflict": conflict, "mixed-acks": mixedAcks,
+		"joins-plain-batch": func() { joinsPlainBatch(0) }, "joins-patient-batch": func() { joinsPlainBatch(-1) },
 		"without-indexes": withoutIndexes, "chunks-twice": chunksTwice, "chunks-without-a-broker": chunksWithoutABroker,
 	}[os.Args[1]]()
 }
@@ -143,8 +144,8 @@ func plainAfterCommit() {
 }
 
 // The client names a transaction only for a batch's first message.
-func joinsPlainBatch() {
-	options := pulsar.ProducerOptions{Topic: "invoices", BatchingMaxPublishDelay: time.Hour, SendTimeout: -1, DisableBatching: os.Getenv("CONTROL") != ""}
+func joinsPlainBatch(timeout time.Duration) {
+	options := pulsar.ProducerOptions{Topic: "invoices", BatchingMaxPublishDelay: time.Hour, SendTimeout: timeout, DisableBatching: os.Getenv("CONTROL") != ""}
 	producer, transaction := must(client.CreateProducer(options)), begin()
 	for _, each := range []*pulsar.ProducerMessage{message("plain", nil), message("aborted", transaction)} {
 		producer.SendAsync(ever, each, func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
@@ -152,6 +153,9 @@ func joinsPlainBatch() {
 	if err := producer.FlushWithCtx(ever); err == nil {
 		succeed(transaction.Abort(ever))
 	} else if strings.Contains(err.Error(), "DisableBatching") {
+		// The client will not abort a transaction in which a send has failed.
+		fmt.Println("DO abort")
+		fmt.Scanln()
 		producer.SendAsync(ever, message("plain", nil), func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
 	}
 	// The producer goes on, with its batches.

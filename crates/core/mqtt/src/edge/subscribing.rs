@@ -75,18 +75,22 @@ impl Pending {
             }
             let subscriber =
                 links.find(pattern_of(text)).and_then(|index| links.all[index].subscriber.as_mut());
-            codes.push(
-                match subscriber.filter(|subscriber| subscriber.filters.iter().any(|known| **known == **text))
+            let is_known =
+                subscriber.as_ref().is_some_and(|own| own.filters.iter().any(|known| **known == **text));
+            // The topic may have one that it has not named, since its subscription was deleted.
+            if let Some(subscriber) = subscriber.filter(|own| is_known || own.is_resumed) {
+                let removed = &mut change_of(subscriber).removed;
+                if !removed.iter().any(|earlier| **earlier == **text)
+                    && (is_known || removed.len() < FILTERS_MAX)
                 {
-                    Some(subscriber) => {
-                        let removed = &mut change_of(subscriber).removed;
-                        removed.retain(|earlier| **earlier != **text);
-                        removed.push((**text).into());
-                        UnsubscribeReasonCode::Success
-                    }
-                    None => UnsubscribeReasonCode::NoSubscriptionExisted,
-                },
-            );
+                    removed.push((**text).into());
+                }
+            }
+            codes.push(if is_known {
+                UnsubscribeReasonCode::Success
+            } else {
+                UnsubscribeReasonCode::NoSubscriptionExisted
+            });
         }
         Self::Unsuback(Unsuback::new(unsubscribe.pid, codes))
     }

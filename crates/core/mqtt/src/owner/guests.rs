@@ -23,11 +23,15 @@ const COMPARED_BYTES_MAX: usize = 16 << 20;
 #[derive(Clone, Copy)]
 pub struct Host<'a>(pub ShardId, pub &'a TopicName);
 
+/// The name of the subscription that serves a guest's filter.
+pub fn subscription_of<'a>(guest: &'a SmolStr, filter: &'a Filter) -> &'a SmolStr {
+    if is_shared(&filter.text) { &filter.text } else { guest }
+}
+
 /// The names of the subscriptions that a guest with these filters needs.
-pub fn subscriptions_of<'a>(guest: &'a SmolStr, filters: &'a [(Filter, u64)]) -> Vec<SmolStr> {
-    let name_for =
-        |(filter, _): &'a (Filter, u64)| if is_shared(&filter.text) { &filter.text } else { guest };
-    let mut names: Vec<_> = filters.iter().map(name_for).cloned().collect();
+pub fn subscriptions_of(guest: &SmolStr, filters: &[(Filter, u64)]) -> Vec<SmolStr> {
+    let mut names: Vec<_> =
+        filters.iter().map(|(filter, _)| subscription_of(guest, filter)).cloned().collect();
     names.sort_unstable();
     names.dedup();
     names
@@ -62,6 +66,14 @@ impl Host<'_> {
         };
         store.change(DeviceRecord::Joined { guest, name, birth, epoch });
         Ok(guest)
+    }
+
+    /// If a deletion holds the topic, a subscription to which the connection with this epoch would return.
+    pub fn doomed_subscription(self, name: &str, epoch: u64, lane: &mut Lane) -> Option<SmolStr> {
+        let store = self.store(lane);
+        let guest =
+            store.guest(store.number_of(name)?).filter(|guest| guest.epoch < epoch && store.is_held())?;
+        guest.filters.first().map(|(filter, _)| subscription_of(&guest.name, filter).clone())
     }
 
     /// The guest of this name, if it is from before that birth.

@@ -6,6 +6,7 @@ mod guests;
 mod inlets;
 mod outlet;
 mod outlets;
+mod scouts;
 mod tap;
 
 use lane::{ClientId, Lane, NoStore, Protocol};
@@ -18,9 +19,10 @@ use topics::transactions::Letter;
 
 pub use self::client::Inbox;
 use self::client::{Client, Heard};
-use self::guests::Host;
+use self::guests::{Host, subscription_of};
 use self::inlets::{Batch, Inlets};
 use self::outlets::Outlets;
+use self::scouts::Scouts;
 use crate::letters::Asker;
 
 /// What a lane keeps for the guests of its topics, beside what those save.
@@ -29,6 +31,7 @@ pub struct Owner {
     client: Client,
     inlets: Inlets,
     pub outlets: Outlets,
+    scouts: Scouts,
 }
 
 impl Owner {
@@ -36,6 +39,7 @@ impl Owner {
         if inbox.is_closed {
             self.outlets.end_silent(true, lane, out);
             self.inlets = Inlets::default();
+            self.scouts = Scouts::default();
             self.client.is_open = false;
             return;
         }
@@ -47,7 +51,10 @@ impl Owner {
             let is_last = !matches!(all.peek(), Some((next, Heard::Stored)) if *next == attachment);
             match attachment {
                 Attachment::Producer(_) => self.inlets.on_heard(attachment, heard, is_last, lane),
-                Attachment::Consumer(_) => self.outlets.on_heard(attachment, heard, lane, out),
+                Attachment::Consumer(_) => {
+                    self.scouts.on_heard(attachment, lane, out);
+                    self.outlets.on_heard(attachment, heard, lane, out)
+                }
             }
         }
         for _ in 0..inbox.pings {
@@ -139,6 +146,13 @@ impl Owner {
             }
             TopicAsk::Forget { .. } => asker.answer(topic, TopicNews::Absent),
             TopicAsk::Join { name, birth, epoch, may_create } => {
+                // Without etcd the deletion stands still, and the device must not wait for that.
+                if !asker.is_home()
+                    && lane.is_registered()
+                    && let Some(subscription) = host.doomed_subscription(&name, epoch, lane)
+                {
+                    return self.scouts.send((topic, &subscription), &mut self.client, lane, out);
+                }
                 match host.join(name, (birth, epoch), (may_create, asker.is_home()), lane) {
                     // The guest holds all its IDs only once the entries of its earlier connections are confirmed.
                     Ok(guest) => {
@@ -174,10 +188,15 @@ impl Owner {
         }
         match ask {
             GuestAsk::Greet => {
+                // A filter whose subscription has been deleted is left out, so that the edge puts it back.
+                let guest = store.guest(number).expect("it has just been heard");
+                let filters = guest.filters.iter().map(|(filter, _)| filter);
+                let filters =
+                    filters.filter(|filter| store.has_subscription(subscription_of(&guest.name, filter)));
                 let news = TopicNews::Joined {
                     guest: number,
                     held: guest.held.keys().copied().collect(),
-                    filters: guest.filters.iter().map(|(filter, _)| filter.clone()).collect(),
+                    filters: filters.cloned().collect(),
                     must_listen: guest.must_listen(),
                 };
                 lane.post(asker.answer(topic, news));

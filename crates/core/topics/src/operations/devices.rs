@@ -95,6 +95,16 @@ impl<'a> DeviceStore<'a> {
         self.devices().has_filter(text)
     }
 
+    /// Whether the topic has a subscription of this name.
+    pub fn has_subscription(&self, name: &str) -> bool {
+        self.shard.table[self.ledger].subscriptions.named(name).is_some()
+    }
+
+    /// Whether a deletion, of the topic or of a subscription, holds the topic.
+    pub fn is_held(&self) -> bool {
+        self.shard.table[self.ledger].held_for.is_some()
+    }
+
     /// The retained messages among the entries before [`Self::end`].
     pub fn retained(&self) -> &Retained {
         &self.devices().retained

@@ -88,6 +88,15 @@ fn a_device_is_sent_a_message_of_over_16_mib_even_from_a_batch() {
 }
 
 #[test]
+fn an_empty_message_of_a_batch_is_sent_too() {
+    let (mut depot, mut batch) = (Depot::new(Tuning::default()), Vec::new());
+    append_to_batch(b"one", &mut batch);
+    append_to_batch(b"", &mut batch);
+    depot.publish(Metadata { batch_size: Some(2), ..Metadata::default() }, &batch, batch.len());
+    assert_eq!(payloads(&depot.received()), [&b"one"[..], b""]);
+}
+
+#[test]
 fn an_encrypted_batch_comes_as_it_is_with_what_opens_it() {
     let mut depot = Depot::new(Tuning::default());
     depot.publish(Metadata { is_encrypted: true, batch_size: Some(3), ..lz4(&[0; 90]).0 }, b"secret", 6);

@@ -1,0 +1,95 @@
+//! A device that is let in has its filters, whatever an operator has deleted.
+
+use records::intents::IntentId;
+use topics::admin::{Request, RequestId, Verb};
+
+use super::*;
+
+const HOLD: Verb = Verb::Hold { deletion: IntentId(1), force: true, subscription: None };
+
+fn operate(rig: &mut Rig, verb: Verb) {
+    rig.input(Input::Cluster(lane::Input::Admin(RequestId(0), Request { topic: topic(), verb })));
+    rig.tick(None);
+}
+
+fn topic() -> records::TopicName {
+    "persistent://public/default/mqtt".parse().unwrap()
+}
+
+fn rig_with_an_absent_truck() -> Rig {
+    let mut rig = Rig::new(Tuning::default());
+    let truck = connected(&mut rig, "truck", 3600);
+    exchange(&mut rig, truck, subscription("orders"));
+    rig.input(Input::ClientClosed(truck));
+    rig.tick(None);
+    rig
+}
+
+fn orders_that_come(rig: &mut Rig, truck: ClientId) -> usize {
+    let service = connected(rig, "service", 0);
+    exchange(rig, service, encode(message(1, "orders", 1)));
+    payloads(&exchange(rig, truck, Vec::new())).len()
+}
+
+#[test]
+fn a_device_that_calls_during_its_topic_s_deletion_is_let_in_with_its_filters() {
+    let mut rig = rig_with_an_absent_truck();
+    operate(&mut rig, HOLD);
+    rig.port.is_catalogue_slow = true;
+    let (truck, answers) = resumed(&mut rig, "truck");
+    assert_eq!(answers, []);
+    operate(&mut rig, Verb::Delete);
+    rig.port.is_catalogue_slow = false;
+    assert!(
+        matches!(&exchange(&mut rig, truck, Vec::new())[..], [Packet::Connack(it)] if it.session_present)
+    );
+    assert_eq!(orders_that_come(&mut rig, truck), 1);
+}
+
+#[test]
+fn a_hold_that_has_outlasted_its_deletion_keeps_no_device_out() {
+    let mut rig = rig_with_an_absent_truck();
+    operate(&mut rig, HOLD);
+    let (truck, answers) = resumed(&mut rig, "truck");
+    assert!(matches!(&answers[..], [Packet::Connack(it)] if it.session_present));
+    assert_eq!(orders_that_come(&mut rig, truck), 1);
+}
+
+#[test]
+fn a_deleted_subscription_is_back_before_its_device_is_let_in() {
+    let mut rig = rig_with_an_absent_truck();
+    operate(&mut rig, Verb::Unsubscribe { name: "mqtt:truck".into(), force: true });
+    let truck = rig.open_device();
+    read(
+        &mut rig,
+        truck,
+        &mut encode(v5::Connect { clean_start: false, ..v5::Connect::new("truck".into(), 0) }),
+    );
+    let is_let_in = (0..100).any(|_| {
+        rig.now.time.0 += 10_000;
+        rig.answer_storage(None);
+        rig.flush();
+        rig.port.packets.iter().any(|(to, _)| *to == truck)
+    });
+    assert!(is_let_in);
+    // What was not saved before the CONNACK is lost.
+    rig.restart_broker();
+    (0..40).for_each(|_| rig.tick(None));
+    let lane = &mut rig.server.lane;
+    assert!(lane.device_store(lane.shard_of(&topic()), &topic()).unwrap().has_subscription("mqtt:truck"));
+}
+
+#[test]
+fn a_filter_that_is_dropped_under_an_expiry_of_0_does_not_return() {
+    let mut rig = rig_with_an_absent_truck();
+    let truck = connected(&mut rig, "truck", 0);
+    exchange(
+        &mut rig,
+        truck,
+        encode(v5::Unsubscribe::new(Pid::default(), vec!["orders".try_into().unwrap()])),
+    );
+    (0..40).for_each(|_| rig.tick(None));
+    assert_eq!(orders_that_come(&mut rig, truck), 0);
+    let (truck, _) = resumed(&mut rig, "truck");
+    assert_eq!(orders_that_come(&mut rig, truck), 0);
+}
