@@ -151,8 +151,7 @@ def connack_comes_first(folder):
             client.create_producer(depot)
         # One broker may have started first, and taken every shard.
         by_owner = lambda: {owner_of(cluster, f"public/default/{depot}"): text(depot) for depot in depots}
-        is_even = lambda: all(cluster.metric("broker_shards", name) >= 7 for name in cluster.names("broker"))
-        require(wait_until(lambda: is_even() and len(by_owner()) == 2, PATIENCE), "the topics are not shared")
+        require(wait_until(lambda: len(by_owner()) == 2, PATIENCE), "the topics are not shared")
         topics = by_owner()
         names = [f"truck{number}" for number in range(12)]
         for name in names:

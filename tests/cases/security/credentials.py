@@ -281,6 +281,84 @@ def company_authority_for_nodes(folder: Path) -> Verdict:
         })
 
 
+def is_closed_on(caller: ssl.SSLSocket, request: bytes) -> bool:
+    caller.settimeout(20)
+    try:
+        caller.sendall(request)
+        while answer := caller.recv(1 << 16):
+            if b" 200 " in answer:
+                return False
+    except OSError as error:
+        return not isinstance(error, TimeoutError)
+    return True
+
+
+def revocation(folder: Path) -> Verdict:
+    """One host's certificate is revoked, after a renewal, while it has connections. Then that of the running nodes is."""
+    cluster = Cluster(meta=3)
+    ledgerline("security", "init", "--dir", cluster.vault, "--hosts", "lost,kept")
+    lost, authority = cluster.vault / "hosts/lost", Path(cluster.authority)
+    shutil.copytree(lost, folder / "first")
+    ledgerline("security", "renew", "--dir", cluster.vault)
+    shutil.copytree(lost, folder / "renewed")
+    context = ssl.create_default_context(cafile=authority)
+    context.load_cert_chain(lost / "node.pem", lost / "node.key")
+    with cluster:
+        client = client_of(cluster, pulsar.AuthenticationToken(cluster.token("app", "*=produce")))
+        callers = []
+        for name in "meta-0", "storage-0":
+            for port in cluster.nodes[name]["ports"]:
+                caller = context.wrap_socket(socket.create_connection((HOST, port)), server_hostname=HOST)
+                request = f"HEAD /ready HTTP/1.1\r\nHost: {HOST}\r\n\r\n".encode()
+                if name == "meta-0" or f":{port}/" in cluster.nodes[name]["ready_url"]:
+                    caller.sendall(request)
+                    require(caller.recv(1 << 16), f"{name}:{port} does not answer")
+                else:
+                    request = b"\0"
+                callers.append((f"{name}:{port}", caller, request))
+        if not CONTROL:
+            ledgerline("security", "revoke", "--dir", cluster.vault, lost / "node.pem")
+            require(harness.wait_until(lambda: all("new connections use" in cluster.log(name) for name in cluster.nodes), 60), "a node has not reloaded")
+        left = [] if CONTROL else [name for name, caller, request in callers if not is_closed_on(caller, request)]
+        opened = [] if CONTROL else [port for copy in ("first", "renewed") for port in ports_opened_by(cluster, authority, folder / copy / "node")]
+        expectations = {f"its connections are closed, and {left} too": not left, f"it opens no port, and not {opened}": not opened}
+        expectations["another host's opens every port"] = len(ports_opened_by(cluster, authority, cluster.vault / "hosts/kept/node")) == 16
+        if not CONTROL:
+            ledgerline("security", "revoke", "--dir", cluster.vault, cluster.vault / f"hosts/{HOST}/node.pem")
+            require(harness.wait_until(lambda: all(cluster.log(name).count("new connections use") > 1 for name in cluster.nodes), 60), "a node has not reloaded")
+        client.create_producer("scans", send_timeout_millis=60_000).send(b"scan")
+        return verdict(expectations)
+
+
+def company_revokes_a_node(folder: Path) -> Verdict:
+    """OpenSSL's list, of version 1, is appended to an operator's authorities. No command then talks to the nodes that it names."""
+    cluster, company, operator = Cluster(), folder / "company.pem", folder / "operator"
+    own = cluster.vault / f"hosts/{HOST}"
+    operator.mkdir()
+    for host in own, operator:
+        certify(folder, host / "node", f"IP:{HOST}", "DNS:nodes.ledgerline.example")
+        shutil.copy(company, host / "authority.pem")
+    (folder / "index").touch()
+    (folder / "ca.cnf").write_text(f"[ca]\ndefault_ca=own\n[own]\ndatabase={folder}/index\ndefault_md=sha256\ndefault_crl_days=1\n")
+    signer = ["ca", "-config", folder / "ca.cnf", "-cert", company, "-keyfile", folder / "company.key"]
+    cluster.tls = ssl.create_default_context(cafile=company)
+    with cluster:
+
+        def commands_that_work() -> list[bool]:
+            with open(operator / "authority.pem", "ab") as file:
+                file.write(FORMS["CRLF"](openssl(*signer, "-gencrl")))
+            web = cluster.nodes["broker-0"]["ready_url"].removesuffix("/ready")
+            commands = ["tenants", "list", "--url", web], ["storage", "drain", "storage-0", "--cancel", "--etcd", f"https://{HOST}:{cluster.nodes['meta-0']['ports'][0]}"]
+            environment = {**os.environ, "LEDGERLINE_CREDENTIALS": str(operator)}
+            return [subprocess.run([LEDGERLINE, *words], env=environment, check=False).returncode == 0 for words in commands]
+
+        require(all(commands_that_work()), "a command fails under an empty list")
+        if not CONTROL:
+            openssl(*signer, "-revoke", own / "node.pem")
+        working = commands_that_work()
+        return working == [bool(CONTROL)] * 2, f"the broker and etcd are believed: {working}"
+
+
 def end_of_a_connection(_: Path) -> Verdict:
     """A client that speaks only TLS 1.2 gets a cipher without a limit on records, and is told when the broker closes."""
     with Cluster() as cluster:
@@ -329,6 +407,8 @@ CASES = (
     expiry,
     company_certificate_for_clients,
     company_authority_for_nodes,
+    revocation,
+    company_revokes_a_node,
     end_of_a_connection,
     odd_names,
 )

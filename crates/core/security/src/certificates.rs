@@ -1,11 +1,12 @@
 //! Making and reading the cluster's certificates and token keys.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use ledger::WallTime;
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyUsagePurpose,
-    PKCS_ECDSA_P256_SHA256, PKCS_ED25519,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, ExtendedKeyUsagePurpose,
+    IsCa, Issuer, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_ED25519, RevokedCertParams,
 };
 use time::OffsetDateTime;
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate, X509Name};
@@ -40,6 +41,10 @@ pub struct Description {
     pub names: Vec<String>,
     /// Whether it is, or was signed by, an authority that [`Authority::create`] made, which signs only nodes.
     pub is_of_a_cluster: bool,
+    /// What a revocation list calls it.
+    pub serial: Vec<u8>,
+    /// A renewal keeps this.
+    pub public_key: Vec<u8>,
 }
 
 impl Description {
@@ -66,12 +71,20 @@ impl Description {
             validity: Validity { from, until },
             names,
             is_of_a_cluster: is_ours(certificate.issuer()),
+            serial: certificate.serial.to_bytes_be(),
+            public_key: certificate.public_key().raw.to_vec(),
         })
     }
 
     /// That of the first certificate in this text.
     pub fn of_pem(pem: &str) -> Option<Self> {
         Self::of(&x509_parser::pem::parse_x509_pem(pem.as_bytes()).ok()?.1.contents)
+    }
+
+    /// Those of all the certificates in this text.
+    pub fn all_in(pem: &str) -> impl Iterator<Item = Self> {
+        x509_parser::pem::Pem::iter_from_buffer(pem.as_bytes())
+            .filter_map(|block| Self::of(&block.ok()?.contents))
     }
 
     /// The name that a caller's certificate must share with this one, to be a node's. A company's authority signs
@@ -145,6 +158,31 @@ impl Authority {
         params.serial_number = Some(seed.as_ref()[..16].to_vec().into());
         let key = kept.map_or_else(new_key, rcgen::KeyPair::from_pem)?;
         Ok(KeyPair { public: params.signed_by(&key, &self.0)?.pem(), private: key.serialize_pem() })
+    }
+
+    /// A revocation list in PEM, which never needs a renewal.
+    pub fn revoke(&self, serials: BTreeSet<Vec<u8>>) -> Result<String, rcgen::Error> {
+        let params = Self::params();
+        let entry = |serial: Vec<u8>| RevokedCertParams {
+            serial_number: serial.into(),
+            revocation_time: params.not_before,
+            reason_code: None,
+            invalidity_date: None,
+        };
+        let list = CertificateRevocationListParams {
+            this_update: params.not_before,
+            next_update: params.not_after,
+            crl_number: (serials.len() as u64 + 1).into(),
+            issuing_distribution_point: None,
+            revoked_certs: serials.into_iter().map(entry).collect(),
+            key_identifier_method: params.key_identifier_method,
+        };
+        list.signed_by(&self.0)?.pem()
+    }
+
+    /// One that nobody trusts.
+    pub fn nobodys() -> Result<Self, rcgen::Error> {
+        Ok(Self(Issuer::new(Self::params(), new_key()?)))
     }
 
     fn params() -> CertificateParams {

@@ -18,6 +18,7 @@ mod peers;
 mod process;
 mod recover;
 mod release;
+mod revocation;
 mod serving;
 mod stamp;
 mod state;
@@ -58,12 +59,14 @@ pub async fn serve(
     let hosts = config.hosts();
     let mut supervisor = supervisor::Supervisor::new(config, upgrade)?;
     let router = supervisor.router();
+    let state = supervisor.state.clone();
     let outcome = tokio::select! {
         // A signal reaches etcd too, and its exit must not be taken for a failure.
         biased;
         () = stop => Ok(()),
         Err(error) = supervisor.run() => Err(error),
         Err(error) = transport::status::serve(listener, router, hosts) => Err(error.into()),
+        never = revocation::cut_connections_after_each(&state) => match never {},
     };
     supervisor.stop().await;
     outcome

@@ -125,13 +125,14 @@ impl Program {
             // A node's certificate will do from anywhere. Its caller may have several addresses, or NAT.
             command.arg(self.release.graduated_flag("peer-skip-client-san-verification"));
             let sides: &[&str] = if config.copy { &[""] } else { &["", "peer-"] };
-            let [authority, node] = credentials.share_files(SharedFiles::paths)?;
+            let [authority, node, revoked] = credentials.share_files(SharedFiles::paths)?;
             for side in sides {
                 command.arg(format!("--{side}client-cert-auth"));
                 for (flag, file) in [("trusted-ca", &authority), ("cert", &node), ("key", &node)] {
                     command.arg(format!("--{side}{flag}-file")).arg(file);
                 }
             }
+            command.arg("--client-crl-file").arg(&revoked).arg("--peer-crl-file").arg(&revoked);
             if let Some(name) = credentials.certificates().name_of_nodes() {
                 command.args(["client", "peer"].map(|side| format!("--{side}-cert-allowed-hostname={name}")));
             }

@@ -43,7 +43,7 @@ enum Ending {
 }
 
 pub struct Supervisor {
-    state: Arc<State>,
+    pub state: Arc<State>,
     others: BTreeMap<String, String>,
     new_cluster: ClusterSettings,
     upgrade: Option<Upgrade>,

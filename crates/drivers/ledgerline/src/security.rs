@@ -15,12 +15,16 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use ledger::WallTime;
-use security::{Authority, Description, Grant, KeyPair, Validity};
+use security::{Authority, Description, Grant, KeyPair, Revocations, Validity};
 use transport::credentials::{AUTHORITY, CERTIFICATE, PRIVATE_KEY, TOKEN_KEYS};
 use transport::{Clock, Host};
 
 /// The file of the names that all the hosts' certificates have, one on each line.
 const ALIASES: &str = "aliases";
+/// The certificates that renewals have replaced. Each is good for its host's key until it expires.
+const REPLACED: &str = "secret/replaced.pem";
+/// The authority's revocation list.
+const REVOKED: &str = "secret/revoked.pem";
 const AUTHORITY_LIFETIME: Duration = Duration::from_secs(20 * 365 * 86_400);
 /// A certificate begins this long ago, for the hosts whose clocks are behind.
 const CLOCK_SLACK_MILLIS: u64 = 300_000;
@@ -44,6 +48,15 @@ pub enum Command {
     Renew {
         #[command(flatten)]
         vault: Vault,
+        #[command(flatten)]
+        lifetime: Lifetime,
+    },
+    /// Revoke a host's certificate, and the others that the vault has for its key. That host gets a new key.
+    Revoke {
+        #[command(flatten)]
+        vault: Vault,
+        /// Such as DIR/hosts/HOST/node.pem.
+        certificate: PathBuf,
         #[command(flatten)]
         lifetime: Lifetime,
     },
@@ -84,6 +97,7 @@ pub struct Lifetime {
 pub fn run(command: Command) -> Result<()> {
     let (Command::Init { vault, .. }
     | Command::Renew { vault, .. }
+    | Command::Revoke { vault, .. }
     | Command::Token { vault, .. }
     | Command::RotateKey(vault)
     | Command::RetireKeys(vault)) = &command;
@@ -121,6 +135,12 @@ fn carry_out(command: Command) -> Result<()> {
         Command::Renew { vault, lifetime } => {
             vault.renew(lifetime.valid_for)?;
             println!("Copy each host's {CERTIFICATE} to it again. No node needs a restart.");
+        }
+        Command::Revoke { vault, certificate, lifetime } => {
+            vault.revoke(&certificate, lifetime.valid_for)?;
+            println!(
+                "Copy each host's {AUTHORITY} to it again; its nodes then drop that certificate's connections."
+            );
         }
         Command::Token { vault, subject, allow, valid_for } => {
             let subject = subject.trim();
@@ -176,6 +196,7 @@ impl Vault {
             if !dir.join(CERTIFICATE).exists() {
                 let node = authority.certify(host.bare(), &aliases, validity(lifetime)?, None)?;
                 write(&dir.join(AUTHORITY), &read(&authority_pem)?, PUBLIC)?;
+                self.publish_revocations(&dir)?;
                 write(&dir.join(PRIVATE_KEY), &node.private, PRIVATE)?;
                 write(&dir.join(CERTIFICATE), &node.public, PUBLIC)?;
             }
@@ -185,8 +206,7 @@ impl Vault {
 
     /// The key stays, so that one file is all that changes.
     fn renew(&self, lifetime: Duration) -> Result<()> {
-        let (authority, aliases) = (self.authority()?, self.aliases()?);
-        let aliases = Vec::from_iter(aliases.iter().map(Host::bare));
+        self.authority()?;
         for dir in self.host_dirs()? {
             if Description::of_pem(&read(&dir.join(CERTIFICATE))?).is_some_and(|it| !it.is_of_a_cluster) {
                 println!(
@@ -195,21 +215,79 @@ impl Vault {
                 );
                 continue;
             }
-            let host: Host = dir.file_name().unwrap_or_default().to_string_lossy().parse()?;
-            let node = authority.certify(
-                host.bare(),
-                &aliases,
-                validity(lifetime)?,
-                Some(&read(&dir.join(PRIVATE_KEY))?),
-            )?;
-            write(&dir.join(CERTIFICATE), &node.public, PUBLIC)?;
+            self.recertify(&dir, lifetime, Some(&read(&dir.join(PRIVATE_KEY))?))?;
         }
         Ok(())
     }
 
+    /// Replaces a host's certificate with one for the key `kept`, or else for a new key.
+    fn recertify(&self, dir: &Path, lifetime: Duration, kept: Option<&str>) -> Result<()> {
+        let aliases = self.aliases()?;
+        let aliases = Vec::from_iter(aliases.iter().map(Host::bare));
+        let host: Host = dir.file_name().unwrap_or_default().to_string_lossy().parse()?;
+        let node = self.authority()?.certify(host.bare(), &aliases, validity(lifetime)?, kept)?;
+        let replaced = format!("{}\n{}", self.read_if_there(REPLACED)?, read(&dir.join(CERTIFICATE))?);
+        write(&self.dir.join(REPLACED), &replaced, PUBLIC)?;
+        if kept.is_none() {
+            write(&dir.join(PRIVATE_KEY), &node.private, PRIVATE)?;
+        }
+        write(&dir.join(CERTIFICATE), &node.public, PUBLIC)
+    }
+
+    /// The vault's list comes first, so that a run which is cut short is completed by the next.
+    fn revoke(&self, file: &Path, lifetime: Duration) -> Result<()> {
+        let authority = self.authority()?;
+        let named = Description::of_pem(&read(file)?)
+            .with_context(|| format!("{} holds no certificate in PEM", file.display()))?;
+        ensure!(
+            named.is_of_a_cluster && !named.names.is_empty(),
+            "{} is no host's certificate from `security init`; for another authority's, append its revocation list to each host's {AUTHORITY}",
+            file.display()
+        );
+        let mut known = self.read_if_there(REPLACED)?;
+        for dir in self.host_dirs()? {
+            known = format!("{known}\n{}", read(&dir.join(CERTIFICATE))?);
+        }
+        let earlier = Revocations::of_pem(&self.read_if_there(REVOKED)?);
+        let mut serials = earlier.with_context(|| format!("the vault's {REVOKED} is damaged"))?.serials();
+        let alike = Description::all_in(&known).filter(|other| other.public_key == named.public_key);
+        serials.extend(alike.map(|other| other.serial));
+        serials.insert(named.serial);
+        write(&self.dir.join(REVOKED), &authority.revoke(serials.clone())?, PUBLIC)?;
+        for dir in self.host_dirs()? {
+            if Description::of_pem(&read(&dir.join(CERTIFICATE))?)
+                .is_some_and(|own| serials.contains(&own.serial))
+            {
+                self.recertify(&dir, lifetime, None)?;
+                println!(
+                    "{} has a new key and certificate. Copy them first, if that host is to stay.",
+                    dir.display()
+                );
+            }
+        }
+        self.host_dirs()?.iter().try_for_each(|dir| self.publish_revocations(dir))
+    }
+
+    /// Adds the vault's list to a host's authorities, in place of the lists that it covers.
+    fn publish_revocations(&self, dir: &Path) -> Result<()> {
+        let (path, own) = (dir.join(AUTHORITY), self.read_if_there(REVOKED)?);
+        let revoked =
+            Revocations::of_pem(&own).with_context(|| format!("the vault's {REVOKED} is damaged"))?;
+        let (mut lists, authorities) =
+            Revocations::split(&read(&path)?).with_context(|| format!("{} is cut short", path.display()))?;
+        lists.retain(|list| Revocations::of_pem(list).is_none_or(|listed| listed.exceed(&revoked)));
+        // With the lists first, a copy that is half done lifts none of them.
+        write(&path, format!("{}{}\n{}", lists.concat(), own.trim_end(), authorities).trim_start(), PUBLIC)
+    }
+
+    fn read_if_there(&self, file: &str) -> Result<String> {
+        let path = self.dir.join(file);
+        if path.exists() { read(&path) } else { Ok(String::new()) }
+    }
+
     fn aliases(&self) -> Result<BTreeSet<Host>> {
         let path = self.dir.join(ALIASES);
-        let text = if path.exists() { read(&path)? } else { String::new() };
+        let text = self.read_if_there(ALIASES)?;
         text.split_whitespace().map(|name| name.parse().with_context(|| path.display().to_string())).collect()
     }
 

@@ -1,6 +1,5 @@
 //! Serving HTTP with credentials: TLS, then a node's certificate or a token for every request.
 
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -126,14 +125,16 @@ async fn attend(stream: TcpStream, place: Place) {
         };
         let accepted = handshake.await;
         let Ok(stream) = accepted.inspect_err(|error| logins::fail_handshake(peer, error)) else { return };
-        let is_node = stream.get_ref().1.peer_certificates().is_some();
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        let is_node = !chain.is_empty();
         let router = TowerToHyperService::new(port.router.clone());
-        let answer = async |mut request: Request<Incoming>| -> Result<Response, Infallible> {
+        let answer = async |mut request: Request<Incoming>| -> io::Result<Response> {
             let need = security::need_of(request.method() == Method::GET, request.uri().path());
             if let Some(peer) = peer {
                 request.extensions_mut().insert(ConnectInfo(peer));
             }
             if is_node {
+                port.credentials.check_unrevoked(&chain)?;
                 request.extensions_mut().insert(Requester::Node);
             } else if need != Need::Nothing {
                 let admitted = authorize(&request, &need, port.credentials, peer).and_then(|pass| {
@@ -153,7 +154,7 @@ async fn attend(stream: TcpStream, place: Place) {
             if is_node || need != Need::Nothing {
                 authenticated.notify_one();
             }
-            router.call(request).await
+            router.call(request).await.map_err(|never| match never {})
         };
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).max_buf_size(STRANGER_BYTES_MAX);

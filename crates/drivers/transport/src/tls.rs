@@ -21,11 +21,18 @@ pub(crate) struct Tls {
     was_cut_short: bool,
     /// What the last read took from the socket and did not get to.
     undecrypted: Vec<u8>,
+    /// The [`credentials::revocation_count`] at which the peer was last found good.
+    judged_at: u64,
 }
 
 impl Tls {
     pub fn new(connection: impl Into<Connection>) -> Box<Self> {
-        Box::new(Self { connection: connection.into(), was_cut_short: false, undecrypted: Vec::new() })
+        Box::new(Self {
+            connection: connection.into(),
+            was_cut_short: false,
+            undecrypted: Vec::new(),
+            judged_at: 0,
+        })
     }
 
     /// `None` in a process without credentials.
@@ -60,7 +67,21 @@ impl Tls {
         let mut input = ReadAhead::new(stream, mem::take(&mut self.undecrypted), *has_ended);
         let outcome = self.decrypt(&mut input, buffer, has_ended);
         self.undecrypted = input.into_rest();
-        outcome
+        self.judge_peer().and(outcome)
+    }
+
+    /// Fails once the peer's certificate has been revoked.
+    fn judge_peer(&mut self) -> io::Result<()> {
+        let count = credentials::revocation_count();
+        if count != self.judged_at && !self.connection.is_handshaking() {
+            if let Some((credentials, chain)) =
+                credentials::installed().zip(self.connection.peer_certificates())
+            {
+                credentials.check_unrevoked(chain)?;
+            }
+            self.judged_at = count;
+        }
+        Ok(())
     }
 
     fn decrypt(
@@ -99,6 +120,7 @@ impl Tls {
 
     /// Returns how much of `bytes` was taken. Some of that may still be [unsent](Self::has_unsent).
     pub fn write(&mut self, stream: &mut Stream, bytes: &[u8]) -> io::Result<usize> {
+        self.judge_peer()?;
         let mut count = 0;
         while self.send(stream)? && count < bytes.len() {
             match self.connection.writer().write(&bytes[count..])? {

@@ -8,9 +8,10 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
+use etcd_client::{Channel, ConnectOptions, Identity, TlsOptions};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tonic::transport::Endpoint;
 use transport::credentials::{self, Certificates};
 
 use crate::{Error, Fatal};
@@ -55,27 +56,31 @@ struct Members {
 
 impl Members {
     async fn new(urls: Vec<String>) -> Result<Self, Fatal> {
-        let mut options = ConnectOptions::new()
-            .with_require_leader(true)
-            .with_connect_timeout(Duration::from_secs(1))
-            .with_keep_alive(Duration::from_secs(10), Duration::from_secs(5));
         let certificates = credentials::installed().map(|credentials| credentials.certificates());
-        if let Some(certificates) = &certificates {
-            let mut tls =
-                TlsOptions::new().ca_certificate(Certificate::from_pem(certificates.authority_pem()));
-            if let Some(node) = &certificates.node {
-                tls = tls.identity(Identity::from_pem(&node.certificate_pem, &node.private_key_pem));
-            }
-            options = options.with_tls(tls);
-        }
         let mut clients = Vec::new();
         for url in urls {
-            let client =
-                etcd_client::Client::connect([credentials::secured(&url)], Some(options.clone())).await;
+            let client = client_of(&url).await;
             clients.push(client.map_err(|error| Fatal::Endpoints(format!("{url}: {error}")))?);
         }
         Ok(Self { clients, certificates })
     }
+}
+
+async fn client_of(url: &str) -> Result<etcd_client::Client, etcd_client::Error> {
+    let mut endpoint = Endpoint::from_shared(credentials::secured(url))?
+        .connect_timeout(Duration::from_secs(1))
+        .keep_alive_while_idle(true)
+        .http2_keep_alive_interval(Duration::from_secs(10))
+        .keep_alive_timeout(Duration::from_secs(5));
+    if let Some(credentials) = credentials::installed() {
+        let mut tls = TlsOptions::new();
+        if let Some(node) = &credentials.certificates().node {
+            tls = tls.identity(Identity::from_pem(&node.certificate_pem, &node.private_key_pem));
+        }
+        endpoint = endpoint.tls_config_with_verifier(tls, credentials.server_verifier())?;
+    }
+    let channel = Channel::Tonic(tonic::transport::Channel::balance_list([endpoint].into_iter()));
+    etcd_client::Client::from_channel(channel, Some(ConnectOptions::new().with_require_leader(true))).await
 }
 
 impl Endpoints {
@@ -118,6 +123,10 @@ impl Endpoints {
             && !Arc::ptr_eq(made_with, &credentials.certificates())
             && let Ok(Ok(renewed)) = self.runtime.spawn(Members::new(self.urls.clone())).await
         {
+            // The member in use may be the one that has been revoked.
+            if renewed.certificates.as_ref().is_some_and(|new| new.revoked.exceed(&made_with.revoked)) {
+                self.give_up(attempt);
+            }
             members = Arc::new(renewed);
             *in_use() = Arc::clone(&members);
         }

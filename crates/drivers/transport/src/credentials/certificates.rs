@@ -15,13 +15,16 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::CertifiedKey;
-use security::{Description, Validity};
+use security::{Description, Revocations, Validity};
 
 use super::files::*;
+
+const NO_CERTIFICATE: &str = "it holds no certificate in PEM";
 
 #[derive(Clone, PartialEq)]
 pub struct Certificates {
     authorities: Vec<Block>,
+    pub revoked: Arc<Revocations>,
     /// A client has none: it only checks the nodes'.
     pub node: Option<Identity>,
     pub(super) server: Option<Identity>,
@@ -52,7 +55,12 @@ pub(super) fn provider() -> CryptoProvider {
 impl Certificates {
     /// Fails at the first fault.
     pub(super) fn read(dir: &Path, now: WallTime) -> Result<Self, CredentialsError> {
-        let first = Self { authorities: read_blocks(&dir.join(AUTHORITY))?, node: None, server: None };
+        let first = Self {
+            authorities: read_blocks(&dir.join(AUTHORITY))?,
+            revoked: Arc::default(),
+            node: None,
+            server: None,
+        };
         let mut faults = Vec::new();
         let certificates = first.reload(dir, now, &mut faults);
         faults.into_iter().next().map_or(Ok(certificates), Err)
@@ -63,6 +71,10 @@ impl Certificates {
         let mut new = self.clone();
         match read_blocks(&dir.join(AUTHORITY)) {
             Ok(authorities) => new.authorities = authorities,
+            Err(fault) => faults.push(fault),
+        }
+        match read_revocations(&dir.join(AUTHORITY)) {
+            Ok(revoked) => new.revoked = Arc::new(revoked),
             Err(fault) => faults.push(fault),
         }
         if self.node.is_some() || dir.join(CERTIFICATE).exists() {
@@ -94,6 +106,11 @@ impl Certificates {
         let Some(node) = &self.node else { return Ok(()) };
         if node.description.names.is_empty() {
             return Err("it has no subject alternative name".into());
+        }
+        if self.revoked.name_any(&node.key.cert) {
+            return Err(format!(
+                "a list in {AUTHORITY} revokes it; give this host a new certificate and key"
+            ));
         }
         let now = UnixTime::since_unix_epoch(Duration::from_millis(now.0));
         let verified =
@@ -189,6 +206,16 @@ impl PartialEq for Identity {
     }
 }
 
+/// A file that is being copied may be empty for a moment, which must not lift its revocations.
+fn read_revocations(path: &Path) -> Result<Revocations, CredentialsError> {
+    let pem = read_pem(path)?;
+    if Description::all_in(&pem).next().is_none() {
+        return Err(CredentialsError::new(path, NO_CERTIFICATE));
+    }
+    Revocations::of_pem(&pem)
+        .ok_or_else(|| CredentialsError::new(path, "a revocation list in it is damaged or cut short"))
+}
+
 /// At least one.
 fn read_blocks(path: &Path) -> Result<Vec<Block>, CredentialsError> {
     const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
@@ -199,9 +226,7 @@ fn read_blocks(path: &Path) -> Result<Vec<Block>, CredentialsError> {
         Some(Block { description: Description::of(&der)?, pem, der })
     };
     match read_pem(path)?.split(BEGIN).skip(1).map(block).collect::<Option<Vec<_>>>() {
-        Some(blocks) if blocks.is_empty() => {
-            Err(CredentialsError::new(path, "it holds no certificate in PEM"))
-        }
+        Some(blocks) if blocks.is_empty() => Err(CredentialsError::new(path, NO_CERTIFICATE)),
         Some(blocks) => Ok(blocks),
         None => Err(CredentialsError::new(path, "a certificate in it is damaged or cut short")),
     }

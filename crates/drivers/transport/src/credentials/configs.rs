@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use rustls::client::danger::HandshakeSignatureValid;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -12,7 +13,7 @@ use rustls::{
     CipherSuite, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, NamedGroup, ServerConfig,
     SignatureScheme, SupportedCipherSuite,
 };
-use security::Description;
+use security::{Description, Revocations};
 
 use super::certificates::{Certificates, provider};
 
@@ -33,6 +34,7 @@ pub enum Callers {
 pub(super) struct Configs {
     pub certificates: Arc<Certificates>,
     pub client: Arc<ClientConfig>,
+    pub server_verifier: Arc<dyn ServerCertVerifier>,
     /// For nodes, and for anyone.
     servers: Option<[Servers; 2]>,
 }
@@ -53,16 +55,27 @@ impl Configs {
         provider.as_ref().clone().install_default().ok();
         let client =
             ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
-        let client = client.with_root_certificates(certificates.roots());
+        let authorities =
+            WebPkiServerVerifier::builder_with_provider(certificates.roots(), provider.clone()).build();
+        let server_verifier = Arc::new(ServerVerifier {
+            authorities: authorities.or(Err(rustls::CertificateError::UnknownIssuer))?,
+            revoked: certificates.revoked.clone(),
+        });
+        let client = client.dangerous().with_custom_certificate_verifier(server_verifier.clone());
         let Some(node) = &certificates.node else {
             let client = Arc::new(client.with_no_client_auth());
-            return Ok(Self { certificates: Arc::new(certificates), client, servers: None });
+            return Ok(Self { certificates: Arc::new(certificates), client, server_verifier, servers: None });
         };
         let mut client = client.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(node.key.clone())));
         client.alpn_protocols = vec![NODE_PROTOCOL.into(), HTTP_PROTOCOL.into()];
         let server = |callers, provider: &Arc<CryptoProvider>| {
             let name = certificates.name_of_nodes().map(String::from);
-            let verifier = NodeVerifier { authorities: certificates.verifier()?, name, callers };
+            let verifier = NodeVerifier {
+                authorities: certificates.verifier()?,
+                revoked: certificates.revoked.clone(),
+                name,
+                callers,
+            };
             let public = certificates.server.as_ref().filter(|_| callers == Callers::Anyone).unwrap_or(node);
             let mut config = ServerConfig::builder_with_provider(provider.clone())
                 .with_safe_default_protocol_versions()?
@@ -86,7 +99,7 @@ impl Configs {
             })
         };
         let servers = Some([both(Callers::Nodes)?, both(Callers::Anyone)?]);
-        Ok(Self { certificates: Arc::new(certificates), client: Arc::new(client), servers })
+        Ok(Self { certificates: Arc::new(certificates), client: Arc::new(client), server_verifier, servers })
     }
 
     pub fn server(&self, callers: Callers, hello: &ClientHello) -> Option<Arc<ServerConfig>> {
@@ -130,6 +143,7 @@ impl ResolvesServerCert for Faces {
 #[derive(Debug)]
 struct NodeVerifier {
     authorities: Arc<dyn ClientCertVerifier>,
+    revoked: Arc<Revocations>,
     name: Option<String>,
     callers: Callers,
 }
@@ -150,12 +164,65 @@ impl ClientCertVerifier for NodeVerifier {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         let verified = self.authorities.verify_client_cert(certificate, intermediates, now)?;
+        check_unrevoked(&self.revoked, intermediates.iter().chain([certificate]))?;
         match &self.name {
             Some(name) if !Description::of(certificate).is_some_and(|it| it.names.contains(name)) => {
                 Err(Error::General(format!("the certificate is no node's, since it lacks the name {name}")))
             }
             Some(_) | None => Ok(verified),
         }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.authorities.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.authorities.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.authorities.supported_verify_schemes()
+    }
+}
+
+pub(super) fn check_unrevoked<'a>(
+    revoked: &Revocations,
+    chain: impl IntoIterator<Item = &'a CertificateDer<'a>>,
+) -> Result<(), Error> {
+    if revoked.name_any(chain) { Err(rustls::CertificateError::Revoked.into()) } else { Ok(()) }
+}
+
+/// Judges whoever is called as usual, and then by the revocation lists.
+#[derive(Debug)]
+struct ServerVerifier {
+    authorities: Arc<WebPkiServerVerifier>,
+    revoked: Arc<Revocations>,
+}
+
+impl ServerCertVerifier for ServerVerifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        name: &ServerName<'_>,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let verified =
+            self.authorities.verify_server_cert(certificate, intermediates, name, ocsp_response, now)?;
+        check_unrevoked(&self.revoked, intermediates.iter().chain([certificate]))?;
+        Ok(verified)
     }
 
     fn verify_tls12_signature(

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-/// The authorities whose certificates this process believes.
+/// The authorities whose certificates this process believes, and any lists of those that are revoked.
 pub const AUTHORITY: &str = "authority.pem";
 /// With this, a node serves and calls the other nodes.
 pub const CERTIFICATE: &str = "node.pem";

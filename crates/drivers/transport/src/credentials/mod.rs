@@ -15,11 +15,13 @@ mod shared_files;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock};
 use std::time::Duration;
 use std::{io, thread};
 
-use rustls::pki_types::ServerName;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ClientHello;
 use rustls::{ClientConfig, ServerConfig};
 use security::{ProviderKeys, TokenKeys, Validity};
@@ -37,6 +39,7 @@ use crate::Clock;
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
 static INSTALLED: OnceLock<Credentials> = OnceLock::new();
+static REVOCATIONS: AtomicU64 = AtomicU64::new(0);
 static TOKEN_FILE: OnceLock<PathBuf> = OnceLock::new();
 
 pub struct Credentials {
@@ -56,6 +59,12 @@ pub struct Credentials {
 /// `None` in a process without security.
 pub fn installed() -> Option<&'static Credentials> {
     INSTALLED.get()
+}
+
+/// How often certificates have been revoked while this process ran. When it rises, open connections are judged again.
+#[inline]
+pub fn revocation_count() -> u64 {
+    REVOCATIONS.load(Ordering::Acquire)
 }
 
 /// Loads a host's folder, or a client's, which holds only the authority's certificate.
@@ -176,7 +185,9 @@ impl Credentials {
         if let Some(files) = &mut *lock(&self.shared_files) {
             files.update(&configs.certificates)?;
         }
+        let revokes_more = configs.certificates.revoked.exceed(&self.certificates().revoked);
         *self.tls.write().expect("a panic ends the process") = configs;
+        REVOCATIONS.fetch_add(revokes_more.into(), Ordering::Release);
         tracing::info!("new connections use the certificates that are now in {}", self.dir.display());
         Ok(())
     }
@@ -223,6 +234,17 @@ impl Credentials {
         self.configs()
             .server(callers, hello)
             .ok_or_else(|| io::Error::other("a server needs a node's certificate"))
+    }
+
+    /// Fails if a certificate that a peer has shown is revoked by now.
+    pub(crate) fn check_unrevoked(&self, chain: &[CertificateDer<'_>]) -> io::Result<()> {
+        configs::check_unrevoked(&self.certificates().revoked, chain)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+
+    /// How a library that calls a node by itself must judge that.
+    pub fn server_verifier(&self) -> Arc<dyn ServerCertVerifier> {
+        self.configs().server_verifier.clone()
     }
 
     /// How to call `host:port`, and the name that its certificate must have.

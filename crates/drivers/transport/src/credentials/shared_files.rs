@@ -10,14 +10,17 @@ use std::path::PathBuf;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{DupFlags, dup3};
+use rustls::pki_types::CertificateRevocationListDer;
+use rustls::pki_types::pem::PemObject;
+use security::Authority;
 
 use super::certificates::Certificates;
 
 pub struct SharedFiles {
     /// This process's folder in /proc.
     process: PathBuf,
-    /// The authorities, and then the certificate together with its key.
-    files: [OwnedFd; 2],
+    /// See [`Self::paths`].
+    files: [OwnedFd; 3],
 }
 
 impl SharedFiles {
@@ -33,20 +36,26 @@ impl SharedFiles {
         Ok(())
     }
 
-    /// Those of the authorities, and of the certificate with its key.
-    pub fn paths(&self) -> [PathBuf; 2] {
+    /// Those of the authorities, of the certificate with its key, and of the revocation list.
+    pub fn paths(&self) -> [PathBuf; 3] {
         self.files.each_ref().map(|file| self.process.join(format!("fd/{}", file.as_raw_fd())))
     }
 }
 
-fn files_of(certificates: &Certificates) -> io::Result<[OwnedFd; 2]> {
+fn files_of(certificates: &Certificates) -> io::Result<[OwnedFd; 3]> {
     let node = certificates.node.as_ref().ok_or_else(|| io::Error::other("only a node has a certificate"))?;
-    let file_with = |text: String| {
+    let file_with = |bytes: &[u8]| {
         let mut file = File::from(memfd_create("certificates", MemfdFlags::CLOEXEC)?);
-        file.write_all(text.as_bytes()).map(|()| OwnedFd::from(file))
+        file.write_all(bytes).map(|()| OwnedFd::from(file))
     };
+    // etcd takes exactly one list, and reads only its serial numbers.
+    let list = Authority::nobodys()
+        .and_then(|signer| signer.revoke(certificates.revoked.serials()))
+        .map_err(io::Error::other)?;
+    let list = CertificateRevocationListDer::from_pem_slice(list.as_bytes()).map_err(io::Error::other)?;
     Ok([
-        file_with(certificates.authority_pem())?,
-        file_with(format!("{}{}", node.certificate_pem, node.private_key_pem))?,
+        file_with(certificates.authority_pem().as_bytes())?,
+        file_with(format!("{}{}", node.certificate_pem, node.private_key_pem).as_bytes())?,
+        file_with(&list)?,
     ])
 }

@@ -1,0 +1,16 @@
+# A single certificate could not be revoked
+
+**Found by** a review of the known issues. A lost host's key opened every port until the whole authority was replaced.
+
+**Fix.** Revocation lists in `authority.pem` count at every handshake, in both directions, and are reloaded with that file. An open connection is judged again at its next read, write or request.
+etcd gets the serial numbers as one list, which it reads at each handshake, and its supervisor cuts its connections (`etcd-supervisor/src/revocation.rs`).
+`security revoke` makes the list for the cluster's own authority. A renewal keeps the key, so the vault now keeps replaced certificates, and revokes them too.
+
+**Rejected.** rustls's own check takes one list for each issuer's name, and only of version 2. It would miss a newer list that was appended, and refuse every node of the new authority while two of one name take turns.
+A restart of etcd would be a cold start, which waits for the lost member.
+
+**Cost.** Each read and write under TLS compares one number. A revocation breaks every connection to etcd once.
+
+**What is left.** etcd checks no list when it calls another member, and has no setting for that. Cutting its connections needs `pidfd_getfd`, which some containers forbid. Stock clients trust a revoked broker's certificate until it expires.
+
+**Tests.** The cases `security/revocation` and `security/company-revokes-a-node`.
