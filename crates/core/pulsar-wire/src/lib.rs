@@ -26,6 +26,9 @@ pub use request::{decode_request, frame_length};
 /// The newest protocol version spoken here. A connection uses the lower of its two sides' versions.
 pub const PROTOCOL_VERSION: i32 = 21;
 
+/// How the client version begins when a broker connects, to pass on what was published over HTTP.
+pub const HTTP_RELAY: &str = "ledgerline-http-";
+
 /// The largest payload that stock clients send unless [`Connected`] names another limit.
 pub const DEFAULT_MAX_MESSAGE_SIZE: usize = 5 << 20;
 

@@ -11,7 +11,7 @@ use lane::{
 use ledger::{ClusterId, Now, Time};
 use pulsar_wire::{
     CloseConsumer, Command, Connect, Connected, DEFAULT_MAX_FRAME, DEFAULT_MAX_MESSAGE_SIZE, FeatureFlags,
-    Frame, NO_REQUEST, PROTOCOL_VERSION, ServerError, Success,
+    Frame, HTTP_RELAY, NO_REQUEST, PROTOCOL_VERSION, ServerError, Success,
 };
 use topics::{Event, Events, RefusalKind, Request};
 
@@ -90,7 +90,8 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
     #[inline]
     fn on_frame(&mut self, client: ClientId, frame: Frame, now: Now, out: &mut Lent<impl Speaks<D>, D>) {
         let Some(session) = self.sessions.get_mut(client) else { return };
-        if session.is_connected
+        let is_from_outside = session.is_connected && !session.is_relay;
+        if is_from_outside
             && matches!(
                 frame.command,
                 Command::Producer(_)
@@ -141,6 +142,9 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
         }
         session.commands += u64::from(!matches!(parsed, Parsed::Pong));
         let commands = session.commands;
+        if is_from_outside && shows_arrival(&parsed, client, out.lane) {
+            out.lane.client_arrived();
+        }
         if let Some(quirks) = &mut session.quirks
             && let Some(reaction) = consult(quirks, &parsed, out.lane)
         {
@@ -152,7 +156,6 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
             Parsed::Attach(attach) => lane.attach(*attach, wire),
             Parsed::Lookup { request_id, topic, is_search } => {
                 if is_search {
-                    lane.client_arrived();
                     lane.expect_attach(client, &topic);
                 }
                 lane.look_up(client, request_id, &topic, is_search, wire);
@@ -286,6 +289,7 @@ impl Pulsar {
         }
         let connect = &*connect;
         session.is_connected = true;
+        session.is_relay = connect.client_version.starts_with(HTTP_RELAY);
         // A backlog may hold larger messages than this broker takes, and its consumers must be able to read them.
         let outgrown = out.lane.outgrown_size().map(|size| size.max(DEFAULT_MAX_MESSAGE_SIZE));
         let (size_max, habits) =
@@ -389,4 +393,15 @@ fn refuse_size(body: &message::Body, size_max: usize) -> Option<topics::Refusal>
         return None;
     };
     Some(RefusalKind::NotAllowed.because(reason))
+}
+
+/// Whether a client says this only where a lookup has sent it.
+#[inline(always)]
+fn shows_arrival(parsed: &Parsed, client: ClientId, lane: &Lane) -> bool {
+    match parsed {
+        Parsed::Request(..) => true,
+        Parsed::Lookup { is_search, .. } => *is_search,
+        Parsed::Pong => lane.has_attached(client),
+        _ => false,
+    }
 }

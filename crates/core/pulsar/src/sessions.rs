@@ -20,6 +20,8 @@ pub type KeySource = Box<dyn Fn() -> Arc<TokenKeys> + Send>;
 pub struct Session {
     /// Whether it has sent its `Connect`.
     pub is_connected: bool,
+    /// Whether it is a broker's, which shows nothing about what clients can reach.
+    pub is_relay: bool,
     pub heard_at: Time,
     /// How many commands it has sent, other than pongs.
     pub commands: u64,
@@ -60,6 +62,7 @@ impl Session {
     pub fn new(now: Time) -> Self {
         Self {
             is_connected: false,
+            is_relay: false,
             heard_at: now,
             commands: 0,
             quirks: None,

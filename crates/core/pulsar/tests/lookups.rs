@@ -13,7 +13,7 @@ use ledger::{
 };
 use message::Body;
 use pulsar::{Clients, Input, Pulsar};
-use pulsar_wire::{Command, Connect, Lookup, LookupOutcome, Producer};
+use pulsar_wire::{CloseProducer, Command, Connect, HTTP_RELAY, Lookup, LookupOutcome, Producer};
 use records::Change;
 use records::catalogue::Question;
 use topics::admin::{Outcome, Request as Asked, Verb};
@@ -236,6 +236,24 @@ fn a_lane_reports_where_it_has_just_sent_a_client_and_whether_one_has_come_for_m
     broker.wait(1);
     assert_eq!(broker.server.lane.stats().client_heard, Some(Duration::from_secs(1)));
     assert!(referred_to(broker).is_empty());
+}
+
+#[test]
+fn what_a_broker_passes_on_for_a_device_is_no_arrival() {
+    let (mut broker, relay) = (Broker::new("a", "b"), ClientId(77));
+    broker.feed(Input::ClientOpened(relay));
+    let commands = [
+        Connect { client_version: format!("{HTTP_RELAY}1.0"), ..Default::default() }.into(),
+        Producer { topic: "t".into(), ..Default::default() }.into(),
+        Command::Pong,
+        CloseProducer::default().into(),
+    ];
+    for command in commands {
+        broker.feed(Input::Client(relay, command.into()));
+    }
+    assert_eq!(broker.server.lane.stats().client_heard, None);
+    broker.feed(Input::Client(CLIENT, CloseProducer::default().into()));
+    assert_eq!(broker.server.lane.stats().client_heard, Some(Duration::ZERO));
 }
 
 #[test]

@@ -47,9 +47,15 @@ impl Lane {
     }
 
     /// Notes that a client has done what it only does where a lookup has sent it, even if that is then refused.
+    /// What a broker passes on for a device does not count.
     #[inline]
     pub fn client_arrived(&mut self) {
         self.client_heard_at = Some(self.cluster.env.now.time);
+    }
+
+    /// Whether the client has a producer or a consumer here.
+    pub fn has_attached(&self, client: ClientId) -> bool {
+        self.shards.routes.is_attached(client)
     }
 
     /// The `host:port` at which clients reach this lane, if its broker is registered.
@@ -71,9 +77,6 @@ impl Lane {
 
     /// Notes that a client has answered a ping.
     pub fn client_ponged(&mut self, client: ClientId, commands: u64, out: &mut impl Protocol) {
-        if self.shards.routes.is_attached(client) {
-            self.client_arrived();
-        }
         if let Some(paused) = self.shards.shared.connections.on_pong(client, commands) {
             self.request(paused, Request::Resume, out);
         }
@@ -113,7 +116,6 @@ impl Lane {
     /// Passes a request of a producer or a consumer to its topic. A small one may wait for others of its turn.
     #[inline]
     pub fn request(&mut self, address: Address, mut request: Request, out: &mut impl Protocol) {
-        self.client_arrived();
         if let Request::Close(_) = request {
             self.shards.run_gathered(&self.cluster.env, out);
             let Some(close) = self.shards.shared.on_close(address, request) else { return };

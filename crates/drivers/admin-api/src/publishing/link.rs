@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use pulsar_wire::{Command, Connect, DEFAULT_MAX_FRAME, PROTOCOL_VERSION};
+use pulsar_wire::{Command, Connect, DEFAULT_MAX_FRAME, HTTP_RELAY, PROTOCOL_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 use transport::call::{self, Stream};
@@ -54,7 +54,7 @@ impl Link {
             message_bytes_max: pulsar_wire::DEFAULT_MAX_MESSAGE_SIZE,
         };
         let connect = Connect {
-            client_version: concat!("ledgerline-http-", env!("CARGO_PKG_VERSION")).into(),
+            client_version: format!("{HTTP_RELAY}{}", env!("CARGO_PKG_VERSION")),
             protocol_version: PROTOCOL_VERSION,
             auth_data: link.token.clone().map(Into::into),
             auth_method_name: token.map(|_| "token".into()),
