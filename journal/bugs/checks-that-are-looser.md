@@ -6,14 +6,10 @@
 |---|---|---|
 | `on_expired_resend` | A fresh message refused as expired | Demand that it has expired, and the matching sequence ID |
 | The model in `right_of_way.rs` has 20,000 s, and had 3,600 | Compactions that take five hours | Restore the limit |
-| `pattern_gave_up` | A sound broker ignores a subscribe | No excuse if `was_ignored` |
-| The promise check staggers its clients' starts | Go's hang under load | Keep one scenario without that |
 | `racks/lost-with-its-member` waits before the restart | A restart just after the loss | Keep the old form too |
 | `may_have_aged_unseen` | A ledger that a straddling message keeps for good | Demand that it is untrimmed, and within the limit |
-| `was_cut_short` | Any connection's end under TLS, or a door's upstream alone | Demand a fault, or the client's own connection |
 | The simulator's depot | A commit forgotten under mere skew | Demand a jump of the clock |
 | `check/rebuilds.rs` | A wrongly dropped ledger that returns | Judge early trims by `on_trim` |
 | `Checker::compacted` | A strayed shard's ledger number, used again | Key it by generation |
-| `before_confirmation`, `no-exit` | Consumers from before the restore; any node's exit | Bound them by time, and by role |
 
 Two more changed tests have their old forms back, as known issues: a growth from two partitions, and an idle broker behind a translated address.

@@ -111,13 +111,16 @@ def was_cut_short(r: Record, asked: Event, answered: Event, kind: str) -> bool:
     """The call's connection ended under it, or it had none."""
     began, ended = asked["t"], answered["t"] + SECOND // 10
     if r.is_blind:
-        return any(began - SECOND < end <= ended for end in r.ends.values()) or was_dropped(r, began, ended)
+        # The tap cannot tell whose connection has ended, so something must also have been there to end this one.
+        has_cause = had_a_fault(r, began, ended) or changed_hands(r, r.topic_of(asked), began, ended)
+        return (has_cause and any(began - SECOND < end <= ended for end in r.ends.values())) or was_dropped(r, began, ended)
     commands = [command for command in r.on_wire(asked, kind) if began < command["t"] < answered["t"]]
     replies = [command["answer"] for command in commands if "answer" in command and command["answer"]["t"] < answered["t"]]
     if replies:
         return r.ends[replies[-1]["c"]] <= ended
-    # Through a door the tap sees an attach twice, and the door's own connection may outlast the client's.
-    if any(attach.request["t"] < began < attach.ended and r.ends[attach.request["c"]] <= ended for attach in attaches_of(r, asked)):
+    # Through a door the tap sees an attach twice. The first is the client's, and the door's own connection may outlast that.
+    own = next((attach for attach in attaches_of(r, asked) if attach.request["t"] < began < attach.ended), None)
+    if own and r.ends[own.request["c"]] <= ended:
         return True
     lasting = [attach for attach in attaches_of(r, asked) if attach.request["answer"]["t"] < began and ended < attach.ended]
     return all(was_dropped(r, began, ended, attach.request["port"]) for attach in lasting)
@@ -185,8 +188,9 @@ def long_wait(r: Record, actor: Event, began: float, ended: float, limit: float,
 
 
 def before_confirmation(r: Record, opened: float, got: Event) -> Excuse | None:
-    """Each of these procedures ends with the operator's confirmation."""
-    is_restored = any(fault.name.startswith(("restore-etcd", "hand-over")) for fault in r.during(opened - SECOND, got["t"]))
+    """The consumer opened during one of these procedures, each of which ends with the operator's confirmation."""
+    attached_by = min(got["t"], opened + OPERATION_TIMEOUT * SECOND)
+    is_restored = any(fault.name.startswith(("restore-etcd", "hand-over")) for fault in r.during(opened - SECOND, attached_by))
     return UNCONFIRMED_LIMIT if is_restored else None
 
 
@@ -328,7 +332,7 @@ def pattern_gave_up(r: Record, name: str, topic: str) -> Excuse | None:
     asked = [each for each in r.wire if each["e"] == "subscribe" and (each["topic"], each["subscription"]) == (topic, name)]
     is_live = any(each["t"] > r.phases["calm"] for each in asked if each["t"] < r.phases["closing"])
     was_read = any(attach.cursor == (topic, name) and attach.request["t"] < r.phases["closing"] and attach.of("flow") for attach in r.consumers)
-    return None if is_live or was_read else FIRST_SUBSCRIBE
+    return None if is_live or was_read or any(was_ignored(r, each) for each in asked) else FIRST_SUBSCRIBE
 
 
 def holds_a_begun_batch(r: Record, closing: Event, missing: list[str]) -> Excuse | None:

@@ -137,6 +137,12 @@ def refuse_a_seek_on_a_sound_connection_under_tls(r: Record) -> None:
     misplace_pythons_seek(r, has_failed=True, has_ended=False)
 
 
+@doctor("seek-reader")
+def end_a_connection_of_a_sound_cluster_under_tls(r: Record) -> None:
+    misplace_pythons_seek(r, has_failed=True, has_ended=True)
+    keep_only(r, "none")
+
+
 @both_ways(excuses.SEEK_AT_A_MOVE, "no-fatal-error")
 def fail_a_seek_under_tls(r: Record, has_cause: bool) -> None:
     sought = middle(event for event in r.by_kind["sought"] if "java" in event["a"])
@@ -288,12 +294,25 @@ def stall_go_at_a_silent_broker(r: Record, has_cause: bool) -> None:
     first["t"] -= 45 * SECOND
 
 
+def deliver_an_expired_message(r: Record) -> tuple[Event, int]:
+    """Returns the delivery, and when its consumer opened."""
+    got = [event for event in gots(r.live) if r.kind(r.topic_of(event)) == "ttl"][-1]
+    got["m"] = r.acked_on[r.topic_of(got)][0]["m"]
+    return got, excuses.session_until(r, got, "open")[0]["t"]
+
+
 @both_ways(excuses.UNCONFIRMED_LIMIT, "ttl-not-late")
 def deliver_an_expired_message_after_a_restore(r: Record, has_cause: bool) -> None:
     """Without its cause, the limit had been confirmed by the time that the consumer came."""
-    got = [event for event in gots(r.live) if r.kind(r.topic_of(event)) == "ttl"][-1]
-    got["m"], opened = r.acked_on[r.topic_of(got)][0]["m"], excuses.session_until(r, got, "open")[0]["t"]
+    _, opened = deliver_an_expired_message(r)
     add_fault(r, "restore-etcd", opened - 9 * SECOND, opened + (2 if has_cause else -2) * SECOND)
+
+
+@doctor("ttl-not-late")
+def deliver_an_expired_message_to_a_consumer_from_before_a_restore(r: Record) -> None:
+    got, opened = deliver_an_expired_message(r)
+    got["t"] = opened + (excuses.OPERATION_TIMEOUT + 5) * SECOND
+    add_fault(r, "restore-etcd", got["t"] - 2 * SECOND, got["t"] + SECOND)
 
 
 def starve(r: Record, name: str, topic: str) -> list[str]:
@@ -303,18 +322,28 @@ def starve(r: Record, name: str, topic: str) -> list[str]:
     return [label]
 
 
-def starve_a_pattern(r: Record, logged: str, was_attached: bool) -> None:
+def starve_a_pattern(r: Record, logged: str, was_attached: bool) -> Event:
+    """Returns a subscribe of the pattern's to that topic."""
     name, (_, topics) = next(item for item in r.subscriptions.items() if "pattern" in item[1][0] and item[1][0]["language"] == "python")
-    topic = next(attach.cursor[0] for attach in r.consumers if attach.cursor[1] == name and attach.cursor[0] in topics and attach.of("ack"))
+    request = next(attach.request for attach in r.consumers if attach.cursor[1] == name and attach.cursor[0] in topics and attach.of("ack"))
+    topic = request["topic"]
     starve(r, name, topic)
     r.failed_patterns.append(f"[{name}] {logged.format(topic=topic)}")
     if not was_attached:
         r.wire[:] = [event for event in r.wire if (event.get("topic"), event.get("subscription")) != (topic, name)]
+    return request
 
 
 @both_ways(excuses.FIRST_SUBSCRIBE, "recovers")
 def keep_a_topic_from_a_pattern(r: Record, has_cause: bool) -> None:
     starve_a_pattern(r, "Unable to create Consumer", was_attached=not has_cause)
+
+
+@doctor("recovers")
+def ignore_the_subscribe_of_a_pattern(r: Record) -> None:
+    request = starve_a_pattern(r, "Unable to create Consumer", was_attached=False)
+    r.wire.insert(-1, {key: value for key, value in request.items() if key != "answer"} | {"c": -1})
+    keep_only(r, "none")
 
 
 @both_ways(excuses.FIRST_SUBSCRIBE, "recovers")
