@@ -143,6 +143,26 @@ def retention_empties_the_bucket(folder):
         return is_gone and is_whole, f"{first} is gone: {is_gone}; {said.splitlines()[-1]}"
 
 
+def full_disks_give_up_what_is_archived(folder):
+    """The disks are to keep more generations than they have room for."""
+    bucket = Path(folder, "bucket")
+    bucket.mkdir()
+    brokers = f"broker:bucket=file://{bucket}", "broker:bucket_seconds=2", "broker:generations_on_disk=1000"
+    disks = "storage:capacity_bytes=64000000", "storage:reserve_bytes=16000000", "storage:journal_bytes=8388608"
+    with Cluster(Path(folder, "cluster"), 7000, *brokers, *disks, meta=1, storage=3, brokers=1, shards=1, threads=1) as cluster:
+        cluster.up()
+        require(*ledgerline("retention", "set", "public/default", "--age=1d", "--dir", cluster.folder))
+        client, sent = pulsar.Client(cluster.url, logger=pulsar.ConsoleLogger(pulsar.LoggerLevel.Error)), []
+
+        def has_sent_all():
+            with contextlib.suppress(pulsar.PulsarException), contextlib.closing(client.create_producer("log", batching_enabled=False)) as producer:
+                while len(sent) < 80:
+                    sent.append(producer.send(os.urandom(1_000_000)))
+            return len(sent) == 80
+
+        return wait_until(has_sent_all, 150), f"{len(sent)} of 80 MB went through disks of 64"
+
+
 def copy_of_the_cluster_deletes_nothing(folder):
     """The original and a copy of its disks run in turns, and give the same numbers to different generations."""
     with archiving(folder, "bucket_keep_seconds=1", shards=1) as (bucket, cluster):
@@ -177,5 +197,6 @@ CASES = by_name(
     history_is_read_and_sought,
     lost_node_has_no_history_to_repair,
     retention_empties_the_bucket,
+    full_disks_give_up_what_is_archived,
     copy_of_the_cluster_deletes_nothing,
 )

@@ -5,7 +5,7 @@ import threading
 import time
 
 import pulsar
-from harness import by_name, require, wait_until
+from harness import by_name, http, require, wait_until
 from members import drain, make_namespace, small_cluster, stock_client
 
 SECONDS = 200
@@ -178,7 +178,31 @@ def rates_through_crashes(folder):
         return is_right, f"{len(stored or [])} of 6,000 are stored, after {seconds[0]:.1f} s"
 
 
+def http_caller_waits_for_its_own_rate(folder):
+    """Publishes over HTTP take turns on one link. A topic that has had hours' worth holds up its own callers alone."""
+    with namespace(folder) as (cluster, _):
+        cluster.must("POST", f"{OF_TOPIC}/publishRate", {"publishThrottlingRateInByte": 10})
+        url = cluster.nodes["broker-0"]["ready_url"].replace("/ready", "/topics/persistent/")
+
+        def post(topic, seconds):
+            return http(url + topic, {"messages": [{"payload": "x" * 100_000}]}, seconds)[0]
+
+        neighbours = []
+
+        def is_held_up():
+            is_taken = post(TOPIC, 5) == 200
+            # Some of these share its lane, and so its link.
+            for number in range(8):
+                if set(neighbours) <= {200}:
+                    neighbours.append(post(f"t/n/other-{number}", 60))
+            return not is_taken
+
+        has_waited = wait_until(is_held_up, 60)
+        return has_waited and set(neighbours) == {200}, f"its own caller waited: {has_waited}; the neighbour's got {neighbours}"
+
+
 CASES = by_name(
+    http_caller_waits_for_its_own_rate,
     numbers_of_clients,
     enforced_schema,
     publish_rate,

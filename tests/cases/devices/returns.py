@@ -51,6 +51,18 @@ def retained_messages_expire(folder):
         return len(truck.acks) == 2, f"{len(truck.acks)} of 2 were taken"
 
 
+def live_message_is_not_marked_retained(folder):
+    """Under MQTT 3.1.1, only the copy that a new subscription calls up has the flag."""
+    with fleet(folder, brokers=1):
+        early, door, late = Truck("early", version=3), Truck("door"), Truck("late", version=3)
+        early.subscribe("door", 1)
+        door.publish("door", b"open", 1, retain=True)
+        door.settle()
+        late.subscribe("door", 1)
+        flags = [bool(panel.messages.get(timeout=PATIENCE).retain) for panel in (early, late)]
+        return flags == [False, True], f"the flags were {flags}"
+
+
 def releases_keep_their_order(folder):
     """A truck's link breaks twice before its PUBCOMPs. The releases come again in the order of their messages."""
     with fleet(folder, brokers=1) as (_, client):
@@ -137,4 +149,4 @@ def etcd_is_restored_from_before_the_levels(folder):
         return is_kept, f"the trucks got {[truck.messages.qsize() for truck in trucks]} orders"
 
 
-ALL = [etcd_is_restored_from_before_the_levels, property_with_a_newline, share_with_a_member_at_level_0, retained_messages_expire, releases_keep_their_order, unanswered_call_leaves_its_will, edge_loses_only_etcd]
+ALL = [etcd_is_restored_from_before_the_levels, property_with_a_newline, share_with_a_member_at_level_0, retained_messages_expire, live_message_is_not_marked_retained, releases_keep_their_order, unanswered_call_leaves_its_will, edge_loses_only_etcd]

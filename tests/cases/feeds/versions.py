@@ -2,7 +2,7 @@
 
 import pulsar
 from fleet import EARLIEST, FEED, ROUTE, TOPICS, begin, producer, take, verdict
-from harness import CONTROL
+from harness import CONTROL, require
 from members import small_cluster, stock_client
 from pulsar.schema import AvroSchema
 from subscribers import drive
@@ -120,12 +120,15 @@ def schema_without_etcd(folder):
         return True, "the producer has attached"
 
 
-def deleted_schema_without_etcd(folder):
+def deleted_schema_without_etcd(folder, holder="vehicle-1"):
     """A topic's schema is deleted, and another takes its place. A producer brings the first while etcd is down."""
     with small_cluster(folder) as cluster:
         client, text = begin(cluster), pulsar.schema.StringSchema()
+        if holder.endswith("*"):
+            require(*cluster.command("feeds", "create", f"freight/eu/{holder}"))
+            cluster.must("DELETE", f"feeds/freight/eu/{holder}")
         producer(client, "vehicle-1", schema=text).close()
-        cluster.must("DELETE", "schemas/freight/eu/vehicle-1/schema")
+        cluster.must("DELETE", f"schemas/freight/eu/{holder}/schema")
         producer(client, "vehicle-1", schema=scan_schema("weight")).close()
         if not CONTROL:
             cluster.kill("meta")
@@ -137,8 +140,14 @@ def deleted_schema_without_etcd(folder):
         return False, "it is admitted"
 
 
+def deleted_feeds_schema_without_etcd(folder):
+    """The same, for a source that shares the schemas of a deleted feed."""
+    return deleted_schema_without_etcd(folder, "vehicle-*")
+
+
 CASES = [
     deleted_schema_without_etcd,
+    deleted_feeds_schema_without_etcd,
     older_schemas,
     source_keeps_its_latest_schema,
     schema_by_message_in_an_added_partition,

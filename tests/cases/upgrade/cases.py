@@ -162,8 +162,9 @@ def what_is_refused(folder):
     site, _ = unpack(folder, "dafac1f/losses")
     subprocess.run(["cp", "--recursive", "--sparse=always", site.folder, folder / "copy"], check=True)
     before = files(site)
-    succeeded, printed = Deployment(site.binary, folder / "copy").attempt("cluster", "upgrade")
-    expect(not succeeded and "copied or moved" in printed and files(site) == before, f"on a copy it says: {printed}")
+    for command in "upgrade", "up":
+        succeeded, printed = Deployment(site.binary, folder / "copy").attempt("cluster", command)
+        expect(not succeeded and "copied or moved" in printed and files(site) == before, f"on a copy, {command} says: {printed}")
     site.run("cluster", "upgrade")
     site.start()
     succeeded, printed = site.attempt("cluster", "upgrade")

@@ -214,7 +214,12 @@ fn raise(packet: v3::Packet) -> Packet {
         v3::Packet::Pubrel(pid) => pubrel(pid),
         v3::Packet::Pubcomp(pid) => pubcomp(pid),
         v3::Packet::Subscribe(v3::Subscribe { pid, topics }) => {
-            let topics = topics.into_iter().map(|(filter, qos)| (filter, v5::SubscriptionOptions::new(qos)));
+            // Version 3.1.1 marks a message as retained only if the subscription has called it up.
+            let options = |qos| v5::SubscriptionOptions {
+                retain_as_published: false,
+                ..v5::SubscriptionOptions::new(qos)
+            };
+            let topics = topics.into_iter().map(|(filter, qos)| (filter, options(qos)));
             v5::Subscribe::new(pid, topics.collect()).into()
         }
         v3::Packet::Unsubscribe(v3::Unsubscribe { pid, topics }) => v5::Unsubscribe::new(pid, topics).into(),

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::http::StatusCode;
-use control::changes::Author;
+use control::changes::{Author, members_of};
+use metadata::catalogue::listing::TopicPages;
 use metadata::catalogue::{deletions, namespaces, schemas};
 use records::catalogue::SchemaUse;
-use records::{Reach, Schema, SchemaVersion, TopicName};
+use records::{Reach, Schema, SchemaVersion, TopicName, feed};
 use security::Right;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -112,10 +113,28 @@ async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) ->
 
 async fn tell_owners(api: &Api, topic: &TopicName) -> Result<(), Failure> {
     let members = match api.whole_of(topic).await {
+        Err(Failure { status: StatusCode::NOT_FOUND, .. }) if feed::is_feed(topic.as_str()) => {
+            return tell_former_sources(api, topic).await;
+        }
         Err(Failure { status: StatusCode::NOT_FOUND, .. }) => return Ok(()),
         whole => api.members(&whole?).await?,
     };
     Author(api).ask_all(&members, &Verb::ForgetSchemas).await?;
+    Ok(())
+}
+
+/// A deleted feed's sources go on sharing its schemas.
+async fn tell_former_sources(api: &Api, deleted: &TopicName) -> Result<(), Failure> {
+    let mut pages = TopicPages::of(deleted.namespace());
+    while let Some(page) = pages.next(&api.store).await? {
+        let mut members = Vec::new();
+        for (path, partitions) in page.iter().filter(|(path, _)| feed::covers(&deleted.path(), path)) {
+            if let Ok(source) = TopicName::from_path(path) {
+                members.extend(members_of(&source, *partitions)?);
+            }
+        }
+        Author(api).ask_all(&members, &Verb::ForgetSchemas).await?;
+    }
     Ok(())
 }
 

@@ -3,11 +3,11 @@
 //! [`Restore::plan`] only reads. Unless it is a promotion, [`Restore::carry_out`] writes nothing outside the new cluster's
 //! own folder, so a rehearsal cannot harm the original.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{ClusterId, GenerationId, WallTime};
-use metadata::backup::{Image, Vacancy};
+use ledger::{ClosedGeneration, ClusterId, GenerationId, ShardId, WallTime};
+use metadata::backup::{Claim, Image, Vacancy};
 use metadata::kv::Store;
 use pack::{Bucket, backups, identity};
 use probe::Bug;
@@ -48,6 +48,16 @@ pub struct Restore {
 impl Restore {
     /// Reads a restore point with all its pieces, but [not the generations](Self::examine) that it names.
     pub async fn plan(bucket: &impl Bucket, order: Order, now: WallTime) -> Result<Self, Error> {
+        Self::plan_for(bucket, order, now, None).await
+    }
+
+    /// The `vacant` cluster has used no ID, even if it has been promoted.
+    async fn plan_for(
+        bucket: &impl Bucket,
+        order: Order,
+        now: WallTime,
+        vacant: Option<ClusterId>,
+    ) -> Result<Self, Error> {
         let original = match order.cluster {
             Some(cluster) => cluster,
             None => only_cluster(bucket).await?,
@@ -64,7 +74,7 @@ impl Restore {
         let mut used = Used { generation: Image::first_free_in(&catalogue)?, transactions_below: 0 };
         used.add(&point);
         used.add_newest(bucket, original).await?;
-        for promotion in &line {
+        for promotion in line.iter().filter(|promotion| Some(promotion.successor) != vacant) {
             used.generation = used.generation.max(promotion.first_free);
             used.add_newest(bucket, promotion.successor).await?;
         }
@@ -82,9 +92,39 @@ impl Restore {
 
     /// Reads every generation, and fails if any of it is missing or damaged.
     pub async fn examine(&self, bucket: &impl Bucket) -> Result<(), Error> {
-        let examiner = Examiner::new(bucket);
-        let shards = self.image.shards.iter().map(|(&shard, records)| examiner.examine_shard(shard, records));
-        stream::iter(shards).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
+        examine(bucket, &self.image.shards).await
+    }
+
+    /// Call it after [`Self::examine`], which may take hours while the original goes on confirming. A promotion now stops
+    /// the original, and only then takes the newest point, of which it reads what is new.
+    pub async fn catch_up(
+        self,
+        bucket: &impl Bucket,
+        store: &impl Store,
+        now: WallTime,
+    ) -> Result<Self, Error> {
+        if !self.order.promotes {
+            return Ok(self);
+        }
+        let vacancy = Vacancy::read(store).await?;
+        self.prepare(bucket, store, vacancy).await?;
+        let order = Order { cluster: Some(self.point.settings.id), ..self.order };
+        let mut newest = Self::plan_for(bucket, order, now, Some(vacancy.settings.id)).await?;
+        newest.image.first_free = newest.image.first_free.max(self.image.first_free);
+        let mut unread = newest.image.shards.clone();
+        for (shard, records) in &mut unread {
+            let read: BTreeMap<_, _> = self
+                .image
+                .shards
+                .get(shard)
+                .into_iter()
+                .flatten()
+                .map(|record| (record.id, record))
+                .collect();
+            records.retain(|record| read.get(&record.id) != Some(&record));
+        }
+        examine(bucket, &unread).await?;
+        Ok(newest)
     }
 
     /// Whether the point is that of a hand-over, so that nothing is lost.
@@ -106,7 +146,17 @@ impl Restore {
 
     /// Fills the store. It can be interrupted, and made again.
     pub async fn carry_out(&self, bucket: &impl Bucket, store: &impl Store) -> Result<(), Error> {
-        let vacancy = Vacancy::read(store).await?;
+        let (claim, identity) = self.prepare(bucket, store, Vacancy::read(store).await?).await?;
+        Ok(self.image.write(store, claim, identity).await?)
+    }
+
+    /// Claims the store, holds what the point needs, and promotes. Returns the claim, and the bucket's identity.
+    async fn prepare(
+        &self,
+        bucket: &impl Bucket,
+        store: &impl Store,
+        vacancy: Vacancy,
+    ) -> Result<(Claim, u64), Error> {
         self.check(vacancy)?;
         let (own, original) = (vacancy.settings.id, self.point.settings.id);
         let claim = vacancy.claim(store).await?;
@@ -122,7 +172,7 @@ impl Restore {
         if self.order.promotes {
             self.promote(bucket, own).await?;
         }
-        Ok(self.image.write(store, claim, identity).await?)
+        Ok((claim, identity))
     }
 
     async fn promote(&self, bucket: &impl Bucket, own: ClusterId) -> Result<(), Error> {
@@ -143,6 +193,15 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+async fn examine(
+    bucket: &impl Bucket,
+    shards: &BTreeMap<ShardId, Vec<ClosedGeneration>>,
+) -> Result<(), Error> {
+    let examiner = Examiner::new(bucket);
+    let shards = shards.iter().map(|(&shard, records)| examiner.examine_shard(shard, records));
+    stream::iter(shards).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
 }
 
 /// The highest numbers that the original and its successors are known to have used, after the point too.

@@ -175,6 +175,22 @@ fn only_a_new_cluster_without_brokers_is_restored_into() {
 }
 
 #[test]
+fn a_promotion_takes_the_point_that_came_while_it_read_the_archive() {
+    for (promotes, at, taken) in [(true, None, 20), (true, Some(WallTime(15)), 10), (false, None, 10)] {
+        let (mut original, store) = (backed_up(), MemoryStore::new(settings(2)));
+        let planned = original.plan(Order { promotes, at, ..Order::default() }).unwrap();
+        let first_free = planned.image.first_free;
+        original.put(key::topic("a/b/later"));
+        original.back_up(20);
+        let restore = done(planned.catch_up(&original.bucket, &store, WallTime(30)));
+        assert_eq!(done(succession::promotion(&original.bucket, ClusterId(1))).is_some(), promotes);
+        assert_eq!((restore.point.time, restore.image.first_free), (WallTime(taken), first_free));
+        done(restore.carry_out(&original.bucket, &store));
+        assert_eq!(at_once(store.list(key::topic("a/b/later"))).len(), usize::from(taken == 20));
+    }
+}
+
+#[test]
 fn only_one_of_two_promotions_wins() {
     let order = Order { promotes: true, ..Order::default() };
     let race = |original: &Original| {

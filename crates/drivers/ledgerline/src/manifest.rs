@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use formats::MANIFEST;
 use serde::{Deserialize, Serialize};
 use transport::call;
@@ -37,7 +37,28 @@ impl Manifest {
         let text = transport::text::read(&path).with_context(|| {
             format!("cannot read {}; `ledgerline cluster init` writes it", path.display())
         })?;
-        Self::decode(text.as_bytes()).with_context(|| format!("cannot read the manifest {}", path.display()))
+        let manifest = Self::decode(text.as_bytes())
+            .with_context(|| format!("cannot read the manifest {}", path.display()))?;
+        manifest.ensure_unmoved(dir)?;
+        Ok(manifest)
+    }
+
+    /// Fails for a copy of a cluster that still names the original's data, since any command would act on the original.
+    fn ensure_unmoved(&self, dir: &Path) -> Result<()> {
+        for node in &self.nodes {
+            let own = dir.join(&node.name).join("data").canonicalize().ok();
+            if let Some(named) =
+                node.data_dir.as_ref().filter(|named| own.is_some() && named.canonicalize().ok() != own)
+            {
+                bail!(
+                    "{} has been copied or moved: its manifest and settings still name {}. Nothing was changed; correct the \
+                     paths in cluster.json and in each node's settings",
+                    dir.display(),
+                    named.display()
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Replaces the file whole or not at all.

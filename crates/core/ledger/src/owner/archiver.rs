@@ -17,7 +17,7 @@ use super::{ArchiveTuning, Env};
 use crate::archive::{ArchiveReply, ArchiveRequest, Archived, Sweep};
 use crate::log::LogEvent;
 use crate::meta::{Archiving, MetaId, MetaReply, MetaRequest};
-use crate::protocol::ReadResult;
+use crate::protocol::{ReadResult, Room};
 use crate::{
     ClosedGeneration, Epoch, Extent, GenerationId, Holder, Key, LedgerId, NodeName, StorageState, Time,
     WallTime, volume,
@@ -72,6 +72,10 @@ pub(super) struct Archiver {
 impl Env {
     fn has_lost(&self, holder: &Holder) -> bool {
         self.nodes.get(&holder.node).is_some_and(|node| node.record.has_lost(holder.disk))
+    }
+
+    fn lacks_room(&self, holder: &Holder) -> bool {
+        self.nodes.get(&holder.node).is_some_and(|node| node.status().room < Room::Ample)
     }
 
     /// Whether the holder runs, on that disk, and is to stay.
@@ -242,7 +246,7 @@ impl Archiver {
         !unlisted.is_empty() && self.unarchived.generations == 0
     }
 
-    /// The archived generations that are old, or would need repair.
+    /// The archived generations that are old, would need repair, or take room on a full disk.
     fn unwanted_on_disks<'a>(
         &mut self,
         closed: &'a [ClosedGeneration],
@@ -259,7 +263,9 @@ impl Archiver {
             }
             let is_short = record.seats.contains(&None) || !record.holders().all(|holder| env.keeps(holder));
             has_short |= is_short;
-            if index >= recent && !(is_short && is_overdue) {
+            // A shard that takes no entry does not roll, so its newest would never grow old.
+            let is_in_the_way = record.holders().any(|holder| env.lacks_room(holder));
+            if index >= recent && !(is_short && is_overdue) && !is_in_the_way {
                 continue;
             }
             if state.is_none_or(|first| index < first) {

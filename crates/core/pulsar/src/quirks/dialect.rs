@@ -162,6 +162,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
         trips_over_old_chunks: dialect == Dialect::Cpp || is_old || is_go_before(connect, [0, 21]),
         trips_over_the_end: dialect == Dialect::Cpp || is_old_cpp || go_version(connect).is_some(),
         heeds_early_eviction: dialect == Dialect::Go && !is_go_before(connect, [0, 20]),
+        serves_callers_in_turn: connect.client_version.starts_with(pulsar_wire::HTTP_RELAY),
         ..dialect.habits()
     }
 }

@@ -158,6 +158,15 @@ pub fn admit_producer(
     let new_key = HashKey(cx.shared.secrets.random());
     topic.review_policies(&cx.shared.policies);
     topic.producers.rule = cx.shared.policies.rule_of(&topic.name);
+    if cx.shared.connections.client(client).serves_callers_in_turn() {
+        // This caller waits for its own topic's rate, and not for the last caller's.
+        cx.shared.rests.forget(client);
+        if let Some(throttles) = &mut topic.subscriptions.throttles
+            && let Some(until) = throttles.next_publish(cx.now.time)
+        {
+            cx.shared.rests.begin(client, until, cx.now.time);
+        }
+    }
     topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
     let name = topic.producers.names.hold((text, subject), address, new_key);
     if let Patience::Doubtful { stray } = patience {

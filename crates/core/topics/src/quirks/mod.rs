@@ -36,6 +36,7 @@ mod packed_start;
 mod recounting;
 mod refused_list;
 mod refused_send;
+mod relay;
 mod repeated_batch_acks;
 mod restamped_resends;
 mod returning_reader;

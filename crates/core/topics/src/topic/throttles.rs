@@ -47,9 +47,13 @@ impl Throttles {
 
     /// Returns until when its producer must then wait, if it must.
     pub fn count_publish(&mut self, messages: u64, bytes: u64, now: Time) -> Option<Time> {
-        let throttle = self.publishes.as_mut()?;
-        throttle.count(messages, bytes, now);
-        throttle.allowance(now).err()
+        self.publishes.as_mut()?.count(messages, bytes, now);
+        self.next_publish(now)
+    }
+
+    /// When the rate allows a publish again, unless it does now.
+    pub fn next_publish(&mut self, now: Time) -> Option<Time> {
+        self.publishes.as_mut()?.allowance(now).err()
     }
 
     /// The error is when a subscription may be sent anything again.

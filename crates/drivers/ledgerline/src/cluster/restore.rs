@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context as _, Result, anyhow, ensure};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use backup::{Order, Restore};
 use bucket::Bucket;
 use ledger::{ClusterId, WallTime};
 use metadata::backup::Vacancy;
+use metadata::kv::Store;
 
 use super::rebuild::{ETCD_PATIENCE, connect};
 use super::up;
@@ -107,6 +108,8 @@ pub fn run(args: &Args) -> Result<()> {
                 )
             })?;
         }
+        let restore =
+            if args.even_if_data_is_lost { restore } else { catch_up(restore, &bucket, &etcd).await? };
         Waiting::during("etcd is being filled", restore.carry_out(&bucket, &etcd)).await?;
         anyhow::Ok(own)
     })?;
@@ -123,6 +126,25 @@ pub fn run(args: &Args) -> Result<()> {
         None => println!("Start its storage nodes and its brokers."),
     }
     Ok(())
+}
+
+async fn catch_up(restore: Restore, bucket: &Bucket, etcd: &impl Store) -> Result<Restore> {
+    let examined = restore.point.time;
+    let catching_up = restore.catch_up(bucket, etcd, wall_time(SystemTime::now()));
+    let newest = match Waiting::during("what came meanwhile is being read", catching_up).await {
+        Err(backup::Error::Bucket(cause)) if cause.is_damage() => bail!(
+            "{cause}. The original may have been stopped already. Bring it back, or run this again with --at {}",
+            shown(examined)
+        ),
+        outcome => outcome?,
+    };
+    if newest.point.time != examined {
+        println!(
+            "The original went on meanwhile, so its restore point of {} is taken.",
+            shown(newest.point.time)
+        );
+    }
+    Ok(newest)
 }
 
 /// Two URLs may lead to one bucket, with other keys or by another endpoint. So this writes by one, and reads by the other.

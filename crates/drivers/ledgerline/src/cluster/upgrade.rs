@@ -92,7 +92,6 @@ fn ensure_local_and_stopped(dir: &Path, manifest: &Manifest) -> Result<()> {
         "this cluster has several machines. Stop every node, and install this build everywhere. Start each member with \
          `--upgrade` after its usual command, and the other nodes once the members are ready"
     );
-    ensure_unmoved(dir, manifest)?;
     for node in &manifest.nodes {
         ensure!(
             Daemon::new(dir, node).pid().is_none() && is_released(node),
@@ -100,24 +99,6 @@ fn ensure_local_and_stopped(dir: &Path, manifest: &Manifest) -> Result<()> {
             node.name,
             dir.display()
         );
-    }
-    Ok(())
-}
-
-/// Fails for a copy of a cluster whose manifest still names the original's data.
-pub fn ensure_unmoved(dir: &Path, manifest: &Manifest) -> Result<()> {
-    for node in &manifest.nodes {
-        let own = dir.join(&node.name).join("data").canonicalize().ok();
-        if let Some(named) =
-            node.data_dir.as_ref().filter(|named| own.is_some() && named.canonicalize().ok() != own)
-        {
-            bail!(
-                "{} has been copied or moved: its manifest and settings still name {}. Nothing was changed; correct the \
-                 paths in cluster.json and in each node's settings",
-                dir.display(),
-                named.display()
-            );
-        }
     }
     Ok(())
 }

@@ -23,7 +23,6 @@ use crate::waiting::Waiting;
 const RUNNING_PATIENCE: Duration = Duration::from_secs(5);
 
 pub fn run(args: &Args, dir: &Path, manifest: &Manifest) -> Result<()> {
-    upgrade::ensure_unmoved(dir, manifest)?;
     let urls = Access::at(dir.into()).urls()?;
     let of_role = |role| manifest.nodes.iter().filter(move |node| node.role == role);
     let runs = |role| of_role(role).any(|node| Daemon::new(dir, node).pid().is_some() || node.is_ready());

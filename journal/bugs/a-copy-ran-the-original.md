@@ -1,0 +1,11 @@
+# `cluster up` on a copy ran the original
+
+**Symptom.** After `cp -a demo trial`, commands with `--dir trial` upgraded the original's data and deleted its topic.
+
+**Found by** an independent test of the operator's tools, at `c85e633d`. `451d1bec` has it too.
+
+**Cause.** The manifest has absolute paths, and only two commands compared them with its folder.
+
+**Fix.** `Manifest::read` does, so every command refuses such a copy.
+
+**Test.** `upgrade/what-is-refused`.
