@@ -11,7 +11,8 @@
 **Fix.** A kept session's home has a copy of its filters (`mqtt/src/home/filters.rs`). A connection that finds a topic without them puts them back before its `CONNACK`, if it may consume there.
 If the topic cannot be made again or has no room, the device is let in, and its connection keeps trying, ever more rarely. Filters from before this build are copied when the device next connects.
 An independent test found that the first fix lacked both, and locked a device out at `maxSubscriptionsPerTopic`. Another found that an `UNSUBSCRIBE` meanwhile did not reach the home (`devices/unsubscribes-from-a-deleted-topic`).
-A broker that has lost etcd lets the device in first, since no topic can be made then (`devices/deleted-topic-without-etcd`). A call in the seconds before it notices still waits 30 s, and is refused.
+No topic can be made without etcd, so its owner then says so, and the device is let in (`devices/deleted-topic-without-etcd`).
+At first the edge judged that, and an independent test of clients showed a device without its filters in a topic that had been made again (`devices/remade-topic-without-etcd`).
 
 **Cost.** A kept session's `SUBACK` and `UNSUBACK` wait for its home too. The state ledger has one more record.
 

@@ -203,6 +203,22 @@ def subscribes_inside_a_transaction(folder):
         return got == [b"unload"] and not stale, f"before the second order it got {got}; the other got {len(stale)} old messages"
 
 
+def retained_overtakes_a_transaction(folder):
+    """A truck subscribes while an order is in an open transaction, and a later one is retained. Control: it subscribes first."""
+    with fleet(folder, brokers=1) as (cluster, _):
+        truck, desk = Truck("truck"), Truck("desk")
+        if CONTROL:
+            truck.subscribe("orders", 1)
+        program = subprocess.Popen(["java", "-Xmx256m", "TwoOrders", cluster.url], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        require("half\n" in program.stdout, "the first order was not sent")
+        desk.publish("orders", "wait", 1, retain=True)
+        desk.settle()
+        truck.subscribe("orders", 1)
+        program.communicate("\n", PATIENCE)
+        got = [message.payload for message in truck.until(b"leave")]
+        return got[-2:] == [b"unload", b"wait"], f"before the last order it got {got}"
+
+
 def publish_and_leave(folder):
     """A bare mosquitto_pub waits for nothing at QoS 0. All its lines are stored, and its session leaves nothing behind."""
     with fleet(folder, brokers=1) as (cluster, client):
@@ -219,4 +235,4 @@ def publish_and_leave(folder):
 
 
 CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, subscribes_inside_a_transaction,
-                publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL, *returns.ALL)
+                retained_overtakes_a_transaction, publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL, *returns.ALL)

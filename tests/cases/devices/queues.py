@@ -2,6 +2,7 @@
 
 import contextlib
 import select
+import time
 from pathlib import Path
 
 import pulsar
@@ -204,6 +205,23 @@ def deleted_topic_without_etcd(folder):
         return False, "it is refused twice"
 
 
+def remade_topic_without_etcd(folder):
+    """A truck's topic has been deleted and made again. It returns while etcd is away, and has its filters at once."""
+    with fleet(folder, brokers=1) as (cluster, client):
+        truck = Truck("truck")
+        truck.subscribe("orders")
+        truck.leave()
+        cluster.must("DELETE", "persistent/public/default/mqtt?force=true")
+        producer = client.create_producer("mqtt")
+        if not CONTROL:
+            cluster.kill("meta")
+            time.sleep(15)
+        truck = Truck("truck")
+        producer.send(b"go", partition_key="orders")
+        has_come = wait_until(lambda: not truck.messages.empty(), PATIENCE)
+        return has_come, f"its order has come: {has_come}"
+
+
 def will_at_a_full_backlog(folder, policy):
     with fleet(folder, brokers=1) as (cluster, client):
         fill_the_queue(cluster, client, policy)
@@ -227,4 +245,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, deleted_topic_without_etcd, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, deleted_topic_without_etcd, remade_topic_without_etcd, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]

@@ -110,7 +110,13 @@ impl Owner {
             }
             (Ok(false), _) => false,
             // Only an attach makes the catalogue list a topic.
-            (Err(NoStore::NoTopic), TopicAsk::Join { may_create: true, .. }) => true,
+            (Err(NoStore::NoTopic), TopicAsk::Join { may_create: true, .. }) => {
+                // A device that only returns to its filters must not wait for etcd.
+                if !(lane.is_registered() || asker.is_home()) {
+                    lane.post(asker.answer(&topic, TopicNews::Unknown(0)));
+                }
+                true
+            }
             (Err(NoStore::NoTopic), &TopicAsk::As { guest, .. }) => {
                 return lane.post(asker.answer(&topic, TopicNews::Unknown(guest)));
             }

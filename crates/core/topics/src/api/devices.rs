@@ -256,7 +256,7 @@ pub enum TopicNews {
     Joined { guest: u64, held: Vec<u16>, filters: Vec<Filter>, must_listen: bool },
     /// The session is no guest.
     Absent,
-    /// There is no such guest any more.
+    /// There is no such guest any more. To a `Join`, it says that the topic cannot be made while etcd is away.
     Unknown(u64),
     /// The sender cannot go on.
     Refused(Objection),

@@ -41,7 +41,7 @@ fn a_device_that_calls_during_its_topic_s_deletion_is_let_in_with_its_filters() 
     operate(&mut rig, Verb::Delete);
     rig.port.is_catalogue_slow = false;
     assert!(
-        matches!(&exchange(&mut rig, truck, Vec::new())[..], [Packet::Connack(it)] if it.session_present)
+        matches!(&exchange(&mut rig, truck, Vec::new())[..], [Packet::Connack(it), ..] if it.session_present)
     );
     assert_eq!(orders_that_come(&mut rig, truck), 1);
 }
@@ -92,4 +92,19 @@ fn a_filter_that_is_dropped_under_an_expiry_of_0_does_not_return() {
     assert_eq!(orders_that_come(&mut rig, truck), 0);
     let (truck, _) = resumed(&mut rig, "truck");
     assert_eq!(orders_that_come(&mut rig, truck), 0);
+}
+
+#[test]
+fn a_packet_id_that_a_deletion_has_made_the_topic_forget_is_released_once() {
+    let mut rig = rig_with_an_absent_truck();
+    let service = connected(&mut rig, "service", 0);
+    let order = v5::Publish { qos_pid: QosPid::Level2(Pid::default()), ..message(1, "orders", 1) };
+    exchange(&mut rig, service, encode(order));
+    let (truck, answers) = resumed(&mut rig, "truck");
+    let [_, Packet::Publish(order)] = &answers[..] else { panic!("{answers:?}") };
+    rig.input(Input::ClientClosed(truck));
+    operate(&mut rig, Verb::Delete);
+    let release = v5::Pubrel::new_success(order.qos_pid.pid().unwrap()).into();
+    assert!(resumed(&mut rig, "truck").1.contains(&release));
+    assert_eq!(resumed(&mut rig, "truck").1.len(), 1);
 }

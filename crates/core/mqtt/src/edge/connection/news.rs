@@ -79,15 +79,23 @@ impl Connection {
         if matches!(news, TopicNews::Joined { .. } | TopicNews::Absent) {
             self.hold.vouch(cx.lane.now().time);
         }
+        let is_restoring = matches!(self.pending.as_deref(), Some(Pending::Restoration))
+            && link.stage() == Stage::Joining
+            && link.is_changing()
+            && link.guest.is_none();
+        let news = match news {
+            TopicNews::Unknown(_) if is_restoring && link.is_drained() => {
+                TopicNews::Refused(Objection::Unfit("no topic can be made without etcd".into()))
+            }
+            news => news,
+        };
         match (news, link.stage()) {
             (TopicNews::Stored(stored), _) => self.publishing.on_stored(index, stored, links, cx),
             (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
             (TopicNews::Released(releases), _) => self.publishing.on_released(number, releases, links, cx),
             // A topic that cannot be made again must not lock its devices out.
             (TopicNews::Refused(Objection::OverLimit(reason) | Objection::Unfit(reason)), Stage::Joining)
-                if matches!(self.pending.as_deref(), Some(Pending::Restoration))
-                    && link.is_changing()
-                    && link.guest.is_none() =>
+                if is_restoring =>
             {
                 if matches!(self.phase, Phase::Resuming(_)) {
                     tracing::warn!(session = %links.me.session.name, topic = %link.topic, "a session's filters cannot be put back yet: {reason}");
@@ -106,10 +114,8 @@ impl Connection {
             (TopicNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
             (TopicNews::Absent, Stage::Resuming) => {
                 link.enter(Stage::Absent);
-                // No topic can be made without etcd, and the device must not wait for that.
-                if cx.lane.is_registered() {
-                    link.restore_filters();
-                }
+                link.note_lost_guest();
+                link.restore_filters();
             }
             (TopicNews::Joined { guest, held, filters, must_listen }, Stage::Resuming) => {
                 link.enter(Stage::Joined(guest));
@@ -123,6 +129,8 @@ impl Connection {
                 link.restore_filters();
                 if must_listen {
                     self.resume_deliveries(index, filters, cx);
+                } else {
+                    link.note_lost_guest();
                 }
             }
             (TopicNews::Joined { guest, .. }, Stage::Joining) => {

@@ -4,6 +4,8 @@
 //! A message at level 2 is delivered once because its number is saved before it is offered, and because its ack is saved,
 //! no later than the receipt, before the device is told to release that number.
 
+mod retained;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::task::{Poll, ready};
@@ -381,6 +383,8 @@ impl Outlet {
             let offer = body.and_then(|body| self.offer_of(place, &body, guest));
             self.began_at.1 = self.began_at.1.saturating_sub(1);
             (place, None, offer, Vec::new())
+        } else if self.is_retained_ahead(guest, &store) {
+            return Ok(Look::Idle);
         } else {
             let Drawn { place, tap, message } = match self.draw(lane, out) {
                 Poll::Ready(Some(drawn)) => drawn,
@@ -395,6 +399,7 @@ impl Outlet {
         let Some(mut offer) = offer else {
             return self.finish((place, tap), inherited, lane, out).map(|()| Look::Done);
         };
+        self.owe_overtaker(&offer, lane)?;
         let number = match inherited {
             None if offer.level == 2 => Some(self.assign_number(place, lane)?),
             inherited => inherited,
@@ -417,17 +422,6 @@ impl Outlet {
         }
         self.saves.push(Parcel::Offer(offer));
         Ok(Look::Done)
-    }
-
-    /// Whether its queue may have a message from before this offset. A retained one must not overtake that, or the device
-    /// would end on the older state.
-    fn is_any_queued_before(&self, offset: u64, guest: &Guest, store: &DeviceStore) -> bool {
-        let Some(tap) = self.taps.iter().find(|tap| tap.source == Source::Own) else { return false };
-        let starts =
-            guest.filters.iter().filter(|(filter, _)| !is_shared(&filter.text)).map(|&(_, from)| from);
-        starts
-            .min()
-            .is_some_and(|start| store.has_unacked(&tap.subscription, start.max(tap.drawn_end)..offset))
     }
 
     /// The next message of any tap. They take turns.
