@@ -10,8 +10,9 @@ import time
 import pulsar
 import servers
 import wire
-from harness import CONTROL, require
+from harness import CONTROL, PROCESSES, PROGRAMS, require
 from subscribers import TOPIC, Cluster, drain, on_a_site
+from trucks import MQTT_PORT, Truck
 
 SECONDS = 180
 CASES = {}
@@ -123,6 +124,74 @@ def resend_after_its_message_expired(site):
             sender.kill()
     is_honest = result != "Ok" or "scan" in texts
     return is_honest and goes_on, f"the send ended as {result}, the subscription got {texts}, and the next succeeded: {goes_on}"
+
+
+@case
+def go_resends_after_its_message_expired(site):
+    """The same with Go, which can fail no single send."""
+    cluster = Cluster(site)
+    cluster.admin("POST", TTL, TTL_SECONDS)
+    subscribe(cluster).close()
+    owner = cluster.owner()
+    url = "pulsar://" + ",".join(f"127.0.0.1:{port}" for port in cluster.ports)
+    sender = PROCESSES.start([PROGRAMS / "go-producers", url, 30_000], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    hear = lambda *starts: next(line for line in sender.stdout if line.startswith(starts))
+    print(f"create p topic={TOPIC}\nsend p", file=sender.stdin, flush=True)
+    require(hear("acked") and received(cluster), "the first message has not come")
+    cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+    print("send p first=1", file=sender.stdin, flush=True)
+    time.sleep(0.3)
+    if not CONTROL:
+        sender.send_signal(signal.SIGSTOP)
+    outage(cluster, owner)
+    if not CONTROL:
+        cluster.publish(["other"])
+        require(received(cluster) == ["other"], "the later message was not delivered")
+    sender.send_signal(signal.SIGCONT)
+    result, texts = hear("acked", "failed"), received(cluster)
+    print("send p first=2", file=sender.stdin, flush=True)
+    later = hear("acked", "failed")
+    return (result.startswith("failed") or texts != []) and later.startswith("acked"), f"it said {[result, later]}, and the subscription got {texts}"
+
+
+def device_resends_after_an_outage(site, is_late):
+    cluster = Cluster(site, "--mqtt-port", MQTT_PORT)
+    cluster.admin("POST", TTL, TTL_SECONDS)
+    cluster.admin("POST", "namespaces/public/default/mqttLevels", 1)
+    require(not received(cluster), "the topic is not empty")
+    owner, name = cluster.owner(), TOPIC.rpartition("/")[2]
+    truck = Truck("truck", MQTT_PORT + (int(owner[-1]) + 1) % 3)
+    truck.publish(name, "first", 2)
+    truck.settle()
+    require(received(cluster) == ["first"], "the first message has not come")
+    cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+    if not CONTROL:
+        truck.publish(name, "scan", 2)
+    time.sleep(0.3)
+    truck.leave()
+    outage(cluster, owner)
+    if is_late:
+        cluster.publish(["other"])
+        require(received(cluster) == ["other"], "the later message was not delivered")
+    truck.client.reconnect()
+    truck.client.loop_start()
+    if CONTROL:
+        truck.publish(name, "scan", 2)
+    truck.settle()
+    texts = received(cluster)
+    return texts == ["scan"], f"of a message that had just been acknowledged, the subscription got {texts}"
+
+
+@case
+def device_resends_after_a_long_outage(site):
+    """A message at QoS 2 is on the disks, and is resent after an outage longer than its time to live. Control: it is not sent before."""
+    return device_resends_after_an_outage(site, False)
+
+
+@case
+def device_resends_after_its_message_expired(site):
+    """The same, once another's later message has been delivered."""
+    return device_resends_after_an_outage(site, True)
 
 
 @case

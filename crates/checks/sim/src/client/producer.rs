@@ -190,7 +190,7 @@ impl Producer {
     }
 
     /// Once exclusive access is lost, the application makes a new producer.
-    pub fn on_refused(&mut self, env: &Env, refusal: &ErrorResponse) {
+    pub fn on_refused(&mut self, env: &mut Env, refusal: &ErrorResponse) {
         self.is_turned_away = refusal.error() == ServerError::TopicTerminated;
         ensure!(
             !self.is_turned_away || env.checker.may_be_terminated(self.plan.topic),
@@ -199,6 +199,9 @@ impl Producer {
         );
         if refusal.error() == ServerError::ProducerBlockedByQuota {
             probe::reached("client: a producer is held back by a backlog");
+        }
+        if refusal.message.contains("time to live") && !self.instance.pending.is_empty() {
+            self.fail_pending(env);
         }
         if refusal.error() == ServerError::ProducerFenced {
             ensure!(self.has_asked_for_exclusive, RightAnswer, "a producer is refused for good: {refusal:?}");
@@ -272,11 +275,16 @@ impl Producer {
         };
         if oldest.since + timeout <= env.now() {
             probe::reached("client: sends time out");
-            instance.unsent_chunks.clear();
-            self.expired += instance.pending.drain(..).len();
-            let sender = instance.sender.expect("it sends only once it has attached");
-            env.checker.on_abandon(self.plan.topic, sender, instance.next_serial);
+            self.fail_pending(env);
         }
+    }
+
+    fn fail_pending(&mut self, env: &mut Env) {
+        let instance = &mut self.instance;
+        instance.unsent_chunks.clear();
+        self.expired += instance.pending.drain(..).len();
+        let sender = instance.sender.expect("it sends only once it has attached");
+        env.checker.on_abandon(self.plan.topic, sender, instance.next_serial);
     }
 
     fn compose(&mut self, session: &mut Session) {

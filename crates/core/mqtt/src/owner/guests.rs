@@ -5,6 +5,7 @@
 
 use lane::{Lane, Protocol};
 use ledger::ShardId;
+use message::DeviceStamp;
 use probe::Bug;
 use records::TopicName;
 use smol_str::SmolStr;
@@ -37,6 +38,17 @@ pub fn subscriptions_of(guest: &SmolStr, filters: &[(Filter, u64)]) -> Vec<SmolS
     names
 }
 
+/// A returning device may resend what it has not released. If that has expired unseen, the resend must be stored anew.
+fn forget_expired_ids(number: u64, store: &mut DeviceStore) {
+    let Some(guest) = store.guest(number).filter(|guest| guest.has_recovered_entries()) else { return };
+    let held = guest.held.clone();
+    let is_held = |stamp: &DeviceStamp| held.get(&stamp.packet_id) == Some(&(stamp.sequence + 1));
+    let epoch = guest.epoch;
+    for stamp in store.revive(number, |stamp| stamp.epoch == epoch && is_held(stamp)) {
+        store.change_guest(number, GuestRecord::Released(stamp.packet_id));
+    }
+}
+
 impl Host<'_> {
     pub fn store(self, lane: &mut Lane) -> DeviceStore<'_> {
         lane.device_store(self.0, self.1).expect("a host stays while a note is carried out")
@@ -64,6 +76,7 @@ impl Host<'_> {
                 Err(refusal) => return Err(TopicNews::Refused(Objection::OverLimit(refusal.to_string()))),
             },
         };
+        forget_expired_ids(guest, store);
         store.change(DeviceRecord::Joined { guest, name, birth, epoch });
         Ok(guest)
     }

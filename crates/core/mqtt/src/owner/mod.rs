@@ -209,6 +209,17 @@ impl Owner {
             }
             GuestAsk::Publish { settled, first, publications } => {
                 let stored = if guest.epoch == epoch { guest.stored } else { 0 };
+                if guest.has_recovered_entries() && !asker.is_home() && stored > settled {
+                    let expired =
+                        store.revive(number, |stamp| stamp.epoch == epoch && stamp.sequence >= settled);
+                    let reason = "a message has outlived its time to live during an outage; send it again";
+                    let news = if expired.is_empty() {
+                        TopicNews::Stored(stored)
+                    } else {
+                        TopicNews::Refused(Objection::Unfit(reason.into()))
+                    };
+                    return store.post_when_durable(asker.answer(topic, news));
+                }
                 let batch = Batch { guest: number, epoch, stored, settled, first, publications };
                 self.inlets.publish((shard, topic), &asker, batch, lane, out);
             }

@@ -251,12 +251,46 @@ fn the_late_resend_of_a_recovered_message_that_was_acked_gets_its_receipt() {
     resend(&mut rig);
 }
 
-/// Its client cannot be told to fail a send.
+/// These clients cannot be told to fail one send, but fail all at this refusal.
 #[test]
-#[should_panic(expected = "it is acknowledged, and has expired unseen")]
-fn known_issue_gos_late_resend_after_a_long_outage_gets_no_receipt() {
-    let (_, heard) = resend_too_late("Pulsar-Go-v0.21.0", false);
-    assert!(!matches!(heard[0], Command::SendReceipt(_)), "it is acknowledged, and has expired unseen");
+fn gos_late_resend_after_a_long_outage_gets_no_receipt() {
+    for version in ["Pulsar-Go-v0.21.0", "3.1.2"] {
+        let (mut rig, heard) = resend_too_late(version, false);
+        assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+        rig.disconnect(B);
+        let next = topics::ClientId(9);
+        rig.connect(next, version);
+        let heard = rig.ask(next, Producer { epoch: 2, ..producer("p") });
+        assert!(
+            matches!(&heard[0], Command::Error(it) if it.error() == ServerError::ProducerFailedByQuota),
+            "{heard:?}"
+        );
+        rig.produce(next, Producer { epoch: 3, ..producer("p") });
+        rig.ask(next, send("p", 2));
+        assert_eq!(rig.stored(), [0, 1, 7, 2]);
+    }
+}
+
+#[test]
+fn a_replicators_late_resend_fails_and_its_next_attempt_is_a_new_message() {
+    let mut rig = rig();
+    limit(&mut rig, 60);
+    let replicated =
+        || send_with(&message::Metadata { is_replicated: true, origin: b"east", ..metadata("far", 1) }, 1);
+    rig.produce(B, producer("p"));
+    rig.tell(B, replicated());
+    rig.tick(0);
+    rig.now.wall.0 += HOUR;
+    rig.take_over(|_| true);
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    rig.produce(C, producer("other"));
+    rig.ask(C, send("other", 7));
+    rig.wait(8_000);
+    assert_eq!(rig.received(A), [7]);
+    rig.produce(B, Producer { epoch: 1, ..producer("p") });
+    assert!(matches!(rig.ask(B, replicated())[..], [Command::SendError(_)]));
+    rig.ask(B, replicated());
+    assert_eq!(rig.received(A), [1]);
 }
 
 #[test]

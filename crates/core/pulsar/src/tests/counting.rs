@@ -1010,6 +1010,24 @@ fn python_s_delayed_messages_are_spared_only_while_they_may_overtake_an_added_pa
     }
 }
 
+#[test]
+fn python_s_first_batch_on_an_added_partition_may_stay_open_for_any_time() {
+    for (payload, due) in [(2, 1), (1, 2)] {
+        let mut rig = by_number();
+        rig.now.wall.0 = 0;
+        rig.connect(A, PYTHON);
+        rig.produce(A, Producer { topic: format!("{TOPIC}-partition-1"), ..producer("p") });
+        for (publish_time, payload, due) in [(0, 1, 1), (60_000, payload, due)] {
+            rig.tell(
+                A,
+                send_with(&Metadata { deliver_at: Some(due), publish_time, ..metadata("p", 1) }, payload),
+            );
+        }
+        rig.settle();
+        assert_eq!(rig.shared.stats().published_messages, 2);
+    }
+}
+
 /// A recount's delayed messages send the same frames.
 #[test]
 #[should_panic(expected = "the repeat is stored")]

@@ -26,6 +26,7 @@ pub use self::growth::reserve_sparingly;
 pub use self::late::Late;
 pub use self::numbering::{Numbering, has_tag, is_stand_in, packed, position_of};
 pub use self::page::Spot;
+pub use self::recovered::EXPIRED_UNSEEN;
 pub use self::recovered::Recovered;
 pub use self::timeline::{Candidates, Timeline, tolerance_millis};
 pub use self::window::{CachedEntry, Summary, Window, body_of, is_vacancy, metadata_of, vacancy};

@@ -14,6 +14,10 @@ use super::growth::reserve_sparingly;
 use super::timeline::FINEST_MILLIS;
 use crate::stored::{EntriesRecord, Record};
 
+/// Why such a resend is refused.
+pub const EXPIRED_UNSEEN: &str = "this message, or one before it, was stored before an outage, and its time to live has \
+     run out since; publish it anew if it is still wanted";
+
 /// Marks in the order of their offsets. Each says that the entries before its offset were appended by its time.
 #[derive(Debug, Default)]
 pub struct Recovered {

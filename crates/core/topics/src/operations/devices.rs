@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledger::log::Log;
 use ledger::{LedgerId, Now};
-use message::Body;
+use message::{Body, DeviceStamp};
 use probe::Bug;
 use rand::RngExt;
 use records::TopicName;
 
-use super::{create, detach};
+use super::{create, detach, postponed_receipts};
 use crate::api::devices::SessionName;
 use crate::api::transactions::Letter;
 use crate::api::{DropReason, Events, MessageId, Refusal};
@@ -88,6 +88,26 @@ impl<'a> DeviceStore<'a> {
     /// The number of the guest with this name.
     pub fn number_of(&self, name: &str) -> Option<u64> {
         self.devices().number_of(name)
+    }
+
+    /// A guest is back after a takeover, and may still await the acknowledgements of some of its entries. Those get a new
+    /// life, as at a resend. Returns the ones for which it is too late, since they have expired unseen.
+    pub fn revive(&mut self, guest: u64, is_awaited: impl Fn(&DeviceStamp) -> bool) -> Vec<DeviceStamp> {
+        let mut recovered = self.devices_mut().recovered_of(guest).map(std::mem::take).unwrap_or_default();
+        let Self { shard, ledger, shared, now } = self;
+        recovered.retain(|&(offset, stamp)| {
+            let was_dropped = shard.table[*ledger].entries.recovered.was_dropped(offset);
+            if is_awaited(&stamp) && !was_dropped {
+                postponed_receipts::note_resend_in_feed(shard, *ledger, offset, &shared.policies, *now);
+                postponed_receipts::note_resend(shard, *ledger, offset, &shared.policies, *now);
+            }
+            is_awaited(&stamp) && was_dropped
+        });
+        let expired = recovered.iter().map(|&(_, stamp)| stamp).collect();
+        if let Some(own) = self.devices_mut().recovered_of(guest) {
+            *own = recovered;
+        }
+        expired
     }
 
     /// Whether any guest has a filter with this text.
@@ -255,6 +275,12 @@ pub fn note_entry(
         if stamp.packet_id != 0 && !(is_replayed && probe::planted(Bug::ReplayForgetsHeldIds)) {
             store.change_guest(stamp.guest, GuestRecord::Held(stamp.packet_id, stored.unwrap_or(0)));
         }
+    }
+    if is_replayed
+        && stamp.level > 0
+        && let Some(recovered) = store.devices_mut().recovered_of(stamp.guest)
+    {
+        recovered.push((offset, stamp));
     }
     if stamp.is_retained {
         let name = String::from_utf8_lossy(metadata_of(body).partition_key.unwrap_or_default());

@@ -5,11 +5,11 @@
 //! producer relies on the order of what it is told, so all that follows such a receipt waits too.
 
 use ledger::log::Log;
-use ledger::{AppendTime, LedgerId};
+use ledger::{AppendTime, LedgerId, Now};
 
 use crate::api::{Address, Events};
 use crate::entries::Offset;
-use crate::log::{Action, Publish, Resend};
+use crate::log::{Action, Publish};
 use crate::shard::Shard;
 use crate::shared::{Context, Policies};
 
@@ -28,35 +28,38 @@ pub fn must_wait(
 }
 
 /// A producer resends the entry at `offset`, so this may be its first receipt.
-pub fn note_resend(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &Context<impl Log, impl Events>) {
+pub fn note_resend(shard: &mut Shard, ledger: LedgerId, offset: Offset, policies: &Policies, now: Now) {
     let topic = &mut shard.table[ledger];
-    topic.review_policies(&cx.shared.policies);
-    if topic.stale_before(cx.now.wall).is_some_and(|stale| topic.entries.recovered.strike_off(offset, stale))
-    {
+    topic.review_policies(policies);
+    if topic.stale_before(now.wall).is_some_and(|stale| topic.entries.recovered.strike_off(offset, stale)) {
         probe::reached("publish: a resend dates its entry by the takeover");
-        shard.writer.touch(ledger, cx.now);
+        shard.writer.touch(ledger, now);
         shard.agenda.wake(ledger);
     }
 }
 
 /// The same for the entry's pointer in a feed. Call it first. Nothing says which of the recovered pointers that is, so
-/// all of them live on.
-pub fn note_resend_in_feed(shard: &mut Shard, resend: &Resend, cx: &mut Context<impl Log, impl Events>) {
-    let topic = &shard.table[resend.ledger];
-    let Some(source) = topic.source.as_ref().filter(|_| topic.entries.recovered.has(resend.offset)) else {
-        return;
+/// all of them live on. Returns whether the receipt must wait for a commit.
+pub fn note_resend_in_feed(
+    shard: &mut Shard,
+    source: LedgerId,
+    offset: Offset,
+    policies: &Policies,
+    now: Now,
+) -> bool {
+    let topic = &shard.table[source];
+    let Some(source) = topic.source.as_ref().filter(|_| topic.entries.recovered.has(offset)) else {
+        return false;
     };
     let ledger = source.feed;
     let feed = &mut shard.table[ledger];
-    feed.review_policies(&cx.shared.policies);
-    if feed.stale_before(cx.now.wall).is_some_and(|stale| feed.entries.recovered.strike_off_latest(stale)) {
-        shard.writer.touch(ledger, cx.now);
+    feed.review_policies(policies);
+    if feed.stale_before(now.wall).is_some_and(|stale| feed.entries.recovered.strike_off_latest(stale)) {
+        shard.writer.touch(ledger, now);
         shard.agenda.wake(ledger);
     }
     // Another source's resend may have struck them off a moment ago.
-    if shard.table[ledger].ttl_seconds.is_some() {
-        shard.pending.after_barrier(cx.log, Action::AwaitCommit(resend.address));
-    }
+    shard.table[ledger].ttl_seconds.is_some()
 }
 
 /// Runs the action once all that the shard knows now is saved.

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use message::DeviceStamp;
 use smol_str::SmolStr;
 
 use crate::api::devices::Filter;
+use crate::entries::Offset;
 use crate::stored::{GuestRecord, Handing};
 
 const GUEST_BYTES: usize = 320;
@@ -34,11 +36,18 @@ pub struct Guest {
     pub handing: BTreeMap<u16, Handing>,
     /// Those that it has received, in that order. Some devices hand a message on only at its release.
     pub received: VecDeque<u16>,
+    /// Its entries that this owner has found beyond the checkpoint, until it asks for them. They are not saved.
+    pub(crate) recovered: Vec<(Offset, DeviceStamp)>,
     /// Whether it has not been heard since the last review.
     pub(super) is_quiet: bool,
 }
 
 impl Guest {
+    /// Whether [`revive`](crate::DeviceStore::revive) has anything to look at.
+    pub fn has_recovered_entries(&self) -> bool {
+        !self.recovered.is_empty()
+    }
+
     /// Whether it may be due deliveries.
     pub fn must_listen(&self) -> bool {
         !(self.filters.is_empty() && self.handing.is_empty())

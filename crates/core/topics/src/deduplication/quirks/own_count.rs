@@ -1,7 +1,7 @@
 //! The sequence numbers that a client gives by itself to new messages, although a higher one is stored.
 //!
 //! - Client: Go, C++ (and so Python and Node.js) and pulsar-rs, in every release; [`Counting`] says how each counts.
-//! - Timers: a receipt is doubted after two housekeepings. An added partition's first batch is taken to stay open for 5 s at most.
+//! - Timers: a receipt is doubted after two housekeepings. An added partition drops a delayed message's exact repeat after 5 s.
 //! - Bug: `journal/bugs/clients-own-numbers-were-dropped.md`, `journal/bugs/python-left-out-a-zero.md`, `journal/bugs/old-python-counted-again.md`.
 //!
 //! Pulsar's rule takes every such message for a duplicate. No application asks for that, since it never chose those
@@ -26,8 +26,10 @@ use crate::stored::{GivenUp, PossibleZero, QuirkRecord, Record, Recount, SavedCo
 /// that were made before that.
 const GAPS_MAX: usize = 2_048;
 
-/// For how long delayed messages are taken to overtake an added partition's first batch, by the client's clock. By default it is 10 ms.
+/// For how long even a delayed message's twin is taken to overtake an added partition's first batch, by the client's clock.
 const BATCH_OPEN_MILLIS_MAX: u64 = 5_000;
+/// Beyond so many, a repeat is not known for one, and is stored.
+const DELAYED_MAX: usize = 64;
 
 /// Where one producer's count stands.
 #[derive(Clone, Debug)]
@@ -62,6 +64,8 @@ pub struct Count {
     flushed_by: Option<u64>,
     /// A publish time by which any batch from before a recount had been begun.
     batch_begun_by: Option<u64>,
+    /// The [likenesses](likeness_of) of the delayed messages that have come meanwhile.
+    delayed: Vec<u64>,
     /// The first receipt that was not late. The client ignores one whose send has timed out.
     timely_receipt: Option<u64>,
     /// Whether housekeeping has found that receipt unread.
@@ -220,6 +224,7 @@ impl Count {
             confirmed: gaps,
             flushed_by: None,
             batch_begun_by: None,
+            delayed: Vec::new(),
             timely_receipt: None,
             is_receipt_overdue: false,
             recount_ends_in: None,
@@ -279,17 +284,18 @@ impl Count {
         self.counting == Counting::FromZero
             || self.accepted.may_be_unused(metadata)
             || self.accepted.begins_recount(metadata, body)
-            || self.may_overtake_recount(metadata)
+            || self.may_overtake_recount(metadata, body)
             || (messages > 1 && may_hold_new(body.batched_sequence_ids(metadata)))
     }
 
     /// Whether it may have passed the open batch that would show a recount.
-    fn may_overtake_recount(&self, metadata: &Metadata) -> bool {
+    fn may_overtake_recount(&self, metadata: &Metadata, body: &Body) -> bool {
         self.accepted.is_overtaken_by(metadata)
             && self.flushed_by.is_none()
-            && self
-                .batch_begun_by
-                .is_none_or(|begun| metadata.publish_time.saturating_sub(begun) <= BATCH_OPEN_MILLIS_MAX)
+            && self.batch_begun_by.is_none_or(|begun| {
+                metadata.publish_time.saturating_sub(begun) <= BATCH_OPEN_MILLIS_MAX
+                    || !likeness_of(metadata, body).is_some_and(|own| self.delayed.contains(&own))
+            })
     }
 
     /// Whether a send ends with the very message whose number was given back. The topic has that content under that
@@ -343,6 +349,9 @@ impl Count {
         self.accepted.note_zero(metadata, body);
         if self.accepted.recount == Recount::IfItSendsZero {
             self.batch_begun_by = Some(metadata.publish_time);
+            if self.delayed.len() < DELAYED_MAX {
+                self.delayed.extend(likeness_of(metadata, body));
+            }
         }
         // A pong follows all the resends. But a batch that was begun before the recount may be written later than that.
         if self.wants_ping() && receipts.read > 0 {
@@ -467,6 +476,7 @@ impl Count {
     /// What it takes.
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
+            + size_of_val(&self.delayed[..])
             + (self.confirmed.ranges.len() + self.accepted.ranges.len()) * size_of::<Range<u64>>()
     }
 
@@ -538,4 +548,11 @@ impl Count {
 
 fn content_of(number: u64, metadata: &Metadata, body: &Body) -> Option<u64> {
     body.content_of(metadata, number).map(|content| HashKey([0; 16]).fingerprint(&[&content]).0)
+}
+
+/// A delayed message's number, time of delivery and content, which its repeat has too.
+fn likeness_of(metadata: &Metadata, body: &Body) -> Option<u64> {
+    let (due, number) = (metadata.deliver_at?, metadata.sequence_id);
+    let content = content_of(number, metadata, body)?;
+    Some(HashKey([0; 16]).fingerprint(&[&due.to_le_bytes(), &number.to_le_bytes(), &content.to_le_bytes()]).0)
 }

@@ -6,13 +6,14 @@ use message::Metadata;
 
 use super::incoming::Incoming;
 use super::refusals::{fail_send, report, resume};
-use crate::api::{Address, ClientId, Event, Events, RefusalKind};
+use crate::api::{Address, Event, Events, RefusalKind};
 use crate::deduplication::{NameId, Verdict};
-use crate::entries::Spot;
+use crate::entries::{EXPIRED_UNSEEN, Spot};
 use crate::log::{Action, Resend};
 use crate::operations::{detach, postponed_receipts, retention};
+use crate::settings::RETURN_AFTER_EVICTION;
 use crate::shard::Shard;
-use crate::shared::{Context, Shared};
+use crate::shared::Context;
 
 /// Does what the verdict on a send calls for, instead of storing it.
 #[inline(never)]
@@ -35,15 +36,8 @@ pub fn carry_out(
             probe::reached("publish: a duplicate");
             cx.shared.stats.duplicates += 1;
             let is_early_chunk = metadata.chunk.is_some_and(|chunk| !chunk.is_last());
-            if topic.entries.recovered.was_dropped(offset)
-                && !is_early_chunk
-                && let Some(kind) = failure_for(address.client, metadata, cx.shared)
-            {
-                let message = "this message was stored before an outage, and its time to live has run out since; \
-                               publish it anew if it is still wanted";
-                // It is stored, so the sends behind it follow no gap, and its producer may stay.
-                report(shard, address, send, kind.because(message), cx);
-                return;
+            if topic.entries.recovered.was_dropped(offset) && !is_early_chunk {
+                return refuse_expired(shard, incoming, cx);
             }
             if is_early_chunk {
                 // That tells a detach that receipts may be held.
@@ -51,8 +45,10 @@ pub fn carry_out(
             }
             topic.producers.names.postpone_receipt(name);
             let resend = Resend { address, send, ledger, name, offset, is_early_chunk };
-            postponed_receipts::note_resend_in_feed(shard, &resend, cx);
-            postponed_receipts::note_resend(shard, ledger, offset, cx);
+            if postponed_receipts::note_resend_in_feed(shard, ledger, offset, &cx.shared.policies, cx.now) {
+                shard.pending.after_barrier(cx.log, Action::AwaitCommit(address));
+            }
+            postponed_receipts::note_resend(shard, ledger, offset, &cx.shared.policies, cx.now);
             save_revision(shard, address, ledger, name, cx);
             shard.pending.after_barrier(cx.log, Action::Resent(resend));
         }
@@ -100,10 +96,17 @@ pub fn carry_out(
     }
 }
 
-/// The refusal that makes a send fail, if any does. A replicator or a device would bring it again for ever.
-fn failure_for(client: ClientId, metadata: &Metadata, shared: &Shared) -> Option<RefusalKind> {
-    let is_insistent = metadata.is_replicated || client == ClientId::DEVICES;
-    shared.connections.client(client).refusal_that_fails_a_send().filter(|_| !is_insistent)
+/// A client that can fail no single send fails all that are pending, when its next attach is refused as for a full backlog.
+fn refuse_expired(shard: &mut Shard, incoming: Incoming, cx: &mut Context<impl Log, impl Events>) {
+    let Incoming { address, ledger, producer, send, .. } = incoming;
+    if let Some(kind) = cx.shared.connections.client(address.client).refusal_that_fails_a_send() {
+        // It is stored, so the sends behind it follow no gap, and its producer may stay.
+        report(shard, address, send, kind.because(EXPIRED_UNSEEN), cx);
+    } else {
+        shard.table[ledger].producers.names.note_expired_resend(producer.name);
+        shard.table[ledger].producers.keep_place(address, cx.now.time + RETURN_AFTER_EVICTION);
+        detach::evict(shard, address, cx);
+    }
 }
 
 /// A send that is not stored shows a successor nothing, unless it is resent. So if it has changed its name's count, its
