@@ -13,6 +13,11 @@ so all of them count as stored at the takeover. What a feed has dropped is noted
 
 **Cost.** The state ledger has a new record. At first the producer had to attach again after each refusal, and an independent test found that 257 of them took 27 s. It now stays, since the refused send leaves no gap. The send also fails if another subscription has had the message.
 
-**What is left.** Go's client, Java's before 2.8, a replicator and a device cannot be told to fail a send, and C++'s before 3.2 cannot always be told from Java's. They would repeat it for ever and send nothing else, so they still get the receipt.
+**The other clients.** Go's client, Java's before 2.8 and C++'s before 3.2 can fail no single send. Such a producer is sent away, and its next attach is refused as for a full backlog, at which it fails all that is pending.
+A replicator gets the refusal. It reads the message again, and that is a new send; no real Pulsar was run for this.
 
-**Tests.** `the_resend_of_a_message_that_has_expired_unseen_fails_and_its_producer_goes_on`, the case `expiry/resend-after-its-message-expired`, and for what is left `known_issue_gos_late_resend_after_a_long_outage_gets_no_receipt`.
+A device's resend did not even give its entry a new life. Its guest now remembers what the takeover found, and its return does that (`DeviceStore::revive`). If it is too late, the packet ID is forgotten and the resend is stored anew, since MQTT 3.1.1 has no refusal.
+
+**What is left.** A reader then sees both copies, as does a subscription that had the first before the outage. The guest's list is not saved, so after a second takeover the resend gets its receipt as before.
+
+**Tests.** `the_resend_of_a_message_that_has_expired_unseen_fails_and_its_producer_goes_on`, the case `expiry/resend-after-its-message-expired`, `gos_late_resend_after_a_long_outage_gets_no_receipt`, `a_replicators_late_resend_fails_and_its_next_attempt_is_a_new_message`, and the cases `expiry/go-resends-after-its-message-expired`, `expiry/device-resends-after-a-long-outage` and `expiry/device-resends-after-its-message-expired`.

@@ -10,7 +10,7 @@ import time
 import pulsar
 import servers
 import wire
-from harness import CONTROL, PROCESSES, PROGRAMS, require
+from harness import CONTROL, PROGRAMS, require
 from subscribers import TOPIC, Cluster, drain, on_a_site
 from trucks import MQTT_PORT, Truck
 
@@ -134,7 +134,7 @@ def go_resends_after_its_message_expired(site):
     subscribe(cluster).close()
     owner = cluster.owner()
     url = "pulsar://" + ",".join(f"127.0.0.1:{port}" for port in cluster.ports)
-    sender = PROCESSES.start([PROGRAMS / "go-producers", url, 30_000], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    sender = subprocess.Popen([PROGRAMS / "go-producers", url, "30000"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     hear = lambda *starts: next(line for line in sender.stdout if line.startswith(starts))
     print(f"create p topic={TOPIC}\nsend p", file=sender.stdin, flush=True)
     require(hear("acked") and received(cluster), "the first message has not come")
@@ -151,16 +151,17 @@ def go_resends_after_its_message_expired(site):
     result, texts = hear("acked", "failed"), received(cluster)
     print("send p first=2", file=sender.stdin, flush=True)
     later = hear("acked", "failed")
+    sender.kill()
     return (result.startswith("failed") or texts != []) and later.startswith("acked"), f"it said {[result, later]}, and the subscription got {texts}"
 
 
-def device_resends_after_an_outage(site, is_late):
+def device_resends_after_an_outage(site, is_late, fails_again=False):
     cluster = Cluster(site, "--mqtt-port", MQTT_PORT)
     cluster.admin("POST", TTL, TTL_SECONDS)
     cluster.admin("POST", "namespaces/public/default/mqttLevels", 1)
     require(not received(cluster), "the topic is not empty")
     owner, name = cluster.owner(), TOPIC.rpartition("/")[2]
-    truck = Truck("truck", MQTT_PORT + (int(owner[-1]) + 1) % 3)
+    truck = Truck("truck", MQTT_PORT + int(owner[-1]), version=3)
     truck.publish(name, "first", 2)
     truck.settle()
     require(received(cluster) == ["first"], "the first message has not come")
@@ -170,10 +171,13 @@ def device_resends_after_an_outage(site, is_late):
     time.sleep(0.3)
     truck.leave()
     outage(cluster, owner)
+    if fails_again:
+        require(not received(cluster), "the message has not expired")
+        cluster.restart(cluster.owner(), signal.SIGKILL)
     if is_late:
         cluster.publish(["other"])
         require(received(cluster) == ["other"], "the later message was not delivered")
-    truck.client.reconnect()
+    truck.client.connect("127.0.0.1", MQTT_PORT + int(cluster.owner()[-1]))
     truck.client.loop_start()
     if CONTROL:
         truck.publish(name, "scan", 2)
@@ -192,6 +196,12 @@ def device_resends_after_a_long_outage(site):
 def device_resends_after_its_message_expired(site):
     """The same, once another's later message has been delivered."""
     return device_resends_after_an_outage(site, True)
+
+
+@case
+def device_resends_after_two_takeovers(site):
+    """The same, once the successor has died too."""
+    return device_resends_after_an_outage(site, True, fails_again=True)
 
 
 @case

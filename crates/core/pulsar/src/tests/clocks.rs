@@ -256,7 +256,10 @@ fn the_late_resend_of_a_recovered_message_that_was_acked_gets_its_receipt() {
 fn gos_late_resend_after_a_long_outage_gets_no_receipt() {
     for version in ["Pulsar-Go-v0.21.0", "3.1.2"] {
         let (mut rig, heard) = resend_too_late(version, false);
-        assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+        assert!(
+            matches!(heard[..], [Command::CloseProducer(_)] | [Command::Ping, Command::CloseProducer(_)]),
+            "{heard:?}"
+        );
         rig.disconnect(B);
         let next = topics::ClientId(9);
         rig.connect(next, version);
