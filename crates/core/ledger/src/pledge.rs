@@ -32,6 +32,11 @@ impl Roll {
         })
     }
 
+    /// Whether pledges are due, and no record has ever had one.
+    pub fn lacks_its_first_pledge(&self) -> bool {
+        self.nodes.values().all(|node| node.pledge == Pledge::default()) && !self.make_pledges().is_empty()
+    }
+
     /// Adds the pledges that have ended to a node's notes, and those whose end it can witness.
     pub(crate) fn note_pledges(&self, me: &NodeName, noted: &mut BTreeMap<NodeName, u32>) {
         let witnessed = self.outdated_pledges().filter(|(_, node)| self.can_witness(me, node));

@@ -74,6 +74,8 @@ pub struct Roll {
     pub ack_quorum: usize,
     /// Each shard's newest generation, read after the rest. Only an empty disk asks for this.
     pub newest: Option<Vec<Key>>,
+    /// The first pledges are due, but would stop processes of an earlier build.
+    pub defers_pledges: bool,
 }
 
 /// A write to the store. It applies only if the roll call, and each record that it replaces, are as they were read.
@@ -194,7 +196,7 @@ impl Roll {
         let signs = notes.signed == self.call.id;
         let forgotten = if signs && !self.call.is_over { self.forgotten(notes) } else { Vec::new() };
         let mut pledges = if signs { self.end_pledges(signature) } else { Vec::new() };
-        if pledges.is_empty() && self.call.is_over {
+        if pledges.is_empty() && self.call.is_over && !self.defers_pledges {
             pledges = self.make_pledges();
         }
         if !pledges.is_empty() {

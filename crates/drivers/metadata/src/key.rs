@@ -68,6 +68,8 @@ const SCHEMA_FLOORS: &str = "/ledgerline/schema-floor/";
 const QUOTAS: &str = "/ledgerline/quota/";
 pub const USAGE: &str = "/ledgerline/usage/";
 const WATCHERS: &str = "/ledgerline/watchers/";
+/// For each process that is listed as running, which records it can read.
+pub(crate) const EDITIONS: &str = "/ledgerline/edition/";
 pub const LOADS: &str = "/ledgerline/load/";
 pub const IMPASSES: &str = "/ledgerline/impasse/";
 /// The count that each storage disk is known to have reached, by which an old copy of it is recognised.
@@ -333,7 +335,7 @@ mod tests {
             &[LIMITS_CHANGED, LIMITS_SAVED, CATALOGUE_SAVED],
             "it stands for a revision of the store that holds it",
         ),
-        (&[BROKERS, PRESENCE, BUSY, WATCHERS, LOADS], "it ends with the process that wrote it"),
+        (&[BROKERS, PRESENCE, BUSY, WATCHERS, EDITIONS, LOADS], "it ends with the process that wrote it"),
         (&[PROVIDER_KEYS], "the brokers fetch them again"),
         (&[BACKED_UP], "only a metric shows it, and the keeper finds it in the bucket"),
         (&[MOVES], "the balancer plans afresh"),

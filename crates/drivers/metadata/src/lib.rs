@@ -11,6 +11,7 @@ pub mod checksum;
 pub mod cluster;
 pub mod copy;
 pub mod curfew;
+mod earlier_builds;
 mod embedded;
 pub mod encoding;
 mod error;

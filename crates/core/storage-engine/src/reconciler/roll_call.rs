@@ -27,6 +27,8 @@ pub(super) struct Attendance {
     pub signed: Option<RollCallId>,
     /// The roll that is being noted lacks this node's signature.
     must_check: bool,
+    /// The roll that is being noted waits for an upgrade to end.
+    defers_pledges: bool,
     /// The watch last showed a roll call that is not over.
     is_under_way: bool,
     /// How long to wait after the signature that is under way.
@@ -86,19 +88,21 @@ impl Attendance {
 
     pub fn on_roll(&mut self, roll: Box<Roll>, cx: &mut Context) {
         self.must_check = roll.nodes.get(&cx.me.node).is_none_or(|own| own.standing.signed != roll.call.id);
+        self.defers_pledges = roll.defers_pledges;
         cx.start(Maintenance::Note(roll));
     }
 
     pub fn on_noted(&mut self, notes: Notes, watermarks: Vec<Key>, is_saved: bool, cx: &mut Context) {
         // A disk that has only now turned out to be empty must read the roll again, and ask for more.
         self.is_wanted |= self.signed.replace(notes.signed).is_none() && notes.signed == RollCallId::NONE;
-        // Nothing else would tell when there is room to witness a join.
-        self.is_wanted |= !is_saved;
+        // Nothing else would tell when there is room to witness a join, or when the last broker has been upgraded.
+        let must_repeat = !is_saved || self.defers_pledges;
+        self.is_wanted |= must_repeat;
         let mut keys = if self.must_check || !self.has_checked { watermarks } else { Vec::new() };
         // If the question goes unanswered, the next sweep finds these again.
         keys.extend(std::mem::take(&mut self.unreported).into_values());
         let signature = Signature { signer: cx.me.holder(), notes, is_saved, random: cx.rng.random() };
-        self.rest = if is_saved { Duration::ZERO } else { 4 * cx.tuning.retry() };
+        self.rest = if must_repeat { 4 * cx.tuning.retry() } else { Duration::ZERO };
         cx.outputs.push(Output::Ask(Question::Sign(signature.into(), keys)));
     }
 

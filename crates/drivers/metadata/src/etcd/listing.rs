@@ -15,7 +15,7 @@ use tokio::task::AbortHandle;
 use super::Client;
 use super::client::{Backend, persist};
 use crate::kv::{Lease, Op, Store, Txn};
-use crate::{Error, Fatal, Record, key};
+use crate::{Error, Fatal, Record, earlier_builds, key};
 
 const LEASE_SECONDS: i64 = ledger::LEASE.as_secs() as i64;
 const RENEW_EVERY: Duration = Duration::from_secs(3);
@@ -39,7 +39,7 @@ struct Keeper {
 
 /// The record was last found as `put` would write it, lease and all.
 struct Trust {
-    put: Op,
+    put: [Op; 2],
     /// How many more renewals may pass before the record is read back.
     renewals: Range<u32>,
 }
@@ -73,7 +73,7 @@ impl Listing {
         });
         let list = || async {
             keeper.renew().await?;
-            client.transact(Txn::of([keeper.put(&first)])).await
+            client.transact(Txn::of(keeper.put(&first))).await
         };
         persist("registering this node", list).await?;
         Ok(Self { task: tokio::spawn(keeper.clone().keep(current)).abort_handle(), keeper })
@@ -101,8 +101,9 @@ impl Keeper {
         Lease(self.lease.load(Ordering::Relaxed))
     }
 
-    fn put(&self, record: &impl Record) -> Op {
-        Op::put_leased(self.key.clone(), record, Some(self.lease()))
+    fn put(&self, record: &impl Record) -> [Op; 2] {
+        let lease = self.lease();
+        [Op::put_leased(self.key.clone(), record, Some(lease)), earlier_builds::declare(&self.key, lease)]
     }
 
     async fn keep<R: Record>(self: Arc<Self>, current: impl Fn() -> Option<R>) {
@@ -139,7 +140,7 @@ impl Keeper {
             None => tracing::warn!("the lease of {} had expired; registering again", self.key),
         }
         let revision = found.map(|found| found.revision).unwrap_or_default();
-        self.client.transact(Txn::of([put]).guarded(self.key.clone(), revision)).await.map(drop)
+        self.client.transact(Txn::of(put).guarded(self.key.clone(), revision)).await.map(drop)
     }
 
     /// Extends the lease, or takes a new one if it is gone.

@@ -5,6 +5,7 @@ mod checksums;
 mod client;
 mod cluster;
 mod contract;
+mod earlier_builds;
 mod members;
 mod races;
 mod records;
