@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use control::lease::{Question, Seating, Seats, Tally};
+use control::lease::{Premise, Question, Seating, Seats, Tally};
 use ledger::meta::{LimitsVersion, MetaReply};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -55,10 +55,14 @@ impl SeatPolls {
 }
 
 fn url_of(address: &str, question: Question) -> String {
-    let Question { version: LimitsVersion { roll_call, changed }, seating } = question;
+    let Question { version: LimitsVersion { roll_call, changed }, premise } = question;
     let mut url = format!("http://{address}/limits/{}?{}", changed.0, roll_call.0);
-    if let Some(Seating { shard, generation, incarnation }) = seating {
-        url += &format!("&{}&{}&{}", shard.0, generation.0, incarnation.0);
+    match premise {
+        Some(Premise::Seat(Seating { shard, generation, incarnation })) => {
+            url += &format!("&{}&{}&{}", shard.0, generation.0, incarnation.0);
+        }
+        Some(Premise::Joined(nodes)) => url += &format!("&{nodes}"),
+        None => {}
     }
     url
 }

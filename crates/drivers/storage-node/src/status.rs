@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, OnceLock};
 
-use control::lease::{Question, Seating};
+use control::lease::{Premise, Question, Seating};
 use ledger::meta::LimitsVersion;
 use ledger::{GenerationId, Incarnation, Key, Revision, RollCallId, ShardId};
 use storage_engine::{Inventory, Maintenance, MaintenanceResult};
@@ -74,26 +74,27 @@ async fn caught_up(State(status): State<Arc<NodeStatus>>) -> impl IntoResponse {
 }
 
 /// Says whether the node knows of no change of the limits after this revision. The query is the asker's roll call, and
-/// perhaps the shard, generation and incarnation of a seat that it takes this node to have.
+/// perhaps a [`Premise`]: a number of nodes, or the shard, generation and incarnation of a seat.
 async fn limits(State(status): State<Arc<NodeStatus>>, Path(changed): Path<u64>, uri: Uri) -> StatusCode {
     let numbers: Vec<u64> =
         uri.query().unwrap_or_default().split('&').map_while(|it| it.parse().ok()).collect();
-    let (roll_call, seating) = match numbers[..] {
+    let (roll_call, premise) = match numbers[..] {
         [roll_call] => (roll_call, None),
+        [roll_call, nodes] => (roll_call, Some(Premise::Joined(nodes as usize))),
         [roll_call, shard, generation, incarnation] if shard <= u32::MAX.into() => {
             let (generation, incarnation) = (GenerationId(generation), Incarnation(incarnation));
-            (roll_call, Some(Seating { shard: ShardId(shard as u32), generation, incarnation }))
+            (roll_call, Some(Premise::Seat(Seating { shard: ShardId(shard as u32), generation, incarnation })))
         }
         _ => return StatusCode::BAD_REQUEST,
     };
     let version = LimitsVersion { roll_call: RollCallId(roll_call), changed: Revision(changed) };
-    let is_seated = |Seating { shard, generation, incarnation }| {
+    let holds = |premise: Premise| {
         let serving = status.serving.get();
         serving.is_some_and(|(hub, ..)| {
-            !hub.call(|core, _| core.node.replica().is_unseated(shard, generation, incarnation))
+            hub.call(|core, _| premise.holds_for(core.node.replica()))
         })
     };
-    if status.word.give(&Question { version, seating }, is_seated) {
+    if status.word.give(&Question { version, premise }, holds) {
         StatusCode::NO_CONTENT
     } else {
         StatusCode::CONFLICT

@@ -1,6 +1,6 @@
 //! A storage node's part in the limits' lease.
 
-use control::lease::{Question, Seating, Word};
+use control::lease::{Premise, Question, Word};
 use ledger::meta::LimitsVersion;
 use ledger::{Revision, Time};
 
@@ -19,8 +19,8 @@ impl Storage {
     pub fn give_word(&mut self, env: &Env, question: &Question) -> bool {
         let Some(process) = &mut self.process else { return false };
         let replica = process.node.replica();
-        let is_seated = |it: Seating| !replica.is_unseated(it.shard, it.generation, it.incarnation);
-        process.limits.word.give(question, is_seated, self.clock.read(env.now()).time)
+        let holds = |premise: Premise| premise.holds_for(replica);
+        process.limits.word.give(question, holds, self.clock.read(env.now()).time)
     }
 
     /// Returns the version that it has saved, if the store is to be told. `ask` asks the store for the latest.

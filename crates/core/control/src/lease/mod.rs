@@ -8,6 +8,6 @@ mod question;
 mod seats;
 mod word;
 
-pub use self::question::{Question, Seating};
+pub use self::question::{Premise, Question, Seating};
 pub use self::seats::{Poll, Seats, Tally};
 pub use self::word::Word;

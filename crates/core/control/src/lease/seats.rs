@@ -6,16 +6,19 @@
 //!
 //! That holds only while the generation is open. So the seats of one generation are also asked whether they still have
 //! it. One is enough, since a change waits for every shard.
+//!
+//! A broker without a shard still tells clients how many partitions a topic has. A change of that succeeds only once an ack
+//! quorum of nodes have taken it up, so such a broker needs the word of all nodes but fewer than that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::meta::{LimitsVersion, MetaRequest, Swap};
-use ledger::{GenerationId, NodeName, OpenGeneration, Owner, Revision, ShardId, ShardRecord};
+use ledger::{GenerationId, NodeName, OpenGeneration, Owner, Revision, ShardId, ShardRecord, StorageState};
 use probe::Bug;
 use records::Change;
 
-use super::question::{Question, Seating};
+use super::question::{Premise, Question, Seating};
 
 /// The seats that one broker may be using, by its watch and its own swaps.
 #[derive(Debug)]
@@ -26,6 +29,8 @@ pub struct Seats {
     version: LimitsVersion,
     /// Each node's HTTP address.
     addresses: BTreeMap<NodeName, String>,
+    /// The nodes that have joined, or begun to, and whether each has been declared lost.
+    joined: BTreeMap<NodeName, bool>,
     /// The revision of each shard's record, and the seats that this broker may be using for it.
     seats: BTreeMap<ShardId, (Revision, Vec<Vec<NodeName>>)>,
     /// The generation that each shard's record last showed as open under this broker.
@@ -42,6 +47,8 @@ pub struct Poll {
     version: LimitsVersion,
     sets: BTreeSet<Vec<NodeName>>,
     agreed: BTreeSet<NodeName>,
+    /// Those that speak in place of seats, if the broker has none.
+    stand_ins: Vec<NodeName>,
 }
 
 /// How a [`Poll`] stands.
@@ -59,8 +66,8 @@ impl Seats {
 
     /// A broker without shards.
     pub fn new(me: Owner, ack_quorum: usize) -> Self {
-        let (version, addresses, seats, open, claimed) = Default::default();
-        Self { me, ack_quorum, is_following: false, version, addresses, seats, open, claimed }
+        let (version, addresses, joined, seats, open, claimed) = Default::default();
+        Self { me, ack_quorum, is_following: false, version, addresses, joined, seats, open, claimed }
     }
 
     /// Call it before each of a lane's requests is sent to the store. Returns whether a [`Poll`] must answer it instead.
@@ -73,15 +80,23 @@ impl Seats {
 
     /// `None` if no seat can speak for the store.
     pub fn poll(&self) -> Option<Poll> {
-        let (sets, (shard, open)) = (self.sets(), self.proof()?);
-        let seated = self.addresses.iter().filter(|(name, _)| sets.iter().any(|set| set.contains(name)));
-        let questions = seated.map(|(name, address)| {
-            let seat = open.seats.iter().flatten().find(|seat| seat.node == *name);
-            let seating =
-                seat.map(|seat| Seating { shard, generation: open.id, incarnation: seat.incarnation });
-            (name.clone(), address.clone(), Question { version: self.version, seating })
-        });
-        Some(Poll { questions: questions.collect(), version: self.version, sets, agreed: BTreeSet::new() })
+        let sets = self.sets();
+        let proof = if sets.is_empty() { None } else { Some(self.proof()?) };
+        let kept = self.joined.iter().filter(|(_, is_lost)| proof.is_none() && !**is_lost);
+        let stand_ins: Vec<_> = kept.map(|(name, _)| name.clone()).collect();
+        let premise_for = |name: &NodeName| {
+            let Some((shard, open)) = proof else { return Some(Premise::Joined(self.joined.len())) };
+            let seat = open.seats.iter().flatten().find(|seat| seat.node == *name)?;
+            Some(Premise::Seat(Seating { shard, generation: open.id, incarnation: seat.incarnation }))
+        };
+        let mut questions = Vec::new();
+        for (name, address) in &self.addresses {
+            if stand_ins.contains(name) || sets.iter().any(|set| set.contains(name)) {
+                let question = Question { version: self.version, premise: premise_for(name) };
+                questions.push((name.clone(), address.clone(), question));
+            }
+        }
+        Some(Poll { questions, version: self.version, sets, agreed: BTreeSet::new(), stand_ins })
     }
 
     /// Counts a node that has given its word.
@@ -90,11 +105,14 @@ impl Seats {
         let quorum = if probe::planted(Bug::OneSeatSpeaksForEtcd) { 1 } else { self.ack_quorum };
         let has_quorum =
             |set: &Vec<_>| set.iter().filter(|&node| poll.agreed.contains(node)).count() >= quorum;
-        // Each of those shards may have been lost meanwhile.
-        match poll.sets.iter().all(has_quorum) && !self.sets().is_disjoint(&poll.sets) {
-            true => Tally::Confirmed(poll.version),
-            false => Tally::Open,
-        }
+        // A first shard may have been gained meanwhile, or each of those shards lost.
+        let is_enough = if poll.sets.is_empty() {
+            let silent = poll.stand_ins.iter().filter(|&node| !poll.agreed.contains(node));
+            silent.count() < self.ack_quorum && self.sets().is_empty()
+        } else {
+            poll.sets.iter().all(has_quorum) && !self.sets().is_disjoint(&poll.sets)
+        };
+        if is_enough { Tally::Confirmed(poll.version) } else { Tally::Open }
     }
 
     /// Takes what the watch on the metadata store has seen.
@@ -106,6 +124,9 @@ impl Seats {
             Change::Storage(name, Some(node)) => {
                 let host = node.address.rsplit_once(':').map_or(&*node.address, |(host, _)| host);
                 self.addresses.insert(name.clone(), format!("{host}:{}", node.http_port));
+                if node.standing.joined_with.is_some() {
+                    self.joined.insert(name.clone(), node.state == StorageState::Lost);
+                }
             }
             Change::Shard(shard, record) if self.seats.get(shard).is_none_or(|it| it.0 < record.revision) => {
                 self.seats.insert(*shard, (record.revision, Vec::from_iter(self.own_in(&record.value))));
@@ -164,9 +185,32 @@ impl Seats {
 
 #[cfg(test)]
 mod tests {
-    use ledger::{DiskId, Incarnation, Seat, Versioned};
+    use ledger::{DiskId, Incarnation, Seat, Standing, StorageRecord, Versioned};
 
     use super::*;
+
+    #[test]
+    fn a_broker_without_a_shard_has_the_word_of_all_storage_nodes_but_one() {
+        let mut seats = Seats::new(Owner { name: "me".into(), incarnation: Incarnation(1) }, 2);
+        for name in ["a", "b", "c", "d", "lost"] {
+            let record = StorageRecord {
+                address: "host:1".into(),
+                http_port: 2,
+                disk: DiskId(1),
+                incarnation: Incarnation(1),
+                rack: None,
+                state: if name == "lost" { StorageState::Lost } else { StorageState::Active },
+                standing: Standing { joined_with: Some(DiskId(1)), ..Standing::default() },
+                pledge: Default::default(),
+            };
+            seats.observe(&Change::Storage(name.into(), Some(record)));
+        }
+        let mut poll = seats.poll().expect("it has nodes to ask");
+        let premises: Vec<_> = poll.questions.iter().map(|(.., question)| question.premise).collect();
+        assert_eq!(premises, [Some(Premise::Joined(5)); 4]);
+        let tallies = ["a", "b", "c"].map(|node| seats.on_word(&mut poll, node.into()));
+        assert_eq!(tallies, [Tally::Open, Tally::Open, Tally::Confirmed(LimitsVersion::default())]);
+    }
 
     #[test]
     fn the_seats_of_a_roll_are_asked_although_the_watch_has_not_shown_it() {

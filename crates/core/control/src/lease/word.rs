@@ -8,7 +8,7 @@ use ledger::{Revision, Time};
 use probe::Bug;
 use records::LIMITS_LEASE_AT_MOST;
 
-use super::question::{Question, Seating};
+use super::question::{Premise, Question};
 
 /// The word of one run of a storage node.
 #[derive(Debug, Default)]
@@ -22,13 +22,13 @@ pub struct Word {
 impl Word {
     /// Answers a broker. The node need not have heard of the broker's version itself, but only revisions under one roll call
     /// can be compared, since a restored store uses them again.
-    pub fn give(&mut self, question: &Question, is_seated: impl FnOnce(Seating) -> bool, now: Time) -> bool {
+    pub fn give(&mut self, question: &Question, holds: impl FnOnce(Premise) -> bool, now: Time) -> bool {
         let asked = question.version;
         let is_current = self.heard.is_some_and(|heard| {
             heard.changed == asked.changed
                 || (heard.changed < asked.changed && heard.roll_call == asked.roll_call)
         });
-        let is_given = is_current && question.seating.is_none_or(is_seated);
+        let is_given = is_current && question.premise.is_none_or(holds);
         if is_given {
             self.given_at = Some(now);
         }
@@ -67,7 +67,7 @@ mod tests {
 
     impl Node {
         fn gives(&mut self, version: LimitsVersion) -> bool {
-            self.0.give(&Question { version, seating: None }, |_| true, self.1)
+            self.0.give(&Question { version, premise: None }, |_| true, self.1)
         }
 
         fn waits(&mut self, changed: u64) -> bool {

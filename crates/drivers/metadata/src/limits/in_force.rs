@@ -91,7 +91,7 @@ pub async fn await_heard(
 ) {
     let seats = async {
         let quorum = settings.replication.ack_quorum();
-        let wanted = await_notes(store, None, 0, quorum, Voters::Seats).await;
+        let wanted = await_notes(store, None, quorum, quorum, Voters::Seats).await;
         // A deposed broker relies on its old seats until a heartbeat has met their fence, and for a lease after that.
         let former_seats = await_notes(store, wanted, 0, quorum, Voters::All);
         let _ = tokio::time::timeout(LIMITS_LEASE_AT_MOST + Duration::from_secs(1), former_seats).await;
