@@ -9,6 +9,8 @@
 A copy of a cluster that had written no point since still passed, and once it had deleted a topic, the original read none of it. But the point also has the storage nodes' addresses. If every disk that runs has another, all deleting stops too.
 **Cost:** so it does after a whole cluster has moved, until an operator removes the folder that the brokers' log names.
 
-What is left cannot be closed: a copy at the same addresses, in a network of its own, is the same bytes meeting the same bucket as the original after a restart. So is a copy of `standalone`. It deletes only what it lets go itself, a day later.
+A copy at the same addresses, or of `standalone`, has the very bytes of the original. But its directories were born later, and no tool that copies files can set that time. Each storage node now notes it in etcd (`metadata/src/place.rs`), the point has it, and a change counts as a new address does.
 
-**Tests.** The cases `backup/copy-of-a-stopped-cluster-deletes-nothing` and `backup/copy-at-other-addresses-deletes-nothing`.
+What is left cannot be closed: an image of a whole file system keeps even that. The machine's identity would tell, but pods move between machines with their volumes, and each such restart would stop all deleting. Such an image deletes only what it lets go itself, a day later.
+
+**Tests.** The cases `backup/copy-of-a-stopped-cluster-deletes-nothing`, `backup/copy-at-other-addresses-deletes-nothing` and `backup/copy-at-the-same-addresses-deletes-nothing`.

@@ -205,10 +205,10 @@ def waiting_broker_sees_a_promotion(folder):
         return verdict(has_stopped=(wait_until(lambda: old.brokers_say("has been promoted"), 60), True))
 
 
-def copy_at_other_addresses_deletes_nothing(folder):
+def copy_deletes_nothing(folder, number):
     """The original was stopped before it was copied, so the bucket has nothing that the copy lacks."""
     settings = directory_bucket(folder), "broker:bucket_keep_seconds=1", "broker:generations_on_disk=0"
-    with Site(folder, 0, *settings, **SMALL) as site, Site(folder, 1, *settings, **SMALL) as copy:
+    with Site(folder, 0, *settings, **SMALL) as site, Site(folder / "copy", number, *settings, **SMALL) as copy:
         site.up()
         sent = archive_until_the_first_has_left(site, folder)
         site.await_backup()
@@ -235,6 +235,14 @@ def copy_at_other_addresses_deletes_nothing(folder):
         return verdict(read=(read, sent), noticed=(is_noticed, not CONTROL))
 
 
+def copy_at_other_addresses_deletes_nothing(folder):
+    return copy_deletes_nothing(folder, 1)
+
+
+def copy_at_the_same_addresses_deletes_nothing(folder):
+    return copy_deletes_nothing(folder, 0)
+
+
 CASES = by_name(
     waiting_broker_sees_a_promotion,
     deleted_topic_leaves_the_bucket,
@@ -246,4 +254,5 @@ CASES = by_name(
     restore_checks_the_brokers_bucket,
     copy_of_a_stopped_cluster_deletes_nothing,
     copy_at_other_addresses_deletes_nothing,
+    copy_at_the_same_addresses_deletes_nothing,
 )

@@ -65,23 +65,24 @@ async fn has_other_history(
     undecided.map_or(Ok(false), |shard| Err(Error::BucketIsAhead(shard)))
 }
 
-/// Whether every disk that runs has another address than in this catalogue. Nothing tells a copy from a cluster that has been
-/// moved as a whole, so an operator must. The one disk of `standalone` has a new port at each start.
+/// Whether every disk that runs has another directory or address than in this catalogue. Nothing tells a copy from a cluster
+/// that has been moved as a whole, so an operator must. The one disk of `standalone` has a new port at each start.
 async fn is_elsewhere(store: &impl Store, catalogue: &Catalogue) -> Result<bool, Error> {
     let roll = metadata::roll_call::read(store).await?;
-    let (mut moved, mut stayed) = (0, 0);
+    let (mut copied, mut moved, mut stayed) = (0, 0, 0);
     for (name, before) in metadata::copy::storage_nodes(catalogue)? {
         match roll
             .nodes
             .get(&name)
             .filter(|now| now.disk == before.disk && now.standing.signed == roll.call.id)
         {
+            Some(now) if metadata::place::has_changed(store, catalogue, now.disk).await? => copied += 1,
             Some(now) if now.address == before.address => stayed += 1,
             Some(_) => moved += 1,
             None => {}
         }
     }
-    Ok(moved > 1 && stayed == 0)
+    Ok((copied > 0 || moved > 1) && stayed == 0)
 }
 
 async fn has_gone_on(store: &impl Store, key: ledger::Key) -> Result<bool, Error> {

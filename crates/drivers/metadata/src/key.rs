@@ -74,6 +74,8 @@ pub const LOADS: &str = "/ledgerline/load/";
 pub const IMPASSES: &str = "/ledgerline/impasse/";
 /// The count that each storage disk is known to have reached, by which an old copy of it is recognised.
 pub const MARKS: &str = "/ledgerline/mark/";
+/// For each storage disk, a number that its file system has given its directory, and that no copy of the files has.
+pub(crate) const PLACES: &str = "/ledgerline/place/";
 /// For each storage node, the revision of [`LIMITS_CHANGED`] that it has saved on its disk.
 pub const LIMITS_SAVED: &str = "/ledgerline/limits-saved/";
 pub const CLOSED: &str = "/ledgerline/closed/";
@@ -141,7 +143,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
 pub(crate) const OWN: &[&str] = &[SITE, BUCKET];
 /// What else they copy, for a rebuild to decide by.
 pub(crate) const COPIED_BESIDES: &[&str] =
-    &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, INHERITED_SHARDS, MARKS];
+    &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, INHERITED_SHARDS, MARKS, PLACES];
 
 /// Whether a list under this prefix can be long. The others are one namespace's usage or watchers, a number for each
 /// storage node or skip, or the checksums that come with a long list.

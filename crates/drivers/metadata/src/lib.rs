@@ -31,6 +31,7 @@ mod location;
 mod memory;
 mod origin;
 mod pages;
+pub mod place;
 pub mod provider_keys;
 pub mod rebuild;
 mod record;

@@ -151,6 +151,11 @@ impl Client {
         found
     }
 
+    /// Keeps trying until it has [noted](crate::place::note) where a disk's files lie.
+    pub async fn note_place(&self, disk: ledger::DiskId, place: u64) -> Result<(), Fatal> {
+        persist("registering this disk", || crate::place::note(self, disk, place)).await
+    }
+
     /// Keeps trying until it has [registered](cluster::register_storage) the node.
     pub async fn register_storage(&self, name: &str, record: StorageRecord) -> Result<StorageRecord, Fatal> {
         persist("registering this node", || cluster::register_storage(self, name, record.clone())).await
