@@ -432,6 +432,20 @@ def plain_without_etcd(folder):
         return count == 4, f"the topic has {count} partitions, and its namespace asks for 4"
 
 
+def idle_broker_counts_partitions(folder):
+    """etcd is lost, and one of two brokers has no shard."""
+    topic = "persistent://public/default/scans"
+    with small_cluster(folder, brokers=2, shards=1) as cluster:
+        cluster.up()
+        cluster.must("PUT", "persistent/public/default/scans/partitions", 2)
+        require(wait_until(lambda: cluster.admin("POST", "persistent/public/default/scans/partitions", 3)[0] == 204, 90), "no growth")
+        require(cluster.publish([("plain", "a")], 60), "nothing was stored")
+        CONTROL or cluster.kill("meta")
+        time.sleep(6)
+        told = [wait_until(lambda name=name: go_is_told(cluster, name, topic), 30) for name in cluster.names("broker")]
+        return told == [3, 3], f"the brokers told {told}"
+
+
 def misspelt_policy(folder):
     """A namespace is created with a policy whose name lacks a letter."""
     name = "encryption_required" if CONTROL else "encryption_requred"
@@ -462,5 +476,6 @@ CASES = (
     growth_behind_an_unheard_fence,
     namespace_deleted_without_two_nodes,
     plain_without_etcd,
+    idle_broker_counts_partitions,
     misspelt_policy,
 )
