@@ -3,10 +3,12 @@
 import contextlib
 import os
 import signal
+import struct
 import subprocess
 import sys
 import time
 
+import members
 import pulsar
 import servers
 import wire
@@ -270,3 +272,26 @@ def message_falls_between_chunks_that_cross_a_roll(site):
     servers.wait_until(lambda: readable()[:1] not in ([], ["first"]), 60, "retention to take the first message")
     labels = readable()
     return "chunked" in labels or "before" not in labels, f"a new reader got {labels}"
+
+
+def one_clock_is_fast(folder):
+    """A broker's clock jumps a day ahead of the others', and it then restarts with that clock. Control: it stays right."""
+    with members.small_cluster(folder) as cluster:
+        (fault := folder / "clock").write_bytes(bytes(8))
+        cluster.environment["broker-0"].update(LD_PRELOAD=str(PROGRAMS / "clock.so"), CLOCK_FAULT=str(fault))
+        cluster.up()
+        cluster.must("POST", TTL, 3600)
+        attach = lambda: members.stock_client(cluster.url).subscribe("scans", "billing", **members.EARLIEST)
+        attach().close()
+        require(cluster.publish([("scans", "young")], 60), "nothing was stored")
+        with open(fault, "r+b") as file:
+            file.write(struct.pack("q", 0 if CONTROL else 86400))
+        time.sleep(5)
+        cluster.kill("broker")
+        cluster.up("broker")
+        require(cluster.publish([("scans", "last")], 60), "nothing was stored after the restart")
+        first = members.drain(attach(), 60, most=1)
+        return first == ["young"], f"the first to come was {first}"
+
+
+CASES["one-clock-is-fast"] = one_clock_is_fast

@@ -7,5 +7,6 @@
 
 pub mod aside;
 pub mod changes;
+pub mod clocks;
 pub mod deserted;
 pub mod lease;

@@ -419,6 +419,12 @@ impl Standing {
 }
 
 impl StorageRecord {
+    /// The `host:port` of its HTTP server.
+    pub fn http_address(&self) -> String {
+        let host = self.address.rsplit_once(':').map_or(&*self.address, |(host, _)| host);
+        format!("{host}:{}", self.http_port)
+    }
+
     /// The record of a node that has started as `started`, and had this one. What an operator said of a disk outlives
     /// a restart. A new disk is active and has signed nothing, and after a lost one it must join afresh.
     pub fn restarted_as(self, started: Self) -> Self {

@@ -21,6 +21,7 @@ use transport::{Clock, Descriptors, Handover, Network};
 use web_console::Console;
 
 use crate::archive::BucketThread;
+use crate::clock_check::ClockCheck;
 use crate::event_loop::EventLoop;
 use crate::greeter::Port;
 use crate::handle::{Batch, LaneHandle};
@@ -176,6 +177,7 @@ async fn start(
     catalogue.joined(membership.clone());
     let connections = Arc::new(Mutex::new(Budget::new(connections_max)));
     let polls = Arc::new(SeatPolls::new(Seats::new(me.clone(), client.settings().replication.ack_quorum())));
+    let clock_check = ClockCheck::start(config.name.clone());
     let timeouts = config.lane().0.timeouts;
     let mut doors = Vec::new();
     let mut greeted = Vec::new();
@@ -209,6 +211,7 @@ async fn start(
             catalogue: catalogue.clone(),
             relays: relays.clone(),
             polls: polls.clone(),
+            clock_check: clock_check.clone(),
         };
         lane.spawn(
             config,
@@ -236,6 +239,7 @@ async fn start(
             handle.send(changes.iter().cloned().map(Input::Change).chain(lost_doors).collect());
         }
         desk.observe(&changes);
+        clock_check.observe(&changes);
         {
             // A poll must not begin between two changes of one revision.
             let mut seats = polls.seats();

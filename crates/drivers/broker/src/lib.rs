@@ -9,6 +9,7 @@ mod archive;
 mod aside;
 mod backlog_metrics;
 mod backup;
+mod clock_check;
 mod config;
 mod control_thread;
 mod door;

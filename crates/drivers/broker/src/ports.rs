@@ -9,7 +9,7 @@ use lane::traffic::{Limits, Review, Traffic};
 use lane::turn::{Closing, Driver};
 use lane::{ClientId, LinkId, Peers};
 use ledger::archive::ArchiveRequest;
-use ledger::meta::{MetaId, MetaRequest};
+use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{self, Request};
 use ledger::{ShardId, Time};
 use message::Body;
@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use transport::{Clock, ConnectionId, Network, OutputChange};
 
 use crate::archive::BucketThread;
+use crate::clock_check::ClockCheck;
 use crate::handle::{LaneHandle, SocketStats};
 use crate::relays::Relays;
 use crate::seat_polls::SeatPolls;
@@ -47,6 +48,7 @@ pub struct Metadata {
     pub relays: Relays,
     /// For the limits, while the store does not answer.
     pub polls: Arc<SeatPolls>,
+    pub clock_check: Arc<ClockCheck>,
     /// For archived generations, if the broker has a bucket.
     pub bucket: Option<BucketThread>,
 }
@@ -306,7 +308,10 @@ impl Peers for Ports<'_> {
     fn meta(&mut self, id: MetaId, request: MetaRequest) {
         let lane = self.wiring.lane.clone();
         let reply = move |reply| lane.send(vec![lane::Input::Meta(id, reply)]);
-        let Metadata { membership, polls, .. } = &self.wiring.metadata;
+        let Metadata { membership, polls, clock_check, .. } = &self.wiring.metadata;
+        if matches!(request, MetaRequest::CheckLimits(_)) && !clock_check.is_compared() {
+            return reply(MetaReply::Unknown);
+        }
         let is_for_seats = polls.seats().intercept(&request);
         if is_for_seats { polls.ask(reply) } else { membership.request(request, reply) }
     }

@@ -127,12 +127,16 @@ pub fn series(page: &str) -> impl Iterator<Item = (&str, f64)> {
         .filter_map(|(name, value)| Some((name, value.parse().ok()?)))
 }
 
-/// The routes `/ready`, `/serving` and `/metrics`.
+/// Answers with the milliseconds since 1970, by the machine's own clock.
+pub const CLOCK_PATH: &str = "/clock";
+
+/// The routes `/ready`, `/serving`, `/metrics` and `/clock`.
 pub fn router(status: Arc<dyn Status>) -> Router {
     Router::new()
         .route("/ready", get(ready))
         .route("/serving", get(serving))
         .route("/metrics", get(metrics))
+        .route(CLOCK_PATH, get(async || crate::json::encode(&(crate::Clock::of_machine().as_millis() as u64))))
         .with_state(status)
 }
 

@@ -122,8 +122,7 @@ impl Seats {
             Change::RollCall(call) => self.version.roll_call = call.id,
             Change::LimitsChanged(revision) => self.version.changed = *revision,
             Change::Storage(name, Some(node)) => {
-                let host = node.address.rsplit_once(':').map_or(&*node.address, |(host, _)| host);
-                self.addresses.insert(name.clone(), format!("{host}:{}", node.http_port));
+                self.addresses.insert(name.clone(), node.http_address());
                 if node.standing.joined_with.is_some() {
                     self.joined.insert(name.clone(), node.state == StorageState::Lost);
                 }
