@@ -9,7 +9,7 @@ A pledge follows the label, but it ends only once a member outside that rack has
 A join needs witnesses in two racks, for the same reason.
 
 **Cost.** While only one rack runs, no node can join, and a drain or a new label does not let that rack confirm alone. `cluster skip-absent` allows either, as does forgetting all the other nodes.
-A restore from before such a word can then go unnoticed. No witness is to be had there, so the only other choice is that a last rack can never go on. Earlier builds refuse a record with a pledge.
+A restore from before such a word can then go unnoticed. No witness is to be had there, so the only other choice is that a last rack can never go on. Earlier builds refuse a record with a pledge, so [the first waits for an upgrade to end](a-pledge-ended-earlier-builds.md).
 
 ## The rack's member of etcd
 

@@ -4,7 +4,11 @@
 
 **Cause.** A copy that turns up after a roll call was taken to have nothing more that was confirmed. That does not hold after a skip.
 
-**Fix.** A skip records how new etcd's catalogue was. A node whose copy is newer hands it in before it copies again (`metadata/src/latecomer.rs`). A tenant, a namespace's policies, its rights, and its topics with their schemas are each one *part*, which comes back whole if nobody has changed it since the skip. Limits that come back, or that differ, are suspended.
+**Fix.** A skip records how new etcd's catalogue was. A node whose copy is newer hands it in before it copies again (`metadata/src/latecomer.rs`). A tenant, a namespace's policies, and its topics with their schemas are each one *part*, which comes back whole if nobody has changed it since the skip. Limits that come back, or that differ, are suspended.
+
+Grants were at first withheld, since to revoke a right that etcd lacks wrote nothing. After a skip each grant or revocation now leaves a note of its role, and every other role gets the rights of the newest copy (`metadata/src/late_rights.rs`).
+
+A reading then showed that `mqttLevels` came back too, which ends the sessions that devices have begun since. A test repeated the change. It now stays in a namespace that has topics.
 
 ## What cannot come back
 
@@ -12,8 +16,8 @@ Both histories have been confirmed by then, so no rule is right for everything. 
 
 - A part that has been changed since the skip stays. Its author saw the older value, and may have meant to keep it.
 - A deletion of a topic, a schema or a namespace is not repeated, nor is the rest of its part, since messages may have been confirmed there since.
-- A right that was granted is not granted again. To revoke a right that etcd lacks writes nothing, so it may have been revoked since.
+- Once anything has been deleted since the skip, no right is granted again, because it could pass to a namesake.
 
 To keep the catalogue read-only after a skip would leave one history. It was rejected, because most skips follow a plain power cut, and no topic could then be made until the nodes were back or forgotten.
 
-**Test.** The case `metadata/skipped-nodes-bring-their-changes-back`.
+**Test.** The case `metadata/skipped-nodes-bring-their-changes-back`, and `metadata/tests/latecomer.rs`.

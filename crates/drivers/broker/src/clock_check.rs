@@ -48,12 +48,14 @@ impl ClockCheck {
         for change in changes {
             let (node, address) = match change {
                 Change::Broker(name, record) if *name != self.me => {
-                    let address = record.as_ref().map(|broker| format!("{}:{}", broker.host, broker.http_port));
+                    let address =
+                        record.as_ref().map(|broker| format!("{}:{}", broker.host, broker.http_port));
                     (("broker", name.clone()), address)
                 }
-                Change::Storage(name, Some(node)) => {
-                    (("storage", name.clone()), (node.state != StorageState::Lost).then(|| node.http_address()))
-                }
+                Change::Storage(name, Some(node)) => (
+                    ("storage", name.clone()),
+                    (node.state != StorageState::Lost).then(|| node.http_address()),
+                ),
                 _ => continue,
             };
             match address {
@@ -86,7 +88,9 @@ impl ClockCheck {
                     Clock::correct_by(millis);
                 }
                 if let Some(millis) = correction.filter(|&millis| millis != 0) {
-                    tracing::error!("most nodes' clocks differ from this machine's by {millis} ms, so it goes by theirs");
+                    tracing::error!(
+                        "most nodes' clocks differ from this machine's by {millis} ms, so it goes by theirs"
+                    );
                 }
                 self.state().compared = Some(setting).filter(|_| !asked.is_empty());
                 due = Instant::now() + if correction.is_some() { COMPARE_EVERY } else { RETRY };

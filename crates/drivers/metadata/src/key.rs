@@ -94,6 +94,10 @@ pub const CATALOGUE_TOUCHED: &str = "/ledgerline/catalogue-touched";
 pub const CATALOGUE_ORIGIN: &str = "/ledgerline/catalogue-origin";
 /// The same, for each roll call that has ended without nodes which may have had a newer one.
 pub(crate) const SKIPPED: &str = "/ledgerline/skipped/";
+/// For each of those, the newest catalogue whose rights the store has been given.
+pub(crate) const HANDED_IN: &str = "/ledgerline/handed-in/";
+/// The roles whose rights in a namespace have been set or revoked after such a roll call.
+pub(crate) const ROLES_CHANGED: &str = "/ledgerline/role-changed/";
 /// The roll call with which the store was last rebuilt, or none. It is absent if the cluster is older than contents.
 pub const REBUILT: &str = "/ledgerline/rebuilt";
 /// Present from the first write of a rebuild until its last.
@@ -140,7 +144,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
     CATALOGUE_TOUCHED,
 ];
 /// What the cluster knows of itself. It is kept as the catalogue is, but a cluster that is restored from a bucket has its own.
-pub(crate) const OWN: &[&str] = &[SITE, BUCKET];
+pub(crate) const OWN: &[&str] = &[SITE, BUCKET, ROLES_CHANGED];
 /// What else they copy, for a rebuild to decide by.
 pub(crate) const COPIED_BESIDES: &[&str] =
     &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, INHERITED_SHARDS, MARKS, PLACES];
@@ -330,7 +334,7 @@ mod tests {
     const DISPOSABLE: &[(&[&str], &str)] = &[
         (&[ROOT, LIVE, NODES], "only a prefix of others"),
         (
-            &[FORMATS, CLOCK, BARRIER, TERM, CATALOGUE_ORIGIN, SKIPPED, STRANGERS, HALF_REBUILT],
+            &[FORMATS, CLOCK, BARRIER, TERM, CATALOGUE_ORIGIN, SKIPPED, HANDED_IN, STRANGERS, HALF_REBUILT],
             "it describes the store that holds it",
         ),
         (

@@ -3,17 +3,18 @@
 //! A roll call that an operator ends early may leave the store with an older catalogue than some absent node has. By the time
 //! that node returns, the store's has been in use, so it cannot be [replaced](crate::reinstate). But the catalogue falls into
 //! *parts* that do not depend on each other, and each of those can still have one history. A part comes back whole if
-//! nobody has changed it since the skip. Rights are only ever taken away, and nothing else is, since messages may have come
-//! to rely on it.
+//! nobody has changed it since the skip. Nothing is taken away, since messages may have come to rely on it.
+//! [Rights](crate::late_rights) have a rule of their own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::catalogue_copy::{Catalogue, Version, Write};
 use ledger::{Revision, RollCallId, Versioned};
-use records::{Grants, Roles, namespace_of};
+use records::{Policies, namespace_of};
 
 use crate::encoding::encode;
 use crate::kv::{Op, Store, Txn};
+use crate::late_rights::LateCopy;
 use crate::origin::Origin;
 use crate::rebuild::batches;
 use crate::reinstate::changed_at;
@@ -48,20 +49,30 @@ pub async fn is_expected(store: &impl Store) -> Result<bool, Error> {
 /// interrupted, and made again.
 pub async fn hand_in(store: &impl Store, roll_call: RollCallId, ours: &Catalogue) -> Result<Returned, Error> {
     let mut returned = Returned::default();
-    let Some(skip) = skip_over(store, Version { roll_call, revision: changed_at(ours) }).await? else {
+    let version = Version { roll_call, revision: changed_at(ours) };
+    let Some(skip) = skip_over(store, version).await? else {
         return Ok(returned);
     };
     let theirs = copy::read_whole(store).await?;
     let mut narrowed = ours.clone();
-    returned.overruled = withhold_new_rights(&mut narrowed, &theirs);
+    returned.overruled = keep_mqtt_levels(&mut narrowed, &theirs);
     let ours = &narrowed;
-    let histories = Histories { ours, theirs: &theirs, skipped_at: skip };
+    let histories = Histories { ours, theirs: &theirs, skipped_at: skip.revision };
+    let may_meet_namesakes = histories.is_written(key::CATALOGUE_TOUCHED);
+    let rights = LateCopy { records: ours, version, skip: &skip, may_meet_namesakes };
+    rights.announce(store).await?;
     let mut missing_namespaces = BTreeSet::new();
     for (part, keys) in histories.differences() {
         let has_home = match part {
             Part::Tenant(_) | Part::Namespace(_) => true,
             Part::Rights(namespace) | Part::Topics(namespace) => !missing_namespaces.contains(namespace),
         };
+        if let Part::Rights(namespace) = part {
+            let is_restored = has_home && rights.hand_in(store, namespace).await?;
+            let list = if is_restored { &mut returned.restored } else { &mut returned.overruled };
+            list.push(key::grants(namespace));
+            continue;
+        }
         if has_home && keys.iter().all(|key| histories.may_restore(key)) {
             histories.restore(store, part, &keys).await?;
             returned.restored.extend(keys.into_iter().cloned());
@@ -83,45 +94,34 @@ pub async fn hand_in(store: &impl Store, roll_call: RollCallId, ours: &Catalogue
     Ok(returned)
 }
 
-/// The revision of the first skip after this copy was made, if the store's catalogue was then older.
-async fn skip_over(store: &impl Store, copy: Version) -> Result<Option<Revision>, Error> {
+/// The first skip after this copy was made, if the store's catalogue was then older.
+async fn skip_over(store: &impl Store, copy: Version) -> Result<Option<Versioned<Origin>>, Error> {
     let skips = store.list(key::SKIPPED.into()).await?;
     let skips = skips.iter().map(|item| item.versioned()).collect::<Result<Vec<Versioned<Origin>>, _>>()?;
-    let passed_over = skips.into_iter().filter(|skip| {
-        let Origin { during, used_under, changed_at, .. } = skip.value;
-        copy.roll_call < during
-            && Version { roll_call: used_under, revision: changed_at.unwrap_or_default() } < copy
-    });
-    Ok(passed_over.map(|skip| skip.revision).min())
+    let passed_over =
+        skips.into_iter().filter(|skip| copy.roll_call < skip.value.during && skip.value.version() < copy);
+    Ok(passed_over.min_by_key(|skip| skip.revision))
 }
 
-/// Takes the rights that the store lacks out of a copy, and returns their keys. To revoke such a right writes nothing, so it may
-/// have been revoked since the skip.
-fn withhold_new_rights(ours: &mut Catalogue, theirs: &Catalogue) -> Vec<String> {
-    let narrow = |roles: &mut Roles, allowed: Option<&Roles>| {
-        roles.retain(|role, actions| {
-            let allowed = allowed.and_then(|allowed| allowed.get(role));
-            actions.retain(|action| allowed.is_some_and(|allowed| allowed.contains(action)));
-            !actions.is_empty()
-        });
-    };
-    let mut withheld = Vec::new();
-    for item in Vec::from_iter(copy::items(ours, key::GRANTS)) {
-        let Ok(copied) = item.decode::<Grants>() else { continue };
-        let allowed: Grants = copy::record(theirs, &item.key).ok().flatten().unwrap_or_default();
-        let mut left = copied.clone();
-        narrow(&mut left.namespace, Some(&allowed.namespace));
-        left.topics.retain(|topic, roles| {
-            narrow(roles, allowed.topics.get(topic));
-            !roles.is_empty()
-        });
-        if left != copied && copied != allowed {
-            let value = (left != Grants::default()).then(|| encode(&item.key, &left).into());
+/// Gives the copy's namespaces the store's MQTT levels, and returns the keys in which they differed. A change of those would
+/// end the sessions that devices have begun since, with their messages.
+fn keep_mqtt_levels(ours: &mut Catalogue, theirs: &Catalogue) -> Vec<String> {
+    let mut kept = Vec::new();
+    for item in Vec::from_iter(copy::items(ours, key::NAMESPACES)) {
+        let (Ok(copied), Ok(stored)) =
+            (item.decode::<Policies>(), copy::record::<Policies>(theirs, &item.key))
+        else {
+            continue;
+        };
+        let topics = format!("{}{}/", key::TOPICS, &item.key[key::NAMESPACES.len()..]);
+        let mqtt_levels = stored.unwrap_or_default().mqtt_levels;
+        if copied.mqtt_levels != mqtt_levels && copy::items(theirs, &topics).next().is_some() {
+            let value = Some(encode(&item.key, &Policies { mqtt_levels, ..copied }).into());
             ours.insert(item.key.clone(), Write { revision: item.revision, value });
-            withheld.push(item.key);
+            kept.push(item.key);
         }
     }
-    withheld
+    kept
 }
 
 /// The copy's, and the store's.
@@ -163,7 +163,7 @@ impl<'a> Histories<'a> {
             {
                 false
             }
-            (None, _) => key.starts_with(key::GRANTS) || key.starts_with(key::UNCONFIRMED),
+            (None, _) => key.starts_with(key::UNCONFIRMED),
             (Some(_), Some(_)) if key.starts_with(key::TOPICS) => {
                 let [ours, theirs] =
                     [self.ours, self.theirs].map(|it| copy::record::<u32>(it, key).ok().flatten());

@@ -24,6 +24,7 @@ pub mod in_force;
 pub mod inheritance;
 pub mod key;
 pub mod kv;
+pub mod late_rights;
 pub mod latecomer;
 pub mod limits;
 pub mod lineage;

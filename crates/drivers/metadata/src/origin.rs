@@ -1,5 +1,6 @@
 //! The record by which a roll call knows how far [reinstating](crate::reinstate) the catalogue has got.
 
+use ledger::catalogue_copy::Version;
 use ledger::{NodeName, Revision, RollCallId};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +22,8 @@ pub(crate) struct Origin {
 }
 
 impl Origin {
-    /// The record of a roll call that ends without nodes which [may know better](crate::latecomer).
-    pub async fn note_skip(mut self, store: &impl Store) -> Result<Op, Error> {
+    /// The records of a roll call that ends without nodes which [may know better](crate::latecomer).
+    pub async fn note_skip(mut self, store: &impl Store) -> Result<[Op; 2], Error> {
         if self.changed_at.is_none() {
             for prefix in key::CATALOGUE.iter().chain(key::OWN) {
                 let mut pages = Pages::of_catalogue(prefix);
@@ -31,7 +32,16 @@ impl Origin {
                 }
             }
         }
-        Ok(Op::put(format!("{}{}", key::SKIPPED, self.during), &self))
+        Ok([format!("{}{}", key::SKIPPED, self.during), self.handed_in_key()].map(|key| Op::put(key, &self)))
+    }
+
+    pub fn handed_in_key(&self) -> String {
+        format!("{}{}", key::HANDED_IN, self.during)
+    }
+
+    /// How new that catalogue is, in the record of a skip.
+    pub fn version(&self) -> Version {
+        Version { roll_call: self.used_under, revision: self.changed_at.unwrap_or_default() }
     }
 }
 

@@ -279,7 +279,8 @@ impl Reading {
                 if !highest.max(roll.call.first_free_number).may_skip() {
                     return Err(Error::Unknown(NO_ROOM_TO_SKIP.into()));
                 }
-                vec![put_call(&roll.call.ended(Some(highest))), self.origin().note_skip(store).await?]
+                let notes = self.origin().note_skip(store).await?;
+                notes.into_iter().chain([put_call(&roll.call.ended(Some(highest)))]).collect()
             }
             Edit::End => vec![put_call(&roll.call.ended(None))],
             Edit::Nodes(nodes) => {

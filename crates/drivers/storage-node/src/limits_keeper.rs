@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 
-use control::lease::{Question, Seating, Word};
+use control::lease::{Premise, Question, Word};
 use ledger::Revision;
 use ledger::meta::LimitsVersion;
 use storage_engine::limits_seen;
@@ -26,8 +26,8 @@ impl Default for SharedWord {
 }
 
 impl SharedWord {
-    pub fn give(&self, question: &Question, is_seated: impl FnOnce(Seating) -> bool) -> bool {
-        self.0.lock().expect("a panic ends the process").give(question, is_seated, self.1.time())
+    pub fn give(&self, question: &Question, holds: impl FnOnce(Premise) -> bool) -> bool {
+        self.0.lock().expect("a panic ends the process").give(question, holds, self.1.time())
     }
 
     async fn hear(&self, version: LimitsVersion, saved: Option<LimitsVersion>) {

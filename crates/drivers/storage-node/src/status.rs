@@ -83,16 +83,17 @@ async fn limits(State(status): State<Arc<NodeStatus>>, Path(changed): Path<u64>,
         [roll_call, nodes] => (roll_call, Some(Premise::Joined(nodes as usize))),
         [roll_call, shard, generation, incarnation] if shard <= u32::MAX.into() => {
             let (generation, incarnation) = (GenerationId(generation), Incarnation(incarnation));
-            (roll_call, Some(Premise::Seat(Seating { shard: ShardId(shard as u32), generation, incarnation })))
+            (
+                roll_call,
+                Some(Premise::Seat(Seating { shard: ShardId(shard as u32), generation, incarnation })),
+            )
         }
         _ => return StatusCode::BAD_REQUEST,
     };
     let version = LimitsVersion { roll_call: RollCallId(roll_call), changed: Revision(changed) };
     let holds = |premise: Premise| {
         let serving = status.serving.get();
-        serving.is_some_and(|(hub, ..)| {
-            hub.call(|core, _| premise.holds_for(core.node.replica()))
-        })
+        serving.is_some_and(|(hub, ..)| hub.call(|core, _| premise.holds_for(core.node.replica())))
     };
     if status.word.give(&Question { version, premise }, holds) {
         StatusCode::NO_CONTENT

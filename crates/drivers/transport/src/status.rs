@@ -136,7 +136,10 @@ pub fn router(status: Arc<dyn Status>) -> Router {
         .route("/ready", get(ready))
         .route("/serving", get(serving))
         .route("/metrics", get(metrics))
-        .route(CLOCK_PATH, get(async || crate::json::encode(&(crate::Clock::of_machine().as_millis() as u64))))
+        .route(
+            CLOCK_PATH,
+            get(async || crate::json::encode(&(crate::Clock::of_machine().as_millis() as u64))),
+        )
         .with_state(status)
 }
 

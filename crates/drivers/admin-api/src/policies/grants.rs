@@ -119,6 +119,7 @@ async fn read(api: &Api, names: &Names) -> Result<AuthPolicies, Failure> {
 
 async fn edit(api: &Api, names: &Names, edit: impl Fn(&mut AuthPolicies, String)) -> Done {
     let role: String = names.get("role")?;
+    metadata::late_rights::note_change(&api.store, names.namespace(), &role).await?;
     change(api, names, |settings| {
         let mut policies = AuthPolicies::of(settings);
         edit(&mut policies, role.clone());
