@@ -18,6 +18,6 @@ A replicator gets the refusal. It reads the message again, and that is a new sen
 
 A device's resend did not even give its entry a new life. Its guest now remembers what the takeover found, and its return does that (`DeviceStore::revive`). If it is too late, the packet ID is forgotten and the resend is stored anew, since MQTT 3.1.1 has no refusal.
 
-**What is left.** A reader then sees both copies, as does a subscription that had the first before the outage. The guest's list is not saved, so after a second takeover the resend gets its receipt as before.
+**What is left.** A reader then sees both copies, as does a subscription that had the first before the outage. The guest's list is a new record, so that it outlives a second takeover (`expiry/device-resends-after-two-takeovers`).
 
 **Tests.** `the_resend_of_a_message_that_has_expired_unseen_fails_and_its_producer_goes_on`, the case `expiry/resend-after-its-message-expired`, `gos_late_resend_after_a_long_outage_gets_no_receipt`, `a_replicators_late_resend_fails_and_its_next_attempt_is_a_new_message`, and the cases `expiry/go-resends-after-its-message-expired`, `expiry/device-resends-after-a-long-outage` and `expiry/device-resends-after-its-message-expired`.

@@ -14,6 +14,10 @@ An independent test found that the first fix lacked both, and locked a device ou
 No topic can be made without etcd, so its owner then says so, and the device is let in (`devices/deleted-topic-without-etcd`).
 At first the edge judged that, and an independent test of clients showed a device without its filters in a topic that had been made again (`devices/remade-topic-without-etcd`).
 
+An `UNSUBSCRIBE` also reaches the home if the token may not consume, so that the connection knows no such filter (`security/unsubscribes-without-the-right`).
+
+**What is left.** A session of an earlier build has no copy until its device connects. Each topic would have to send its guests' filters to their homes, which has not been tried.
+
 **Cost.** A kept session's `SUBACK` and `UNSUBACK` wait for its home too. The state ledger has one more record.
 
 **Test.** The cases `devices/returns-to-a-deleted-topic`, `devices/filters-wait-for-room` and `devices/topic-is-deleted-under-it`.

@@ -101,3 +101,27 @@ def consume_is_revoked_and_granted(_folder):
         cluster.http("POST", "/admin/v2/namespaces/public/default/permissions/truck", cluster.operator, ["consume"])
         came = len(device.until(b"19")) + 1
         return came == 20, f"{came} of 20 orders came after the grant"
+
+
+def unsubscribes_without_the_right(_folder):
+    """A filter that is dropped while its topic is gone, by a token that may not consume, does not return with the right."""
+    with Cluster(f"broker:mqtt=127.0.0.1:{MQTT_PORT}") as cluster:
+
+        def truck(rights):
+            return Truck("truck", user="any", token=cluster.token("truck", f"public/default={rights}"), authority=cluster.authority)
+
+        device = truck("produce,consume")
+        for name in ("orders", "maps"):
+            device.subscribe(name)
+        device.leave()
+        cluster.http("DELETE", "/admin/v2/persistent/public/default/mqtt?force=true", cluster.operator)
+        device = truck("produce")
+        device.client.unsubscribe("maps")
+        device.publish("scans", "sent", 1)
+        device.settle()
+        device.leave()
+        device = truck("produce,consume")
+        for name in ("maps", "orders"):
+            device.publish(name, name, 1)
+        came = device.until(b"orders")
+        return not came, f"{len(came)} maps came"

@@ -71,7 +71,10 @@ def restricted_tokens(_):
     }
     with cluster:
         require(wait_until(lambda: gets_in(cluster, provider.token("good")), 60), "a plain token is refused")
-        return verdict({f"{what} is refused": not gets_in(cluster, token) for what, token in restricted.items()})
+        expectations = {f"{what} is refused": not gets_in(cluster, token) for what, token in restricted.items()}
+        provider.keys.append(provider.new_key("new"))
+        status = cluster.http("GET", "/admin/v2/tenants", provider.token("new"))[0]
+        return verdict({**expectations, "a new key's token is taken, or may try again": status in (200, 503)})
 
 
 def restart_without_the_provider(_):

@@ -26,7 +26,9 @@ pub use self::compaction::{
     CompactionRecord, Deletion, Deletions, Prepared, RowForm, RowHead, SavedBlock, SavedTable, View,
     ViewStart,
 };
-pub use self::devices::{DeviceRecord, GuestRecord, Handing, Presence, SavedFilters, SavedSession};
+pub use self::devices::{
+    DeviceRecord, GuestRecord, Handing, Presence, RecoveredEntry, SavedFilters, SavedSession,
+};
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
 pub use self::feed::{FeedRecord, Pointer};
 pub use self::quirks::{PossibleZero, QuirkRecord, SkipRisk};

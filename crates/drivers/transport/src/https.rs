@@ -17,7 +17,7 @@ use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use security::{Need, Pass, TokenError};
+use security::{Need, Pass};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -197,7 +197,7 @@ fn authorize(
         }
         Err(error) => {
             logins::refuse_token(peer, security::claimed_subject(&token).as_deref(), error);
-            let is_ours = error == TokenError::ProviderAway;
+            let is_ours = error.may_pass();
             Err((
                 if is_ours { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::UNAUTHORIZED },
                 error.to_string(),

@@ -61,35 +61,10 @@ impl Pending {
     pub fn unsubscribe(unsubscribe: Unsubscribe, links: &mut Links) -> Self {
         let mut codes = Vec::new();
         for text in &unsubscribe.topics {
-            if let Some(link) = links.find(pattern_of(text)).map(|index| &mut links.all[index])
-                && let Some(place) = link.expected.iter().position(|filter| *filter.text == **text)
-            {
-                // It has yet to be put back. If its topic is still gone, only the home need be told.
-                link.expected.remove(place);
-                let is_gone = link.stage() == Stage::Absent;
-                let subscriber = link.subscriber.get_or_insert_default();
-                subscriber.is_copying = is_gone;
-                change_of(subscriber).removed.push((**text).into());
-                codes.push(UnsubscribeReasonCode::Success);
-                continue;
-            }
-            let subscriber =
-                links.find(pattern_of(text)).and_then(|index| links.all[index].subscriber.as_mut());
-            let is_known =
-                subscriber.as_ref().is_some_and(|own| own.filters.iter().any(|known| **known == **text));
-            // The topic may have one that it has not named, since its subscription was deleted.
-            if let Some(subscriber) = subscriber.filter(|own| is_known || own.is_resumed) {
-                let removed = &mut change_of(subscriber).removed;
-                if !removed.iter().any(|earlier| **earlier == **text)
-                    && (is_known || removed.len() < FILTERS_MAX)
-                {
-                    removed.push((**text).into());
-                }
-            }
-            codes.push(if is_known {
-                UnsubscribeReasonCode::Success
-            } else {
-                UnsubscribeReasonCode::NoSubscriptionExisted
+            let link = links.find(pattern_of(text)).map(|index| &mut links.all[index]);
+            codes.push(match link.is_some_and(|link| remove(text, link, links.me.is_kept)) {
+                true => UnsubscribeReasonCode::Success,
+                false => UnsubscribeReasonCode::NoSubscriptionExisted,
             });
         }
         Self::Unsuback(Unsuback::new(unsubscribe.pid, codes))
@@ -207,4 +182,23 @@ fn add(
     };
     change_of(subscriber).added.push((filter, wants_retained));
     Ok((index, level))
+}
+
+/// Adds a filter's removal to its link's change. Returns whether the connection knew that filter.
+fn remove(text: &str, link: &mut Link, is_kept: bool) -> bool {
+    let was_expected = link.expected.extract_if(.., |filter| filter.text == text).count() > 0;
+    let own = link.subscriber.as_deref();
+    let is_known = was_expected || own.is_some_and(|own| own.filters.iter().any(|known| known == text));
+    // The topic or the home may have one that has not been put back.
+    if is_known || is_kept || own.is_some_and(|own| own.is_resumed) {
+        // If its topic is gone, only the home need be told.
+        let is_gone = link.stage() == Stage::Absent;
+        let subscriber = link.subscriber.get_or_insert_default();
+        subscriber.is_copying = is_gone;
+        let removed = &mut change_of(subscriber).removed;
+        if removed.iter().all(|earlier| earlier != text) && (is_known || removed.len() < FILTERS_MAX) {
+            removed.push(text.into());
+        }
+    }
+    is_known
 }

@@ -5,7 +5,6 @@
 
 use lane::{Lane, Protocol};
 use ledger::ShardId;
-use message::DeviceStamp;
 use probe::Bug;
 use records::TopicName;
 use smol_str::SmolStr;
@@ -13,6 +12,7 @@ use topics::devices::{Change, Filter, Objection, TopicNews};
 use topics::stored::{DeviceRecord, GuestRecord};
 use topics::{DeviceStore, Guest};
 
+use super::returns;
 use crate::names::{is_shared, matches, stem_of};
 
 /// About what a new guest takes, or a new filter, beside its name.
@@ -36,17 +36,6 @@ pub fn subscriptions_of(guest: &SmolStr, filters: &[(Filter, u64)]) -> Vec<SmolS
     names.sort_unstable();
     names.dedup();
     names
-}
-
-/// A returning device may resend what it has not released. If that has expired unseen, the resend must be stored anew.
-fn forget_expired_ids(number: u64, store: &mut DeviceStore) {
-    let Some(guest) = store.guest(number).filter(|guest| guest.has_recovered_entries()) else { return };
-    let held = guest.held.clone();
-    let is_held = |stamp: &DeviceStamp| held.get(&stamp.packet_id) == Some(&(stamp.sequence + 1));
-    let epoch = guest.epoch;
-    for stamp in store.revive(number, |stamp| stamp.epoch == epoch && is_held(stamp)) {
-        store.change_guest(number, GuestRecord::Released(stamp.packet_id));
-    }
 }
 
 impl Host<'_> {
@@ -76,8 +65,9 @@ impl Host<'_> {
                 Err(refusal) => return Err(TopicNews::Refused(Objection::OverLimit(refusal.to_string()))),
             },
         };
-        forget_expired_ids(guest, store);
+        returns::forget_expired_ids(guest, store);
         store.change(DeviceRecord::Joined { guest, name, birth, epoch });
+        returns::forget_restored_ids(guest, store);
         Ok(guest)
     }
 

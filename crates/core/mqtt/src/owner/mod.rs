@@ -6,6 +6,7 @@ mod guests;
 mod inlets;
 mod outlet;
 mod outlets;
+mod returns;
 mod scouts;
 mod tap;
 
@@ -23,7 +24,7 @@ use self::guests::{Host, subscription_of};
 use self::inlets::{Batch, Inlets};
 use self::outlets::Outlets;
 use self::scouts::Scouts;
-use crate::letters::Asker;
+use crate::letters::{Asker, LOST_IDS};
 
 /// What a lane keeps for the guests of its topics, beside what those save.
 #[derive(Default)]
@@ -201,7 +202,7 @@ impl Owner {
                     filters.filter(|filter| store.has_subscription(subscription_of(&guest.name, filter)));
                 let news = TopicNews::Joined {
                     guest: number,
-                    held: guest.held.keys().copied().collect(),
+                    held: guest.held.keys().copied().chain(guest.has_lost_ids.then_some(LOST_IDS)).collect(),
                     filters: filters.cloned().collect(),
                     must_listen: guest.must_listen(),
                 };
@@ -209,15 +210,9 @@ impl Owner {
             }
             GuestAsk::Publish { settled, first, publications } => {
                 let stored = if guest.epoch == epoch { guest.stored } else { 0 };
-                if guest.has_recovered_entries() && !asker.is_home() && stored > settled {
-                    let expired =
-                        store.revive(number, |stamp| stamp.epoch == epoch && stamp.sequence >= settled);
-                    let reason = "a message has outlived its time to live during an outage; send it again";
-                    let news = if expired.is_empty() {
-                        TopicNews::Stored(stored)
-                    } else {
-                        TopicNews::Refused(Objection::Unfit(reason.into()))
-                    };
+                if !(guest.recovered.is_empty() || asker.is_home())
+                    && let Some(news) = returns::answer_after_takeover(number, settled, store)
+                {
                     return store.post_when_durable(asker.answer(topic, news));
                 }
                 let batch = Batch { guest: number, epoch, stored, settled, first, publications };
@@ -242,6 +237,9 @@ impl Owner {
                 host.store(lane).post_when_durable(asker.answer(topic, news));
             }
             GuestAsk::Listen { run, levels } => {
+                if let (true, restore) = (guest.has_lost_ids, guest.restore) {
+                    store.change_guest(number, GuestRecord::Restored(restore, false));
+                }
                 self.outlets.listen((topic.clone(), asker), (number, epoch), (run, levels), lane, out);
                 self.outlets.fit_taps(number, &mut self.client, lane, out);
             }

@@ -20,7 +20,7 @@ use crate::log::Action;
 use crate::sessions::{Devices, Guest, Retained, Session};
 use crate::shard::Shard;
 use crate::shared::{Budgets, Context, Demand, Shared, SubscriptionKey};
-use crate::stored::{DeviceRecord, GuestRecord, Record};
+use crate::stored::{DeviceRecord, GuestRecord, Record, RecoveredEntry};
 use crate::topic::Topic;
 
 /// A guest that has nothing is removed after it has been quiet for so many of housekeeping's looks, or up to twice as many.
@@ -92,22 +92,32 @@ impl<'a> DeviceStore<'a> {
 
     /// A guest is back after a takeover, and may still await the acknowledgements of some of its entries. Those get a new
     /// life, as at a resend. Returns the ones for which it is too late, since they have expired unseen.
-    pub fn revive(&mut self, guest: u64, is_awaited: impl Fn(&DeviceStamp) -> bool) -> Vec<DeviceStamp> {
-        let mut recovered = self.devices_mut().recovered_of(guest).map(std::mem::take).unwrap_or_default();
-        let Self { shard, ledger, shared, now } = self;
-        recovered.retain(|&(offset, stamp)| {
-            let was_dropped = shard.table[*ledger].entries.recovered.was_dropped(offset);
-            if is_awaited(&stamp) && !was_dropped {
-                postponed_receipts::note_resend_in_feed(shard, *ledger, offset, &shared.policies, *now);
-                postponed_receipts::note_resend(shard, *ledger, offset, &shared.policies, *now);
+    pub fn revive(
+        &mut self,
+        guest: u64,
+        is_awaited: impl Fn(&RecoveredEntry) -> bool,
+    ) -> Vec<RecoveredEntry> {
+        let recovered = self.guest(guest).map(|own| own.recovered.clone()).unwrap_or_default();
+        if !recovered.is_empty() {
+            self.change_guest(guest, GuestRecord::Recovered(None));
+        }
+        let mut expired = Vec::new();
+        for entry in recovered.into_iter().filter(is_awaited) {
+            let (ledger, policies) = (self.ledger, &self.shared.policies);
+            if self.shard.table[ledger].entries.recovered.was_dropped(entry.offset) {
+                self.change_guest(guest, GuestRecord::Recovered(Some(entry)));
+                expired.push(entry);
+            } else {
+                postponed_receipts::note_resend_in_feed(self.shard, ledger, entry.offset, policies, self.now);
+                postponed_receipts::note_resend(self.shard, ledger, entry.offset, policies, self.now);
             }
-            is_awaited(&stamp) && was_dropped
-        });
-        let expired = recovered.iter().map(|&(_, stamp)| stamp).collect();
-        if let Some(own) = self.devices_mut().recovered_of(guest) {
-            *own = recovered;
         }
         expired
+    }
+
+    /// A number that rises with each restore which may have cut anything off. It is zero before the first.
+    pub fn last_restore(&self) -> u64 {
+        self.shared.aborted_below
     }
 
     /// Whether any guest has a filter with this text.
@@ -276,11 +286,12 @@ pub fn note_entry(
             store.change_guest(stamp.guest, GuestRecord::Held(stamp.packet_id, stored.unwrap_or(0)));
         }
     }
-    if is_replayed
-        && stamp.level > 0
-        && let Some(recovered) = store.devices_mut().recovered_of(stamp.guest)
-    {
-        recovered.push((offset, stamp));
+    if is_replayed && stamp.level > 0 && store.guest(stamp.guest).is_some() {
+        let DeviceStamp { guest, epoch, sequence, packet_id, .. } = stamp;
+        store.change_guest(
+            guest,
+            GuestRecord::Recovered(Some(RecoveredEntry { offset, epoch, sequence, packet_id })),
+        );
     }
     if stamp.is_retained {
         let name = String::from_utf8_lossy(metadata_of(body).partition_key.unwrap_or_default());

@@ -2,12 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use message::DeviceStamp;
 use smol_str::SmolStr;
 
 use crate::api::devices::Filter;
-use crate::entries::Offset;
-use crate::stored::{GuestRecord, Handing};
+use crate::stored::{GuestRecord, Handing, RecoveredEntry};
 
 const GUEST_BYTES: usize = 320;
 /// What one item of a guest's maps takes, at worst.
@@ -36,18 +34,17 @@ pub struct Guest {
     pub handing: BTreeMap<u16, Handing>,
     /// Those that it has received, in that order. Some devices hand a message on only at its release.
     pub received: VecDeque<u16>,
-    /// Its entries that this owner has found beyond the checkpoint, until it asks for them. They are not saved.
-    pub(crate) recovered: Vec<(Offset, DeviceStamp)>,
+    /// Its entries that takeovers have found beyond their checkpoints, until it is back.
+    pub recovered: Vec<RecoveredEntry>,
+    /// See [`GuestRecord::Restored`].
+    pub restore: u64,
+    /// The same.
+    pub has_lost_ids: bool,
     /// Whether it has not been heard since the last review.
     pub(super) is_quiet: bool,
 }
 
 impl Guest {
-    /// Whether [`revive`](crate::DeviceStore::revive) has anything to look at.
-    pub fn has_recovered_entries(&self) -> bool {
-        !self.recovered.is_empty()
-    }
-
     /// Whether it may be due deliveries.
     pub fn must_listen(&self) -> bool {
         !(self.filters.is_empty() && self.handing.is_empty())
@@ -60,7 +57,7 @@ impl Guest {
 
     pub(super) fn bytes(&self) -> usize {
         let filters: usize = self.filters.iter().map(|(filter, _)| ITEM_BYTES + filter.text.len()).sum();
-        let items = self.held.len() + self.owed.len() + self.handing.len();
+        let items = self.held.len() + self.owed.len() + self.handing.len() + self.recovered.len();
         GUEST_BYTES + self.name.len() + filters + items * ITEM_BYTES
     }
 
@@ -84,6 +81,12 @@ impl Guest {
                 self.changes = changes;
                 self.filters = filters;
             }
+            GuestRecord::Recovered(Some(entry)) => self.recovered.push(entry),
+            GuestRecord::Recovered(None) => self.recovered = Vec::new(),
+            GuestRecord::Restored(restore, has_lost_ids) => {
+                self.restore = restore;
+                self.has_lost_ids = has_lost_ids;
+            }
             GuestRecord::Owed(offsets) => self.owed.extend(offsets),
             GuestRecord::Paid(offset) => _ = self.owed.remove(&offset),
             GuestRecord::Handing(number, handing) => {
@@ -101,7 +104,9 @@ impl Guest {
     /// What follows its `Joined` in a snapshot.
     pub(super) fn save(&self) -> impl Iterator<Item = GuestRecord> {
         let has_filters = self.changes > 0 || !self.filters.is_empty();
+        let recovered = self.recovered.iter().map(|&entry| GuestRecord::Recovered(Some(entry)));
         let whole = [
+            (self.restore > 0).then_some(GuestRecord::Restored(self.restore, self.has_lost_ids)),
             (self.stored > 0).then_some(GuestRecord::Stored(self.stored)),
             has_filters.then(|| GuestRecord::Filters(self.changes, self.filters.clone())),
             (!self.owed.is_empty()).then(|| GuestRecord::Owed(self.owed.iter().copied().collect())),
@@ -111,6 +116,6 @@ impl Guest {
         let handing = offered
             .chain(&self.received)
             .map(|&number| GuestRecord::Handing(number, Some(self.handing[&number])));
-        whole.into_iter().flatten().chain(held).chain(handing)
+        whole.into_iter().flatten().chain(recovered).chain(held).chain(handing)
     }
 }

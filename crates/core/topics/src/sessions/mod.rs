@@ -94,11 +94,6 @@ impl Devices {
         Some(guest)
     }
 
-    /// See [`Guest::recovered`].
-    pub(crate) fn recovered_of(&mut self, number: u64) -> Option<&mut Vec<(u64, message::DeviceStamp)>> {
-        self.guests.get_mut(&number).map(|guest| &mut guest.recovered)
-    }
-
     pub fn number_of(&self, name: &str) -> Option<u64> {
         self.numbers.get(name).copied()
     }

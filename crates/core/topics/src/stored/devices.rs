@@ -67,6 +67,24 @@ pub enum GuestRecord {
     Paid(u64),
     /// How far a delivery at level 2 has come, or that it is complete.
     Handing(u16, Option<Handing>),
+    /// A takeover has found this entry of its. `None` forgets all such.
+    Recovered(Option<RecoveredEntry>),
+    /// It has joined since the restore that this number stands for. With whether the device may still hold IDs of
+    /// deliveries which that restore has cut off.
+    Restored(u64, bool),
+}
+
+/// A guest's entry that may never have been acknowledged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecoveredEntry {
+    /// Where it is in its topic.
+    pub offset: u64,
+    /// Which connection sent it.
+    pub epoch: u64,
+    /// How many messages that had sent before.
+    pub sequence: u64,
+    /// Zero below level 2.
+    pub packet_id: u16,
 }
 
 /// A delivery at level 2.

@@ -173,3 +173,22 @@ fn a_device_that_says_goodbye_without_waiting_can_subscribe_and_start_clean() {
     call_and_hang_up(&mut rig, true, &[goodbye()]);
     assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 0);
 }
+
+#[test]
+fn packet_ids_from_before_a_restore_hide_no_message_in_either_direction() {
+    let mut rig = Rig::new(Tuning::default());
+    let scan = || encode(v5::Publish { qos_pid: QosPid::Level2(Pid::default()), ..message(1, "scans", 1) });
+    let truck = connected(&mut rig, "truck", 3600);
+    exchange(&mut rig, truck, [subscription("orders"), scan()].concat());
+    rig.input(Input::ClientClosed(truck));
+    rig.input(Input::Cluster(lane::Input::Change(records::Change::AbortedBelow(1))));
+    let watcher = connected(&mut rig, "watcher", 0);
+    exchange(&mut rig, watcher, subscription("scans"));
+    // Only its first return is in doubt.
+    for (releases, stored) in [(512, 1), (0, 0)] {
+        let (truck, answers) = resumed(&mut rig, "truck");
+        assert_eq!(answers.iter().filter(|packet| matches!(packet, Packet::Pubrel(_))).count(), releases);
+        exchange(&mut rig, truck, scan());
+        assert_eq!(payloads(&exchange(&mut rig, watcher, Vec::new())).len(), stored);
+    }
+}
