@@ -2,6 +2,7 @@
 
 import os
 
+import accepted
 import catalogue
 import restores
 import store
@@ -11,4 +12,4 @@ from harness import by_name
 os.environ["ETCD_ENABLE_GRPC_GATEWAY"] = "true"
 
 SECONDS = 280
-CASES = by_name(*store.CASES, *catalogue.CASES, *restores.CASES)
+CASES = by_name(*store.CASES, *catalogue.CASES, *restores.CASES, *accepted.CASES)

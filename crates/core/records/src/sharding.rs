@@ -13,22 +13,29 @@ use crate::{TopicName, TopicPath, feed};
 #[derive(Debug)]
 pub struct Sharding {
     shards: u32,
+    feeds: BTreeSet<TopicPath>,
     lookalikes: BTreeSet<TopicPath>,
 }
 
 impl Sharding {
     /// For a cluster with so many shards.
     pub fn new(shards: u32) -> Self {
-        Self { shards, lookalikes: BTreeSet::new() }
+        Self { shards, feeds: BTreeSet::new(), lookalikes: BTreeSet::new() }
     }
 
     /// Takes a change to a topic's number of partitions.
     pub fn set_partitions(&mut self, topic: &TopicPath, partitions: Option<u32>) {
-        if feed::is_feed(topic) && partitions.is_some_and(|count| count != self.shards) {
-            self.lookalikes.insert(topic.clone());
-        } else {
-            self.lookalikes.remove(topic);
+        self.feeds.remove(topic);
+        self.lookalikes.remove(topic);
+        if let Some(count) = partitions.filter(|_| feed::is_feed(topic)) {
+            let kind = if count == self.shards { &mut self.feeds } else { &mut self.lookalikes };
+            kind.insert(topic.clone());
         }
+    }
+
+    /// This shard's partition of each listed feed.
+    pub fn feeds_in(&self, shard: ShardId) -> impl Iterator<Item = TopicName> {
+        self.feeds.iter().filter_map(move |feed| TopicName::from_path(feed).ok()?.partition(shard.0).ok())
     }
 
     /// Whether it is a feed's partition, if it exists.

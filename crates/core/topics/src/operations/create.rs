@@ -49,6 +49,22 @@ pub fn topic_for(
     Ok(ledger)
 }
 
+/// Makes the partitions of the listed feeds, if the numbering has skipped since the state was last written. The shard may
+/// then have given up the part of its history that had them, while the catalogue has kept them.
+pub fn restore_feeds(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+    let with_state =
+        cx.log.closed().iter().rfind(|generation| generation.ledgers.contains_key(&LedgerId::STATE));
+    if with_state.map_or(0, |generation| generation.last().skips()) == cx.log.open_generation().skips() {
+        return;
+    }
+    let partitions: Vec<_> = cx.shared.sharding.feeds_in(shard.id).collect();
+    for partition in partitions {
+        if let Err(refusal) = topic_for(shard, &partition, cx) {
+            tracing::error!(%partition, ?refusal, "a feed has lost this partition; create the feed again");
+        }
+    }
+}
+
 /// Adds a subscription whose name is new to its topic.
 pub fn create_subscription(
     shard: &mut Shard,
