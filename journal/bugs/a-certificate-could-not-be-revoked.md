@@ -11,6 +11,8 @@ A restart of etcd would be a cold start, which waits for the lost member.
 
 **Cost.** Each read and write under TLS compares one number. A revocation breaks every connection to etcd once.
 
-**What is left.** etcd checks no list when it calls another member, and has no setting for that. Cutting its connections needs `pidfd_getfd`, which some containers forbid. Stock clients trust a revoked broker's certificate until it expires.
+**A bug of the first fix,** from an independent test. etcd compares bare numbers with a caller's whole chain, so a revoked printer with the intermediate's number locked every node out. It now gets no short number that a sound chain may have (`no_number_is_passed_on_that_a_sound_chain_may_have`).
+
+**What is left.** So etcd still takes a revoked certificate with such a number. etcd checks no list when it calls another member, and has no setting for that. Cutting its connections needs `pidfd_getfd`, which some containers forbid. Stock clients trust a revoked broker's certificate until it expires.
 
 **Tests.** The cases `security/revocation` and `security/company-revokes-a-node`.

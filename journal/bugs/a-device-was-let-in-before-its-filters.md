@@ -7,6 +7,8 @@
 **Fix.** A held topic does not answer a device that returns to filters, and the edge asks again. Meanwhile a consumer asks the catalogue, which ends a hold that has outlasted its deletion (`mqtt/src/owner/scouts.rs`).
 A topic names no filter whose subscription is missing, so the edge puts that back first, as after the topic's deletion.
 
+An independent test then showed that a connected device missed 60 to 100 ms of messages after its subscription's deletion. That is now made again as its consumer is evicted.
+
 **Cost.** Such a device waits for the deletion. One that the topic had answered before the deletion began counts as connected, and is sent away with the reason.
 
 **A lead that did not hold.** A filter that is dropped under a session expiry of 0 does not return: such a session ends with its connection.

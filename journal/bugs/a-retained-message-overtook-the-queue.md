@@ -10,5 +10,6 @@
 
 **Test.** `a_retained_message_does_not_overtake_the_queue`.
 
-**The same behind a transaction,** from an independent test of clients. A retained message waits for no open transaction, so a device could end on that one's older message. The retained one now comes again behind it (`mqtt/src/owner/outlet/retained.rs`).
+**The same behind a transaction,** from an independent test of clients. A retained message waited for no open transaction, so a device could end on that one's older message.
+It now waits for one that may have its name (`topics/src/sessions/open_keys.rs`), and after a takeover for any. The first fix sent it again instead, and another test showed it twice at QoS 2, and unasked.
 The case is `devices/retained-overtakes-a-transaction`.

@@ -216,7 +216,7 @@ def retained_overtakes_a_transaction(folder):
         truck.subscribe("orders", 1)
         program.communicate("\n", PATIENCE)
         got = [message.payload for message in truck.until(b"leave")]
-        return got[-2:] == [b"unload", b"wait"], f"before the last order it got {got}"
+        return got == [b"unload", b"wait"], f"before the last order it got {got}"
 
 
 def publish_and_leave(folder):

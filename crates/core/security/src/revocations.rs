@@ -10,6 +10,7 @@ use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
 const BEGIN: &str = "-----BEGIN X509 CRL-----";
 const END: &str = "-----END X509 CRL-----";
+const RANDOM_SERIAL_BYTES_MIN: usize = 7;
 
 /// Serial numbers, each with the name of its issuer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -57,8 +58,49 @@ impl Revocations {
         !self.0.is_subset(&earlier.0)
     }
 
+    /// The serial numbers for a program that ignores issuers. An authority that counts has the same short ones as another.
+    /// So those are only from the issuer of this `chain` in DER, and never that of one of its authorities.
+    pub fn serials_beside(&self, chain: &[impl AsRef<[u8]>]) -> BTreeSet<Vec<u8>> {
+        let chain: Vec<_> =
+            chain.iter().filter_map(|der| Some(X509Certificate::from_der(der.as_ref()).ok()?.1)).collect();
+        let own_issuer = chain.first().map(|own| own.issuer().to_string());
+        let is_unmistakable = |(serial, issuer): &&(Vec<u8>, String)| {
+            serial.len() >= RANDOM_SERIAL_BYTES_MIN
+                || (Some(issuer) == own_issuer.as_ref()
+                    && chain.iter().skip(1).all(|other| other.serial.to_bytes_be() != *serial))
+        };
+        self.0.iter().filter(is_unmistakable).map(|(serial, _)| serial.clone()).collect()
+    }
+
     /// Of whatever issuer.
     pub fn serials(&self) -> BTreeSet<Vec<u8>> {
         self.0.iter().map(|(serial, _)| serial.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_number_is_passed_on_that_a_sound_chain_may_have() {
+        let certificate = |serial: u64| {
+            let mut params = rcgen::CertificateParams::default();
+            params.distinguished_name.push(rcgen::DnType::CommonName, "issuing");
+            params.serial_number = Some(serial.into());
+            params
+                .self_signed(&rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap())
+                .unwrap()
+                .der()
+                .clone()
+        };
+        let listed = [
+            (vec![1], "CN=issuing"),
+            (vec![3], "CN=issuing"),
+            (vec![4], "CN=root"),
+            (vec![5; 16], "CN=root"),
+        ];
+        let revoked = Revocations(listed.map(|(serial, issuer)| (serial, issuer.into())).into());
+        assert_eq!(revoked.serials_beside(&[certificate(2), certificate(1)]), [vec![3], vec![5; 16]].into());
     }
 }

@@ -143,6 +143,9 @@ impl Outlets {
             Heard::Detached(objection) => {
                 if let Some(objection) = objection {
                     lane.post(outlet.asker.answer(&outlet.topic, TopicNews::Refused(objection)));
+                } else if outlet.store(lane).is_ok() {
+                    // An operator may have deleted it. The device stays, and must miss nothing until its next run.
+                    _ = lane.keep_subscription(&outlet.topic, &outlet.taps[index].subscription, true, out);
                 }
                 self.end(guest, lane, out);
             }

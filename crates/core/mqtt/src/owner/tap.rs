@@ -57,7 +57,6 @@ struct Arrival {
 
 struct Open {
     id: MessageId,
-    has_transaction: bool,
     /// An encrypted batch is one message, but has cost a permit for each that it holds.
     messages: u32,
     permits: u32,
@@ -163,8 +162,7 @@ impl Tap {
         let is_packed = metadata.is_encrypted
             || metadata.chunk.is_some()
             || (metadata.compression != 0 && metadata.batch_size.is_none());
-        let has_transaction = metadata.transaction.is_some();
-        self.open.insert(offset, Open { id, has_transaction, messages, permits, unfinished: 1, unacked });
+        self.open.insert(offset, Open { id, messages, permits, unfinished: 1, unacked });
         self.arrived.push_back(Arrival { offset, body, bytes, earlier, is_packed, rest: None });
     }
 
@@ -172,11 +170,6 @@ impl Tap {
     pub fn next_packed(&self) -> Option<(Place, &Body)> {
         let next = self.arrived.front().filter(|next| next.is_packed && next.rest.is_none())?;
         Some((Place { source: self.source, offset: next.offset, index: 0 }, &next.body))
-    }
-
-    /// Whether an entry that is not finished was sent in a transaction.
-    pub fn has_transaction(&self, offset: u64) -> bool {
-        self.open.get(&offset).is_some_and(|open| open.has_transaction)
     }
 
     /// Has that message drawn as it is, since the device does not want it.

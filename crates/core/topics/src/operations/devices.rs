@@ -168,7 +168,15 @@ impl<'a> DeviceStore<'a> {
         next < offsets.end
     }
 
-    /// The same for one message of an entry.
+    /// Whether an open transaction may have a message among these entries, with this key if one is given.
+    pub fn may_have_undecided(&self, key: Option<&[u8]>, offsets: Range<Offset>) -> bool {
+        let mut open =
+            self.shard.table[self.ledger].withheld.iter().flat_map(|withheld| withheld.undecided());
+        open.find(|open| open.start.max(offsets.start) < open.end.min(offsets.end))
+            .is_some_and(|first| self.devices().open_keys.may_have(key, first.start))
+    }
+
+    /// Whether a subscription of this name has yet to count an ack of one message of an entry.
     pub fn is_unacked(&self, subscription: &str, offset: Offset, index: u32) -> bool {
         let Some(subscription) = self.shard.table[self.ledger].subscriptions.named(subscription) else {
             return false;
@@ -347,5 +355,13 @@ pub fn close_subscription(
         let key = SubscriptionKey { ledger, id: subscription.id };
         detach::evict_consumers(shard, key, cx);
         create::remove_subscription(shard, key, cx);
+    }
+}
+
+/// A transaction's entry is about to be added to the topic.
+pub fn note_open_key(Topic { devices, entries, .. }: &mut Topic, body: &Body) {
+    if let Some(devices) = devices {
+        let end = entries.chain.stored_end();
+        devices.open_keys.note(end, &metadata_of(body), entries.chain.readable_end() == end);
     }
 }

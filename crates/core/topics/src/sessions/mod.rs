@@ -4,6 +4,7 @@
 //! should be is decided by the protocol, through a [`DeviceStore`](crate::DeviceStore).
 
 mod guest;
+mod open_keys;
 mod retained;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub struct Devices {
     guests: BTreeMap<u64, Box<Guest>>,
     numbers: BTreeMap<SmolStr, u64>,
     pub retained: Retained,
+    pub open_keys: open_keys::OpenKeys,
     /// How many guests have each filter.
     filters: BTreeMap<SmolStr, usize>,
     /// What the guests take.

@@ -50,7 +50,7 @@ fn files_of(certificates: &Certificates) -> io::Result<[OwnedFd; 3]> {
     };
     // etcd takes exactly one list, and reads only its serial numbers.
     let list = Authority::nobodys()
-        .and_then(|signer| signer.revoke(certificates.revoked.serials()))
+        .and_then(|signer| signer.revoke(certificates.revoked.serials_beside(&node.key.cert)))
         .map_err(io::Error::other)?;
     let list = CertificateRevocationListDer::from_pem_slice(list.as_bytes()).map_err(io::Error::other)?;
     Ok([

@@ -108,3 +108,17 @@ fn a_packet_id_that_a_deletion_has_made_the_topic_forget_is_released_once() {
     assert!(resumed(&mut rig, "truck").1.contains(&release));
     assert_eq!(resumed(&mut rig, "truck").1.len(), 1);
 }
+
+#[test]
+fn a_connected_device_misses_nothing_after_its_subscription_s_deletion() {
+    let mut rig = rig_with_an_absent_truck();
+    let (truck, _) = resumed(&mut rig, "truck");
+    let service = connected(&mut rig, "service", 0);
+    exchange(&mut rig, service, encode(message(1, "other", 1)));
+    let verb = Verb::Unsubscribe { name: "mqtt:truck".into(), force: true };
+    rig.input(Input::Cluster(lane::Input::Admin(RequestId(0), Request { topic: topic(), verb })));
+    rig.settle(None);
+    read(&mut rig, service, &mut encode(message(2, "orders", 1)));
+    rig.settle(None);
+    assert_eq!(payloads(&exchange(&mut rig, truck, Vec::new())).len(), 1);
+}

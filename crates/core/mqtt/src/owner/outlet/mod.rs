@@ -383,8 +383,6 @@ impl Outlet {
             let offer = body.and_then(|body| self.offer_of(place, &body, guest));
             self.began_at.1 = self.began_at.1.saturating_sub(1);
             (place, None, offer, Vec::new())
-        } else if self.is_retained_ahead(guest, &store) {
-            return Ok(Look::Idle);
         } else {
             let Drawn { place, tap, message } = match self.draw(lane, out) {
                 Poll::Ready(Some(drawn)) => drawn,
@@ -399,7 +397,6 @@ impl Outlet {
         let Some(mut offer) = offer else {
             return self.finish((place, tap), inherited, lane, out).map(|()| Look::Done);
         };
-        self.owe_overtaker(&offer, lane)?;
         let number = match inherited {
             None if offer.level == 2 => Some(self.assign_number(place, lane)?),
             inherited => inherited,

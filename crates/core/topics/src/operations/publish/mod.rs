@@ -128,6 +128,7 @@ pub fn published(
     let is_early_chunk = entry.is_early_chunk();
     count(shard, publish, &entry, cx);
     let member = publish.summary.has_transaction.then(|| {
+        devices::note_open_key(&mut shard.table[publish.ledger], &entry.body);
         (Membership::of(&metadata_of(&entry.body)), shard.table[publish.ledger].entries.last_batch_size)
     });
     let from_device = (publish.address.client == ClientId::DEVICES).then(|| entry.body.clone());
