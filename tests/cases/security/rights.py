@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 from functools import partial
 from pathlib import Path
 
@@ -99,4 +100,21 @@ def grants_from_before_security_do_not_count(folder: Path) -> Verdict:
         })
 
 
-CASES = no_right_implies_another, unreadable_key_admits_nobody, grants_from_before_security_do_not_count
+def rights_end_with_their_tenant(_: Path) -> Verdict:
+    """Brokers are given half a second to hear of a revocation. A starved one may take longer, so that wait counts too."""
+    with Cluster() as cluster:
+        clerk, tenant, rounds = cluster.token("clerk", "public/default=produce"), "/admin/v2/tenants/freight", []
+
+        def is_refused() -> bool:
+            return cluster.http("GET", "/admin/v2/namespaces/freight", clerk)[0] == 403
+
+        for _round in range(5):
+            require(wait_until(lambda: cluster.http("PUT", tenant, cluster.operator, {"adminRoles": ["clerk"]})[0] in (204, 409), 60), "no tenant")
+            require(wait_until(lambda: not is_refused(), 60), "its administrator is refused")
+            began = time.monotonic()
+            require(cluster.http("DELETE", tenant, cluster.operator)[0] == 204, "the tenant stays")
+            rounds.append(time.monotonic() - began >= 0.5 or is_refused())
+        return verdict({"the deletion waits until its administrator is refused": all(rounds)})
+
+
+CASES = rights_end_with_their_tenant, no_right_implies_another, unreadable_key_admits_nobody, grants_from_before_security_do_not_count

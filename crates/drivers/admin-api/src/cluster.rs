@@ -2,6 +2,7 @@
 
 use axum::Json;
 use ledger::BrokerRecord;
+use ledger::Revision;
 use metadata::catalogue;
 use metadata::catalogue::namespaces;
 use records::Tenant;
@@ -15,7 +16,7 @@ use crate::failure::Failure;
 use crate::input::{self, Body, Query};
 use crate::namespaces::remove_with_topics;
 use crate::path::{Names, cluster_name};
-use crate::policies::grants::await_brokers;
+use crate::policies::grants::{await_brokers, revoking};
 use crate::route::{Routes, get, lookup};
 use crate::topics::Force;
 
@@ -130,11 +131,15 @@ async fn update(api: Api, names: Names, Body(info): Body<TenantInfo>) -> Done {
 async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
     let (api, asked) = (api.to_the_end(), api.asked_at().await?);
     namespaces::tenant(&api.store, names.tenant()).await?;
+    revoking(&api, remove_as_of(&api, &names, force, asked)).await?
+}
+
+async fn remove_as_of(api: &Api, names: &Names, force: bool, asked: Revision) -> Done {
     if force {
         let all = namespaces::list(&api.store, names.tenant()).await?;
         all.iter().try_for_each(|namespace| namespaces::check_removable(namespace))?;
         for namespace in &all {
-            remove_with_topics(&api, namespace, asked).await?;
+            remove_with_topics(api, namespace, asked).await?;
         }
     }
     match namespaces::remove_tenant(&api.store, names.tenant(), asked).await {

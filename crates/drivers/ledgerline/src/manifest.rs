@@ -33,14 +33,17 @@ impl Manifest {
     }
 
     pub fn read(dir: &Path) -> Result<Self> {
+        let manifest = Self::read_even_if_moved(dir)?;
+        manifest.ensure_unmoved(dir)?;
+        Ok(manifest)
+    }
+
+    pub fn read_even_if_moved(dir: &Path) -> Result<Self> {
         let path = Self::path(dir);
         let text = transport::text::read(&path).with_context(|| {
             format!("cannot read {}; `ledgerline cluster init` writes it", path.display())
         })?;
-        let manifest = Self::decode(text.as_bytes())
-            .with_context(|| format!("cannot read the manifest {}", path.display()))?;
-        manifest.ensure_unmoved(dir)?;
-        Ok(manifest)
+        Self::decode(text.as_bytes()).with_context(|| format!("cannot read the manifest {}", path.display()))
     }
 
     /// Fails for a copy of a cluster that still names the original's data, since any command would act on the original.

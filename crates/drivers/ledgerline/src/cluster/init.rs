@@ -152,7 +152,7 @@ fn check_same_cluster(dir: &Path, layout: &Layout, configs: &[Table]) -> Result<
 
 /// A node that is left out of the manifest could no longer be started or stopped, and others would take its ports.
 fn check_none_dropped(dir: &Path, layout: &Layout) -> Result<()> {
-    for Node { name, .. } in Manifest::read(dir).into_iter().flat_map(|earlier| earlier.nodes) {
+    for Node { name, .. } in Manifest::read_even_if_moved(dir).into_iter().flat_map(|earlier| earlier.nodes) {
         ensure!(
             layout.places.iter().any(|place| place.name() == name) || !dir.join(&name).exists(),
             "{} holds a cluster with the node {name}, which these flags leave out: give the same --storage and \
@@ -438,5 +438,17 @@ mod tests {
         let refusal = init(dir.path(), "--brokers 3").err().unwrap();
         assert!(refusal.to_string().contains("storage-3"), "{refusal}");
         assert_eq!(Manifest::read(dir.path()).unwrap().nodes.len(), 11);
+    }
+
+    #[test]
+    fn it_drops_no_node_of_a_cluster_that_has_moved() {
+        let root = tempfile::tempdir().unwrap();
+        let (old, new) = (root.path().join("old"), root.path().join("new"));
+        init(&old, "--storage 5").unwrap();
+        std::fs::create_dir_all(old.join("storage-0/data")).unwrap();
+        std::fs::rename(&old, &new).unwrap();
+        assert!(Manifest::read(&new).is_err());
+        let refusal = init(&new, "--brokers 3").err().unwrap();
+        assert!(refusal.to_string().contains("storage-3"), "{refusal}");
     }
 }
