@@ -176,7 +176,35 @@ def brokers_die_before_the_hand_overs_marker(folder):
         return is_reported_done and "nothing is lost" in site.plan(), said + site.plan()
 
 
+def put_back_site_sees_its_hand_over(folder):
+    """The bucket refuses everything until the broker has stopped waiting for it."""
+    store = Store(folder)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        disks = site.names("meta", "storage")
+        site.up()
+        require(*backs_up(site))
+        site.kill()
+        for name in disks:
+            site.copy_disk(name, folder / f"earlier-{name}")
+        site.up()
+        require(site.publish([("van", "later")], 60), "a publish failed")
+        require(*site.command("cluster", "hand-over", "--yes", seconds=90))
+        site.kill()
+        before = site.plan()
+        for name in disks:
+            site.replace_disk(name, folder / f"earlier-{name}")
+        (site.folder / "broker-0.log").write_text("")
+        store.rule = lambda request: not CONTROL and 403
+        site.up("meta", "storage")
+        site.start("broker")
+        require(CONTROL or wait_until(lambda: site.ready("broker"), 60), "the broker waits for its bucket")
+        store.rule = lambda request: None
+        has_stopped = wait_until(lambda: site.brokers_say("has been handed over; go on elsewhere"), 60)
+        return bool(has_stopped) and site.plan() == before, site.plan()
+
+
 CASES = by_name(
+    put_back_site_sees_its_hand_over,
     brokers_die_before_the_hand_overs_marker,
     new_keys_need_no_restart,
     missing_objects_are_refused,

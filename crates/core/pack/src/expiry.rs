@@ -2,7 +2,8 @@
 //!
 //! A restore point may still need a generation whose record has gone. So a sweep first only notes the time, in the name of
 //! an empty object, and a later sweep deletes the generation once that time is before the [horizon]. The bucket has all
-//! of that state, so a takeover loses none of it.
+//! of that state, so a takeover loses none of it. A mark from before a restore counts for nothing, since the record may have
+//! been back meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -13,13 +14,14 @@ use probe::Bug;
 
 use crate::bucket::Bucket;
 use crate::error::Result;
+use crate::names::Expiry;
 use crate::{backups, copies, names};
 
 /// One generation's objects.
 #[derive(Default)]
 struct Objects {
     data: Vec<String>,
-    expired_at: Vec<WallTime>,
+    marks: Vec<Expiry>,
 }
 
 /// What has had no record since before this time may be deleted. `None` while a hold or a copy forbids all deleting.
@@ -73,26 +75,30 @@ async fn sweep_folder(
     for object in bucket.list(folder).await? {
         match names::parse(sweep.home, sweep.shard, &object) {
             Some((name, None)) => generations.entry(name).or_default().data.push(object),
-            Some((name, Some(at))) => generations.entry(name).or_default().expired_at.push(at),
+            Some((name, Some(mark))) => generations.entry(name).or_default().marks.push(mark),
             None => {}
         }
     }
     let mut has_more = false;
-    for (name, Objects { data, expired_at }) in generations {
+    let skips = sweep.open.skips();
+    for (name, Objects { data, marks }) in generations {
         // One that is needed may have been noted all the same, if the metadata has since been restored.
         if !is_needed(name, sweep) {
-            if expired_at.is_empty() {
-                bucket.put(&names::expired(name, sweep.now), Default::default()).await?;
+            let expired_at = marks.iter().filter(|mark| mark.skips == skips).map(|mark| mark.at).min();
+            if expired_at.is_none() {
+                bucket
+                    .put(&names::expired(name, Expiry { at: sweep.now, skips }), Default::default())
+                    .await?;
             }
-            if expired_at.iter().all(|&at| Some(at) >= horizon) {
+            if expired_at.is_none_or(|at| Some(at) >= horizon) {
                 has_more = true;
                 continue;
             }
             probe::reached("archive: a generation is deleted");
             try_join_all(data.iter().map(|object| bucket.delete(object))).await?;
         }
-        for at in expired_at {
-            bucket.delete(&names::expired(name, at)).await?;
+        for mark in marks {
+            bucket.delete(&names::expired(name, mark)).await?;
         }
     }
     Ok(has_more)

@@ -3,7 +3,7 @@
 //! ```text
 //! CLUSTER/shards/SHARD/FOLDER/LAST.NUMBER.TENURE.head
 //! CLUSTER/shards/SHARD/FOLDER/LAST.NUMBER.TENURE.pack-LEDGER-ENTRY-CHECKSUM
-//! CLUSTER/shards/SHARD/FOLDER/LAST.NUMBER.TENURE.expired-MILLISECONDS
+//! CLUSTER/shards/SHARD/FOLDER/LAST.NUMBER.TENURE.expired-MILLISECONDS[-SKIPS]
 //! ```
 //!
 //! A folder has 256 generations, so that a sweep can pass over a long history without listing it. The indexes of volumes
@@ -17,6 +17,15 @@ use ledger::{ClusterId, GenerationId, Key, ShardId, Tenure, WallTime};
 const FOLDER_GENERATIONS: u64 = 256;
 const INDEXES: &str = "indexes";
 const EXPIRED: &str = "expired-";
+
+/// That a generation had no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Expiry {
+    /// When that was.
+    pub at: WallTime,
+    /// In which history: how often the shard's numbers [had skipped](GenerationId::skips). A restore brings records back.
+    pub skips: u64,
+}
 
 /// The folder that has all of a shard's generations.
 pub fn shard(home: ClusterId, shard: ShardId) -> String {
@@ -36,19 +45,25 @@ pub fn pack(name: Name, pack: &Pack) -> String {
     format!("{}.pack-{ledger}-{}-{checksum:016x}", stem(name), entries.start)
 }
 
-/// The empty object which says that a generation had no record at this time.
-pub(crate) fn expired(name: Name, at: WallTime) -> String {
-    format!("{}.{EXPIRED}{}", stem(name), at.0)
+/// The empty object which marks a generation as expired.
+pub(crate) fn expired(name: Name, Expiry { at, skips }: Expiry) -> String {
+    let history = if skips == 0 { String::new() } else { format!("-{skips}") };
+    format!("{}.{EXPIRED}{}{history}", stem(name), at.0)
 }
 
-/// The generation that an object of this shard belongs to, and the time if it marks that as expired.
-pub fn parse(home: ClusterId, shard: ShardId, object: &str) -> Option<(Name, Option<WallTime>)> {
+/// The generation that an object of this shard belongs to, and what it says if it marks that as expired.
+pub fn parse(home: ClusterId, shard: ShardId, object: &str) -> Option<(Name, Option<Expiry>)> {
     let (folder, file) = object.rsplit_once('/')?;
     let [last, number, tenure, kind] = file.split('.').collect::<Vec<_>>().try_into().ok()?;
     let key = Key { shard, generation: GenerationId(number.parse().ok()?), tenure: Tenure::parse(tenure)? };
     let name =
         Name { home, key, last: GenerationId(last.parse().ok()?), is_index: folder.ends_with(INDEXES) };
-    Some((name, kind.strip_prefix(EXPIRED).and_then(|millis| millis.parse().ok()).map(WallTime)))
+    Some((name, kind.strip_prefix(EXPIRED).and_then(parse_expiry)))
+}
+
+fn parse_expiry(text: &str) -> Option<Expiry> {
+    let (millis, skips) = text.split_once('-').unwrap_or((text, "0"));
+    Some(Expiry { at: WallTime(millis.parse().ok()?), skips: skips.parse().ok()? })
 }
 
 /// The generations that one of a shard's folders is for, unless it has indexes.
@@ -80,9 +95,10 @@ mod tests {
         assert_eq!(pack(name, &Pack { blocks: vec![block] }), format!("{stem}.pack-2-3-b5733cec63452a1e"));
         let index = Name { last: GenerationId(290), is_index: true, ..name };
         assert_eq!(head(index), "000000000000000c/shards/7/indexes/290.300.00000000000000ab.head");
-        assert_eq!(
-            parse(name.home, key.shard, &expired(index, WallTime(9))),
-            Some((index, Some(WallTime(9))))
-        );
+        for (skips, ending) in [(0, "expired-9"), (2, "expired-9-2")] {
+            let expiry = Expiry { at: WallTime(9), skips };
+            assert_eq!(expired(name, expiry), format!("{stem}.{ending}"));
+            assert_eq!(parse(name.home, key.shard, &expired(index, expiry)), Some((index, Some(expiry))));
+        }
     }
 }

@@ -170,6 +170,23 @@ fn a_sweep_deletes_only_what_has_had_no_record_for_long() {
 }
 
 #[test]
+fn a_mark_from_before_a_restore_deletes_nothing() {
+    let bucket = MemoryBucket::default();
+    upload(&bucket, 1);
+    let is_kept = |open, now| {
+        let (records, merged, keep) = (Vec::new(), Vec::new(), Duration::from_secs(1));
+        let sweep = Sweep { home: HOME, shard: SHARD, open, records, merged, now: WallTime(now), keep };
+        ask(&bucket, ArchiveRequest::Sweep(sweep));
+        bucket.objects().contains_key(&names::head(name(1)))
+    };
+    let (original, restored) = (GenerationId(2), GenerationId(2).after_restore());
+    assert!(is_kept(original, 5_000));
+    assert!(is_kept(restored, 99_000) && is_kept(restored, 100_000));
+    assert!(!is_kept(restored.next(), 100_001));
+    assert!(bucket.objects().is_empty(), "both marks have gone too");
+}
+
+#[test]
 fn a_later_roll_call_is_no_copy_until_the_earlier_one_is_seen_to_go_on() {
     let are_noticed = |signers: [u64; 3]| {
         let bucket = MemoryBucket::default();

@@ -36,6 +36,8 @@ pub enum Error {
     PromotedAlready(ClusterId),
     #[error("the bucket has a later history of shard {0} than etcd, which has gone backwards")]
     BucketIsAhead(ShardId),
+    #[error("this cluster has been handed over, so its backup must stay as it is")]
+    HandedOver,
     #[error("message IDs have no room for another restore")]
     NoRoomToSkip,
 }

@@ -48,6 +48,11 @@ impl Point {
         self.cuts.iter().map(|(cut, _)| cut.key)
     }
 
+    /// Whether every broker had stopped serving for a hand-over.
+    pub(crate) fn is_sealed(&self) -> bool {
+        self.sealed_by.is_some_and(|revision| revision != Revision::ABSENT)
+    }
+
     /// Each shard's closed generations in a cluster that is restored from it.
     pub(crate) async fn records(
         &self,

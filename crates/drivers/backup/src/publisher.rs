@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::cut::Cut;
 use ledger::{ClusterId, GenerationId, Revision, ShardId, WallTime};
 use pack::{Bucket, Error, backups, copies};
 
-use crate::point::Point;
+use crate::point::{Point, REQUESTS_AT_ONCE};
 use crate::series::SERIES_MAX;
 
 /// While uploads lag by more beats than this, each new point takes the place of the one before it.
@@ -130,12 +131,31 @@ impl Publisher {
     }
 }
 
+/// Deletes the points that a cluster has written before it used any shard. Once it is restored into, they would pass for
+/// its backup, and stand for those of its predecessors.
+pub(crate) async fn delete_idle_points(bucket: &impl Bucket, cluster: ClusterId) -> Result<(), Error> {
+    let delete_if_idle = |time| async move {
+        match Point::read(bucket, cluster, time).await {
+            Ok(point) if !point.cuts.is_empty() => return Ok(()),
+            Ok(_) | Err(Error::Missing(_) | Error::Damaged(_)) => {}
+            Err(error) => return Err(error),
+        }
+        delete_point(bucket, cluster, time).await
+    };
+    let times = backups::written(bucket, cluster).await?;
+    stream::iter(times).map(delete_if_idle).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+}
+
+async fn delete_point(bucket: &impl Bucket, cluster: ClusterId, time: WallTime) -> Result<(), Error> {
+    bucket.delete(&backups::point(cluster, time)).await?;
+    bucket.delete(&backups::cuts(cluster, time)).await
+}
+
 /// Of a cluster whose successor has points that are old enough to stand for them all. Returns whether there were any.
 async fn delete_some_points(bucket: &impl Bucket, cluster: ClusterId) -> Result<bool, Error> {
     let times = backups::written(bucket, cluster).await?;
     for &time in times.iter().take(DELETIONS_MAX) {
-        bucket.delete(&backups::point(cluster, time)).await?;
-        bucket.delete(&backups::cuts(cluster, time)).await?;
+        delete_point(bucket, cluster, time).await?;
     }
     Ok(!times.is_empty() || delete_some_pieces(bucket, cluster, WallTime(u64::MAX)).await?)
 }

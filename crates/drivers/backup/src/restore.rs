@@ -15,6 +15,7 @@ use probe::Bug;
 use crate::error::Error;
 use crate::examine::{Examiner, SHARDS_AT_ONCE};
 use crate::point::Point;
+use crate::publisher;
 use crate::succession::{self, Promotion};
 
 /// The original's clocks are taken to be no further ahead than this.
@@ -64,7 +65,10 @@ impl Restore {
         };
         let times = backups::published(bucket, original).await?;
         let &oldest = times.first().ok_or(Error::NoBackupOf(original))?;
-        let time = times.range(..=order.at.unwrap_or(WallTime(u64::MAX))).next_back();
+        // Later points than a hand-over's have nothing more, and have less if the site's disks have been put back.
+        let handed_over = succession::hand_over(bucket, original).await?;
+        let at = order.at.or(handed_over.filter(|last| times.contains(last)));
+        let time = times.range(..=at.unwrap_or(WallTime(u64::MAX))).next_back();
         let point = Point::read(bucket, original, *time.ok_or(Error::TooEarly(oldest))?).await?;
 
         let catalogue = point.read_catalogue(bucket).await?;
@@ -78,7 +82,8 @@ impl Restore {
             used.generation = used.generation.max(promotion.first_free);
             used.add_newest(bucket, promotion.successor).await?;
         }
-        let is_whole = succession::hand_over(bucket, original).await?.is_some_and(|last| last <= point.time);
+        let is_whole =
+            handed_over.is_some_and(|last| last == point.time || (last < point.time && point.is_sealed()));
         let by_clock =
             topics::transactions::first_number_at(WallTime(now.max(point.time).0 + SKEW_MILLIS_MAX));
         let aborted_below = (!is_whole || order.instead_of.is_some()).then(|| {
@@ -169,6 +174,9 @@ impl Restore {
         ensure_present(bucket, backups::point(original, self.point.time)).await?;
         // Otherwise the cluster would adopt whichever bucket one of its brokers meets first.
         let identity = identity::establish(bucket, own, self.planned_at.0).await?;
+        if own != original {
+            publisher::delete_idle_points(bucket, own).await?;
+        }
         if self.order.promotes {
             self.promote(bucket, own).await?;
         }

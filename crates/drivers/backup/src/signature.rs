@@ -12,6 +12,7 @@ use pack::{Bucket, backups, copies};
 
 use crate::error::Error;
 use crate::point::Point;
+use crate::succession;
 
 /// That a cluster has left its roll call in the bucket.
 #[derive(Clone, Copy, Debug)]
@@ -26,8 +27,14 @@ pub struct Signature {
 pub async fn sign(bucket: &impl Bucket, store: &impl Store, cluster: ClusterId) -> Result<Signature, Error> {
     let found = copies::roll_calls(bucket, cluster).await?;
     let roll_call = metadata::roll_call::read(store).await?.call.id;
-    if !found.contains(&roll_call) && has_other_history(bucket, store, cluster).await? {
-        copies::notice(bucket, cluster).await?;
+    if !found.contains(&roll_call) {
+        // The store knows nothing of it, if the whole cluster has been put back.
+        if succession::hand_over(bucket, cluster).await?.is_some() {
+            return Err(Error::HandedOver);
+        }
+        if has_other_history(bucket, store, cluster).await? {
+            copies::notice(bucket, cluster).await?;
+        }
     }
     Ok(Signature { roll_call, has_noticed_copy: copies::sign(bucket, cluster, roll_call, &found).await? })
 }

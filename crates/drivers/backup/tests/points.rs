@@ -31,9 +31,13 @@ struct Original {
 
 impl Original {
     fn new() -> Self {
-        let (bucket, store) = (MemoryBucket::default(), MemoryStore::new(settings(1)));
-        let series = done(Series::begin(&bucket, &store, settings(1), (WallTime(0), 0)));
-        Self { publisher: done(Publisher::resume(&bucket, ClusterId(1))), bucket, store, series }
+        Self::beside(MemoryBucket::default(), 1)
+    }
+
+    fn beside(bucket: MemoryBucket, id: u64) -> Self {
+        let store = MemoryStore::new(settings(id));
+        let series = done(Series::begin(&bucket, &store, settings(id), (WallTime(0), 0)));
+        Self { publisher: done(Publisher::resume(&bucket, ClusterId(id))), bucket, store, series }
     }
 
     fn put(&mut self, key: String) {
@@ -220,4 +224,44 @@ fn a_promotion_that_was_made_again_leaves_its_ids_to_no_successor() {
     });
     let next = original.plan(Order { instead_of: Some(ClusterId(2)), ..order }).unwrap();
     assert!(next.image.first_free.skips() > first_free.skips());
+}
+
+/// The original, and a cluster that has made points of its own before it took the original's place.
+fn promoted_standby() -> (Original, Original) {
+    let original = backed_up();
+    let mut standby = Original::beside(original.bucket.clone(), 2);
+    standby.back_up(5);
+    standby.back_up(15);
+    let restore = original.plan(Order { promotes: true, cluster: Some(ClusterId(1)), ..Order::default() });
+    done(restore.unwrap().carry_out(&standby.bucket, &standby.store));
+    (original, standby)
+}
+
+#[test]
+fn a_standbys_idle_points_do_not_hide_the_backup() {
+    let (original, _) = promoted_standby();
+    assert_eq!(original.topics_at(HOUR), 1);
+}
+
+#[test]
+fn a_standbys_idle_points_do_not_stand_for_the_originals() {
+    let (original, standby) = promoted_standby();
+    done(done(Publisher::resume(&standby.bucket, ClusterId(2))).prune(&standby.bucket, WallTime(7)));
+    let restore = original.plan(Order { cluster: Some(ClusterId(1)), ..Order::default() });
+    assert_eq!(restore.unwrap().point.time, WallTime(10));
+}
+
+#[test]
+fn no_point_of_a_site_that_was_put_back_passes_for_its_hand_over() {
+    let mut original = backed_up();
+    done(succession::mark_hand_over(&original.bucket, ClusterId(1), WallTime(10)));
+    let signed = without_waiting(backup::sign(&original.bucket, &original.store, ClusterId(1)));
+    assert!(matches!(signed, Err(Error::HandedOver)));
+
+    original.back_up(20);
+    let taken = [None, Some(WallTime(20))].map(|at| {
+        let restore = original.plan(Order { at, ..Order::default() }).unwrap();
+        (restore.point.time.0, restore.is_whole())
+    });
+    assert_eq!(taken, [(10, true), (20, false)]);
 }

@@ -1,7 +1,7 @@
 //! Looking whether this cluster is still the one that serves.
 //!
-//! A promotion's marker is in the bucket. Whoever sees it notes that in etcd, so the site stays stopped even if the bucket is
-//! later out of reach.
+//! The marker of a promotion or a hand-over is in the bucket. Whoever sees it notes that in etcd, so the site stays stopped
+//! even if the bucket is later out of reach.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use super::station::Station;
 use crate::Error;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// Each look costs a request.
+/// Each look costs two requests.
 const BUCKET_LOOK_EVERY: Duration = Duration::from_secs(2);
 /// One whose connection has silently died must not hold up the next.
 const LOOKS_AT_ONCE: usize = 8;
@@ -47,7 +47,7 @@ impl Lookout {
         // A roll call can keep etcd from answering for any time, so the look that counts comes after that.
         let site = tokio::select! {
             site = self.read_site() => site?,
-            ended = self.until_promoted() => return Err(ended),
+            ended = self.until_marked() => return Err(ended),
         };
         if let Ok(Some(ended)) = timeout(BUCKET_PATIENCE, self.find_any_marker()).await {
             return Err(self.note(ended).await);
@@ -55,9 +55,9 @@ impl Lookout {
         self.obey(site).await
     }
 
-    async fn until_promoted(&self) -> Error {
+    async fn until_marked(&self) -> Error {
         let turns = stream::repeat(()).then(|()| sleep(BUCKET_LOOK_EVERY));
-        let mut looks = pin!(turns.map(|()| self.find_promotion()).buffer_unordered(LOOKS_AT_ONCE));
+        let mut looks = pin!(turns.map(|()| self.find_any_marker()).buffer_unordered(LOOKS_AT_ONCE));
         loop {
             if let Some(ended) = looks.next().await.flatten() {
                 return self.note(ended).await;
@@ -89,14 +89,15 @@ impl Lookout {
         };
         tokio::select! {
             ended = in_etcd => ended,
-            ended = self.until_promoted() => ended,
+            ended = self.until_marked() => ended,
         }
     }
 
     /// etcd may know of neither, if the whole cluster has been put back.
     async fn find_any_marker(&self) -> Option<Site> {
-        let last = succession::hand_over(self.bucket.as_ref()?, self.etcd.settings().id).await;
-        self.find_promotion().await.or(last.ok().flatten().map(Site::HandedOver))
+        let last = succession::hand_over(self.bucket.as_ref()?, self.etcd.settings().id);
+        let (promoted, last) = tokio::join!(self.find_promotion(), last);
+        promoted.or(last.ok().flatten().map(Site::HandedOver))
     }
 
     async fn find_promotion(&self) -> Option<Site> {
