@@ -6,6 +6,6 @@
 
 **Cause.** The manifest has absolute paths, and only two commands compared them with its folder.
 
-**Fix.** `Manifest::read` does, so every command refuses such a copy. Only `cluster init` reads it all the same: an independent test of this fix showed that it would otherwise drop nodes.
+**Fix.** `Manifest::read` does, so every command refuses such a copy, even one that has only the settings. Only `cluster init` reads it all the same: an independent test of this fix showed that it would otherwise drop nodes.
 
 **Tests.** `upgrade/what-is-refused` and `it_drops_no_node_of_a_cluster_that_has_moved`.

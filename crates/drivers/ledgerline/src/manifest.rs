@@ -47,11 +47,20 @@ impl Manifest {
     }
 
     /// Fails for a copy of a cluster that still names the original's data, since any command would act on the original.
-    fn ensure_unmoved(&self, dir: &Path) -> Result<()> {
+    fn ensure_unmoved<'a>(&'a self, dir: &Path) -> Result<()> {
         for node in &self.nodes {
-            let own = dir.join(&node.name).join("data").canonicalize().ok();
+            // The folder of a cluster on other machines may stand anywhere, as long as it has no data.
+            let settings = node
+                .command
+                .iter()
+                .map(Path::new)
+                .find(|word| node.host.is_none() && word.ends_with("config.toml"));
+            let elsewhere = |named: Option<&'a Path>, name: &str| {
+                let own = dir.join(&node.name).join(name).canonicalize().ok()?;
+                named.filter(|named| named.canonicalize().ok() != Some(own))
+            };
             if let Some(named) =
-                node.data_dir.as_ref().filter(|named| own.is_some() && named.canonicalize().ok() != own)
+                elsewhere(node.data_dir.as_deref(), "data").or_else(|| elsewhere(settings, "config.toml"))
             {
                 bail!(
                     "{} has been copied or moved: its manifest and settings still name {}. Nothing was changed; correct the \

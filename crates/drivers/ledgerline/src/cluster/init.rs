@@ -445,7 +445,6 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (old, new) = (root.path().join("old"), root.path().join("new"));
         init(&old, "--storage 5").unwrap();
-        std::fs::create_dir_all(old.join("storage-0/data")).unwrap();
         std::fs::rename(&old, &new).unwrap();
         assert!(Manifest::read(&new).is_err());
         let refusal = init(&new, "--brokers 3").err().unwrap();
