@@ -66,8 +66,16 @@ impl Checker {
         let topic = &mut self.topics[topic];
         let is_stored =
             |topic: &super::Topic| topic.log.iter().any(|stored| is_same(&stored.payload.bytes, body));
+        let has_ttl = self.retention.is_some_and(|retention| retention.ttl_seconds.is_some());
+        ensure!(has_ttl, RightAnswer, "{} has no time to live, but a send is refused as expired", topic.name);
         if !(topic.is_forgotten || has_strayed) {
             topic.expose_until(self.now, &mut self.ledgers, "a refused producer", is_stored);
+            ensure!(
+                topic.log.iter().any(|stored| stored.expired && is_same(&stored.payload.bytes, body)),
+                RightAnswer,
+                "{}: a send is refused as expired before its time",
+                topic.name
+            );
         }
     }
 

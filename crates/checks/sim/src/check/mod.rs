@@ -101,6 +101,8 @@ pub struct Checker {
     /// A restore suspends the limits, until an operator has confirmed them and the brokers have heard of that.
     limits_hold_from: u64,
     has_true_clocks: bool,
+    /// How far the brokers' wall clocks have jumped, all together and in either direction.
+    pub wall_jumps_millis: u64,
     ledgers: Ledgers,
     histories: Histories,
     rebuilds: rebuilds::Rebuilds,
@@ -146,7 +148,7 @@ pub struct Checker {
     ignored: BTreeSet<Socket>,
     pub refused_acks: crate::billing::RefusedAcks,
     /// The ledgers of routing's topic and of its shelf.
-    compacted: BTreeSet<(ShardId, ledger::LedgerId)>,
+    compacted: BTreeSet<(Key, LedgerId)>,
     /// Whether the feeds are that service's too.
     pub ignores_pointers: bool,
 }
@@ -159,6 +161,7 @@ impl Checker {
             now: 0,
             wall_millis: 0,
             limits_hold_from: 0,
+            wall_jumps_millis: 0,
             has_true_clocks: scenario.has_true_clocks(),
             histories: Histories::new(scenario),
             rebuilds: Default::default(),
@@ -248,7 +251,7 @@ impl Checker {
         }
         let of_topics = append.entries.iter().filter(|entry| entry.ledger.is_topic());
         for entry in of_topics.clone().filter(|entry| compacted::is_compacted(&entry.payload.bytes)) {
-            self.compacted.insert((append.shard, entry.ledger));
+            self.compacted.insert((key, entry.ledger));
         }
         if has_strayed {
             return;

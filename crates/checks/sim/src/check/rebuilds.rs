@@ -44,13 +44,15 @@ impl Checker {
             let open = rebuilt.and_then(|rebuilt| Some(rebuilt.record.open.as_ref()?.key(shard)));
             let closed = rebuilt.iter().flat_map(|rebuilt| &rebuilt.closed);
             let closed: BTreeMap<_, _> = closed.map(|closed| (closed.key(shard), closed.clone())).collect();
-            if let Some(open) = open {
-                self.note_early_trims(open, &closed);
-            }
-            if open == Some(self.open_generation(shard)) {
+            let is_whole = open == Some(self.open_generation(shard));
+            if is_whole {
                 probe::reached("rebuild: a shard has all its generations");
                 self.check_rebuilt_ends(shard, &closed);
-            } else {
+            }
+            if let Some(open) = open {
+                self.judge_early_trims(open, &closed);
+            }
+            if !is_whole {
                 probe::reached("rebuild: a shard's newest generation is given up");
                 self.stray(shard);
             }
@@ -76,14 +78,19 @@ impl Checker {
         }
     }
 
-    /// A note of a trim may be on one disk alone, so a second rebuild from the same contents may lack it.
-    fn note_early_trims(&mut self, open: Key, rebuilt: &BTreeMap<Key, ledger::ClosedGeneration>) {
-        for (&key, closed) in self.closed.iter().filter(|(key, _)| key.shard == open.shard) {
+    /// Whatever the rebuild leaves out before `open` is judged as a trim. Its note may be on one disk alone, so a second
+    /// rebuild from the same contents may lack it.
+    fn judge_early_trims(&mut self, open: Key, rebuilt: &BTreeMap<Key, ledger::ClosedGeneration>) {
+        let is_earlier = |(key, _): &(Key, _)| key.shard == open.shard && key.generation < open.generation;
+        for (key, mut closed) in self.closed.clone().into_iter().filter(is_earlier) {
+            closed
+                .ledgers
+                .retain(|ledger, _| rebuilt.get(&key).is_none_or(|it| !it.ledgers.contains_key(ledger)));
             for (&ledger, &extent) in &closed.ledgers {
-                if rebuilt.get(&key).is_none_or(|rebuilt| !rebuilt.ledgers.contains_key(&ledger)) {
-                    self.rebuilds.trimmed_early.insert((open, key, ledger), extent);
-                }
+                self.rebuilds.trimmed_early.insert((open, key, ledger), extent);
             }
+            let (ledgers, epoch) = (closed.ledgers.keys().copied().collect(), Default::default());
+            self.on_trim(&Trim { shard: open.shard, epoch, open, generation: key.generation, ledgers });
         }
     }
 
@@ -106,18 +113,6 @@ impl Checker {
                     "ledger {ledger} of {key} was {before:?}, and is rebuilt as {extent:?}"
                 );
             }
-        }
-        for (key, closed) in self.closed.clone().into_iter().filter(|(key, _)| key.shard == shard) {
-            let is_gone =
-                |ledger: &_| rebuilt.get(&key).is_none_or(|closed| !closed.ledgers.contains_key(ledger));
-            let ledgers: Vec<_> = closed.ledgers.keys().copied().filter(is_gone).collect();
-            self.on_trim(&Trim {
-                shard,
-                epoch: Default::default(),
-                open,
-                generation: key.generation,
-                ledgers,
-            });
         }
     }
 }

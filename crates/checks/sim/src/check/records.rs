@@ -166,7 +166,7 @@ impl Checker {
     /// Whether retention may have moved the topic's start past this entry, with no sign of it. By true clocks a trim
     /// soon shows that. But a successor whose clock is behind keeps the rest of the ledger, and a Shared consumer shows no gap.
     /// So does a volume, if a size limit has passed only some of its generations, and so does a ledger that stays for
-    /// the first chunks of a message which has another between its chunks.
+    /// the first chunks of a message which is within the limit, and has another between its chunks.
     pub(super) fn may_have_aged_unseen(&self, index: usize, ordinal: Ordinal) -> bool {
         let is_protected = |(earlier, stored): (Ordinal, &Stored)| {
             let mut subscriptions = self.subscriptions.iter();
@@ -174,10 +174,16 @@ impl Checker {
         };
         let (topic, Some(retention)) = (&self.topics[index], self.retention) else { return false };
         let generation = topic.log[ordinal].position.generation;
+        let is_retained = |stored: &Stored| {
+            let left =
+                self.bytes_after(topic, self.trimmed_along_with(topic.shard, stored.position.generation));
+            !stored.trimmed && retention.bytes.is_some_and(|limit| left < limit)
+        };
         let straddles = |(last, stored): (Ordinal, &Stored)| {
             stored.chunks.first().is_some_and(|&first| {
                 (topic.log[first].position.generation..stored.position.generation).contains(&generation)
                     && topic.log[first..last].iter().any(|between| between.is_message)
+                    && is_retained(stored)
             })
         };
         let is_passed_and_kept = (self.trimmed_along_with(topic.shard, generation) > generation
@@ -197,10 +203,14 @@ impl Checker {
                 .is_some_and(|last| last.position.generation == self.ledgers.open_generation(topic.shard))
         };
         let has_messages = |(key, closed): &(&Key, &ClosedGeneration)| {
-            closed
-                .ledgers
-                .keys()
-                .any(|&ledger| ledger.is_topic() && !self.compacted.contains(&(key.shard, ledger)))
+            let is_compacted = |ledger| {
+                let mut written =
+                    self.compacted.iter().filter(|(of, its)| of.shard == key.shard && *its == ledger);
+                written.any(|(of, _)| {
+                    of == *key || (closed.stands_for().contains(&of.generation) && self.has_opened(*of))
+                })
+            };
+            closed.ledgers.keys().any(|&ledger| ledger.is_topic() && !is_compacted(ledger))
         };
         let closed = self.closed.iter().find(has_messages).map(|(key, _)| key.to_string());
         let keeper = closed.or_else(|| Some(self.topics.iter().find(is_open)?.name.clone()))?;

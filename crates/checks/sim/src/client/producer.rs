@@ -447,6 +447,12 @@ impl Producer {
                     && session.links.kind != Kind::Go =>
             {
                 let refused = self.instance.pending.pop_front().expect("it is the oldest");
+                ensure!(
+                    error.sequence_id == oldest.sequence_id,
+                    Order,
+                    "{error:?} comes while {} has no answer",
+                    oldest.sequence_id
+                );
                 session.env.checker.on_expired_resend(self.plan.topic, &refused.body.bytes);
             }
             Command::SendError(error) if error.error() == ServerError::Checksum => self.transmit(session, 0),

@@ -20,6 +20,8 @@ use crate::scenario::Scenario;
 
 const SENDINGS_MAX: usize = 120;
 const CALL_PATIENCE: Duration = Duration::from_millis(1_500);
+/// More than a run lasts, and than skewed clocks differ by.
+const UNJUMPED_MILLIS_MAX: u64 = 1_800_000;
 const LZ4: u32 = 1;
 
 pub struct Depot {
@@ -33,7 +35,8 @@ pub struct Depot {
     next_at: Time,
     /// The request id of the phase's last call.
     call: u64,
-    has_true_clocks: bool,
+    /// How far clocks must have jumped for the coordinator to forget a transaction.
+    memory_millis: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -59,7 +62,7 @@ impl Depot {
             phase: Phase::Plain,
             next_at: Time(0),
             call: 0,
-            has_true_clocks: scenario.has_true_clocks(),
+            memory_millis: scenario.tuning.topics.transaction_memory_seconds * 1000 - UNJUMPED_MILLIS_MAX,
         }
     }
 
@@ -161,14 +164,14 @@ impl Depot {
             match news {
                 News::Sent(_, Some(number), place) => history.sendings[number].place = place,
                 News::Answer(Command::TransactionResponse(_, answer)) if answer.request_id == self.call => {
-                    self.on_response(&answer, env.now(), history)
+                    self.on_response(&answer, env, history)
                 }
                 News::Sent(..) | News::Delivered(..) | News::Answer(_) => {}
             }
         }
     }
 
-    fn on_response(&mut self, answer: &TransactionResponse, now: Time, history: &mut History) {
+    fn on_response(&mut self, answer: &TransactionResponse, env: &Env, history: &mut History) {
         self.phase = match (self.phase, answer.error.map(|_| answer.error())) {
             (Phase::Beginning, None) => Phase::Open(
                 TransactionId { coordinator: 0, number: answer.txn_id_low },
@@ -182,7 +185,7 @@ impl Depot {
             }
             // A clock that has jumped makes the coordinator forget early.
             (Phase::Ending(_, first, wish), Some(ServerError::TransactionNotFound))
-                if !self.has_true_clocks =>
+                if env.checker.wall_jumps_millis >= self.memory_millis =>
             {
                 if wish == Commit {
                     history.in_doubt.push(first..history.sendings.len());
@@ -191,6 +194,6 @@ impl Depot {
             }
             _ => return,
         };
-        self.next_at = now;
+        self.next_at = env.now();
     }
 }
