@@ -59,6 +59,9 @@ struct Args {
     /// Fill every disk in the middle of each run.
     #[arg(long, conflicts_with_all = ["compare_paths", "billing", "routing", "bucket", "backups", "devices"])]
     full_disks: bool,
+    /// Give every seed's producers schemas, and not only one in five.
+    #[arg(long, conflicts_with_all = ["compare_paths", "billing", "routing", "bucket", "backups", "devices", "full_disks"])]
+    schemas: bool,
 }
 
 impl Args {
@@ -75,6 +78,8 @@ impl Args {
             |run| Run { fills_disks: true, ..run }.execute()
         } else if self.devices {
             |run| Run { has_devices: true, ..run }.execute()
+        } else if self.schemas {
+            |run| Run { has_schemas: true, ..run }.execute()
         } else if self.billing {
             |run| Run { bills: true, ..run }.execute()
         } else {

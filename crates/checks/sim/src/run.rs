@@ -35,6 +35,8 @@ const BILLING_EVERY: u64 = 8;
 const DEVICES_EVERY: u64 = 16;
 /// The same for a routing service.
 const ROUTING_EVERY: u64 = 8;
+/// And for schemas.
+const SCHEMAS_EVERY: u64 = 5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Run {
@@ -60,6 +62,8 @@ pub struct Run {
     pub has_bucket: bool,
     /// The same for devices that speak MQTT.
     pub has_devices: bool,
+    /// And for producers that bring schemas.
+    pub has_schemas: bool,
     /// Whether every disk fills up in the middle of the run.
     pub fills_disks: bool,
     /// It must make no difference. The seeds take each way in turn.
@@ -103,6 +107,7 @@ impl Run {
             routes: seed >= FIXED_SEEDS && seed % ROUTING_EVERY == 6,
             has_bucket: seed >= FIXED_SEEDS && seed % BUCKET_EVERY == 4,
             has_devices: seed >= FIXED_SEEDS && seed % DEVICES_EVERY == 13,
+            has_schemas: seed >= FIXED_SEEDS && seed % SCHEMAS_EVERY == 1,
             flat_path: flat_paths(seed)[(seed % 3) as usize],
             fills_disks: false,
             traced: false,
@@ -157,6 +162,9 @@ impl Run {
             scenario.tuning.topics.budgets.steps_per_turn = 8;
         }
         scenario.seekers = self.seekers;
+        // No simulated node writes its copy of the catalogue back after a restore.
+        scenario.has_schemas =
+            (self.has_schemas || self.bug.is_some_and(Bug::needs_schemas)) && !scenario.restores_metadata();
         // With dice of its own, so that the other seeds stay as they are.
         let billing = (self.bills || self.bug.is_some_and(Bug::needs_transactions))
             .then(|| Billing::draw(&mut scenario, Dice::new(!self.seed)));

@@ -40,6 +40,8 @@ pub struct Scenario {
     pub retention: Option<Retention>,
     /// The topics ask for Pulsar's rule by sequence number, so their producers' numbers rise.
     pub is_by_number: bool,
+    /// Most producers bring a schema.
+    pub has_schemas: bool,
     pub tuning: Tuning,
     pub pacing: Pacing,
     /// How much of a turn a broker believes that each request takes.
@@ -279,6 +281,7 @@ impl Scenario {
             topics: topics(dice.pick(&[1, 1, 2, 3])),
             retention: dice.chance(0.25).then(|| draw_retention(dice)),
             is_by_number: dice.chance(0.1),
+            has_schemas: false,
             tuning: draw_tuning(dice),
             pacing: Pacing::default(),
             request_cost: Duration::ZERO,
@@ -317,7 +320,7 @@ impl Scenario {
     }
 }
 
-fn topics(count: usize) -> Vec<String> {
+pub fn topics(count: usize) -> Vec<String> {
     (0..count).map(|topic| format!("persistent://{NAMESPACE}/t{topic}")).collect()
 }
 

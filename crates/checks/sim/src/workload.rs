@@ -4,6 +4,7 @@ use ledger::Time;
 use message::KEY_SLOTS;
 use pulsar_wire::{AccessMode, HashRange, InitialPosition, KeySharedMeta, KeySharedMode, SubType};
 
+use crate::check::Shape;
 use crate::client::{
     Client, Consumer, ConsumerPlan, Habits, Kind, Numbering, Producer, ProducerPlan, Role, Temper,
 };
@@ -246,6 +247,7 @@ impl Workload {
             topic,
             name,
             numbering: if is_free { dice.pick(&NUMBERINGS) } else { Numbering::Counted },
+            shape: (scenario.has_schemas && dice.chance(0.8)).then(|| Shape(dice.within(0..=3))),
             origins: origins.into_iter().filter(|_| forwards && dice.chance(0.7)).collect(),
             repetition: if is_free { dice.rate(0.8) } else { 0.0 },
             rivalry,

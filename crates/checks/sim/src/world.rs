@@ -178,6 +178,7 @@ impl World {
         self.outlive_a_rack();
         self.wind_down();
         self.demand("after healing", Self::unserved);
+        self.ask_for_drops();
         self.judge_changes();
         self.demand_backup();
 
@@ -196,6 +197,7 @@ impl World {
             routing.read_back(&mut self.env);
         }
         self.demand("after the last power cut", Self::unserved);
+        self.ask_for_drops();
         self.demand_as(Promise::NeverLost, "at the end", |world| world.env.checker.first_unfed());
         self.demand_within(PATIENCE_FOR_RETENTION, Promise::Progress, "with all acked", Self::untrimmed);
         self.demand("while draining", Self::undrained);
@@ -266,6 +268,7 @@ impl World {
                 Some(waiting) => waiting.push(event),
                 None => self.dispatch(event),
             }
+            self.env.checker.check_versions(&self.metadata.store);
             if addressee.is_some() && addressee == self.nemesis.bad_disk.map(Host::Storage) {
                 self.renew_budget();
             }

@@ -39,6 +39,14 @@ fn the_fixed_seeds_keep_every_promise_to_devices() {
 }
 
 #[test]
+fn the_fixed_seeds_keep_every_promise_with_schemas() {
+    let soak = Soak { seeds: 0..150, bug: None, faults: None, threads: threads(), failures_max: 1 };
+    let tally = soak.execute_by(|run| Run { has_schemas: true, ..run }.execute());
+    assert_eq!(tally.failures.first_key_value(), None, "`sim --schemas --replay SEED` prints its trace");
+    assert!(tally.reached.contains_key("client: a delivery names a schema"));
+}
+
+#[test]
 fn fixed_seeds_keep_every_promise_with_a_compacted_topic() {
     let soak = Soak { seeds: 0..100, bug: None, faults: None, threads: threads(), failures_max: 1 };
     let tally = soak.execute_by(|run| Run { routes: true, bills: false, ..run }.execute());
@@ -91,6 +99,7 @@ fn assert_caught(bug: Bug) {
     without.routes |= bug.needs_compaction();
     without.has_bucket |= bug.needs_bucket();
     without.has_devices |= bug.needs_devices();
+    without.has_schemas |= bug.needs_schemas();
     assert_eq!(without.execute().violation, None, "seed {seed} fails without {bug} too");
 }
 

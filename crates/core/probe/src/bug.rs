@@ -47,7 +47,7 @@ pub enum Bug {
     #[strum(props(caught_by = "a_feed_awaits_a_last_chunk_for_as_long_as_its_source_does"))]
     FeedGivesUpChunksFirst,
     /// A feed shows a message under its topic's number for its schema.
-    #[strum(props(caught_by = "an_older_topics_schema_versions_are_translated"))]
+    #[strum(props(needs = "schemas"))]
     FeedKeepsSchemaVersion,
     /// A storage node answers a recovery's copy before the journal is synced.
     CopyAckedEarly,
@@ -490,6 +490,11 @@ impl Bug {
     /// Whether only devices can meet it.
     pub fn needs_devices(self) -> bool {
         self.get_str("needs") == Some("devices")
+    }
+
+    /// Whether only producers with schemas can meet it.
+    pub fn needs_schemas(self) -> bool {
+        self.get_str("needs") == Some("schemas")
     }
 
     /// Whether only clients that use transactions can meet it.

@@ -16,10 +16,10 @@ use control::changes::{Author, Failure, Kind, deletion, growth};
 use metadata::catalogue::{deletions, topics as catalogue};
 use records::TopicName;
 use topics::MessageId;
-use topics::admin::{RequestId, Verb};
+use topics::admin::{Request, RequestId, Verb};
 
-pub use self::calls::Step;
-use self::calls::{Asking, run_now};
+use self::calls::Asking;
+pub use self::calls::{Step, run_now};
 use self::task::Task;
 use crate::drill::WARM_UP;
 use crate::host::Host;
@@ -36,6 +36,8 @@ enum Change {
     Unsubscribe(usize),
     Grow(u32),
     Delete,
+    /// Of the first of the clients' topics, by force. The checker knows it by this id.
+    DeleteInUse(RequestId),
     DeclareFeed(&'static str, u32),
     /// Not a request, but the broker's watch over abandoned deletions.
     Janitor,
@@ -70,6 +72,10 @@ fn topic() -> TopicName {
     TopicName::from_path(PATH).expect("the name is well formed")
 }
 
+fn topic_in_use() -> TopicName {
+    TopicName::parse(&crate::scenario::topics(1)[0]).expect("the name is well formed")
+}
+
 impl Change {
     async fn make(self, author: Author<'_>, audit: verdict::Audit) -> Result<(), Failure> {
         let topic = &topic();
@@ -84,6 +90,7 @@ impl Change {
             }
             Self::Grow(partitions) => growth::grow(author, topic, partitions).await,
             Self::Delete => deletion::delete_partitioned(author, topic, false).await,
+            Self::DeleteInUse(_) => deletion::delete_plain(author, &topic_in_use(), true).await,
             Self::DeclareFeed(name, shards) => {
                 let name = TopicName::parse(name).expect("the name is well formed");
                 control::changes::feed::declare(author, &name, shards).await
@@ -134,6 +141,16 @@ impl World {
         Some(())
     }
 
+    /// Deletes the first topic as the admin API does, and so also from the catalogue, with its schemas.
+    pub fn delete_topic_in_use(&mut self, broker: usize) -> Option<()> {
+        self.brokers[broker].process().filter(|_| !self.paused.contains_key(&Host::Broker(broker)))?;
+        let id = RequestId(self.nemesis.dice.any() >> 1);
+        self.env.checker.on_admin_request(id, &Request { topic: topic_in_use(), verb: Verb::Delete });
+        self.begin_change(broker, Change::DeleteInUse(id));
+        self.tend_changes();
+        Some(())
+    }
+
     fn begin_change(&mut self, broker: usize, change: Change) -> usize {
         let (number, changes) = (self.changes.history.len(), &mut self.changes);
         note!(self.env, "{} begins change {number}: {change:?}", Host::Broker(broker));
@@ -159,6 +176,7 @@ impl World {
                 .expect("the other feeds are its own")
                 .undeclared
                 .retain(|feed| *feed != name),
+            (Change::DeleteInUse(id), Ok(())) => self.env.checker.on_deleted_by_force(id),
             (Change::Grow(_), Ok(())) => probe::reached("change: a growth succeeds"),
             (Change::Delete, Ok(())) => probe::reached("change: a deletion succeeds"),
             (Change::Grow(_) | Change::Delete, Err(_)) => {

@@ -114,9 +114,12 @@ impl Checker {
         }
         let Some(&(asked_at, ref asked)) = self.asked.get(&(CONSOLE, id.0)) else { return };
         match (asked, outcome) {
-            (Asked::LastMessageId { .. }, Outcome::Report(report)) => {
+            (&Asked::LastMessageId { topic }, Outcome::Report(report)) => {
                 let last = report.last.map_or(MessageId::NONE, |(id, _)| MessageId::new(id.ledger, id.entry));
                 self.on_last_message_id(line, id.0, last);
+                for subscription in &report.subscriptions {
+                    self.check_drops(topic, subscription);
+                }
             }
             (&Asked::Peek { topic }, Outcome::Entry(id, bytes)) => {
                 probe::reached("operator: peeks at an entry");
@@ -151,6 +154,25 @@ impl Checker {
                 self.asked.remove(&(CONSOLE, id.0));
             }
             _ => self.on_outcome(line, id.0, *outcome == Outcome::Done),
+        }
+    }
+
+    /// A deletion that took several steps has succeeded.
+    pub fn on_deleted_by_force(&mut self, id: RequestId) {
+        probe::reached("operator: deletes a topic from the catalogue too");
+        let done_at = self.step();
+        if let Some((asked_at, Asked::Delete { topic, last_id })) = self.asked.remove(&(CONSOLE, id.0)) {
+            self.forget_topic(topic);
+            // It may have taken another's deletion for its own, if that was under way when it was asked.
+            let is_rival = |(_, asked): &(_, Asked)| matches!(asked, Asked::Delete { .. });
+            let deletions = &mut self.topics[topic].deletions;
+            if !self.asked.values().any(is_rival)
+                && deletions.iter().all(|earlier| earlier.done_at < asked_at)
+            {
+                deletions.push(Deletion { asked_at, done_at, last_id });
+            } else {
+                deletions.push(Deletion { asked_at: 0, done_at, last_id: (-1, -1) });
+            }
         }
     }
 

@@ -74,6 +74,7 @@ impl Checker {
         {
             let id = message.message_id;
             self.check_id(index, id, body);
+            self.note_version(None, body);
             let topic = &mut self.topics[index];
             topic.highest_delivered = topic.highest_delivered.max((id.ledger, id.entry));
             if topic.is_forgotten

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use message::{Body, Metadata};
 
 use super::topic::Ordinal;
-use super::{Checker, Label, SenderId, Serial, ensure};
+use super::{Checker, Label, SenderId, Serial, Shape, ensure};
 use crate::clock::Clock;
 use crate::network::Socket;
 use crate::scenario::Scenario;
@@ -44,13 +44,20 @@ impl Patience {
 
 impl Checker {
     /// A run of a producer begins.
-    pub fn add_sender(&mut self, topic: usize, producer_id: u64, may_be_doubled: bool) -> SenderId {
+    pub fn add_sender(
+        &mut self,
+        topic: usize,
+        producer_id: u64,
+        shape: Option<Shape>,
+        may_be_doubled: bool,
+    ) -> SenderId {
         let senders = &mut self.topics[topic].senders;
         let has_twins = senders.iter().any(|run| run.producer_id == producer_id && run.has_twins);
         senders.push(Default::default());
         let sender = senders.last_mut().expect("just added");
         (sender.producer_id, sender.may_be_doubled, sender.has_twins) =
             (producer_id, may_be_doubled, has_twins);
+        sender.shape = shape;
         SenderId::try_from(senders.len() - 1).expect("a run is short")
     }
 

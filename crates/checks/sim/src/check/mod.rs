@@ -10,6 +10,7 @@ mod attachment;
 mod backlog;
 mod chunks;
 mod compacted;
+mod drops;
 mod duplicates;
 mod feed;
 mod histories;
@@ -21,6 +22,7 @@ mod rebuilds;
 mod records;
 mod requests;
 mod rivals;
+mod schemas;
 mod seats;
 mod sender;
 mod subscription;
@@ -50,6 +52,7 @@ pub use self::ids::position_of;
 pub use self::label::{Label, SenderId, Serial};
 use self::ledgers::Ledgers;
 use self::rivals::Rivals;
+pub use self::schemas::Shape;
 pub use self::seats::Word;
 use self::subscription::{Messages, Subscription};
 use self::topic::{Ordinal, Topic};
@@ -119,6 +122,7 @@ pub struct Checker {
     /// The connections of pulsar-rs.
     repeating: BTreeSet<Socket>,
     rivals: Rivals,
+    versions_named: schemas::Named,
     /// The message that each id has named, in any topic.
     named: FxHashMap<(i64, i64), Bytes>,
     /// The latest epoch in which each generation was fenced.
@@ -166,6 +170,7 @@ impl Checker {
             histories: Histories::new(scenario),
             rebuilds: Default::default(),
             rivals: Rivals::default(),
+            versions_named: Default::default(),
             feed: feed::Feed::new(settings.shards),
             named: FxHashMap::default(),
             fences: BTreeMap::new(),

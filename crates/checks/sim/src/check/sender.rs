@@ -8,12 +8,14 @@ use message::Metadata;
 
 use super::label::Serial;
 use super::topic::{Ordinal, Stored};
-use super::{Step, ensure};
+use super::{Shape, Step, ensure};
 
 #[derive(Default)]
 pub struct Sender {
     /// The producer of which it is a run.
     pub producer_id: u64,
+    /// Its schema, if it has one.
+    pub shape: Option<Shape>,
     /// Each body, after its checksum.
     pub sent: BTreeSet<(u32, Bytes)>,
     /// The client has given up on the sends below this, so they may be missing.

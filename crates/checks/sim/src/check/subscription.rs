@@ -94,6 +94,16 @@ impl Subscription {
         (came_later || is_reached) && self.owed(ordinal, stored) != 0
     }
 
+    /// The messages of an entry that only a limit can have moved it past.
+    pub fn never_acked(&self, topic: &Topic, ordinal: Ordinal) -> Messages {
+        let (stored, begun_at) = (&topic.log[ordinal], topic.log[topic.beginning_of(ordinal)].written_at);
+        let came_later = self.created_at.is_some_and(|created| begun_at > created.max(self.skipped_at));
+        if !(stored.is_message && came_later && self.is_steady_since(begun_at)) {
+            return 0;
+        }
+        stored.all_messages() & !self.acks.get(ordinal).map_or(0, |acks| acks.requested)
+    }
+
     /// The messages that `broker` must know to be acked, when it answers a request made at `asked_at`.
     pub fn settled(&self, ordinal: Ordinal, broker: Incarnation, asked_at: Step) -> Messages {
         let receipts = self.acks.get(ordinal).into_iter().flat_map(|acks| &acks.receipts);

@@ -11,7 +11,7 @@ use message::{Body, Chunk, Metadata};
 use pulsar_wire::{AccessMode, Command, ErrorResponse, Frame, SendMessage, ServerError};
 
 use super::{Kind, Session, Wish};
-use crate::check::{Label, SenderId, Serial, ensure, is_early_chunk, violated};
+use crate::check::{Label, SenderId, Serial, Shape, ensure, is_early_chunk, violated};
 use crate::clock::START;
 use crate::env::Env;
 
@@ -35,6 +35,7 @@ pub struct ProducerPlan {
     /// `None` leaves the choice to the broker.
     pub name: Option<String>,
     pub numbering: Numbering,
+    pub shape: Option<Shape>,
     /// The names under which it forwards messages, and whether those are marked as replicated.
     pub origins: Vec<(String, bool)>,
     pub access: AccessMode,
@@ -99,6 +100,8 @@ struct Instance {
     sender: Option<SenderId>,
     name: Option<String>,
     attachments: u64,
+    /// What its last attach called its schema. A resend keeps the version that it was composed with.
+    schema_version: bytes::Bytes,
     topic_epoch: Option<u64>,
     next_sequence_id: u64,
     overtaken_ids: Vec<u64>,
@@ -184,6 +187,7 @@ impl Producer {
             epoch,
             access_mode: self.plan.access.into(),
             topic_epoch: self.instance.topic_epoch,
+            schema: self.plan.shape.map(Shape::schema),
             ..Default::default()
         };
         request.into()
@@ -219,6 +223,8 @@ impl Producer {
         let (kind, instance) = (session.links.kind, &mut self.instance);
         instance.name.get_or_insert_with(|| success.producer_name.clone());
         instance.topic_epoch = success.topic_epoch;
+        // It leaves out any token that follows the version, so that its resends are not known by that.
+        instance.schema_version = success.schema_version.slice(..self.plan.shape.map_or(0, |_| 8));
         self.is_turned_away = false;
         self.expired = 0;
         let counts_on = self.plan.numbering == Numbering::Counted && kind != Kind::PulsarRs;
@@ -226,8 +232,12 @@ impl Producer {
         if instance.sender.is_none() {
             // Under a chosen name, nothing tells such a resend from a new run's message with the same payload.
             let may_be_doubled = kind == Kind::PulsarRs && self.plan.name.is_some();
-            instance.sender =
-                Some(session.env.checker.add_sender(self.plan.topic, session.id, may_be_doubled));
+            instance.sender = Some(session.env.checker.add_sender(
+                self.plan.topic,
+                session.id,
+                self.plan.shape,
+                may_be_doubled,
+            ));
             instance.next_sequence_id = next_sequence_id;
             if next_sequence_id > 0 {
                 probe::reached("client: a new producer counts on from its namesake");
@@ -359,6 +369,7 @@ impl Producer {
             deliver_at,
             batch_size: send.num_messages.map(|size| size as u32),
             partition_key: Some(&key),
+            schema_version: &instance.schema_version,
             chunk: (count > 1).then_some(Chunk { uuid: uuid.as_bytes(), index, count }),
             chunked_bytes: if count > 1 {
                 (u32::from(sender) + 1) << 16 | u32::from(draft.serial)

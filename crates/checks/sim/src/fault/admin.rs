@@ -37,7 +37,24 @@ impl World {
 
     /// Always the first topic, so that the others keep their true logs. One of them may get its ledger id.
     pub(super) fn delete_topic(&mut self, broker: usize) -> Option<()> {
-        self.scenario.has_turnover.then(|| self.administer(broker, 0, Verb::Delete))?
+        self.scenario.has_turnover.then_some(())?;
+        if self.scenario.has_schemas && self.nemesis.dice.chance(0.5) {
+            return self.delete_topic_in_use(broker);
+        }
+        self.administer(broker, 0, Verb::Delete)
+    }
+
+    /// Has every topic's owner report, so that the checker sees its counts of drops.
+    pub fn ask_for_drops(&mut self) {
+        if !self.env.checker.may_drop() {
+            return;
+        }
+        for broker in 0..self.brokers.len() {
+            for topic in 0..self.scenario.topics.len() {
+                self.administer(broker, topic, Verb::Inspect { barrier: true });
+            }
+        }
+        self.run_for(std::time::Duration::from_millis(500));
     }
 
     fn administer(&mut self, broker: usize, topic: usize, verb: Verb) -> Option<()> {

@@ -154,12 +154,16 @@ impl Checker {
         else {
             violated!(RightAnswer, "the feed shows a message of {source} with {shown:?}")
         };
+        self.note_version(Some(FEED), body);
         // An early chunk may have a stand-in for its id.
         if is_early_chunk(&shown) || !self.knows_feed_in(key.0) {
             return;
         }
         let index = self.expose_in_feed(key.0, id);
         let stored = Body::new(self.feed.partitions[key.0].items[index].payload.bytes.clone());
+        // The feed has its own number for the schema, which is judged by what it names.
+        let original =
+            Metadata { schema_version: stored.metadata().unwrap_or_default().schema_version, ..original };
         ensure!(
             (stored.metadata(), stored.payload()) == (Ok(original), body.payload()),
             Order,
@@ -174,10 +178,8 @@ impl Checker {
 
     /// The index of the first item that a durable subscription has yet to be sent.
     fn first_owed_to(&self, key: &SubscriptionKey) -> Option<usize> {
-        let may_drop =
-            self.retention.is_some_and(|limits| limits.ttl_seconds.or(limits.backlog_bytes).is_some());
         let subscription = &self.feed.subscriptions[key];
-        let created_at = subscription.created_at.filter(|_| !may_drop && self.knows_feed_in(key.0))?;
+        let created_at = subscription.created_at.filter(|_| !self.may_drop() && self.knows_feed_in(key.0))?;
         let mut items = self.feed.partitions[key.0].items.iter().enumerate();
         items.position(|(index, item)| {
             !subscription.delivered.contains(&index) && self.was_sent_after(item, created_at)
