@@ -459,7 +459,7 @@ impl Producer {
             {
                 let refused = self.instance.pending.pop_front().expect("it is the oldest");
                 ensure!(
-                    error.sequence_id == oldest.sequence_id,
+                    error.sequence_id == oldest.sequence_id.max(oldest.highest_sequence_id),
                     Order,
                     "{error:?} comes while {} has no answer",
                     oldest.sequence_id

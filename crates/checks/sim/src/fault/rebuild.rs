@@ -103,8 +103,14 @@ impl World {
         let saved_up_to = at_once(copy::saved(store, replication));
         let is_promised = members >= replication.ack_quorum() && saved_up_to != Revision::ABSENT;
         (is_promised && self.nemesis.rebuilding.saved.is_none()).then_some(())?;
-        note!(self.env, "THE STORE IS LOST, saved up to {saved_up_to}");
         let mut saved = catalogue_of(store);
+        // A real broker tells no schema's version before that is saved, and a simulated one does not wait.
+        let is_behind =
+            saved.iter().any(|(key, write)| copy::is_catalogue(key) && write.revision > saved_up_to);
+        if self.scenario.has_schemas && is_behind {
+            return None;
+        }
+        note!(self.env, "THE STORE IS LOST, saved up to {saved_up_to}");
         saved.retain(|key, write| copy::is_catalogue(key) && write.revision <= saved_up_to);
         self.nemesis.rebuilding.saved = Some(saved);
         self.env.network.unplug(Host::Metadata);

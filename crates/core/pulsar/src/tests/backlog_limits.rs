@@ -4,7 +4,7 @@ use message::{Chunk, Metadata};
 use pulsar_wire::SubType;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use records::BacklogPolicy;
+use records::{BacklogPolicy, Retention};
 use topics::DropReason;
 
 use super::backlogs::{Books, LOOK, limited};
@@ -95,4 +95,28 @@ fn whatever_is_acked_read_or_taken_over_a_limit_leaves_that_much() {
         }
     }
     assert!(drops > 150, "only {drops} drops");
+}
+
+#[test]
+fn like_batches_are_counted_exactly_as_they_expire_behind_unlike_ones() {
+    for crashes in [false, true] {
+        let mut books = Books::new(Retention { ttl_seconds: Some(60), ..Retention::default() });
+        let mut expired = 0;
+        for round in 0..40 {
+            if round < 20 {
+                books.publish(200, |metadata| metadata.batch_size = Some(if round < 10 { 1 } else { 3 }));
+            }
+            if crashes {
+                books.rig.crash();
+                books.rig.produce(B, producer("p"));
+            }
+            books.rig.wait(LOOK);
+            let report = books.rig.inspect().subscriptions.remove(0);
+            while books.unacked.len() as u64 > report.backlog {
+                expired += books.unacked.pop_first().unwrap().1.1;
+            }
+            assert_eq!(report.dropped[DropReason::Expired], expired);
+        }
+        assert_eq!(expired, 40);
+    }
 }

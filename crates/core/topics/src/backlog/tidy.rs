@@ -114,17 +114,22 @@ impl<'a> Needs<'a> {
         needs
     }
 
-    /// Whether a sum must not reach across `offset`, since a limit may drop just what lies before that. The messages that
-    /// it drops are counted exactly, and so are the bytes of the gaps that it leaves.
-    fn parts_at(&self, offset: Offset, miscount: u64, has_gaps: bool) -> bool {
-        let Entries { timeline, chain, .. } = self.entries;
-        let ends_ledger = || chain.links().binary_search_by_key(&offset, |link| link.end).is_ok();
-        offset > self.droppable_from
-            && if miscount > 0 {
-                timeline.divides_at(offset) || ends_ledger()
-            } else {
-                has_gaps && ends_ledger()
-            }
+    /// Whether a sum of these entries would blur a drop, since a limit may yet put a cursor among them, or has. The messages
+    /// that it drops are counted exactly, and so are the bytes of the gaps that it leaves.
+    fn blurs_a_drop(&self, offsets: Range<Offset>, miscount: u64, has_gaps: bool) -> bool {
+        let Entries { timeline, recovered, chain, .. } = self.entries;
+        let inside = (offsets.start + 1).max(self.droppable_from)..offsets.end;
+        if inside.is_empty() || (miscount == 0 && !has_gaps) {
+            return false;
+        }
+        let link = chain.links().get(chain.links().partition_point(|link| link.end < inside.start));
+        let frontier = self.frontiers.get(self.frontiers.partition_point(|&it| it < inside.start));
+        let divides = || {
+            frontier.is_some_and(|it| inside.contains(it))
+                || timeline.divides_in(&inside)
+                || recovered.divides_in(&inside)
+        };
+        link.is_some_and(|link| link.end < inside.end) || (miscount > 0 && divides())
     }
 
     fn is_in_flight(&self, offsets: &Range<Offset>) -> bool {
@@ -190,9 +195,7 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
             worst_count / total.entries,
             worst(|size| size.bytes, total.bytes) / total.entries,
         );
-        let blurs_a_drop = (miscount > 0 || gaps != 0)
-            && (start + 1..start + total.entries)
-                .any(|offset| self.needs.parts_at(offset, miscount, gaps != 0));
+        let blurs_a_drop = self.needs.blurs_a_drop(start..start + total.entries, miscount, gaps != 0);
         if blurs_a_drop || !is_tolerable(error, miscount, self.left.less(total)) {
             let half = sizes.len() / 2;
             self.sum_up(start, &sizes[..half], gaps & ((1 << half) - 1));
@@ -241,7 +244,9 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
             let is_uneven = !total.messages.is_multiple_of(total.entries);
             let miscount = (earlier.miscount.max(later.miscount) + miscounted).max(is_uneven.into());
             let has_gaps = earlier.gaps.is_some() || later.gaps.is_some();
-            if is_tolerable(error, miscount, self.left) && !self.needs.parts_at(start, miscount, has_gaps) {
+            if is_tolerable(error, miscount, self.left)
+                && !self.needs.blurs_a_drop(end - total.entries..end, miscount, has_gaps)
+            {
                 (*last_end, earlier.total, earlier.error) = (end, total, error);
                 earlier.miscount = miscount;
                 earlier.are_single &= later.are_single;

@@ -75,6 +75,13 @@ impl Recovered {
         self.marks.last().is_some_and(|&(end, _)| (self.first..end).contains(&offset))
     }
 
+    /// Whether [`Self::appended_before`] can return one of these offsets, now or after a resend.
+    pub fn divides_in(&self, offsets: &Range<Offset>) -> bool {
+        let struck_at = offsets.start.max(self.first);
+        (struck_at < offsets.end && self.has(struck_at))
+            || self.marks.iter().any(|(end, _)| offsets.contains(end))
+    }
+
     /// Whether there are none.
     #[inline]
     pub fn is_empty(&self) -> bool {
