@@ -37,7 +37,7 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 | Deduplication | [a deletion forgets its producers](bugs/a-deletion-forgets-its-producers.md), [a count of rests could overflow](bugs/a-count-of-rests-could-overflow.md), [attach overtook its own sends](bugs/attach-overtook-its-own-sends.md), [overdraft locked out producers](bugs/overdraft-locked-out-producers.md), [takeover evicted its own fingerprints](bugs/takeover-evicted-its-own-fingerprints.md), [name forgotten before its sends](bugs/name-forgotten-before-its-sends.md), [number outlived a lost entry](bugs/number-outlived-a-lost-entry.md), [numbers dropped new messages](bugs/numbers-dropped-new-messages.md), [generated names collided](bugs/generated-names-collided.md), [stolen name](bugs/stolen-name.md), [Go client not recognised](bugs/go-client-not-recognised.md), [highest sequence ID spoiled a name](bugs/highest-sequence-id-spoiled-a-name.md), [rule by number outlived its policy](bugs/rule-by-number-outlived-its-policy.md), [doubtful resends doubled or held](bugs/doubtful-resends-doubled-or-held.md), [overtaken send called duplicate](bugs/overtaken-send-called-duplicate.md), [chunks doubled and dropped](bugs/chunks-doubled-and-dropped.md), [replaced producer called duplicate](bugs/replaced-producer-called-duplicate.md), [pulsar-rs hung up and doubled](bugs/pulsar-rs-hung-up-and-doubled.md), [throttle answered for the client](bugs/throttle-answered-for-the-client.md), [a name expired before its receipts](bugs/a-name-expired-before-its-receipts.md), [an early return doubled a resend](bugs/an-early-return-doubled-a-resend.md), [a deletion forgot a withheld receipt](bugs/a-deletion-forgot-a-withheld-receipt.md), [a paused producer answered too early](bugs/a-paused-producer-answered-too-early.md) |
 | Message IDs | [equal ids in two topics](bugs/equal-ids-in-two-topics.md), [a salvage gave a topic another's messages](bugs/a-salvage-gave-a-topic-anothers-messages.md), [deleted topic repeated its ids](bugs/deleted-topic-repeated-its-ids.md), [untagged id rewound](bugs/untagged-id-rewound.md), [ids fell after a loss](bugs/ids-fell-after-a-loss.md) |
 | Compaction | [a peek before the log ended the broker](bugs/a-peek-before-the-log.md), [a view changed its table](bugs/a-view-changed-its-table.md), [faults of table views](bugs/faults-of-table-views.md) |
-| Limits and retention | [a resend prolongs its neighbours](bugs/a-resend-prolongs-its-neighbours.md), [a limit overtakes a reader](bugs/a-limit-overtakes-a-reader.md), [expired batches were miscounted](bugs/expired-batches-were-miscounted.md), [a feed gave up chunks first](bugs/a-feed-gave-up-chunks-first.md), [a backlog kept the read budget](bugs/a-backlog-kept-the-read-budget.md), [the last ID named a void entry](bugs/the-last-id-named-a-void-entry.md), [Go keeps only the last chunk](bugs/go-keeps-only-the-last-chunk.md), [delayed messages waited for their own gaps](bugs/delayed-messages-waited-for-their-own-gaps.md), [expired by the producer's clock](bugs/expired-by-the-producers-clock.md), [younger after a takeover](bugs/younger-after-a-takeover.md), [receipts waited for a snapshot](bugs/receipts-waited-for-a-snapshot.md), [deposed owner delivered expired messages](bugs/deposed-owner-delivered-expired-messages.md), [slow successor expired a backlog](bugs/slow-successor-expired-a-backlog.md), [backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md), [slow roll counted many times](bugs/slow-roll-counted-many-times.md), [retention of size zero](bugs/retention-of-size-zero.md), [limits hid retained messages](bugs/limits-hid-retained-messages.md), [new topic inherited a time to live](bugs/new-topic-inherited-a-time-to-live.md) |
+| Limits and retention | [a limit dropped on estimates](bugs/a-limit-dropped-on-estimates.md), [a sum blurred an expiry](bugs/a-sum-blurred-an-expiry.md), [a search taught no sizes](bugs/a-search-taught-no-sizes.md), [an idle window kept the read budget](bugs/an-idle-window-kept-the-read-budget.md), [a resend prolongs its neighbours](bugs/a-resend-prolongs-its-neighbours.md), [a limit overtakes a reader](bugs/a-limit-overtakes-a-reader.md), [expired batches were miscounted](bugs/expired-batches-were-miscounted.md), [a feed gave up chunks first](bugs/a-feed-gave-up-chunks-first.md), [a backlog kept the read budget](bugs/a-backlog-kept-the-read-budget.md), [the last ID named a void entry](bugs/the-last-id-named-a-void-entry.md), [Go keeps only the last chunk](bugs/go-keeps-only-the-last-chunk.md), [delayed messages waited for their own gaps](bugs/delayed-messages-waited-for-their-own-gaps.md), [expired by the producer's clock](bugs/expired-by-the-producers-clock.md), [younger after a takeover](bugs/younger-after-a-takeover.md), [receipts waited for a snapshot](bugs/receipts-waited-for-a-snapshot.md), [deposed owner delivered expired messages](bugs/deposed-owner-delivered-expired-messages.md), [slow successor expired a backlog](bugs/slow-successor-expired-a-backlog.md), [backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md), [slow roll counted many times](bugs/slow-roll-counted-many-times.md), [retention of size zero](bugs/retention-of-size-zero.md), [limits hid retained messages](bugs/limits-hid-retained-messages.md), [new topic inherited a time to live](bugs/new-topic-inherited-a-time-to-live.md) |
 | Consumers and producers | [a late send wedged Java's producer](bugs/a-late-send-wedged-javas-producer.md), [Go's plain ack covers an aborted one](bugs/gos-plain-ack-covers-an-aborted-one.md), [a dead broker in the URL](bugs/a-dead-broker-in-the-url.md), [a bookmark outlived its subscription](bugs/a-bookmark-outlived-its-subscription.md), [delays stopped a subscription](bugs/delays-stopped-a-subscription.md), [overdue delays drained slowly](bugs/overdue-delays-drained-slowly.md), [key ranges ignored](bugs/key-ranges-ignored.md), [forged batch starved consumers](bugs/forged-batch-starved-consumers.md), [seek misled by a slow clock](bugs/seek-misled-by-a-slow-clock.md), [non persistent waited for acks](bugs/non-persistent-waited-for-acks.md), [cleared delays blocked a subscription](bugs/cleared-delays-blocked-a-subscription.md), [standby refused for its name](bugs/standby-refused-for-its-name.md) |
 | Takeovers | [a stuck shard hid its owner](bugs/a-stuck-shard-hid-its-owner.md), [marooned owner kept its clients](bugs/marooned-owner-kept-its-clients.md), [new seats unwatched](bugs/new-seats-unwatched.md), [idle cluster moved a shard](bugs/idle-cluster-moved-a-shard.md), [noise moved a shard](bugs/noise-moved-a-shard.md), [faded burst moved a shard](bugs/faded-burst-moved-a-shard.md), [endless flush](bugs/endless-flush.md), [topic starts in the future](bugs/topic-starts-in-the-future.md), [questions crowded out claims](bugs/questions-crowded-out-claims.md) |
 | Repair | [a copy swept the original's archive](bugs/a-copy-swept-the-originals-archive.md), [a late read made a volume a draft](bugs/a-late-read-made-a-volume-a-draft.md), [seat moved onto the other copy](bugs/seat-moved-onto-the-other-copy.md), [emptied node counted twice](bugs/emptied-node-counted-twice.md), [close counted an emptied node](bugs/close-counted-an-emptied-node.md), [extra holder caught up](bugs/extra-holder-caught-up.md), [neither readable nor lost](bugs/neither-readable-nor-lost.md), [deleted before the watch](bugs/deleted-before-the-watch.md), [read overtaken by a rewrite](bugs/read-overtaken-by-a-rewrite.md) |

@@ -1,6 +1,6 @@
 # A backlog limit dropped messages before it was reached
 
-**Found by** the simulator, in seeds 42637600024067, 42637600048527, 28106100015971 and 28106100013444. The second cause came from reading the code, and directed tests then showed it.
+**Found by** the simulator, in seeds 42637600024067, 42637600048527, 28106100015971 and 28106100013444. The second cause came from reading the code, and an independent test of the core showed it on the real program, at a tenth of the limit: with delays of two lengths, with other subscriptions' gaps, and for a consumer that is not durable. Its three scripts now pass.
 
 **How it showed.** A subscription skipped a ledger with up to 8% less than the limit unacked behind it.
 
@@ -10,9 +10,15 @@
 2. Summed sizes had their own fault. A limit believed a sum's estimate of its parts, so small gaps weighed as much as their large neighbours. A feed's limit could drop up to 16 KiB or a sixteenth too much.
 
 **Fix.** A limit that evicts goes by bounds (`topics/src/backlog/bounds.rs`). A ledger counts with its bytes less the most that can be acked. Part of a sum counts less the sum's error.
-Gaps in a sum count in full only while their own sum is true, and otherwise each as the sum's smallest entry. A reader that is away is judged by the same rule.
+Gaps in a sum count in full only while their own sum is true, and otherwise each as the sum's smallest entry. A reader that is away is judged by the same rule, and so are the gaps under a limit that holds producers back.
 
 **Cost.** A limit may act late: by up to a ledger, or in a feed or among chunks by about a fifth, or 48 KiB. After a takeover, gaps that were summed count only once they are read again.
 The errors of sums that reads have cut are taken not to add up, which we argued and tested at random, but did not prove.
 
 **Tests.** `pulsar/src/tests/backlog_limits.rs`, and `a_feeds_backlog_limit_does_not_take_small_messages_for_their_large_neighbours`. All fail without the fix. The four seeds pass with the fix alone.
+
+## What is left
+
+A feed's ledgers hold only pointers, so nothing there bounds a last chunk's word. We know of no stock client that overstates it, but a replicated last chunk may lack its others. We tried no fix: a read would have to learn the stored size, which no format has.
+
+`backlogSize` still shows the estimate of summed gaps, which can be ten times too much or too little. We tried no fix. To be exact it needs a size for each gap, or a sum for each subscription, in memory and in the state ledger.

@@ -1,11 +1,18 @@
-# A time to live lets retention pass an attached reader
+# A time to live let retention pass an attached reader
 
-**This is open.** A review of the promises found that promise 2 had been narrowed by it, with neither a proof nor an attempt.
+**Found by** a review of the promises: promise 2 had been narrowed by it, with neither a proof nor an attempt.
 
-**How it shows.** A topic retains nothing that is acked, and has a time to live. A reader that is slower than that misses messages, and gets the next without an error. An evicting backlog limit does the same.
+**How it showed.** A topic retains nothing that is acked, and has a time to live. A reader that was slower than that missed messages, and got the next without an error.
 
-**Cause.** It is by design: those limits bound what a stopped reader can pin, as they do for a subscription. The drop is counted.
+**Cause.** It was meant to bound what a stopped reader can pin.
 
-**Nothing has been tried.** To wait would let one reader fill the disks. It could be refused instead, as [a view](a-view-missed-a-deletion.md) is.
+**Fix.** Retention waits for a reader that is attached or awaited, as it does without a time to live. A view that can be given a newer table is still passed, and so is a non-persistent topic's consumer.
 
-**Test.** `terms/reader-outlasts-a-time-to-live` is expected to fail.
+**Cost.** A time to live no longer bounds the disk behind a reader that hangs. A backlog limit that evicts does.
+
+**Tests.** `terms/reader-outlasts-a-time-to-live`, and `a_time_to_live_hides_nothing_from_a_reader_that_the_retention_keeps`, which used to demand the loss.
+
+## What is left
+
+Such a limit still lets retention pass a reader, which is counted, but not told. No server can keep both the reader's messages and the operator's bound. We did not try to refuse the reader instead, since a running client only logs that and then stands still.
+`known_issue_a_reader_that_a_backlog_limit_passes_is_told` shows it.

@@ -1,7 +1,7 @@
 //! A limit that evicts leaves at least that much unacked, however little is known of the sizes.
 
 use message::{Chunk, Metadata};
-use pulsar_wire::SubType;
+use pulsar_wire::{Command, SubType};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use records::{BacklogPolicy, Retention};
@@ -25,8 +25,8 @@ fn a_chunked_message_that_overstates_its_size_makes_no_acked_one_count() {
     assert_eq!((books.rig.inspect().subscriptions[0].backlog, books.dropped()), (3, vec![]));
 }
 
-#[test]
-fn small_gaps_in_a_sum_of_large_messages_evict_nothing() {
+/// Fifty small messages are left among large ones that were acked unread, after their sizes had been summed.
+fn small_gaps_in_a_sum() -> Books {
     let mut books = Books::new(limited(1 << 30, BacklogPolicy::Skip));
     books.plain(8);
     books.rig.roll();
@@ -34,12 +34,25 @@ fn small_gaps_in_a_sum_of_large_messages_evict_nothing() {
     (0..3).for_each(|_| books.rig.wait(LOOK));
     books.ack(&large);
     books
-        .rig
-        .shared
-        .policies
-        .set_retention("public/default".into(), Some(limited(20_000, BacklogPolicy::Skip)));
-    (0..2).for_each(|_| books.rig.wait(LOOK));
-    assert_eq!(books.dropped(), []);
+}
+
+#[test]
+fn small_gaps_in_a_sum_of_large_messages_evict_nothing_and_hold_nobody_back() {
+    for policy in [BacklogPolicy::Skip, BacklogPolicy::Hold] {
+        let mut books = small_gaps_in_a_sum();
+        books.rig.shared.policies.set_retention("public/default".into(), Some(limited(20_000, policy)));
+        (0..2).for_each(|_| books.rig.wait(LOOK));
+        assert_eq!(books.dropped(), []);
+        assert!(!books.rig.heard(B).iter().any(|it| matches!(it, Command::CloseProducer(_))));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the figure is far off")]
+fn known_issue_gaps_in_a_sum_are_shown_at_their_own_size() {
+    let books = small_gaps_in_a_sum();
+    let shown = books.rig.inspect().subscriptions[0].backlog_bytes;
+    assert!(shown.abs_diff(books.truth()[2]) <= 16 << 10, "the figure is far off");
 }
 
 /// More words have gaps than keep their sizes one by one, and those that do weigh next to nothing.

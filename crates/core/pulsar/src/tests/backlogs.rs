@@ -460,3 +460,22 @@ fn acked_messages_do_not_count_against_a_consumer_that_is_not_durable() {
     rig.wait(100);
     assert_eq!(rig.received(A), [0]);
 }
+
+#[test]
+fn go_can_ack_in_a_transaction_what_a_seek_by_time_has_read() {
+    let mut books = Books::new(Retention::default());
+    for time in 1..=5 {
+        books.publish(100, |metadata| (metadata.batch_size, metadata.publish_time) = (Some(2), time));
+    }
+    let mut rig = books.rig;
+    (0..3).for_each(|_| rig.wait(LOOK));
+    rig.disconnect(A);
+    rig.greet(C, &super::mixed_acks::go());
+    assert_eq!(run(&mut rig, Verb::SeekTime { name: "billing".into(), time: WallTime(3) }), Outcome::Done);
+    rig.consume(C, subscribe(SubType::Exclusive), 100);
+    let mut first = ack(&[rig.messages(C)[0].1.message_id]);
+    first.ids[0].ack_set = vec![0b10];
+    let id = rig.begin();
+    let answers = rig.ask_all(C, super::transactions::ack_in(id, first));
+    assert!(matches!(&answers[..], [Command::AckResponse(it)] if it.error.is_none()), "{answers:?}");
+}

@@ -544,6 +544,21 @@ fn a_feeds_backlog_limit_does_not_take_small_messages_for_their_large_neighbours
 }
 
 #[test]
+#[should_panic(expected = "it is evicted")]
+fn known_issue_a_chunked_message_that_overstates_its_size_evicts_nothing_from_a_feed() {
+    let mut rig = fleet();
+    drive(&mut rig, [0]);
+    for index in 0..2 {
+        let chunk = Some(Chunk { uuid: b"gps-1", index, count: 2 });
+        rig.ask(A, send_with(&Metadata { chunk, chunked_bytes: 1 << 20, ..metadata("gps", 1) }, 1));
+    }
+    let retention = super::backlogs::limited(5_000, BacklogPolicy::Skip);
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    rig.wait(5_000);
+    assert!(unacked(&mut rig).contains(&0), "it is evicted");
+}
+
+#[test]
 fn after_an_accepted_loss_of_state_a_feed_has_every_message_that_is_left() {
     let mut rig = fleet();
     limit(&mut rig, "van-a", Retention { age_seconds: Some(0), ..Retention::default() });

@@ -236,11 +236,28 @@ fn a_time_to_live_hides_nothing_from_a_reader_that_the_retention_keeps() {
     rig.flow(B, 2);
     assert_eq!((rig.received(B), rig.stored().len()), (vec![0, 1, 2, 3], 6));
 
-    // Nor does a reader that has stopped keep them any longer.
+    // The retention waits for it however slow it is, but not for long once it has gone.
     rig.wait(60_000);
     rig.fill(1);
+    rig.flow(B, 1);
+    assert_eq!((rig.received(B), rig.stored()), (vec![4], (0..7).collect()));
+    rig.disconnect(B);
+    (0..40).for_each(|_| rig.wait(5_000));
+    rig.roll();
+    rig.wait(10_000);
+    assert_eq!(rig.stored(), [0; 0]);
+}
+
+#[test]
+#[should_panic(expected = "it goes on unaware")]
+fn known_issue_a_reader_that_a_backlog_limit_passes_is_told() {
+    let mut rig =
+        retaining(Retention { age_seconds: Some(60), backlog_bytes: Some(1), ..Retention::default() });
+    fill_three_generations(&mut rig);
+    rig.consume(B, reader(MessageId::EARLIEST), 0);
+    rig.wait(70_000);
     rig.flow(B, 10);
-    assert_eq!((rig.received(B), rig.stored()), (vec![6], vec![6]));
+    assert!(rig.received(B).first().is_none_or(|&first| first == 0), "it goes on unaware");
 }
 
 #[test]

@@ -113,6 +113,10 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         super::compaction::put_in_force(shard, ledger, table, deletions, cx);
     }
     for (id, offset) in found {
+        // A search's reads teach the topic no sizes, which acks need. So what is delivered is read again.
+        if let Some(subscription) = shard.table[ledger].subscriptions.with_id(id).filter(|it| it.durable) {
+            subscription.dispatcher.fetcher().window.clear(&mut cx.shared.stats.read_bytes);
+        }
         seek::finish_search(shard, SubscriptionKey { ledger, id }, offset, cx);
     }
 }

@@ -4,7 +4,6 @@
 //! new ones. Neither deletes anything. An entry goes only when no subscription needs it and the retention does not.
 //! An age limit moves the topic's start entry by entry, and the bytes follow when a whole ledger is behind it.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use ledger::WallTime;
@@ -33,10 +32,12 @@ impl Topic {
         self.excess_end(&unacked_from(self.entries.chain.start()), limit, Offset::MAX)
     }
 
-    /// The bytes that are unacked at these offsets, less any guess. A limit refuses nothing on a guess.
-    fn surely_unacked(&self, cursor: &Cursor, offsets: &Range<Offset>) -> u64 {
-        let guessed = self.sizes.guessed_bytes(cursor, offsets, &self.entries.chain);
-        self.sizes.unacked_in(cursor, offsets).bytes.saturating_sub(guessed)
+    /// The bytes that are unacked from `start` on, less any guess. A limit refuses nothing on a guess.
+    fn surely_unacked(&self, cursor: &Cursor, start: Offset) -> u64 {
+        let unreached = start.max(cursor.acked_end())..self.sizes.end();
+        let guessed = self.sizes.guessed_bytes(cursor, &unreached, &self.entries.chain);
+        self.sizes.bounds(cursor, &(start..unreached.start)).unacked_min
+            + self.sizes.unacked_in(cursor, &unreached).bytes.saturating_sub(guessed)
     }
 
     /// Whether the backlog limit lets producers attach. A reader's backlog does not count, nor what has expired of a view's.
@@ -50,7 +51,7 @@ impl Topic {
         let backlog = |subscription: &Subscription| {
             let expired_end = if subscription.view().is_some() { self.expiry(now).expired_end } else { 0 };
             let start = subscription.cursor.floor().max(expired_end);
-            self.surely_unacked(&subscription.cursor, &(start..self.sizes.end()))
+            self.surely_unacked(&subscription.cursor, start)
         };
         match durable.find(|subscription| backlog(subscription) > limit) {
             Some(slow) => {
@@ -220,7 +221,8 @@ pub fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
     let floors = topic.subscriptions.iter().map(|each| held_from(topic, each, retention, expired_end));
     let awaited = topic.places.awaited().map(|place| {
         let is_owed = place.view.as_deref().is_some_and(|&view| topic.owes_deletion(view, place.floor));
-        place.floor.max(beyond_backlog).max(if is_owed { 0 } else { expired_end })
+        let may_expire = !is_owed && may_be_outlived(topic, place.view.is_some(), retention);
+        place.floor.max(beyond_backlog).max(if may_expire { expired_end } else { 0 })
     });
     let keeps_keys = topic.keeps_keys(retention) && !probe::planted(probe::Bug::RetentionPassesHorizon);
     floors
@@ -243,11 +245,20 @@ fn held_from(
     }
     // A running client only logs that it is refused, so its view is not ended for being slow.
     let is_in_use = !subscription.consumers.is_empty() || subscription.expected_clients.awaits_any();
-    let expired_end = if is_in_use && topic.owes_deletion_to(subscription) { 0 } else { expired_end };
+    let is_owed = || {
+        !may_be_outlived(topic, subscription.view().is_some(), retention)
+            || topic.owes_deletion_to(subscription)
+    };
+    let expired_end = if is_in_use && is_owed() { 0 } else { expired_end };
     let excess_end =
         skipping_limit(retention).map_or(0, |limit| topic.excess_end(cursor, limit, Offset::MAX));
     let beyond_limits = excess_end.max(expired_end);
     if beyond_limits > cursor.next_unacked(floor) { beyond_limits } else { floor }
+}
+
+/// Whether a time to live lets retention pass a reader. A view is then given a newer table, but another would miss messages.
+fn may_be_outlived(topic: &Topic, is_view: bool, retention: Retention) -> bool {
+    !topic.is_persistent || (is_view && topic.keeps_keys(retention))
 }
 
 /// A deleted topic no longer knows which of its chunks belong together, so it keeps all its entries or none.
