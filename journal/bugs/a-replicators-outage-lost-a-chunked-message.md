@@ -24,5 +24,8 @@ a week's outage. `a_replicator_that_is_removed_between_two_chunks_does_not_hold_
 
 To keep the chunks apart from their topic would only put that off. Abandoned messages never end, so whatever holds them fills up, and must then drop one that may yet be finished, or refuse the replicator for good.
 
+Nor does a refusal of the last chunk save anything. The replicator has acked the others at its origin, so it can bring only that one again, and each refusal makes it go back and send what follows twice.
+A last chunk without its others is also normal, when replication begins inside a message. So the loss is counted instead.
+
 **Tests.** `a_replicator_may_pause_for_weeks_between_two_chunks_if_the_topic_takes_nothing_else`, `the_unfinished_messages_of_producers_and_of_replicators_do_not_crowd_each_other_out`, `a_replicator_may_pause_for_days_between_two_chunks`, `a_message_that_its_replicator_has_passed_over_for_hours_holds_up_the_retention_no_longer`, and for what
 remains `known_issue_a_replicator_may_pause_for_over_a_week_between_two_chunks`.

@@ -9,14 +9,14 @@
 **Rejected.** To say that the session is absent makes the device forget its packet IDs, which its other topics may hold, so they would drop new messages. To end the session deletes its queues in those.
 
 **Fix.** A kept session's home has a copy of its filters (`mqtt/src/home/filters.rs`). A connection that finds a topic without them puts them back before its `CONNACK`, if it may consume there.
-If the topic cannot be made again or has no room, the device is let in, and its connection keeps trying, ever more rarely. Filters from before this build are copied when the device next connects.
+If the topic cannot be made again or has no room, the device is let in, and its connection keeps trying, ever more rarely.
 An independent test found that the first fix lacked both, and locked a device out at `maxSubscriptionsPerTopic`. Another found that an `UNSUBSCRIBE` meanwhile did not reach the home (`devices/unsubscribes-from-a-deleted-topic`).
 No topic can be made without etcd, so its owner then says so, and the device is let in (`devices/deleted-topic-without-etcd`).
 At first the edge judged that, and an independent test of clients showed a device without its filters in a topic that had been made again (`devices/remade-topic-without-etcd`).
 
 An `UNSUBSCRIBE` also reaches the home if the token may not consume, so that the connection knows no such filter (`security/unsubscribes-without-the-right`).
 
-**What is left.** A session of an earlier build has no copy until its device connects. Each topic would have to send its guests' filters to their homes, which has not been tried.
+An independent test of upgrades deleted the topic before an earlier build's session had connected again. Its home now asks the topics for the copy (`a_session_of_an_earlier_build_s_keeps_its_filters_although_it_has_not_connected_since`).
 
 **Cost.** A kept session's `SUBACK` and `UNSUBACK` wait for its home too. The state ledger has one more record.
 

@@ -11,6 +11,7 @@ With it, a batch that stayed open for seven seconds still cost 120 of 571 messag
 **Fix.** A delayed message that follows a pong ends the recount, and its publish time is saved. A batch has the time of its first message, so one that is no younger may be from before the recount. It is stored, and its IDs count for nothing.
 
 **What is left.** A repeat is stored until the producer has shown that it has read a receipt, since a recount sends the same frames. On a partition that is added while its client sends, a delayed message was dropped if it was
-the first to overtake a batch that had been open for over 5 s. That now also takes the content and the time of delivery of the stored message with its number (`python_s_first_batch_on_an_added_partition_may_stay_open_for_any_time`).
+the first to overtake a batch that had been open for over 5 s. That now also takes the content of the stored message with its number (`python_s_first_batch_on_an_added_partition_may_stay_open_for_any_time`).
+At first it took the time of delivery too, and an independent test showed a repeat with `deliver_after` stored on any partition but the first. A recounted message with that content sends the very same frame.
 
 **Tests.** `python_s_batch_from_before_a_recount_may_stay_open_for_any_time` and its neighbours, and the case `producers/python-counts-again-behind-a-long-batch`.

@@ -1012,7 +1012,7 @@ fn python_s_delayed_messages_are_spared_only_while_they_may_overtake_an_added_pa
 
 #[test]
 fn python_s_first_batch_on_an_added_partition_may_stay_open_for_any_time() {
-    for (payload, due) in [(2, 1), (1, 2)] {
+    for (payload, due, stored) in [(2, 1, 2), (1, 2, 1)] {
         let mut rig = by_number();
         rig.now.wall.0 = 0;
         rig.connect(A, PYTHON);
@@ -1024,7 +1024,7 @@ fn python_s_first_batch_on_an_added_partition_may_stay_open_for_any_time() {
             );
         }
         rig.settle();
-        assert_eq!(rig.shared.stats().published_messages, 2);
+        assert_eq!(rig.shared.stats().published_messages, stored);
     }
 }
 

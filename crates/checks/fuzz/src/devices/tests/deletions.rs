@@ -122,3 +122,20 @@ fn a_connected_device_misses_nothing_after_its_subscription_s_deletion() {
     rig.settle(None);
     assert_eq!(payloads(&exchange(&mut rig, truck, Vec::new())).len(), 1);
 }
+
+#[test]
+fn a_session_of_an_earlier_build_s_keeps_its_filters_although_it_has_not_connected_since() {
+    let mut rig = rig_with_an_absent_truck();
+    let lane = &mut rig.server.lane;
+    for home in (0..records::HOMES).map(records::TopicName::of_home) {
+        let Ok(mut store) = lane.device_store(lane.shard_of(&home), &home) else { continue };
+        for (_, session) in store.sessions() {
+            session.called_at = 0;
+            session.filters.clear();
+        }
+    }
+    (0..8).for_each(|_| rig.tick(None));
+    operate(&mut rig, Verb::Delete);
+    let (truck, _) = resumed(&mut rig, "truck");
+    assert_eq!(orders_that_come(&mut rig, truck), 1);
+}

@@ -550,9 +550,8 @@ fn content_of(number: u64, metadata: &Metadata, body: &Body) -> Option<u64> {
     body.content_of(metadata, number).map(|content| HashKey([0; 16]).fingerprint(&[&content]).0)
 }
 
-/// A delayed message's number, time of delivery and content, which its repeat has too.
+/// A delayed message's number and content, which its repeat has too. Its time of delivery may be new.
 fn likeness_of(metadata: &Metadata, body: &Body) -> Option<u64> {
-    let (due, number) = (metadata.deliver_at?, metadata.sequence_id);
-    let content = content_of(number, metadata, body)?;
-    Some(HashKey([0; 16]).fingerprint(&[&due.to_le_bytes(), &number.to_le_bytes(), &content.to_le_bytes()]).0)
+    let number = metadata.deliver_at.map(|_| metadata.sequence_id)?;
+    Some(content_of(number, metadata, body)? ^ number)
 }
