@@ -14,6 +14,8 @@ An independent test found that the first fix lacked both, and locked a device ou
 No topic can be made without etcd, so its owner then says so, and the device is let in (`devices/deleted-topic-without-etcd`).
 At first the edge judged that, and an independent test of clients showed a device without its filters in a topic that had been made again (`devices/remade-topic-without-etcd`).
 
+A further test showed that a device which was let in without its topic missed what came before its next try. Its filters now apply from that topic's start (`devices/topic-is-remade-after-its-return`), by a new note between lanes.
+
 An `UNSUBSCRIBE` also reaches the home if the token may not consume, so that the connection knows no such filter (`security/unsubscribes-without-the-right`).
 
 An independent test of upgrades deleted the topic before an earlier build's session had connected again. Its home now asks the topics for the copy (`a_session_of_an_earlier_build_s_keeps_its_filters_although_it_has_not_connected_since`).

@@ -222,6 +222,23 @@ def remade_topic_without_etcd(folder):
         return has_come, f"its order has come: {has_come}"
 
 
+def topic_is_remade_after_its_return(folder):
+    """A truck is let in while its topic cannot be made. It gets what is sent there before it has tried again."""
+    with fleet(folder, brokers=1, levels=1) as (cluster, client):
+        truck, path = Truck("truck"), "persistent/public/default/orders"
+        truck.subscribe("orders")
+        truck.leave()
+        cluster.must("DELETE", f"{path}?force=true")
+        if not CONTROL:
+            cluster.must("PUT", f"{path}/partitions", 2)
+        truck = Truck("truck")
+        if not CONTROL:
+            cluster.must("DELETE", f"{path}/partitions")
+        client.create_producer("orders").send(b"go")
+        has_come = wait_until(lambda: not truck.messages.empty(), PATIENCE)
+        return has_come, f"its order has come: {has_come}"
+
+
 def will_at_a_full_backlog(folder, policy):
     with fleet(folder, brokers=1) as (cluster, client):
         fill_the_queue(cluster, client, policy)
@@ -245,4 +262,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, deleted_topic_without_etcd, remade_topic_without_etcd, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, deleted_topic_without_etcd, remade_topic_without_etcd, topic_is_remade_after_its_return, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]

@@ -317,13 +317,13 @@ impl Topics {
         &mut self,
         topic: &TopicName,
         name: &str,
-        is_wanted: bool,
+        wanted_from: Option<crate::api::devices::Beginning>,
         cx: &mut Context<impl Log, impl Events>,
     ) -> Result<(), Refusal> {
-        match self.shard.table.find(topic) {
-            Some(ledger) if is_wanted => devices::open_subscription(self.ready(), ledger, name, cx)?,
-            Some(ledger) => devices::close_subscription(self.ready(), ledger, name, cx),
-            None => {}
+        match (self.shard.table.find(topic), wanted_from) {
+            (Some(ledger), Some(from)) => devices::open_subscription(self.ready(), ledger, name, from, cx)?,
+            (Some(ledger), None) => devices::close_subscription(self.ready(), ledger, name, cx),
+            (None, _) => {}
         }
         Ok(())
     }

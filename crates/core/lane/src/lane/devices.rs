@@ -3,7 +3,7 @@
 use budget::Account;
 use ledger::{Incarnation, Now, ShardId, Time};
 use records::TopicName;
-use topics::devices::{DeviceNote, LaneId};
+use topics::devices::{Beginning, DeviceNote, LaneId};
 use topics::transactions::Letter;
 use topics::{Address, Attachment, ClientId, DeviceStore, Refusal, Request};
 
@@ -139,12 +139,12 @@ impl Lane {
         &mut self,
         topic: &TopicName,
         name: &str,
-        is_wanted: bool,
+        wanted_from: Option<Beginning>,
         out: &mut impl Protocol,
     ) -> Result<(), Refusal> {
         let mut outcome = Ok(());
         self.shards.with_topics(self.shard_of(topic), self.now(), out, |topics, cx| {
-            outcome = topics.keep_subscription(topic, name, is_wanted, cx)
+            outcome = topics.keep_subscription(topic, name, wanted_from, cx)
         });
         outcome
     }

@@ -67,6 +67,8 @@ pub struct Link {
     pub expected: Vec<Filter>,
     /// Whether the device may hold packet IDs of level 2 that the topic has forgotten.
     pub has_lost_ids: bool,
+    /// Whether the device was let in although the topic did not exist.
+    pub has_preceded_topic: bool,
 }
 
 /// What a link needs once its guest has had a filter.
@@ -76,6 +78,8 @@ pub struct Subscriber {
     /// How many changes to them have been asked for, and the last if it is unanswered.
     pub changes: u64,
     pub change: Option<Change>,
+    /// The number of the last change that applies from the topic's start.
+    change_from_start: u64,
     /// Whether the topic has made that change, and the home is being told.
     pub is_copying: bool,
     pub changing: Retry,
@@ -146,6 +150,7 @@ impl Link {
             subscriber: None,
             expected: Vec::new(),
             has_lost_ids: false,
+            has_preceded_topic: false,
         }
     }
 
@@ -212,6 +217,9 @@ impl Link {
         let added = self.expected.iter().map(|filter| (filter.clone(), false)).collect();
         let subscriber = self.subscriber.get_or_insert_default();
         subscriber.changes += 1;
+        if self.has_preceded_topic {
+            subscriber.change_from_start = subscriber.changes;
+        }
         subscriber.change = Some(Change { serial: subscriber.changes, added, removed: Vec::new() });
     }
 
@@ -369,7 +377,9 @@ impl Link {
     }
 
     fn repeat_change(&mut self, index: u8, me: &Identity, lane: &mut Lane) {
-        let Some(Subscriber { change, is_copying, changing, .. }) = self.subscriber.as_deref_mut() else {
+        let Some(Subscriber { change, is_copying, changing, change_from_start, .. }) =
+            self.subscriber.as_deref_mut()
+        else {
             return;
         };
         let Some(change) = change.as_ref().filter(|_| changing.is_due(lane.now().time)).cloned() else {
@@ -377,6 +387,8 @@ impl Link {
         };
         if *is_copying {
             lane.post(to_home(lane, &me.session, HomeAsk::Copy(me.edge, self.topic.clone(), change)));
+        } else if change.serial == *change_from_start {
+            self.tell(GuestAsk::ChangeFromStart(change), index, me, lane);
         } else {
             self.tell(GuestAsk::Change(change), index, me, lane);
         }

@@ -8,7 +8,7 @@ use ledger::ShardId;
 use probe::Bug;
 use records::TopicName;
 use smol_str::SmolStr;
-use topics::devices::{Change, Filter, Objection, TopicNews};
+use topics::devices::{Beginning, Change, Filter, Objection, TopicNews};
 use topics::stored::{DeviceRecord, GuestRecord};
 use topics::{DeviceStore, Guest};
 
@@ -95,7 +95,7 @@ impl Host<'_> {
     fn close_unused(self, subscriptions: Vec<SmolStr>, lane: &mut Lane, out: &mut impl Protocol) {
         for name in subscriptions {
             if !(is_shared(&name) && self.store(lane).has_filter(&name)) {
-                lane.keep_subscription(self.1, &name, false, out).expect("only a new one can be refused");
+                lane.keep_subscription(self.1, &name, None, out).expect("only a new one can be refused");
             }
         }
     }
@@ -104,7 +104,7 @@ impl Host<'_> {
     pub fn change(
         self,
         number: u64,
-        change: Change,
+        (change, from): (Change, Beginning),
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) -> Result<(), String> {
@@ -131,6 +131,10 @@ impl Host<'_> {
             }
             match filters.iter_mut().find(|(earlier, _)| earlier.text == filter.text) {
                 Some((earlier, _)) => *earlier = filter,
+                None if from == Beginning::Start && !had.contains(name) => {
+                    growth += NEW_BYTES + filter.text.len();
+                    filters.push((filter, 0));
+                }
                 None => {
                     growth += NEW_BYTES + filter.text.len();
                     // Only a new subscription leaves out the earlier messages that lie among open transactions'.
@@ -141,7 +145,7 @@ impl Host<'_> {
         let needed = subscriptions_of(name, &filters);
         let mut admitted = if growth > 0 { store.admit(self.1.namespace(), growth) } else { Ok(()) };
         for name in needed.iter().filter(|_| !probe::planted(Bug::CursorAfterRetained)) {
-            admitted = admitted.and_then(|()| lane.keep_subscription(self.1, name, true, out));
+            admitted = admitted.and_then(|()| lane.keep_subscription(self.1, name, Some(from), out));
         }
         if let Err(refusal) = admitted {
             self.close_unused(needed.into_iter().filter(|name| !had.contains(name)).collect(), lane, out);

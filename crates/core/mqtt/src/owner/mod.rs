@@ -14,7 +14,7 @@ use lane::{ClientId, Lane, NoStore, Protocol};
 use probe::Bug;
 use records::TopicName;
 use topics::Attachment;
-use topics::devices::{Addressee, DeviceNote, GuestAsk, Objection, TopicAsk, TopicNews};
+use topics::devices::{Addressee, Beginning, DeviceNote, GuestAsk, Objection, TopicAsk, TopicNews};
 use topics::stored::GuestRecord;
 use topics::transactions::Letter;
 
@@ -193,6 +193,8 @@ impl Owner {
             probe::reached("devices: a topic shuts out a connection that was replaced");
             return lane.post(asker.answer(topic, TopicNews::Refused(Objection::Superseded)));
         }
+        let from =
+            if matches!(ask, GuestAsk::ChangeFromStart(_)) { Beginning::Start } else { Beginning::End };
         match ask {
             GuestAsk::Greet => {
                 // A filter whose subscription has been deleted is left out, so that the edge puts it back.
@@ -231,8 +233,9 @@ impl Owner {
                     store.post_when_durable(letter);
                 }
             }
-            GuestAsk::Change(change) => {
-                let news = TopicNews::Changed(change.serial, host.change(number, change, lane, out).err());
+            GuestAsk::Change(change) | GuestAsk::ChangeFromStart(change) => {
+                let news =
+                    TopicNews::Changed(change.serial, host.change(number, (change, from), lane, out).err());
                 self.outlets.fit_taps(number, &mut self.client, lane, out);
                 host.store(lane).post_when_durable(asker.answer(topic, news));
             }

@@ -8,7 +8,7 @@ use lane::{Lane, Protocol};
 use ledger::Epoch;
 use records::TopicName;
 use topics::Attachment;
-use topics::devices::{Answer, Segment, TopicNews};
+use topics::devices::{Answer, Beginning, Segment, TopicNews};
 
 use super::client::{self, Client, Heard};
 use super::guests::subscriptions_of;
@@ -145,7 +145,12 @@ impl Outlets {
                     lane.post(outlet.asker.answer(&outlet.topic, TopicNews::Refused(objection)));
                 } else if outlet.store(lane).is_ok() {
                     // An operator may have deleted it. The device stays, and must miss nothing until its next run.
-                    _ = lane.keep_subscription(&outlet.topic, &outlet.taps[index].subscription, true, out);
+                    _ = lane.keep_subscription(
+                        &outlet.topic,
+                        &outlet.taps[index].subscription,
+                        Some(Beginning::End),
+                        out,
+                    );
                 }
                 self.end(guest, lane, out);
             }

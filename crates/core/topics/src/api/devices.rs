@@ -220,6 +220,17 @@ pub enum GuestAsk {
     Greet,
     /// From the owner to itself: so many of the saves that the run with this key has asked for are done.
     Saved(u64, u64),
+    /// A change that puts filters back in a topic which has been made since the device was let in. They apply to all of it.
+    ChangeFromStart(Change),
+}
+
+/// Where a device's new subscription begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Beginning {
+    /// At the topic's first message.
+    Start,
+    /// At its next.
+    End,
 }
 
 /// A change to a guest's filters.

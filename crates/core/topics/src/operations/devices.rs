@@ -12,7 +12,7 @@ use rand::RngExt;
 use records::TopicName;
 
 use super::{create, detach, postponed_receipts};
-use crate::api::devices::SessionName;
+use crate::api::devices::{Beginning, SessionName};
 use crate::api::transactions::Letter;
 use crate::api::{DropReason, Events, MessageId, Refusal};
 use crate::entries::{Offset, metadata_of};
@@ -332,11 +332,16 @@ pub fn open_subscription(
     shard: &mut Shard,
     ledger: LedgerId,
     name: &str,
+    from: Beginning,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(), Refusal> {
     let topic = &shard.table[ledger];
     if topic.subscriptions.named(name).is_none() {
         topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
+        if from == Beginning::Start {
+            create::create_subscription(shard, ledger, name, true, topic.entries.chain.start(), cx);
+            return Ok(());
+        }
         let key =
             create::create_subscription(shard, ledger, name, true, topic.entries.chain.readable_end(), cx);
         super::bookmarks::pass_decided(shard, key, cx.now);
