@@ -4,6 +4,7 @@
 //! none.
 
 mod filters;
+mod missing_copies;
 mod seniority;
 mod wills;
 
@@ -159,7 +160,7 @@ impl Homes {
                 visit.close(edge, wants_will, expiry_seconds);
                 store.post_when_durable(to_edge(edge, EdgeNews::Closed));
             }
-            HomeAsk::FromTopic(topic, filters::FOR_A_COPY, news) => visit.copy_answer(topic, news),
+            HomeAsk::FromTopic(topic, missing_copies::FOR_A_COPY, news) => visit.copy_answer(topic, news),
             HomeAsk::FromTopic(topic, birth, TopicNews::Absent) => visit.note_forgotten(&topic, birth),
             HomeAsk::FromTopic(_, epoch, news) => visit.carry_out_will(epoch, news),
         }
@@ -221,7 +222,7 @@ fn look_over(
     for name in &due {
         Visit { store, sharding, name, keys, clock }.on_timer(running);
     }
-    filters::ask_for_missing_copies(store, sharding);
+    missing_copies::ask_for_missing_copies(store, sharding);
     // This tells a successor that those connections are older than any which has waited for it.
     if last_called_at > 0 && must_remember(last_called_at, store.saved_clock()) {
         store.change(DeviceRecord::Clock(clock));
