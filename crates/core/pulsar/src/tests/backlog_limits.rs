@@ -115,8 +115,8 @@ fn like_batches_are_counted_exactly_as_they_expire_behind_unlike_ones() {
     for crashes in [false, true] {
         let mut books = Books::new(Retention { ttl_seconds: Some(60), ..Retention::default() });
         let mut expired = 0;
-        for round in 0..40 {
-            if round < 20 {
+        for round in 0..50 {
+            if round < 30 {
                 books.publish(200, |metadata| metadata.batch_size = Some(if round < 10 { 1 } else { 3 }));
             }
             if crashes {
@@ -130,6 +130,6 @@ fn like_batches_are_counted_exactly_as_they_expire_behind_unlike_ones() {
             }
             assert_eq!(report.dropped[DropReason::Expired], expired);
         }
-        assert_eq!(expired, 40);
+        assert_eq!(expired, 70);
     }
 }
