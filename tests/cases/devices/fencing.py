@@ -150,9 +150,14 @@ def connack_comes_first(folder):
         for depot in depots:
             client.create_producer(depot)
         # One broker may have started first, and taken every shard.
-        by_owner = lambda: {owner_of(cluster, f"public/default/{depot}"): text(depot) for depot in depots}
-        require(wait_until(lambda: len(by_owner()) == 2, PATIENCE), "the topics are not shared")
-        topics = by_owner()
+        topics = {}
+
+        def are_shared():
+            nonlocal topics
+            topics = {owner_of(cluster, f"public/default/{depot}"): text(depot) for depot in depots}
+            return set(topics) == {"broker-0", "broker-1"}
+
+        require(wait_until(are_shared, PATIENCE), "the topics are not shared")
         names = [f"truck{number}" for number in range(12)]
         for name in names:
             with call("broker-0", name, False) as link, link.makefile("rb") as stream:

@@ -205,6 +205,15 @@ impl Producer {
             probe::reached("client: a producer is held back by a backlog");
         }
         if refusal.message.contains("time to live") && !self.instance.pending.is_empty() {
+            ensure!(
+                refusal.error() == ServerError::ProducerFailedByQuota,
+                RightAnswer,
+                "{refusal:?} fails no send"
+            );
+            // Otherwise the send that has expired may have timed out since, or be the namesake's.
+            if self.plan.send_timeout.is_none() && self.namesake.is_none() {
+                env.checker.on_expired_resend(self.plan.topic, &self.instance.pending[0].body.bytes);
+            }
             self.fail_pending(env);
         }
         if refusal.error() == ServerError::ProducerFenced {
