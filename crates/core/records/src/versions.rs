@@ -81,10 +81,13 @@ impl SchemaIndex {
         Self { versions: self.versions.clone(), aside: aside.collect(), spent: self.spent, ..Self::default() }
     }
 
-    /// The same with its former versions retired: their numbers stay taken, and decode nothing.
+    /// The same with its former versions retired: their numbers stay taken, and decode nothing. Those that were deleted without
+    /// force stay, since the topic's own messages name them.
     pub fn without_former(&self) -> Self {
         let mut index = self.clone();
-        for (version, _) in self.versions.live().filter(|&(version, _)| self.is_former(version)) {
+        for (version, _) in
+            self.versions.live().filter(|(version, _)| self.aside.get(version) == Some(&Aside::Former))
+        {
             index.versions.0[version as usize] = None;
         }
         index

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use ledger::Revision;
 use records::catalogue::Refusal;
+use records::quota::Amounts;
 use records::versions::SchemaIndex;
 use records::{feed, namespace_of};
 
@@ -14,7 +15,7 @@ use super::floor;
 use super::kept::{Kept, change_of};
 use crate::catalogue::listing::Pages;
 use crate::catalogue::usage::Change;
-use crate::catalogue::{CatalogueStore, Failure, feed_record};
+use crate::catalogue::{CatalogueStore, Failure, feed_record, quota, topics};
 use crate::key;
 use crate::kv::Item;
 
@@ -43,6 +44,9 @@ pub(super) async fn empty(store: &impl CatalogueStore, kept: &Kept) -> Result<bo
 
 /// Deletes the index too.
 async fn forget(store: &impl CatalogueStore, kept: &Kept, change: Change) -> Result<bool, Failure> {
+    if topics::is_listed(store, &kept.name).await? {
+        return Ok(false);
+    }
     floor::raise(store, namespace_of(&kept.name), kept.index.end()).await?;
     replace_unused(store, kept, SchemaIndex::default(), change).await
 }
@@ -79,15 +83,38 @@ pub(super) async fn commit_with_room(
     namespace: &str,
     Change { txn, charge }: Change,
 ) -> Result<bool, Failure> {
-    let (prefix, mut has_more) = (format!("{namespace}/"), true);
+    let (prefix, mut has_more, mut will_fit) = (format!("{namespace}/"), true, false);
     loop {
         let verdict = store.commit(namespace, Change { txn: txn.clone(), charge }).await;
         if !has_more || !matches!(verdict, Err(Failure::Refused(Refusal::OverLimit(_)))) {
             return verdict;
         }
         // It is tried again even after a step that finds nothing, since another caller may just have made the room.
-        has_more = forget_some(store, &prefix).await? || retire_some(store, &prefix).await?;
+        will_fit = will_fit || could_fit(store, namespace, charge).await?;
+        has_more = will_fit && (forget_some(store, &prefix).await? || retire_some(store, &prefix).await?);
     }
+}
+
+/// Whether the quota would have room without all that may be given up. A change that is refused must cost nobody anything.
+async fn could_fit(store: &impl CatalogueStore, namespace: &str, charge: Amounts) -> Result<bool, Failure> {
+    let feeds = feed_record::read(store, namespace).await?.0;
+    let (mut indexes, mut needed) = (Indexes::under(&format!("{namespace}/")), charge);
+    while let Some(kept) = indexes.next(store).await? {
+        let goes = is_all_deleted(&kept)
+            && feeds.family_of(&kept.name).is_none()
+            && !topics::is_listed(store, &kept.name).await?;
+        let rest = if goes { SchemaIndex::default() } else { kept.index.without_former() };
+        needed = needed + rest.cost(&kept.name) - kept.index.cost(&kept.name);
+        if needed.schema_bytes <= 0 && has_room(store, namespace, needed).await? {
+            return Ok(true);
+        }
+    }
+    has_room(store, namespace, needed).await
+}
+
+async fn has_room(store: &impl CatalogueStore, namespace: &str, needed: Amounts) -> Result<bool, Failure> {
+    let report = quota::report(store, namespace).await?;
+    Ok(report.used.schema_bytes + needed.schema_bytes <= report.quota.schema_bytes)
 }
 
 /// Forgets the indexes of some topics that are gone. Returns false if there is none.

@@ -279,6 +279,20 @@ async fn no_number_is_given_out_again_however_its_schema_is_forgotten() {
 }
 
 #[tokio::test]
+async fn a_refused_schema_costs_no_deleted_version_and_only_force_frees_a_live_topics() {
+    let store = store();
+    write(&store, ONE, "abcdefgh").await.unwrap();
+    let used = quota::report(&store, "public/default").await.unwrap().used.schema_bytes;
+    quota::update(&store, "public/default", |quota| quota.schema_bytes = used).await.unwrap();
+    let is_kept = async || get(&store, ONE, Some(0)).await.is_ok();
+    delete(&store, ONE).await.unwrap();
+    assert_eq!((write(&store, TWO, "w").await, is_kept().await), (None, true));
+    remove(&store, ONE).await.unwrap();
+    assert_eq!((write(&store, TWO, "abcdefghi").await, is_kept().await), (None, true));
+    assert_eq!((write(&store, TWO, "w").await, is_kept().await), (Some(0), false));
+}
+
+#[tokio::test]
 async fn topics_that_come_and_go_leave_only_so_many_indexes() {
     let store = store();
     let names = Vec::from_iter((0..=leftovers::EMPTIED_MAX).map(|n| format!("public/default/job-{n}")));
