@@ -263,3 +263,23 @@ fn a_subscription_that_is_put_at_the_latest_tears_neither_an_earlier_commit_nor_
         assert_eq!(rig.unacked(), [1, 3], "{way}");
     }
 }
+
+#[test]
+fn a_chunked_message_can_be_held_once_however_long_its_work_takes() {
+    for kind in KINDS {
+        let mut rig = Rig::new();
+        let chunks = rig.fill_with(2, |index, metadata| {
+            metadata.sequence_id = 0;
+            metadata.chunk = Some(message::Chunk { uuid: b"p-0", index: index as u32, count: 2 });
+        });
+        rig.consume(A, subscribe(kind), 10);
+        assert_eq!(rig.messages(A).len(), 2);
+        rig.wait(40_000);
+        for is_taken in [true, false] {
+            let id = rig.begin();
+            let answer = format!("{:?}", rig.ask_all(A, ack_in(id, ack(&chunks))));
+            assert_eq!(!answer.contains("TransactionConflict"), is_taken, "{kind:?}: {answer}");
+            rig.end(id, Ending::Commit).unwrap();
+        }
+    }
+}

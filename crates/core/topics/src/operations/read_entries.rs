@@ -32,8 +32,8 @@ pub fn hand_over(
         Reader::Subscription(key) => {
             let topic = &mut shard.table[key.ledger];
             let subscription = topic.subscriptions.with_id(key.id).expect("a removal cancels the reads");
-            let will_ack =
-                subscription.durable && !subscription.seek.is_under_way() && read.span.ledger == key.ledger;
+            // What a seek has read may be delivered without another read.
+            let will_ack = subscription.durable && read.span.ledger == key.ledger;
             let offsets = fetched.offsets();
             let fetcher = subscription.dispatcher.fetchers_mut().find(|fetcher| fetcher.awaits(id));
             let fetcher = fetcher.expect("a read that is given up is cancelled");

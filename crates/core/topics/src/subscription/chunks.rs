@@ -1,6 +1,6 @@
 //! Where the chunks of a subscription's chunked messages are. None of it is durable (see `send_chunks.rs`).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use ledger::Time;
 
 use super::costs::PENDING_ENTRY_BYTES;
 use super::fetch::Fetcher;
+use crate::cursor::Cursor;
 use crate::deduplication::Piece;
 use crate::entries::{CachedEntry, Offset, metadata_of};
 
@@ -18,6 +19,8 @@ pub const PLACES_MAX: usize = 32;
 /// A remembered message is charged like this many lent entries.
 pub const TRAIL_ENTRIES: usize =
     (size_of::<Trail>() + PLACES_MAX * size_of::<Offset>()) / PENDING_ENTRY_BYTES + 1;
+/// So many early chunks of unacked messages are remembered. The oldest are acked first, so later ones must wait their turn.
+const SENT_MAX: usize = 1 << 14;
 /// A search goes back in steps that double up to this many entries. Passed chunks stay cached for as many.
 pub const REACH_MAX: u64 = 1024;
 /// Clients drop a message's first chunks after a minute. One that has been under way for nearly as long begins again,
@@ -33,6 +36,10 @@ pub struct Chunks {
     pub fetcher: Fetcher,
     /// The oldest is first.
     pub trails: VecDeque<Trail>,
+    /// The early chunks that have been sent, each with its message's last. An ack in a transaction names them too.
+    sent: BTreeMap<Offset, Offset>,
+    /// How many more are noted before those of acked messages are forgotten.
+    until_pruning: usize,
 }
 
 /// The chunks of one message that have been passed.
@@ -97,9 +104,25 @@ pub enum Stage {
 }
 
 impl Chunks {
-    /// What its trails are charged.
+    /// What it is charged.
     pub fn bytes(&self) -> usize {
-        self.trails.len() * TRAIL_ENTRIES * PENDING_ENTRY_BYTES
+        (self.trails.len() * TRAIL_ENTRIES + self.sent.len()) * PENDING_ENTRY_BYTES
+    }
+
+    pub fn note_sent(&mut self, early: Offset, last: Offset, cursor: &Cursor) {
+        if self.until_pruning == 0 {
+            self.sent.retain(|_, last| !cursor.is_acked(*last));
+            self.until_pruning = self.sent.len() / 4 + 1;
+        }
+        self.until_pruning -= 1;
+        self.sent.insert(early, last);
+        if self.sent.len() > SENT_MAX {
+            self.sent.pop_last();
+        }
+    }
+
+    pub fn has_sent(&self, early: Offset) -> bool {
+        self.sent.contains_key(&early)
     }
 }
 

@@ -117,5 +117,6 @@ fn find_unacked(shard: &Shard, key: SubscriptionKey, part: &EntryPart) -> Option
 /// How many messages an entry has, if that is certain. It becomes so when the subscription is sent that entry.
 pub(super) fn messages_at(topic: &Topic, subscription: &Subscription, offset: Offset) -> Option<u32> {
     let of_row = subscription.dispatcher.reading.as_ref().and_then(|reading| reading.messages_at(offset));
-    of_row.or_else(|| topic.sizes.messages_at(offset))
+    let of_chunk = subscription.dispatcher.is_early_chunk(offset).then_some(0);
+    of_row.or(of_chunk).or_else(|| topic.sizes.messages_at(offset))
 }

@@ -166,6 +166,11 @@ impl Dispatcher {
         !consumers.are_shared() && (offset >= self.next || parcels.any(|parcel| parcel.last == offset))
     }
 
+    /// Whether the entry has been sent as a chunk that others follow. That is forgotten some time after its message is acked.
+    pub fn is_early_chunk(&self, offset: Offset) -> bool {
+        self.chunks.as_ref().is_some_and(|chunks| chunks.has_sent(offset))
+    }
+
     /// Goes on with a consumer's parcel.
     fn carry_on(&mut self, parts: &mut Parts, taker: usize, round: &mut Round<impl Log, impl Events>) {
         let Some(mut parcel) = parts.consumers[taker].parcel.take() else { return };
@@ -261,6 +266,10 @@ impl Dispatcher {
                         return Err(Halt::Done);
                     }
                     parcel.piece.index += 1;
+                    if parts.durable {
+                        self.chunks.get_or_insert_default().note_sent(offset, parcel.last, parts.cursor);
+                        self.update_charges(parts.cursor);
+                    }
                 }
                 let known = parcel.places.pop_front();
                 *next = if parcel.piece.is_last() {
