@@ -7,6 +7,6 @@
 **Cause.** The subscription had no view yet, so "the earliest" became the log's start.
 
 **Fix.** The operator's place among the tables is saved beside the cursor (`operations/prepared.rs`). The first consumer that reads compacted starts there, unless a plain one has acked something.
-A view from the start would not do: retention would then take the log from a plain consumer. A reset by time to before the log gives the whole table, which is early but skips nothing.
+A view from the start would not do: retention would then take the log from a plain consumer.
 
 **Tests.** `views::a_subscription_that_an_operator_prepares_has_the_table_and_holds_the_log`, and the two after it.

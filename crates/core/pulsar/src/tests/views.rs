@@ -62,6 +62,30 @@ fn an_operators_reset_reaches_the_table_before_any_consumer_has_come() {
 }
 
 #[test]
+fn a_reset_to_a_time_gives_the_first_view_no_earlier_row() {
+    for (second, expected) in [(0, &["a1", "b1", "d1"][..]), (1, &["b1", "d1"]), (2, &["d1"])] {
+        let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = 0);
+        let times = ["a1", "b1", ""].map(|entry| {
+            rig.tick(1000);
+            let time = rig.now.wall;
+            if !entry.is_empty() {
+                write(&mut rig, entry);
+            }
+            time
+        });
+        compact(&mut rig);
+        retain(&mut rig, AT_ONCE);
+        let (name, start) = (|| "billing".into(), topics::MessageId::LATEST);
+        run(&mut rig, Verb::Subscribe { name: name(), start, properties: Default::default() });
+        let reset = Verb::SeekTime { name: name(), time: times[second] };
+        assert_eq!(run(&mut rig, reset), Outcome::Done);
+        rig.crash();
+        write(&mut rig, "d1");
+        assert_eq!(read(&mut rig, routing()), expected);
+    }
+}
+
+#[test]
 fn a_prepared_start_undoes_no_ack_and_no_skip() {
     for is_skipped in [false, true] {
         let (mut rig, ids) = prepared(topics::MessageId::EARLIEST);

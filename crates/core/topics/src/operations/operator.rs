@@ -242,17 +242,11 @@ fn reset(
             let offset =
                 place_of(to, chain)?.min(chain.offset_for(sees_tables, to)).min(asked_end.max(chain.start()));
             let is_there = chain.find_for(sees_tables, to) == Ok(offset);
-            let with_tables = super::prepared::start_of(&shard.table[key.ledger], to, offset);
-            seek::move_cursor(
-                shard,
-                key,
-                offset,
-                if is_there { &unacked } else { &[] },
-                Asker::Operator(id),
-                step,
-                cx,
-            );
-            if step != ResetStep::Check && shard.table.subscription(key).0.cursor.floor() == offset {
+            // The end lies before the messages of open transactions.
+            let floor = if offset >= chain.stored_end() { chain.readable_end() } else { offset };
+            let with_tables = super::prepared::start_of(&shard.table[key.ledger], to, floor);
+            let unacked = if is_there { &unacked[..] } else { &[] };
+            if seek::move_cursor(shard, key, offset, unacked, Asker::Operator(id), step, cx) {
                 super::prepared::set(shard, key, Some(with_tables), cx.now);
             }
         }

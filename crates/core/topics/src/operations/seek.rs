@@ -140,7 +140,15 @@ pub fn finish_search(
         {
             send_back(shard, key, address, request_id, refusal, cx)
         }
-        Some((asker, _)) => move_cursor(shard, key, offset, &[], asker, step, cx),
+        Some((asker, _)) => {
+            let (subscription, chain) = shard.table.subscription(key);
+            let has_view = subscription.view().is_some();
+            let is_among_rows = !has_view && chain.start_for(true) < offset && offset <= chain.start();
+            let floor = if has_view { offset } else { offset.max(chain.start()) };
+            if move_cursor(shard, key, floor, &[], asker, step, cx) && is_among_rows {
+                super::prepared::set(shard, key, Some(ViewStart::Sought(offset)), cx.now);
+            }
+        }
         None => {
             shard.table.subscription(key).0.reset(offset);
             readers::note_start(shard, key, cx);
@@ -149,7 +157,7 @@ pub fn finish_search(
     }
 }
 
-/// `unacked`, unless it is empty, names the messages of the first batch that are wanted.
+/// `unacked`, unless it is empty, names the messages of the first batch that are wanted. Returns whether it has moved.
 pub fn move_cursor(
     shard: &mut Shard,
     key: SubscriptionKey,
@@ -158,12 +166,13 @@ pub fn move_cursor(
     asker: Asker,
     step: ResetStep,
     cx: &mut Context<impl Log, impl Events>,
-) {
+) -> bool {
     if let Asker::Operator(id) = asker {
         let verdict = check_reset(shard, key, id, offset, step, cx);
         if verdict.is_err() || step == ResetStep::Check {
             shard.agenda.wake(key.ledger);
-            return shard.writer.when_durable(Action::Outcome(id, verdict.err().unwrap_or(Outcome::Done)));
+            shard.writer.when_durable(Action::Outcome(id, verdict.err().unwrap_or(Outcome::Done)));
+            return false;
         }
         if !RelayedRequests::is_own(id) {
             let end_of = |_: &Topic, each: &Subscription| if each.id == key.id { offset } else { 0 };
@@ -171,6 +180,7 @@ pub fn move_cursor(
         }
     }
     move_knowingly(shard, key, offset, unacked, asker, None, cx);
+    true
 }
 
 /// Whether the consumer at `address` will grant permits when all its reader's seeks have ended, if it is attached then.

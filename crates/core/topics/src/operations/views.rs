@@ -78,7 +78,7 @@ pub fn of_joiner(
         let is_owed = match earlier {
             Some(_) => topic.owes_deletion_to(subscription),
             None => {
-                place.map_or(floor > 0, |place| place != ViewStart::Earliest)
+                place.map_or(floor > 0, ViewStart::may_hold_keys)
                     && topic.deletions().first_value <= Some(progress)
                     && topic.owes_deletion(View::Log, progress)
             }
@@ -123,7 +123,7 @@ pub fn adopt(
     let Some(view) = view else { return end(shard, key, cx) };
     let (subscription, chain) = shard.table.subscription(key);
     let may_hold_keys = match subscription.view_start() {
-        Some(start) => start != ViewStart::Earliest,
+        Some(start) => start.may_hold_keys(),
         None => subscription.cursor.acked_end() > chain.start_for(true),
     };
     super::prepared::on_view(

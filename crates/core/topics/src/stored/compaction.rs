@@ -71,6 +71,8 @@ pub enum ViewStart {
     Earliest,
     /// It may hold any up to this offset, which may lie before the log.
     At(u64),
+    /// A seek to a time has led to this offset, which is not beyond the log's start. No earlier deletion is owed.
+    Sought(u64),
 }
 
 impl ViewStart {
@@ -78,8 +80,13 @@ impl ViewStart {
     pub fn offset(self) -> u64 {
         match self {
             Self::Earliest => 0,
-            Self::At(offset) => offset,
+            Self::At(offset) | Self::Sought(offset) => offset,
         }
+    }
+
+    /// Whether it is owed the deletions of the keys before it.
+    pub fn may_hold_keys(self) -> bool {
+        matches!(self, Self::At(_))
     }
 }
 

@@ -26,6 +26,18 @@ impl Subscription {
                 (Some(time), Some(table), Some(reading)) if in_log == round.chain.start() => {
                     Some(reading.walk.find_published(table, time, self.id, round)?.min(in_log))
                 }
+                // Its next consumer may read compacted.
+                (Some(time), Some(table), None)
+                    if self.durable
+                        && in_log == round.chain.start()
+                        && round.chain.start_for(true) < in_log =>
+                {
+                    let walk = self.dispatcher.seek_walk.get_or_insert_default();
+                    let row = walk.find_published(table, time, self.id, round)?;
+                    walk.fetcher.cancel(round.reads, round.cx);
+                    self.dispatcher.seek_walk = None;
+                    Some(row.min(in_log))
+                }
                 _ => Some(in_log),
             };
         }

@@ -42,6 +42,7 @@ use super::reading::Reading;
 use super::retries::Retries;
 use super::sharing::Sharing;
 use super::stall::Stall;
+use super::walk::Walk;
 use crate::cursor::Cursor;
 use crate::entries::{CachedEntry, Offset, Timeline, Window};
 use crate::log::Confirmation;
@@ -69,6 +70,8 @@ pub struct Dispatcher {
     retries: Option<Box<Retries>>,
     /// Only while its subscription reads compacted.
     pub reading: Option<Box<Reading>>,
+    /// Only while a seek looks through the table, for a subscription that does not.
+    pub(super) seek_walk: Option<Box<Walk>>,
     /// Where a subscription that is not durable began, if earlier entries may still be owed to a consumer that is away.
     began_at: Offset,
     /// The confirmation for which a wake-up is queued.
@@ -166,7 +169,9 @@ impl Dispatcher {
 
     /// All of its reads.
     pub fn fetchers(&self) -> impl Iterator<Item = &Fetcher> {
-        self.log_fetchers().chain(self.reading.as_ref().map(|reading| &reading.walk.fetcher))
+        self.log_fetchers()
+            .chain(self.reading.as_ref().map(|reading| &reading.walk.fetcher))
+            .chain(self.seek_walk.as_ref().map(|walk| &walk.fetcher))
     }
 
     /// Those of the log: one for the entries in their order, and one each for delayed ones, passed chunks and forgotten keys.
@@ -190,6 +195,7 @@ impl Dispatcher {
             .chain(chunks)
             .chain(self.stall.as_mut().map(|stall| &mut stall.fetcher))
             .chain(self.reading.as_mut().map(|reading| &mut reading.walk.fetcher))
+            .chain(self.seek_walk.as_mut().map(|walk| &mut walk.fetcher))
     }
 
     /// The oldest entry that may still have to be sent.
