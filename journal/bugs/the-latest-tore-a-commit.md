@@ -6,9 +6,10 @@
 
 **Cause.** A start took the first undecided entry, which can lie inside a finished transaction. A seek took the end of the log, which can lie inside an open one. No single offset is right.
 
-**Fix.** Both go to the first undecided entry, and a durable subscription has all that is decided beyond it acked (`bookmarks::pass_decided`). So does a device's subscription.
+**Fix.** Both go to the first undecided entry, and a durable subscription has all that is decided beyond it acked (`operations/latest.rs`). So does a device's subscription.
 
-**A limit.** A reader has only a position, and its client compares that with the last message ID. With gaps it would wait for a message that never comes. So it gets all from the first undecided entry on, as it would from any ID.
-A device's further filter has only a position too. At that entry it brought old commands, and a retained message twice, as an independent test showed. So it begins at the end, and can get half of a later commit.
+**Readers, bookmarks and filters** had only a position, and still got half a commit. An independent test of clients showed it for a subscription on a topic that had grown. A place now saves those *gaps*, and a reader has them again after each reconnection.
+Its client compares its position with the last message ID, so it is told of none in a gap. A view of a compacted topic has no gaps, since a table mixes all commits anyway.
+A device's further filter begins at the end, and also saves the entries that are undecided then. The format `state-ledger` has the records `Gaps` and `Undecided`.
 
-**Test.** `a_subscription_that_is_put_at_the_latest_tears_neither_an_earlier_commit_nor_a_later_one`.
+**Test.** `a_subscription_that_is_put_at_the_latest_tears_neither_an_earlier_commit_nor_a_later_one`, `pulsar/src/tests/at_the_latest.rs`, and the case `devices/adds-a-filter-inside-a-transaction`.

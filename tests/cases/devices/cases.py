@@ -203,6 +203,19 @@ def subscribes_inside_a_transaction(folder):
         return got == [b"unload"] and not stale, f"before the second order it got {got}; the other got {len(stale)} old messages"
 
 
+def adds_a_filter_inside_a_transaction(folder):
+    """The same for a truck that has another filter already."""
+    with fleet(folder, brokers=1) as (cluster, _):
+        truck = Truck("truck")
+        truck.subscribe("orders" if CONTROL else "news")
+        program = subprocess.Popen(["java", "-Xmx256m", "TwoOrders", cluster.url], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        require("half\n" in program.stdout, "the first order was not sent")
+        truck.subscribe("orders")
+        program.communicate("\n", PATIENCE)
+        got = [message.payload for message in truck.until(b"leave")]
+        return got == [b"unload"], f"before the second order it got {got}"
+
+
 def retained_overtakes_a_transaction(folder):
     """A truck subscribes while an order is in an open transaction, and a later one is retained. Control: it subscribes first."""
     with fleet(folder, brokers=1) as (cluster, _):
@@ -235,4 +248,5 @@ def publish_and_leave(folder):
 
 
 CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, subscribes_inside_a_transaction,
+                adds_a_filter_inside_a_transaction,
                 retained_overtakes_a_transaction, publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL, *returns.ALL)

@@ -8,6 +8,7 @@
 //! readers wait instead.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use budget::Charge;
@@ -16,12 +17,12 @@ use ledger::Time;
 use crate::api::{ClientId, MessageId, StartAt};
 use crate::entries::Offset;
 use crate::settings::{RECONNECTION, STORED_BYTE};
-use crate::stored::{CompactionRecord, View};
+use crate::stored::{CompactionRecord, TransactionRecord, View};
 use crate::stored::{QuirkRecord, ReaderKey, Record, SavedAsk, SavedPlace, StartReason, SubscriptionId};
 
 /// A place in memory, and in a snapshot.
 pub const PLACE_BYTES: usize = 2 * PLACE_SIZE_MAX + 48 * STORED_BYTE;
-const PLACE_SIZE_MAX: usize = 248;
+const PLACE_SIZE_MAX: usize = 256;
 const _: () = assert!(size_of::<Place>() <= PLACE_SIZE_MAX, "a place is charged what it takes");
 /// By default a client tries a question for 30 s, and the seek that follows it as long.
 const OWN_SEEKS_APART_MAX: Duration = Duration::from_secs(60);
@@ -70,9 +71,14 @@ pub struct Place {
     pub nacks: Nacks,
     /// Set if it reads compacted.
     pub view: Option<Box<View>>,
+    /// The entries that it leaves out, since they were decided when it started at the latest. See [`Self::set_gaps`].
+    pub gaps: Option<Box<Gaps>>,
     /// What its namespace pays. It has none while the state ledger is being loaded.
     pub charge: Option<[Charge; 2]>,
 }
+
+#[derive(Debug)]
+pub struct Gaps(Vec<Range<Offset>>);
 
 /// A consumer that is not durable goes on behind what it has taken, as a reader does. But it may yet give that back.
 #[derive(Clone, Copy, Debug, Default)]
@@ -190,13 +196,17 @@ impl Places {
         for place in self.by_key.values_mut() {
             place.start_at(start);
             place.view = None;
+            place.set_gaps(Vec::new());
             (place.is_drained, place.was_refused) = (false, false);
         }
     }
 
     /// Charges for those that were loaded, whether or not there is room.
     pub fn charge_with(&mut self, mut charge: impl FnMut() -> [Charge; 2]) {
-        self.by_key.values_mut().for_each(|place| place.charge = Some(charge()));
+        for place in self.by_key.values_mut() {
+            place.charge = Some(charge());
+            place.update_charge();
+        }
     }
 
     pub fn has_changes(&self) -> bool {
@@ -232,8 +242,12 @@ fn records(key: ReaderKey, place: Option<&Place>) -> impl Iterator<Item = Record
     let own_seek = own_seek.map(|(id, _)| Record::Quirk(QuirkRecord::OwnSeek(key.0, id.ledger, id.entry)));
     let view =
         place.and_then(|place| place.view.as_deref()).map(|&view| CompactionRecord::ReaderView(key.0, view));
+    let gaps = place
+        .and_then(|place| place.gaps.as_deref())
+        .map(|gaps| TransactionRecord::Gaps(key.0, gaps.0.clone()));
     std::iter::once(Record::Place(key, place.map(Place::save)))
         .chain(own_seek)
+        .chain(gaps.map(Record::Transaction))
         .chain(view.map(Record::Compaction))
 }
 
@@ -266,7 +280,25 @@ impl Place {
             discards_since: None,
             nacks: Nacks::default(),
             view: None,
+            gaps: None,
             charge,
+        }
+    }
+
+    pub fn gaps(&self) -> &[Range<Offset>] {
+        self.gaps.as_ref().map_or(&[], |gaps| &gaps.0)
+    }
+
+    /// Its namespace pays for them, whether or not there is room.
+    pub fn set_gaps(&mut self, gaps: Vec<Range<Offset>>) {
+        self.gaps = (!gaps.is_empty()).then(|| Box::new(Gaps(gaps)));
+        self.update_charge();
+    }
+
+    fn update_charge(&mut self) {
+        let bytes = PLACE_BYTES + size_of_val(self.gaps()) * STORED_BYTE;
+        for charge in self.charge.iter_mut().flatten() {
+            charge.set(bytes);
         }
     }
 

@@ -46,6 +46,16 @@ impl Withheld {
         &self.void
     }
 
+    /// `end`, less the void entries just before it.
+    pub fn before_void(&self, end: Offset) -> Offset {
+        let (mut low, mut high) = (Offset::MIN, end);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.void.next_absent(middle) >= end { high = middle } else { low = middle + 1 }
+        }
+        high
+    }
+
     /// Whether an entry is undecided or void.
     pub fn contains(&self, offset: Offset) -> bool {
         self.void.contains(offset) || self.undecided.values().flatten().any(|range| range.contains(&offset))

@@ -116,6 +116,7 @@ impl Host<'_> {
         };
         let (had, mut filters, mut owed) = (subscriptions_of(name, filters), filters.clone(), Vec::new());
         let (mut growth, mut compared) = (0, 0);
+        let (undecided, mut further) = (store.undecided(), Vec::new());
         filters.retain(|(filter, _)| !change.removed.contains(&filter.text));
         for (filter, wants_retained) in change.added {
             if wants_retained {
@@ -137,6 +138,10 @@ impl Host<'_> {
                 }
                 None => {
                     growth += NEW_BYTES + filter.text.len();
+                    if had.contains(name) && !undecided.is_empty() {
+                        growth += size_of_val(&undecided[..]);
+                        further.push(filter.text.clone());
+                    }
                     // Only a new subscription leaves out the earlier messages that lie among open transactions'.
                     filters.push((filter, if had.contains(name) { store.end() } else { store.stable_end() }));
                 }
@@ -153,6 +158,9 @@ impl Host<'_> {
         }
         let store = &mut self.store(lane);
         store.change_guest(number, GuestRecord::Filters(change.serial, filters));
+        for text in further {
+            store.change_guest(number, GuestRecord::Undecided(text, undecided.clone()));
+        }
         if !owed.is_empty() {
             owed.sort_unstable();
             owed.dedup();

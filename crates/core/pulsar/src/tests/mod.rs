@@ -1,5 +1,6 @@
 //! A shard's topics over a log in memory, which confirms, answers and changes owner when told to.
 
+mod at_the_latest;
 mod attaching;
 mod backlog_limits;
 mod backlogs;

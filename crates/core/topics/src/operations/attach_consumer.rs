@@ -1,5 +1,7 @@
 //! Attaching consumers. The first consumer of a subscription creates it.
 
+use std::ops::Range;
+
 use budget::Limit;
 use ledger::log::Log;
 use ledger::{LedgerId, WallTime};
@@ -233,12 +235,9 @@ fn create_for(
     let view = views::of_founder(topic, request, quirks, start)?;
     let may_have_sought = reader.is_some_and(|reader| reader.may_have_just_sought(topic.known()));
     let doubted = reader.and_then(|reader| reader.doubts_acks_from(topic.known(), start));
-    let is_at_end =
-        request.durable && request.start == StartAt::Latest && !bookmarks::has(topic, &request.subscription);
+    let gaps = gaps_of(request, reader, topic);
     let key = create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
-    if is_at_end {
-        bookmarks::pass_decided(shard, key, cx.now);
-    }
+    super::latest::pass(shard, key, &gaps, cx.now);
     let subscription = shard.table.subscription(key).0;
     if let Some(search) = search.filter(|_| resumed.is_none()) {
         subscription.seek.begin(search);
@@ -373,6 +372,17 @@ fn admit(
         ),
     };
     Err(Obstacle::Rivals(rivals, error.because(message)))
+}
+
+/// What a new subscription leaves out.
+fn gaps_of(request: &ConsumerOptions, reader: Option<&ArrivingReader>, topic: &Topic) -> Vec<Range<Offset>> {
+    match reader {
+        Some(reader) => readers::gaps_of(reader, topic),
+        None if request.durable && request.start == StartAt::Latest => {
+            bookmarks::gaps(topic, &request.subscription)
+        }
+        None => Vec::new(),
+    }
 }
 
 /// Where a new subscription starts.

@@ -21,7 +21,7 @@ use crate::api::{Attach, Events, Refusal, Role, StartAt};
 use crate::entries::Offset;
 use crate::places::{PLACE_BYTES, Place};
 use crate::shard::Shard;
-use crate::shared::{Context, Demand, SubscriptionKey};
+use crate::shared::{Context, Demand};
 use crate::stored::{ReaderKey, Record, StartReason};
 use crate::topic::Topic;
 
@@ -89,7 +89,8 @@ pub fn set(
         cx.shared.budgets.admit_place(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
     }
     let charge = cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES);
-    let place = Place::at(floor, StartReason::Chosen, Some(charge));
+    let mut place = Place::at(floor, StartReason::Chosen, Some(charge));
+    place.set_gaps(if kept.is_some() { gaps(topic, name) } else { super::latest::gaps(topic) });
     topic.places.insert(key, Place { request_id: kept.unwrap_or(*unsubscribed_at), ..place }, true);
     shard.writer.touch(ledger, cx.now);
     Ok(())
@@ -105,25 +106,9 @@ pub fn latest(topic: &Topic, name: &str) -> Offset {
         .map_or(chain.readable_end(), |it| it.floor.clamp(chain.start(), chain.stored_end()))
 }
 
-/// Leaves a durable subscription that has just been put at the stable end only the entries of open transactions. So it
-/// gets all of each later commit, and nothing of an earlier one.
-pub fn pass_decided(shard: &mut Shard, key: SubscriptionKey, now: Now) {
-    let open = shard.table[key.ledger].withheld.as_ref().map(|withheld| withheld.undecided());
-    let Some(open) = open.filter(|open| !open.is_empty()) else { return };
-    let (subscription, chain) = shard.table.subscription(key);
-    for (index, range) in open.iter().enumerate() {
-        let decided = range.end..open.get(index + 1).map_or(chain.stored_end(), |next| next.start);
-        if !decided.is_empty() {
-            subscription.cursor.pass(decided);
-        }
-    }
-    subscription.dispatcher.update_charges(&subscription.cursor);
-    shard.writer.record(key.ledger, &Record::Acked(key.id, subscription.cursor.acks()), now);
-}
-
-/// Whether "the latest" is an earlier moment for a subscription of this name.
-pub fn has(topic: &Topic, name: &str) -> bool {
-    topic.places.get(key_of(name)).is_some()
+/// What it then leaves out.
+pub fn gaps(topic: &Topic, name: &str) -> Vec<Range<Offset>> {
+    topic.places.get(key_of(name)).map_or_else(|| super::latest::gaps(topic), |place| place.gaps().to_vec())
 }
 
 /// Forgets the bookmark of a subscription that is being made or deleted.

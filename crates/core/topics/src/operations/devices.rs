@@ -150,6 +150,15 @@ impl<'a> DeviceStore<'a> {
         self.shard.table[self.ledger].entries.chain.readable_end()
     }
 
+    /// The entries of open transactions, in order.
+    pub fn undecided(&self) -> Vec<Range<Offset>> {
+        self.shard.table[self.ledger]
+            .withheld
+            .as_ref()
+            .map(|withheld| withheld.undecided())
+            .unwrap_or_default()
+    }
+
     /// The offset of an entry that has just been delivered.
     pub fn offset_of(&self, id: MessageId) -> Option<u64> {
         self.shard.table[self.ledger].entries.chain.find(id).ok()
@@ -344,7 +353,8 @@ pub fn open_subscription(
         }
         let key =
             create::create_subscription(shard, ledger, name, true, topic.entries.chain.readable_end(), cx);
-        super::bookmarks::pass_decided(shard, key, cx.now);
+        let gaps = super::latest::gaps(&shard.table[ledger]);
+        super::latest::pass(shard, key, &gaps, cx.now);
     }
     Ok(())
 }

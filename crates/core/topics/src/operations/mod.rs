@@ -19,6 +19,7 @@ pub mod handover;
 pub mod housekeeping;
 pub mod invariants;
 pub mod kept_start;
+mod latest;
 pub mod letters;
 pub mod log_events;
 pub mod merges;

@@ -332,11 +332,9 @@ fn subscribe(
         place_of(start, &topic.entries.chain)?
     };
     let with_tables = super::prepared::start_of(topic, start, offset);
-    let is_at_end = start == MessageId::LATEST && !bookmarks::has(topic, name);
+    let gaps = if start == MessageId::LATEST { bookmarks::gaps(topic, name) } else { Vec::new() };
     let key = create::create_subscription(shard, ledger, name, true, offset, cx);
-    if is_at_end {
-        bookmarks::pass_decided(shard, key, cx.now);
-    }
+    super::latest::pass(shard, key, &gaps, cx.now);
     super::prepared::set(shard, key, Some(with_tables), cx.now);
     create::adopt_properties(shard, key, properties, cx);
     Ok(())

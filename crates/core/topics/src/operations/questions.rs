@@ -62,12 +62,16 @@ pub fn last_id_of(
     // A reader would wait for ever for entries that an operator has given up.
     let end = chain.end_before_lost(topic.whole_end(), topic.ledger, log);
     let in_table = view.and_then(|view| last_row(topics, topic, view, end, log));
-    // The size of a batch before lost entries is not known.
+    let place = reader.and_then(|reader| topic.places.get(reader));
+    let before_gaps = place.map(|place| super::latest::end_before_gaps(topic, place.gaps(), end));
+    let end = before_gaps
+        .filter(|&earlier| earlier < end && chain.known_id_before(earlier).is_some())
+        .unwrap_or(end);
+    // The size of a batch before lost entries, or before a gap, is not known.
     let is_size_known = in_table.is_some() || end == topic.whole_end();
     let (end, id, batch_size) = in_table.unwrap_or_else(|| (end, chain.id_before(end), topic.last_shown().1));
     let batch_size = batch_size.filter(|_| id != MessageId::EARLIEST && is_size_known);
     let partition = topic.name.partition_index();
-    let place = reader.and_then(|reader| topic.places.get(reader));
     // Go's reader that has once sought to a time takes the cursor for its start, although it has sought to an id since.
     // Unless it is inclusive, it then sees no message if the cursor is in the last entry, so there none may follow.
     if let Some(&Place { asked: Some(StartAt::Id(sought)), sought_index: Some(index), .. }) = place

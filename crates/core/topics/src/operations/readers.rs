@@ -2,6 +2,7 @@
 //!
 //! Who is given a place when it attaches is for `quirks/returning_reader.rs` to say.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ledger::LedgerId;
@@ -18,6 +19,14 @@ use crate::stored::{ReaderKey, StartReason};
 use crate::subscription::Consumer;
 use crate::topic::Topic;
 
+/// What a reader that attaches leaves out.
+pub fn gaps_of(reader: &ArrivingReader, topic: &Topic) -> Vec<Range<Offset>> {
+    if reader.starts_at_end(topic.known()) {
+        return super::latest::gaps_of_reader(topic, reader.reads_compacted());
+    }
+    reader.continued(topic.known()).map(|place| place.gaps().to_vec()).unwrap_or_default()
+}
+
 /// Saves a reader's place, now that it has a subscription. Its attach is answered only once that is durable.
 pub fn settle(
     shard: &mut Shard,
@@ -27,6 +36,7 @@ pub fn settle(
     quirks: &mut ConsumerQuirks,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    let mut gaps = gaps_of(reader, &shard.table[key.ledger]);
     let Topic { name, subscriptions, places, entries, .. } = &mut shard.table[key.ledger];
     let subscription = subscriptions.with_id(key.id).expect("it has just been given it");
     let settlement = Settlement {
@@ -37,7 +47,13 @@ pub fn settle(
         charge: cx.shared.budgets.charge_place(name.namespace(), PLACE_BYTES),
         now: cx.now.time,
     };
-    if reader.settle(places, &entries.chain, settlement, quirks) {
+    // It may have joined a subscription that began earlier.
+    gaps.retain(|gap| subscription.cursor.next_unacked(gap.start) >= gap.end);
+    let are_gaps_news = places.get(reader.key()).map_or(&[][..], Place::gaps) != gaps;
+    let is_news = reader.settle(places, &entries.chain, settlement, quirks);
+    let place = if are_gaps_news { places.edit(reader.key()) } else { places.get_mut(reader.key()) };
+    place.expect("it has just been given one").set_gaps(gaps);
+    if is_news || are_gaps_news {
         shard.writer.touch(key.ledger, cx.now);
     }
 }
@@ -188,6 +204,7 @@ pub fn note_seek(
     ledger: LedgerId,
     reader: ReaderKey,
     offset: Offset,
+    gaps: &[Range<Offset>],
     known: Option<(MessageId, Option<u32>)>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
@@ -201,6 +218,7 @@ pub fn note_seek(
     place.sought_index = known.and_then(|(_, index)| index);
     place.reason = StartReason::Sought;
     place.start_at(offset);
+    place.set_gaps(gaps.to_vec());
     (place.is_drained, place.drained_at) = (true, None);
     place.discards_since = None;
     shard.writer.touch(ledger, cx.now);

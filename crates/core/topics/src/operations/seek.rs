@@ -239,6 +239,13 @@ fn move_knowingly(
     let is_at_end = offset >= chain.stored_end()
         && (subscription.durable || known.is_some_and(|(id, _)| id == MessageId::LATEST));
     let offset = if is_at_end { chain.readable_end() } else { offset };
+    let is_view_of_reader = !subscription.durable && subscription.view().is_some();
+    let gaps = if is_at_end {
+        super::latest::gaps_of_reader(&shard.table[key.ledger], is_view_of_reader)
+    } else {
+        Vec::new()
+    };
+    let subscription = shard.table.subscription(key).0;
     let seeker = match asker {
         Asker::Client(address, _) => subscription.consumers.at(address).and_then(|it| it.quirks.place()),
         Asker::Operator(_) => subscription.seek.absent_seeker().map(|seeker| seeker.place),
@@ -286,7 +293,7 @@ fn move_knowingly(
     }
     if !is_durable {
         for (reader, names_ids) in places {
-            readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);
+            readers::note_seek(shard, key.ledger, reader, offset, &gaps, known.filter(|_| names_ids), cx);
         }
     } else if let Some((seeker, (id, _))) = seeker.zip(known) {
         kept_start::note_seek(shard, key.ledger, seeker, id, offset, cx);
@@ -300,11 +307,9 @@ fn move_knowingly(
     }
     if is_durable {
         shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
-        if is_at_end {
-            super::bookmarks::pass_decided(shard, key, cx.now);
-        }
         shard.writer.touch(key.ledger, cx.now);
     }
+    super::latest::pass(shard, key, &gaps, cx.now);
     // Whatever lies before the log has been moved up to its start.
     let is_earliest = offset == shard.table[key.ledger].entries.chain.start();
     let start = if is_earliest { ViewStart::Earliest } else { ViewStart::At(offset) };

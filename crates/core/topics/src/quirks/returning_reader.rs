@@ -287,6 +287,30 @@ impl<'a> ArrivingReader<'a> {
         Some(offset.clamp(chain.start_for(self.request.reads_compacted), chain.stored_end()))
     }
 
+    /// Its place, if it goes on from where that began. A namesake that asks for another start must not have its gaps.
+    pub fn continued<'t>(&self, topic: Known<'t>) -> Option<&'t Place> {
+        self.place(topic).filter(|place| {
+            let is_own = self.surely_owns(place) || place.request_id > REQUESTS_BETWEEN_MAX;
+            let named = self.named().map_or(0, |id| topic.chain.offset_for(self.reads_compacted(), id));
+            self.asks_for_latest()
+                || (is_own && self.resumption(topic, named).unwrap_or(named) >= place.origin)
+        })
+    }
+
+    /// Whether it begins at the topic's present end.
+    pub fn starts_at_end(&self, topic: Known) -> bool {
+        self.asks_for_latest() && self.resumption(topic, topic.chain.readable_end()).is_none()
+    }
+
+    fn asks_for_latest(&self) -> bool {
+        matches!(self.request.start, StartAt::Latest | StartAt::Id(MessageId::LATEST))
+            && self.request.rollback_seconds == 0
+    }
+
+    pub fn reads_compacted(&self) -> bool {
+        self.request.reads_compacted
+    }
+
     /// `start`, unless that lies among entries which it has acked and retention has taken. A table may still have the one that
     /// it names, but it has no need of that table.
     pub fn past_deleted(&self, topic: Known, start: Offset) -> Offset {

@@ -1,6 +1,7 @@
 //! A device's session, as one topic knows it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use smol_str::SmolStr;
 
@@ -28,6 +29,8 @@ pub struct Guest {
     pub changes: u64,
     /// Each with the offset from which it applies.
     pub filters: Vec<(Filter, u64)>,
+    /// The earlier entries to which some of them apply too, so that they get all of a commit.
+    pub(super) undecided: BTreeMap<SmolStr, Vec<Range<u64>>>,
     /// The offsets of the retained messages that it has yet to get.
     pub owed: BTreeSet<u64>,
     /// Its deliveries at level 2, by their numbers.
@@ -50,6 +53,11 @@ impl Guest {
         !(self.filters.is_empty() && self.handing.is_empty())
     }
 
+    /// The entries of the transactions that were open when this filter was added beside others, in order.
+    pub fn undecided_at(&self, filter: &Filter) -> &[Range<u64>] {
+        self.undecided.get(&filter.text).map_or(&[], Vec::as_slice)
+    }
+
     /// Whether nothing would be lost with it.
     pub(super) fn is_blank(&self) -> bool {
         self.stored == 0 && self.held.is_empty() && !self.must_listen()
@@ -57,7 +65,8 @@ impl Guest {
 
     pub(super) fn bytes(&self) -> usize {
         let filters: usize = self.filters.iter().map(|(filter, _)| ITEM_BYTES + filter.text.len()).sum();
-        let items = self.held.len() + self.owed.len() + self.handing.len() + self.recovered.len();
+        let ranges: usize = self.undecided.values().map(|ranges| ranges.len() + 1).sum();
+        let items = ranges + self.held.len() + self.owed.len() + self.handing.len() + self.recovered.len();
         GUEST_BYTES + self.name.len() + filters + items * ITEM_BYTES
     }
 
@@ -79,6 +88,7 @@ impl Guest {
             GuestRecord::Released(id) => _ = self.held.remove(&id),
             GuestRecord::Filters(changes, filters) => {
                 self.changes = changes;
+                self.undecided.retain(|text, _| filters.iter().any(|(filter, _)| filter.text == *text));
                 self.filters = filters;
             }
             GuestRecord::Recovered(Some(entry)) => self.recovered.push(entry),
@@ -87,6 +97,7 @@ impl Guest {
                 self.restore = restore;
                 self.has_lost_ids = has_lost_ids;
             }
+            GuestRecord::Undecided(text, ranges) => _ = self.undecided.insert(text, ranges),
             GuestRecord::Owed(offsets) => self.owed.extend(offsets),
             GuestRecord::Paid(offset) => _ = self.owed.remove(&offset),
             GuestRecord::Handing(number, handing) => {
@@ -116,6 +127,8 @@ impl Guest {
         let handing = offered
             .chain(&self.received)
             .map(|&number| GuestRecord::Handing(number, Some(self.handing[&number])));
-        whole.into_iter().flatten().chain(recovered).chain(held).chain(handing)
+        let undecided =
+            self.undecided.iter().map(|(text, ranges)| GuestRecord::Undecided(text.clone(), ranges.clone()));
+        whole.into_iter().flatten().chain(undecided).chain(recovered).chain(held).chain(handing)
     }
 }

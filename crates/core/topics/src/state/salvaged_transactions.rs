@@ -51,6 +51,7 @@ impl SalvagedTransactions {
             }
             TransactionRecord::Coordinator(_)
             | TransactionRecord::Holds(..)
+            | TransactionRecord::Gaps(..)
             | TransactionRecord::EarlyRow(_)
             | TransactionRecord::Salvaged(_)
             | TransactionRecord::Announced(..) => {}

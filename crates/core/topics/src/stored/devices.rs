@@ -1,5 +1,7 @@
 //! The state ledger's records about devices. A variant's place in its list is its number.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use records::TopicName;
 use serde::{Deserialize, Serialize};
@@ -72,6 +74,8 @@ pub enum GuestRecord {
     /// It has joined since the restore that this number stands for. With whether the device may still hold IDs of
     /// deliveries which that restore has cut off.
     Restored(u64, bool),
+    /// This filter also applies to these earlier entries, whose transactions were open when it was added.
+    Undecided(SmolStr, Vec<Range<u64>>),
 }
 
 /// A guest's entry that may never have been acknowledged.

@@ -31,6 +31,8 @@ pub enum TransactionRecord {
     Announced(TransactionId, Option<(Announcer, Sighting)>),
     /// The record of its ending may have been lost. If its coordinator does not know it, its entries are shown.
     Salvaged(TransactionId),
+    /// Follows the `Place` with this key. These entries were decided when it was put at the latest.
+    Gaps(#[serde(with = "postcard::fixint::le")] u64, Vec<Range<u64>>),
 }
 
 /// How sends have named a transaction that was announced. A later variant replaces an earlier one.

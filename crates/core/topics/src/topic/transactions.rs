@@ -6,7 +6,7 @@ use message::TransactionId;
 use super::Topic;
 use crate::api::transactions::Ending;
 use crate::entries::Offset;
-use crate::stored::{SavedSet, TransactionRecord};
+use crate::stored::{ReaderKey, SavedSet, TransactionRecord};
 
 impl Topic {
     /// Withholds a new entry until its transaction is decided. Returns the records that say so. `batch_size_before` is
@@ -190,6 +190,7 @@ impl Topic {
             }
             TransactionRecord::Announced(id, None) => _ = self.forget_announcement(id),
             TransactionRecord::Salvaged(id) => self.withheld.as_mut()?.note_salvaged(id),
+            TransactionRecord::Gaps(key, gaps) => self.places.get_mut(ReaderKey(key))?.set_gaps(gaps),
             TransactionRecord::Void(offsets) => self.load_void(&offsets),
             TransactionRecord::Coordinator(record) => {
                 self.coordinator.get_or_insert_default().apply(&record)?

@@ -458,9 +458,11 @@ impl Outlet {
         let share = self.taps.iter().find(|tap| tap.source == place.source && tap.source != Source::Own);
         let is_live = place.source != Source::Retained;
         let wanting = guest.filters.iter().filter_map(|(filter, from)| {
+            let was_undecided =
+                || guest.undecided_at(filter).iter().any(|range| range.contains(&place.offset));
             let applies = match share {
                 Some(tap) => filter.text == tap.subscription,
-                None => !is_shared(&filter.text) && (!is_live || *from <= place.offset),
+                None => !is_shared(&filter.text) && (!is_live || *from <= place.offset || was_undecided()),
             };
             let is_skipped = filter.skips_own && is_live && metadata.producer_name == guest.name;
             (applies && !is_skipped && matches(pattern_of(&filter.text), name)).then_some(filter)

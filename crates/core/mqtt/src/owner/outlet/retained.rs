@@ -12,8 +12,11 @@ impl Outlet {
     /// would end on the older state. It waits for an open transaction only if that may have a message of its name.
     pub(super) fn is_any_queued_before(&self, offset: u64, guest: &Guest, store: &DeviceStore) -> bool {
         let Some(tap) = self.taps.iter().find(|tap| tap.source == Source::Own) else { return false };
-        let starts =
-            guest.filters.iter().filter(|(filter, _)| !is_shared(&filter.text)).map(|&(_, from)| from);
+        let starts = guest
+            .filters
+            .iter()
+            .filter(|(filter, _)| !is_shared(&filter.text))
+            .map(|(filter, from)| guest.undecided_at(filter).first().map_or(*from, |range| range.start));
         let Some(start) = starts.min() else { return false };
         let queued = start.max(tap.drawn_end)..offset;
         let body = store.retained().at(offset).cloned().map(body_of);

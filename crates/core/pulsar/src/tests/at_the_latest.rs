@@ -1,0 +1,82 @@
+//! A reader or a bookmark at the latest tears neither an earlier commit nor a later one.
+
+use message::TransactionId;
+use pulsar_wire::{AckId, MessageId, Seek, SubType, Subscribe};
+use topics::admin::{Bookmark, Verb};
+use topics::transactions::Ending;
+
+use super::compaction::last_id;
+use super::operator::run;
+use super::rig::*;
+use super::transactions::send_in;
+
+/// The entries 0 and 2 are committed. Returns the open transaction that has the entry 1.
+fn interleave(rig: &mut Rig) -> TransactionId {
+    rig.produce(A, producer("p"));
+    let (earlier, later) = (rig.begin(), rig.begin());
+    for (number, id) in (0..).zip([earlier, later, earlier]) {
+        rig.ask_all(A, send_in(id, send("p", number)));
+    }
+    rig.end(earlier, Ending::Commit).unwrap();
+    later
+}
+
+fn java_s_reader(start: MessageId) -> Subscribe {
+    Subscribe { request_id: 1 << 60, ..reader(start) }
+}
+
+#[test]
+fn a_reader_at_the_latest_gets_nothing_of_an_earlier_commit_and_is_not_told_of_it() {
+    for (seeks, crashes) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut rig = Rig::new();
+        let later = interleave(&mut rig);
+        if seeks {
+            rig.consume(B, java_s_reader(MessageId::EARLIEST), 0);
+            rig.ask(B, Seek { message_id: Some(AckId::new(i64::MAX, i64::MAX)), ..Seek::default() });
+        }
+        rig.consume(B, java_s_reader(MessageId::LATEST), if crashes { 0 } else { 10 });
+        rig.end(later, Ending::Commit).unwrap();
+        if crashes {
+            rig.crash();
+            rig.exchange();
+            rig.consume(B, java_s_reader(MessageId::LATEST), 10);
+        }
+        let messages = rig.messages(B);
+        assert_eq!(Vec::from_iter(messages.iter().map(|(number, _)| *number)), [1], "{seeks} {crashes}");
+        let taken = messages[0].1.message_id;
+        assert_eq!(last_id(&mut rig, B), taken);
+        rig.crash();
+        rig.exchange();
+        rig.consume(B, java_s_reader(taken), 10);
+        assert!(!rig.received(B).contains(&2));
+        rig.disconnect(B);
+        rig.consume(A, Subscribe { request_id: 1 << 55, ..reader(MessageId::EARLIEST) }, 10);
+        assert_eq!(rig.received(A), [0, 1, 2], "a namesake has no gaps");
+    }
+}
+
+#[test]
+fn a_reader_at_the_latest_awaits_nothing_after_an_abort() {
+    let mut rig = Rig::new();
+    let later = interleave(&mut rig);
+    rig.consume(A, subscribe(SubType::Exclusive), 1);
+    let first = rig.messages(A)[0].1.message_id;
+    rig.consume(B, java_s_reader(MessageId::LATEST), 10);
+    rig.end(later, Ending::Abort).unwrap();
+    assert_eq!((rig.received(B), last_id(&mut rig, B)), (vec![], first));
+}
+
+#[test]
+fn a_bookmark_leaves_out_an_earlier_commit() {
+    let mut rig = Rig::new();
+    let later = interleave(&mut rig);
+    let bookmark = Verb::Bookmark(Bookmark { name: "billing".into(), partitions: 1..2, unsubscribed_at: 0 });
+    run(&mut rig, bookmark.clone());
+    rig.ask_all(A, send_in(later, send("p", 3)));
+    rig.end(later, Ending::Commit).unwrap();
+    run(&mut rig, bookmark);
+    rig.crash();
+    rig.exchange();
+    rig.consume(B, Subscribe { initial_position: Default::default(), ..subscribe(SubType::Exclusive) }, 10);
+    assert_eq!(rig.received(B), [1, 3]);
+}
