@@ -27,6 +27,8 @@ A resend carries only a number, so a name whose index had gone could still be mi
 Before that, the namespace's *floor* is raised above its numbers, and every new index begins at the floor (`schemas/floor.rs`). The floor outlives the namespace. A source's index stays for as long as its feed's, even if a schema is refused for that.
 A message that names a spent number finds no schema, so its consumer is told an error. Python's client then decodes it by its own schema, whatever the error.
 
+An independent test of this fix showed that the floor doubled whenever a namespace with a feed was made anew, and that a source's translation had an entry for each spent number. Now neither counts the floor (`records/src/translation.rs`).
+
 **Cost.** In a namespace with a floor, a new topic's first version is not 0. Namespaces share 65,536 floors by a hash, so rarely that is another's doing. The format `metadata` has a new key and a new field.
 
 **Tests.** `no_number_is_given_out_again_however_its_schema_is_forgotten`, `a_sources_numbers_stay_spent_when_its_feeds_schemas_are_forgotten`.

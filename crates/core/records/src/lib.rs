@@ -29,6 +29,7 @@ mod sharding;
 mod shown;
 mod steps;
 mod topic_name;
+pub mod translation;
 pub mod usage;
 pub mod versions;
 pub mod watchers;

@@ -8,7 +8,7 @@ use crate::stored::{FeedRecord, Record};
 
 #[derive(Debug, Default)]
 pub struct Translation {
-    /// The feed's number for each of the topic's own versions.
+    /// See [`records::translation`].
     numbers: Box<[u32]>,
     state: State,
 }
@@ -62,11 +62,7 @@ impl Translation {
             return None;
         }
         let version = u64::from_be_bytes(version.try_into().ok()?);
-        Some(
-            version
-                .checked_sub(self.numbers.len() as u64)
-                .unwrap_or_else(|| self.numbers[version as usize].into()),
-        )
+        Some(records::translation::translate(&self.numbers, version))
     }
 
     pub fn save(&self) -> Option<Record> {

@@ -1,6 +1,7 @@
 //! Adding the versions that a topic had of its own to those of its feed, whether or not they are compatible.
 
 use records::catalogue::Refusal;
+use records::translation::RETIRED;
 use records::versions::{Aside, SchemaIndex};
 use records::{Layout, feed};
 
@@ -10,9 +11,6 @@ use crate::catalogue::listing::Pages;
 use crate::catalogue::{CatalogueStore, Failure, feed_record};
 use crate::key;
 use crate::kv::Op;
-
-/// The number for a version that has been retired. No feed has it.
-const RETIRED: u32 = u32::MAX;
 
 /// Remembers the histories that it has seen. A fleet's topics have only a few between them.
 #[derive(Default)]
@@ -29,8 +27,10 @@ impl Adoption {
         if let Some((_, known)) = self.0.iter().find(|(history, _)| *history == own) {
             return Ok(known.clone());
         }
-        let (numbers, do_digests_tell) = adopt(store, topic, Index::for_adding(store, topic).await?).await?;
-        if do_digests_tell && numbers.len() as u64 == own.end() {
+        let index = Index::for_adding(store, topic).await?;
+        let is_current = index.own.as_ref().is_some_and(|kept| kept.index == own);
+        let (numbers, do_digests_tell) = adopt(store, topic, index).await?;
+        if do_digests_tell && is_current {
             self.0.push((own, numbers.clone()));
         }
         Ok(numbers)
@@ -71,7 +71,28 @@ async fn adopt(
     mut index: Index,
 ) -> Result<(Vec<u32>, bool), Failure> {
     let (mut numbers, mut do_digests_tell) = (Vec::new(), true);
-    while let Some(version) = Some(numbers.len() as u64).filter(|&version| version < index.own_count()) {
+    let own_of = |index: &Index| index.own.as_ref().map_or(0..0, |own| own.index.spent..own.index.end());
+    let mut own = own_of(&index);
+    loop {
+        if own != own_of(&index) {
+            // It has been deleted meanwhile.
+            (own, numbers, do_digests_tell) = (own_of(&index), Vec::new(), false);
+        }
+        if own.end == 0 {
+            return Ok((numbers, false));
+        }
+        let version = own.start + numbers.len() as u64;
+        if version == own.end {
+            if index.has_begun() {
+                let list = records::translation::list(own.start, index.family.index.spent, numbers);
+                return Ok((list, do_digests_tell));
+            }
+            // The list never changes, so where the feed's numbers begin must be settled now.
+            let family = SchemaIndex { spent: index.family.index.spent.max(1), ..SchemaIndex::default() };
+            index.commit(store, index.family.replace(family, change_of([]))).await?;
+            index = Index::for_adding(store, topic).await?;
+            continue;
+        }
         let Some((summary, schema)) = index.summary(version).zip(index.fetch(store, version).await?) else {
             do_digests_tell &= index.summary(version).is_none();
             numbers.push(RETIRED);
@@ -83,7 +104,7 @@ async fn adopt(
         let (mut family, mut change) = (index.family.index.clone(), change_of([]));
         match index.find_among(index.decodable(), store, &schema, summary).await? {
             Some(shared) if is_former || !index.is_former(shared) => {
-                numbers.push((shared - index.own_count()) as u32);
+                numbers.push((shared - index.family_start() + family.spent) as u32);
                 continue;
             }
             Some(shared) => drop(family.aside.insert(shared - index.family_start(), Aside::Adopted)),
@@ -100,7 +121,4 @@ async fn adopt(
         index.commit(store, index.family.replace(family, change)).await?;
         index = Index::for_adding(store, topic).await?;
     }
-    // It may have been deleted meanwhile.
-    numbers.truncate(index.own_count() as usize);
-    Ok((numbers, do_digests_tell))
 }

@@ -59,19 +59,24 @@ impl Index {
         Ok(index)
     }
 
+    /// Whether it is stored where the family's numbers begin. It must have been read [for adding](Self::for_adding).
+    pub fn has_begun(&self) -> bool {
+        self.floor_revision.is_none()
+    }
+
     /// What the topic has of its own, if it is a source. A feed within a deleted wider one is none.
     pub fn source(&self) -> Option<&Kept> {
         self.own.as_ref().filter(|own| !records::feed::is_feed(&own.name))
     }
 
-    /// By how much the topic's numbers for the family's versions exceed the feed's.
+    /// How many numbers a source has taken for itself, with those that are spent.
     pub fn own_count(&self) -> SchemaVersion {
         self.own.as_ref().map_or(0, |own| own.index.end())
     }
 
     /// The topic's number for the family's first version.
     pub fn family_start(&self) -> SchemaVersion {
-        self.own_count() + self.family.index.spent
+        if self.own_count() > 0 { self.own_count() } else { self.family.index.spent }
     }
 
     /// Where a version is kept, and its place there. `None` if its number is spent.

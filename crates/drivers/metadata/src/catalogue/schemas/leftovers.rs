@@ -157,7 +157,8 @@ pub(super) async fn forget_feed(store: &impl CatalogueStore, family: &Kept) -> R
     }
     let (prefix, is_source) =
         (feed::prefix(&family.name), |kept: &Kept| feed::covers(&family.name, &kept.name));
-    let end = highest_end(store, prefix, is_source).await? + family.index.end();
+    let end =
+        highest(store, prefix, |kept| is_source(kept).then(|| kept.index.end())).await? + count_of(family);
     floor::raise(store, namespace_of(&family.name), end).await?;
     if !forget(store, family, change_of([])).await? {
         return Ok(false);
@@ -174,24 +175,30 @@ pub async fn forget_with_namespace(
     let prefix = &format!("{namespace}/");
     let goes = |kept: &Kept| kept.revision <= asked || kept.index.is_of_deleted_topic();
     // A source has numbered its feed's versions on from its own.
-    let of_feeds = highest_end(store, prefix, |kept| goes(kept) && feed::is_feed(&kept.name)).await?;
-    let of_topics = highest_end(store, prefix, |kept| goes(kept) && !feed::is_feed(&kept.name)).await?;
+    let of_feeds =
+        highest(store, prefix, |kept| (goes(kept) && feed::is_feed(&kept.name)).then(|| count_of(kept)))
+            .await?;
+    let of_topics =
+        highest(store, prefix, |kept| (goes(kept) && !feed::is_feed(&kept.name)).then(|| kept.index.end()))
+            .await?;
     floor::raise(store, namespace, of_feeds + of_topics).await?;
     forget_all(store, prefix, goes).await
 }
 
-async fn highest_end(
+fn count_of(kept: &Kept) -> u64 {
+    kept.index.versions.0.len() as u64
+}
+
+async fn highest(
     store: &impl CatalogueStore,
     prefix: &str,
-    counts: impl Fn(&Kept) -> bool,
+    number_of: impl Fn(&Kept) -> Option<u64>,
 ) -> Result<u64, Failure> {
-    let (mut indexes, mut end) = (Indexes::under(prefix), 0);
+    let (mut indexes, mut highest) = (Indexes::under(prefix), 0);
     while let Some(kept) = indexes.next(store).await? {
-        if counts(&kept) {
-            end = end.max(kept.index.end());
-        }
+        highest = highest.max(number_of(&kept).unwrap_or(0));
     }
-    Ok(end)
+    Ok(highest)
 }
 
 async fn forget_all(

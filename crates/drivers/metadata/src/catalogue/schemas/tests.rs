@@ -271,9 +271,14 @@ async fn no_number_is_given_out_again_however_its_schema_is_forgotten() {
             if has_feed {
                 declare(&store).await;
             }
+            let list = translation(&store, ONE).await.unwrap();
             assert_eq!(write(&store, ONE, "pw").await, Some(1), "{how}");
             assert!(get(&store, ONE, Some(0)).await.is_err());
             assert_eq!(get(&store, ONE, None).await, Ok((1, avro("pw"))));
+            if has_feed {
+                let of_feed = records::translation::translate(&list, 1);
+                assert_eq!(get(&store, FEED, Some(of_feed)).await.unwrap().1, avro("pw"));
+            }
         }
     }
 }
@@ -311,18 +316,19 @@ async fn topics_that_come_and_go_leave_only_so_many_indexes() {
 async fn a_sources_numbers_stay_spent_when_its_feeds_schemas_are_forgotten() {
     let store = store();
     let mut last = None;
-    for with_namespace in [false, true, false] {
+    for round in 0..10 {
+        let with_namespace = round % 2 == 1;
         let own = write(&store, ONE, "wp").await;
         declare(&store).await;
         let shared = write(&store, ONE, "pw").await;
         assert!(last < own && own < shared, "{last:?} {own:?} {shared:?}");
         let numbers = translation(&store, ONE).await.unwrap();
         for (version, fields) in [(own.unwrap(), "wp"), (shared.unwrap(), "pw")] {
-            let of_feed =
-                numbers.get(version as usize).map_or_else(|| version - numbers.len() as u64, |&it| it.into());
+            let of_feed = records::translation::translate(&numbers, version);
             assert_eq!(get(&store, FEED, Some(of_feed)).await.unwrap().1, avro(fields));
             assert_eq!(get(&store, ONE, Some(version)).await.unwrap().1, avro(fields));
         }
+        assert!(numbers.len() <= 4 && own == Some(3 * round), "the numbers grow too fast");
         last = shared;
         for topic in [FEED, ONE] {
             topics::remove(&store, topic, None).await.unwrap();
