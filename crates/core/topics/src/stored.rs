@@ -137,7 +137,7 @@ pub enum Record {
     Compaction(CompactionRecord),
     /// Where a subscription's delayed entries are, given the acks before this record. It replaces the last such list.
     Delayed(SubscriptionId, Vec<SavedStretch>),
-    /// The topic is a first partition, and these subscriptions have been deleted from it. It replaces the last such set.
+    /// The topic is a first partition, and these subscriptions have been deleted from it too.
     FormerSubscriptions(FormerNames),
 }
 

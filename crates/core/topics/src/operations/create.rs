@@ -140,7 +140,8 @@ pub fn remove_subscription(shard: &mut Shard, key: SubscriptionKey, cx: &mut Con
 pub fn note_former_subscription(shard: &mut Shard, ledger: LedgerId, name: &str, now: Now) {
     let topic = &mut shard.table[ledger];
     if topic.name.partition_index() == Some(0) && !topic.unsubscribed.may_have(name) {
-        topic.unsubscribed.insert(name);
-        shard.writer.record(ledger, &Record::FormerSubscriptions(topic.unsubscribed.clone()), now);
+        let added = crate::api::FormerNames::of(name);
+        topic.unsubscribed.add(&added);
+        shard.writer.record(ledger, &Record::FormerSubscriptions(added), now);
     }
 }
