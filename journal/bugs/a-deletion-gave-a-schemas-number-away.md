@@ -32,3 +32,9 @@ An independent test of this fix showed that the floor doubled whenever a namespa
 **Cost.** In a namespace with a floor, a new topic's first version is not 0. Namespaces share 65,536 floors by a hash, so rarely that is another's doing. The format `metadata` has a new key and a new field.
 
 **Tests.** `no_number_is_given_out_again_however_its_schema_is_forgotten`, `a_sources_numbers_stay_spent_when_its_feeds_schemas_are_forgotten`.
+
+## Schemas that are uploaded before their feed
+
+An independent test found two more. A feed within a deleted wider one numbered the family's versions on from such an upload, so its consumer misread its sources. Only a source now does that (`a_feed_within_a_deleted_one_has_its_sources_numbers_whatever_was_uploaded_to_it`).
+
+**Open.** Such an index can be older than the floor, and its feed then gives a narrower, forgotten feed's numbers out again. No fix has been tried. To refuse the upload until the feed exists would close it.

@@ -71,7 +71,7 @@ impl Index {
 
     /// How many numbers a source has taken for itself, with those that are spent.
     pub fn own_count(&self) -> SchemaVersion {
-        self.own.as_ref().map_or(0, |own| own.index.end())
+        self.source().map_or(0, |own| own.index.end())
     }
 
     /// The topic's number for the family's first version.

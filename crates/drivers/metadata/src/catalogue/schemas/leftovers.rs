@@ -15,7 +15,7 @@ use super::floor;
 use super::kept::{Kept, change_of};
 use crate::catalogue::listing::Pages;
 use crate::catalogue::usage::Change;
-use crate::catalogue::{CatalogueStore, Failure, feed_record, quota, topics};
+use crate::catalogue::{CatalogueStore, Failure, feed_record, quota};
 use crate::key;
 use crate::kv::Item;
 
@@ -44,7 +44,7 @@ pub(super) async fn empty(store: &impl CatalogueStore, kept: &Kept) -> Result<bo
 
 /// Deletes the index too.
 async fn forget(store: &impl CatalogueStore, kept: &Kept, change: Change) -> Result<bool, Failure> {
-    if topics::is_listed(store, &kept.name).await? {
+    if store.get::<u32>(key::topic(&kept.name)).await?.is_some() {
         return Ok(false);
     }
     floor::raise(store, namespace_of(&kept.name), kept.index.end()).await?;
@@ -102,7 +102,7 @@ async fn could_fit(store: &impl CatalogueStore, namespace: &str, charge: Amounts
     while let Some(kept) = indexes.next(store).await? {
         let goes = is_all_deleted(&kept)
             && feeds.family_of(&kept.name).is_none()
-            && !topics::is_listed(store, &kept.name).await?;
+            && store.get::<u32>(key::topic(&kept.name)).await?.is_none();
         let rest = if goes { SchemaIndex::default() } else { kept.index.without_former() };
         needed = needed + rest.cost(&kept.name) - kept.index.cost(&kept.name);
         if needed.schema_bytes <= 0 && has_room(store, namespace, needed).await? {

@@ -374,3 +374,29 @@ async fn a_source_that_has_shared_the_versions_of_a_topic_outside_the_feed_keeps
     let numbers = translation(&store, dated).await.unwrap();
     assert_eq!(get(&store, FEED, Some(numbers[0].into())).await.unwrap().1, avro("w"));
 }
+
+#[tokio::test]
+async fn a_feed_within_a_deleted_one_has_its_sources_numbers_whatever_was_uploaded_to_it() {
+    let (store, narrow) = (store(), "public/default/v-1*");
+    bring(&store, narrow, "pw", Write, Reach::ALL).await.unwrap();
+    declare(&store).await;
+    let version = write(&store, ONE, "wp").await;
+    topics::remove(&store, FEED, None).await.unwrap();
+    feeds::reserve(&store, narrow).await.unwrap();
+    assert_eq!(get(&store, narrow, version).await.unwrap().1, avro("wp"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the number is given out again")]
+async fn known_issue_a_schema_that_was_uploaded_before_its_feed_takes_no_spent_number() {
+    let (store, wide) = (store(), "public/default/v*");
+    bring(&store, wide, "pw", Write, Reach::ALL).await.unwrap();
+    declare(&store).await;
+    let version = write(&store, ONE, "wp").await;
+    for topic in [FEED, ONE] {
+        topics::remove(&store, topic, None).await.unwrap();
+    }
+    remove(&store, FEED).await.unwrap();
+    feeds::reserve(&store, wide).await.unwrap();
+    assert_ne!(write(&store, ONE, "pw").await, version, "the number is given out again");
+}
