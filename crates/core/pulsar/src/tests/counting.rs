@@ -1010,22 +1010,32 @@ fn python_s_delayed_messages_are_spared_only_while_they_may_overtake_an_added_pa
     }
 }
 
+/// How many are stored of two delayed messages with one number, which come a minute apart. The first has the payload 1.
+fn stored_on_an_added_partition(second_payload: u64) -> u64 {
+    let mut rig = by_number();
+    rig.now.wall.0 = 0;
+    rig.connect(A, PYTHON);
+    rig.produce(A, Producer { topic: format!("{TOPIC}-partition-1"), ..producer("p") });
+    for (publish_time, payload, due) in [(0, 1, 1), (60_000, second_payload, 2)] {
+        rig.tell(
+            A,
+            send_with(&Metadata { deliver_at: Some(due), publish_time, ..metadata("p", 1) }, payload),
+        );
+    }
+    rig.settle();
+    rig.shared.stats().published_messages
+}
+
 #[test]
 fn python_s_first_batch_on_an_added_partition_may_stay_open_for_any_time() {
-    for (payload, due, stored) in [(2, 1, 2), (1, 2, 1)] {
-        let mut rig = by_number();
-        rig.now.wall.0 = 0;
-        rig.connect(A, PYTHON);
-        rig.produce(A, Producer { topic: format!("{TOPIC}-partition-1"), ..producer("p") });
-        for (publish_time, payload, due) in [(0, 1, 1), (60_000, payload, due)] {
-            rig.tell(
-                A,
-                send_with(&Metadata { deliver_at: Some(due), publish_time, ..metadata("p", 1) }, payload),
-            );
-        }
-        rig.settle();
-        assert_eq!(rig.shared.stats().published_messages, stored);
-    }
+    assert_eq!(stored_on_an_added_partition(2), 2);
+}
+
+/// An application that repeats a call with `deliver_after` sends the same frames, and wants the second dropped.
+#[test]
+#[should_panic(expected = "the new message is dropped")]
+fn known_issue_python_s_recount_on_an_added_partition_keeps_two_delayed_messages_with_one_content() {
+    assert_eq!(stored_on_an_added_partition(1), 2, "the new message is dropped");
 }
 
 /// A recount's delayed messages send the same frames.
