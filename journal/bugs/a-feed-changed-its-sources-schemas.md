@@ -12,6 +12,7 @@ A source that simply follows its feed still has no record in etcd.
 - The upgrade took a source's latest schema back to its own old one. An earlier build did not note what a source had used, so all of its family's versions now stay in that source's history. So a feed that such a build made keeps whatever latest it had.
 - A transitive rule skipped the adopted versions, and `schemaValidationEnforced` did not count them. Both do again. If there is only one, a new source shows it as its latest.
 - A feed's reader could set a schema against what all the guests wrote. Its own is now stored only if the feed has none, or a guest writes the same.
+- A test of rolling upgrades showed that earlier brokers could read no new index, since each counted its tracked versions. Now only a feed's does.
 
 **Cost.** The index in etcd has two more fields. A source writes it once for each version that is not the feed's own.
 

@@ -80,3 +80,20 @@ fn a_bookmark_leaves_out_an_earlier_commit() {
     rig.consume(B, Subscribe { initial_position: Default::default(), ..subscribe(SubType::Exclusive) }, 10);
     assert_eq!(rig.received(B), [1, 3]);
 }
+
+#[test]
+#[should_panic(expected = "it gets half a commit")]
+fn known_issue_a_compacted_reader_at_the_latest_gets_nothing_of_an_earlier_commit() {
+    let mut rig = Rig::new();
+    let later = interleave(&mut rig);
+    rig.end(later, Ending::Abort).unwrap();
+    super::compaction::compact(&mut rig);
+    let (earlier, later) = (rig.begin(), rig.begin());
+    for (number, id) in (3..).zip([earlier, later, earlier]) {
+        rig.ask_all(A, send_in(id, send("p", number)));
+    }
+    rig.end(earlier, Ending::Commit).unwrap();
+    rig.consume(B, Subscribe { read_compacted: true, ..java_s_reader(MessageId::LATEST) }, 10);
+    rig.end(later, Ending::Commit).unwrap();
+    assert!(!rig.received(B).contains(&5), "it gets half a commit");
+}

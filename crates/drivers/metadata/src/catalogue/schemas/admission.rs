@@ -105,6 +105,10 @@ impl<'a> Offer<'a> {
             own.brought = earlier.chain([in_family]).filter_map(with_summary).collect();
             change = source.replace(own, change);
         }
+        if !records::feed::is_feed(&index.family.name) {
+            // Only a feed needs that count, and an earlier build cannot read an index that has one.
+            family.tracked = 0;
+        }
         if family != index.family.index {
             change = index.family.replace(family, change);
         }

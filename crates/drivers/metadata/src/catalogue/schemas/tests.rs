@@ -400,3 +400,11 @@ async fn known_issue_a_schema_that_was_uploaded_before_its_feed_takes_no_spent_n
     feeds::reserve(&store, wide).await.unwrap();
     assert_ne!(write(&store, ONE, "pw").await, version, "the number is given out again");
 }
+
+#[tokio::test]
+async fn a_plain_topics_index_has_nothing_that_an_earlier_build_cannot_read() {
+    let store = store();
+    write(&store, ONE, "wp").await.unwrap();
+    let index = Kept::read(&store, ONE).await.unwrap().index;
+    assert_eq!(SchemaIndex { versions: Default::default(), ..index }, SchemaIndex::default());
+}
