@@ -9,3 +9,6 @@
 **Fix.** No sum of unlike batches has such a place, or a cursor, anywhere inside it (`blurs_a_drop` in `topics/src/backlog/tidy.rs`).
 
 **Test.** `like_batches_are_counted_exactly_as_they_expire_behind_unlike_ones`.
+
+Seed 77111000033528 showed a third cause. A read in the middle of a sum shares its messages out by estimate, and a part that was later read took its surplus with it. That now goes back to the part before
+(`reads_that_cut_a_sum_apart_lose_no_message`). Parts that are acked unread can still leave the count a little off.

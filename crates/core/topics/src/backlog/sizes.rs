@@ -148,10 +148,25 @@ impl Sizes {
                 (total.entries > 0).then_some(Span::new(end, Detail::Summed(sum)))
             };
             let parts = [part(known.start, before), Some(middle), part(whole.end, rest.less(before))];
+            let surplus = if rest.entries == 0 && sum.is_part { rest.messages } else { 0 };
             self.spans.splice(index..=index, parts.into_iter().flatten());
+            if surplus > 0 {
+                self.give_back(index, surplus);
+            }
             is_any = true;
         }
         is_any
+    }
+
+    /// The part of a sum that was at `index` has been read, and had been given too many messages. They are in the part before it.
+    fn give_back(&mut self, index: usize, messages: u64) {
+        let before = self.spans[..index].iter_mut().rfind(|span| matches!(span.detail, Detail::Summed(_)));
+        if let Some(Span { detail: Detail::Summed(sum), .. }) = before
+            && sum.is_part
+            && !sum.are_single
+        {
+            sum.total.messages += messages.min(sum.miscount);
+        }
     }
 
     /// Call it once the state is loaded. If that lacks the sizes of the entries up to `checkpoint`, as after a salvage or
@@ -226,6 +241,21 @@ mod tests {
         sizes.save_all();
         sizes.tidy(&entries, &[], false);
         assert_eq!(sizes.messages_at(21), None);
+    }
+
+    #[test]
+    fn reads_that_cut_a_sum_apart_lose_no_message() {
+        let (mut sizes, entries) = guessed();
+        let chunk = Size { messages: 0, bytes: 0 };
+        for size in [Size { messages: 1, bytes: 30 }, chunk, chunk] {
+            sizes.push(size);
+        }
+        sizes.save_all();
+        sizes.tidy(&entries, &[], false);
+        for offset in [21, 22] {
+            sizes.refine(&(offset..offset + 1), |_| Some(chunk), true);
+        }
+        assert_eq!(sizes.unacked_in(&Cursor::default(), &(20..23)).messages, 1);
     }
 
     #[test]
