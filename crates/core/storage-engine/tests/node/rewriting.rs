@@ -128,6 +128,19 @@ fn a_rewrite_that_leaves_damage_out_is_caught() {
 }
 
 #[test]
+fn a_chunk_goes_if_its_damage_dies_during_the_rewrite_that_finds_it() {
+    let mut rig = sharing();
+    let source = rig.disk.archived().remove(0);
+    rig.disk.rot("chunk-", &entry(KEY, 1, 2).payload.bytes);
+    let rewrite = hold(&mut rig);
+    rig.start_task(Maintenance::Drop { key: KEY, successor: KEY });
+    rig.disk.rival.replace(rig.jobs.pop());
+    rig.jobs.push(rewrite);
+    rig.settle();
+    assert!(!rig.disk.archived().contains(&source));
+}
+
+#[test]
 fn small_chunks_are_merged() {
     let mut rig = Rig::new();
     for id in 0..300 {

@@ -37,12 +37,17 @@ impl Archive {
     pub(super) fn rewrite(&self, disk: &dyn Disk, sources: &[u64], access: Access) -> Result<(), WriteError> {
         let mut gathered = Gathered::default();
         for &source in sources {
+            let live_bytes =
+                lock(&self.groups).chunk_mut(source).expect("only tidying removes chunks").live_bytes;
             if !self
                 .gather(disk, source, &mut gathered, |gathered| self.put(disk, sources, gathered, access))?
                 && !probe::planted(Bug::RewriteDropsDamage)
             {
                 probe::reached("store: a damaged chunk is not rewritten");
-                lock(&self.groups).chunk_mut(source).expect("only tidying removes chunks").is_stuck = true;
+                let mut groups = lock(&self.groups);
+                let chunk = groups.chunk_mut(source).expect("only tidying removes chunks");
+                // What could not be read may have died meanwhile, and then nothing would free the chunk again.
+                chunk.is_stuck = chunk.live_bytes == live_bytes;
                 return Ok(());
             }
         }
