@@ -4,7 +4,6 @@
 
 | Check | What could pass unseen | What would close it |
 |---|---|---|
-| The model in `right_of_way.rs` has 20,000 s, and had 3,600 | Compactions that take five hours | Restore the limit |
 | `racks/lost-with-its-member` waits before the restart | A restart just after the loss | Keep the old form too |
 
 Two more changed tests have their old forms back, as known issues: a growth from two partitions, and an idle broker behind a translated address.

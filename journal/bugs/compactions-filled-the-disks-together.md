@@ -17,6 +17,11 @@ A topic's first pass gives up on full disks, and then asks for twice the room. O
 **Cost.** Until a pass has written a sixth of the free space without seeing a rival, its lane writes tables at no more than a quarter of the free space a second, divided by the lanes up to 16. With 100 GB free that is 1.5 GB a second.
 
 **Limits.** Publishes can still take the room that a pass needs. That is a table which does not fit, as in [the runbook](../../docs/operate/runbooks.md).
-The pauses are random, so passes can still overdraw together. In the unit test's model that happened in 1 of 500 runs with 16 lanes whose tables each took 70% of the room, and in none of 4,000 with fewer or smaller ones.
+The pauses are random, so it is only unlikely that passes overdraw together.
 
-**Tests.** `storage/first-compactions-fill-the-disks`, `storage/second-compactions-fill-the-disks`, `passes_that_begin_together_all_finish_although_only_one_table_fits` and `one_large_disk_makes_no_room_by_itself`.
+**Rivals were thought to take hours**, because a second reading found the model's limit raised from 3,600 s to 20,000. The limit is back, and the test met it with no other change: 16 tables that each took 70% of the room were made within 1,930 s.
+But 2 of 3,000 such runs never ended. Contests had used up what the passes could spare, and then two went on within the moment that news of the free space takes.
+A pass that has given way now takes its turn with a chance that falls with what it can spare, and its pauses no longer grow. All of 30,000 runs end, the slowest after 1,986 s.
+A pass that can spare next to nothing waits four times as long for its turn as it did.
+
+**Tests.** `storage/first-compactions-fill-the-disks`, `storage/second-compactions-fill-the-disks`, `passes_that_begin_together_all_finish_although_only_one_table_fits`, `passes_that_have_little_left_to_spare_do_not_overdraw_it_together` and `one_large_disk_makes_no_room_by_itself`.

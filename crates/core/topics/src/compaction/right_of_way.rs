@@ -5,7 +5,8 @@
 //! block only while all the rest of its table fits: whichever wrote last can finish.
 //!
 //! The free space is known a moment late, so passes that kept step would all overdraw it together. Each therefore pauses
-//! for a random time once others have taken half of what it could spare, and the first to go on gets ahead.
+//! for a random time once others have taken half of what it could spare, and the first to go on gets ahead. Two that have
+//! little to spare would overdraw it before either saw the other, so such a pass lets most of its turns go by.
 
 use ledger::Time;
 use rand::{Rng, RngExt};
@@ -14,13 +15,15 @@ use crate::shared::DiskRoom;
 
 /// Once a pass has written this part of the room at its lane's pace, it would have seen any rival.
 const PACED_PART: u64 = 6;
-/// Its pauses double each time that it has had to stop, at most so often.
-const CONTESTS_MAX: u32 = 3;
+/// A pass that has given way takes its next turn for sure if it can spare this part of the room, and else in proportion,
+const AMPLE_PART: f64 = 1.0 / 4.0;
+/// but with at least this chance.
+const CHANCE_MIN: f64 = 1.0 / 16.0;
 
 #[derive(Debug, Default)]
 pub struct RightOfWay {
     paused_until: Time,
-    contests: u32,
+    has_given_way: bool,
     /// What it had yet to write, and what it could spare, when it last went on.
     outset: Option<(u64, u64)>,
     /// It has no rival, so it keeps to no pace. Publishes would otherwise have longer to take its room.
@@ -41,10 +44,10 @@ impl RightOfWay {
         if now < due_at {
             return Err(due_at);
         }
-        if !self.may_go_on(rest, room.free_bytes()) {
-            // Each contest uses up some of what all can spare, so they must become rare.
-            self.contests = CONTESTS_MAX.min(self.contests + u32::from(self.outset.take().is_some()));
-            self.paused_until = now + (room.time_to_fill() * (1 << self.contests)).mul_f64(random.random());
+        if !self.may_go_on(rest, room.free_bytes(), random) {
+            self.has_given_way |= self.outset.take().is_some();
+            let pause_max = room.time_to_fill() * if self.has_given_way { 2 } else { 1 };
+            self.paused_until = now + pause_max.mul_f64(random.random());
             self.is_alone = false;
             return Err(self.paused_until);
         }
@@ -54,8 +57,14 @@ impl RightOfWay {
         Ok(())
     }
 
-    fn may_go_on(&mut self, rest: u64, free: u64) -> bool {
+    fn may_go_on(&mut self, rest: u64, free: u64, random: &mut impl Rng) -> bool {
         let Some(spare) = free.checked_sub(rest) else { return false };
+        if self.has_given_way && self.outset.is_none() {
+            let chance = spare as f64 / free.max(1) as f64 / AMPLE_PART;
+            if !random.random_bool(chance.clamp(CHANCE_MIN, 1.0)) {
+                return false;
+            }
+        }
         let (first_rest, first_spare) = *self.outset.get_or_insert((rest, spare));
         let (written, taken_by_others) = (first_rest.saturating_sub(rest), first_spare.saturating_sub(spare));
         let is_ahead = written / 2 > taken_by_others;
@@ -80,7 +89,7 @@ mod tests {
         let mut passes: Vec<_> =
             (0..lanes).map(|_| (table, RightOfWay::default(), DiskRoom::default())).collect();
         let (mut free, mut reported) = (ROOM, ROOM);
-        for millis in (0..20_000_000).step_by(50) {
+        for millis in (0..3_600_000).step_by(50) {
             let now = Time(millis * 1000);
             if millis % 100 == 0 {
                 let heard = std::mem::replace(&mut reported, free);
@@ -95,14 +104,24 @@ mod tests {
                 }
             }
             passes.retain(|(rest, ..)| *rest > 0);
+            if passes.is_empty() {
+                return true;
+            }
         }
-        passes.is_empty()
+        false
     }
 
     #[test]
     fn passes_that_begin_together_all_finish_although_only_one_table_fits() {
         for (lanes, seed) in [2, 4, 16].into_iter().flat_map(|lanes| (0..30).map(move |seed| (lanes, seed))) {
             assert!(all_finish(lanes, 700 * BLOCK, seed), "{lanes} lanes with seed {seed}");
+        }
+    }
+
+    #[test]
+    fn passes_that_have_little_left_to_spare_do_not_overdraw_it_together() {
+        for seed in 0..3_000 {
+            assert!(all_finish(16, 700 * BLOCK, seed), "seed {seed}");
         }
     }
 }
