@@ -17,4 +17,4 @@ start, and the consumer that was to get it gets nothing else meanwhile. The sear
 **Fix.** The search ends at the topic's first chunk. That offset is saved with the checkpoint that covers it, so a crash cannot lose it, and a loss of state sets it to zero. A generation's format now says
 which build wrote it, and the bound is not used while a ledger of format 2 is left. So the search still goes back that far, and through all the chunked messages that a topic has had.
 
-**Test.** `a_last_chunk_without_its_others_is_passed_over_at_once`.
+**Test.** `a_last_chunk_without_its_others_is_passed_over_at_once`. `known_issue_a_last_chunk_without_its_others_is_passed_over_at_once_after_other_chunks` is expected to fail.

@@ -939,7 +939,18 @@ fn a_replicator_that_is_removed_between_two_chunks_does_not_hold_up_the_retentio
 
 #[test]
 fn a_last_chunk_without_its_others_is_passed_over_at_once() {
+    pass_over_an_orphan(Rig::new());
+}
+
+#[test]
+#[should_panic(expected = "the whole topic is read")]
+fn known_issue_a_last_chunk_without_its_others_is_passed_over_at_once_after_other_chunks() {
     let mut rig = Rig::new();
+    upload(&mut rig, &[10, 11, 12]);
+    pass_over_an_orphan(rig);
+}
+
+fn pass_over_an_orphan(mut rig: Rig) {
     rig.fill(3_000);
     let chunk = Some(Chunk { uuid: b"u", index: 1, count: 2 });
     let orphan = rig.fill_with(1, |_, it| (it.chunk, it.is_replicated) = (chunk, true))[0];
