@@ -37,5 +37,6 @@ We think that the large node's excess is blocks of every size in each of 44 thre
 Part of the small node's growth was threads. Each task of the reconciler held one of a pool while it waited, and on a busy machine that pool had 33 after ten minutes, each with a heap.
 Tasks now take none (`tasks_that_wait_for_their_turn_take_no_threads`). With 2,500 messages a second and generations of 64 KiB, debug builds had 40 to 42 MB after ten minutes, and 47 to 48 before (one run each).
 That is still up from 30, with a steady number of generations, and the rest has not been traced. Twice the rolls made it grow little faster.
+Where generations pile up, [their records grew](bugs/records-outgrew-a-storage-node.md), and those now have a bound.
 
 Not counted against the setting: one unfinished frame for each connection, and [what describes the chunks](shared-chunks.md#a-node-that-holds-3-tb).

@@ -129,6 +129,7 @@ impl Config {
             repair_after_seconds: self.repair_after_seconds,
             repair_bytes_per_second: self.repair_bytes_per_second,
             pull_bytes: self.scaled(usual.pull_bytes).clamp(TRANSFER_BYTES_MIN, usual.pull_bytes),
+            record_bytes: self.scaled(usual.record_bytes),
             scrub_every_seconds: self.scrub_every_seconds,
             // Each repair leaves files on the absent node that are no longer its own, so sweeps keep up with them.
             sweep_every_seconds: usual.sweep_every_seconds.min(self.repair_after_seconds),

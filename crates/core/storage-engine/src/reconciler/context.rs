@@ -11,6 +11,9 @@ use super::generation::GenerationState;
 use super::{Output, Progress, Tuning};
 use crate::Maintenance;
 
+/// About how much memory a record takes for each of its ledgers.
+const LEDGER_BYTES: u64 = 40;
+
 #[derive(Debug)]
 pub(super) struct Context {
     pub now: Time,
@@ -22,6 +25,8 @@ pub(super) struct Context {
     /// How promptly each node has answered pulls.
     pub read_times: BTreeMap<NodeName, ReadTime>,
     pub generations: BTreeMap<Key, GenerationState>,
+    /// How many ledgers the records in that table list.
+    pub listed_ledgers: usize,
     /// Generations on the disk that are not in that table, and whose turn to be read has yet to come.
     pub unread: BTreeSet<Key>,
     /// The generations that may have a question for the metadata store.
@@ -69,10 +74,30 @@ impl Context {
         }
     }
 
+    /// The memory that the records' lists of ledgers take.
+    pub fn record_bytes(&self) -> u64 {
+        self.listed_ledgers as u64 * LEDGER_BYTES
+    }
+
+    /// A generation has nothing to ask. Idle ones keep their whole records only in the first half of the memory for those.
+    pub fn abridge_if_short(&mut self, key: Key) {
+        if self.record_bytes() > self.tuning.record_bytes / 2
+            && let Some(state) = self.generations.get_mut(&key)
+        {
+            self.listed_ledgers -= state.listed_ledgers();
+            state.abridge(&self.me.holder());
+            self.listed_ledgers += state.listed_ledgers();
+        }
+    }
+
     /// Changes a generation's state, if it has one, in a way that may call for work on the disk.
     pub fn update(&mut self, key: Key, change: impl FnOnce(&mut GenerationState)) {
         if let Some(state) = self.generations.get_mut(&key) {
             change(state);
+            if state.is_abridged && !state.is_asking {
+                state.is_stale = true;
+                self.to_ask.insert(key);
+            }
             self.to_work.insert(key);
         }
     }

@@ -58,6 +58,7 @@ impl Reconciler {
             roster: Roster::new(Duration::from_secs(tuning.repair_after_seconds)),
             read_times: Default::default(),
             generations: Default::default(),
+            listed_ledgers: 0,
             unread: Default::default(),
             to_ask: Default::default(),
             to_work: Default::default(),
@@ -113,7 +114,12 @@ impl Reconciler {
             self.catch_up.poll(cx),
             self.scrubber.poll(cx),
             self.scheduler.advance_pulls(cx),
-            self.questions.poll(cx),
+            // Records are read faster than the disk deals with them, above all at a start.
+            if cx.record_bytes() > cx.tuning.record_bytes && self.scheduler.has_waiting_tasks() {
+                now + cx.tuning.retry()
+            } else {
+                self.questions.poll(cx)
+            },
             self.scheduler.poll(cx),
         ];
         self.deadline = deadlines.into_iter().min().unwrap_or(Time::NEVER);

@@ -35,6 +35,8 @@ impl Questions {
                 cx.state(key).is_stale = !matches!(question, Question::Read(_));
                 self.in_flight += 1;
                 cx.outputs.push(Output::Ask(question));
+            } else {
+                cx.abridge_if_short(key);
             }
         }
         Time::NEVER
@@ -62,6 +64,9 @@ impl Questions {
             reconcile::settle(&before.value, before.revision, &me, complete, &cx.roster, cx.replication)
                 .or_else(|| resigns.then(|| reconcile::resign(&before.value, &me))?)
                 .or_else(|| self.is_following.then(plan)?)?;
+        if state.is_abridged {
+            return Some(Question::Read(key));
+        }
         Some(Question::Rewrite {
             shard: key.shard,
             before: before.clone().into(),
@@ -119,5 +124,8 @@ pub(super) fn apply(
         Action::Offer(closed) => state.offer_to = state.is_on_disk.then_some(closed),
         Action::Open | Action::Drop | Action::Keep => {}
     }
+    let listed_before = state.listed_ledgers();
     state.set_record(record, &me);
+    let listed = state.listed_ledgers();
+    cx.listed_ledgers = cx.listed_ledgers - listed_before + listed;
 }

@@ -14,6 +14,8 @@ pub struct Tuning {
     pub repair_bytes_per_second: u64,
     /// What is stored at once becomes a file of its own, so a pull gathers this much first. It asks for half as much at a time.
     pub pull_bytes: u64,
+    /// The memory for the ledgers that closed generations' records list. Those that do not fit are read again when needed.
+    pub record_bytes: u64,
     /// The time from the start of one checksum pass over all the node's data to the start of the next.
     pub scrub_every_seconds: u64,
     /// The fastest that such a pass reads.
@@ -29,6 +31,7 @@ impl Default for Tuning {
         Self {
             repair_after_seconds: 60,
             repair_bytes_per_second: 64 << 20,
+            record_bytes: 64 << 20,
             pull_bytes: 8 << 20,
             scrub_every_seconds: 7 * 24 * 3600,
             scrub_bytes_per_second: 16 << 20,

@@ -93,6 +93,11 @@ impl Scheduler {
         self.queues.resting.first().map_or(Time::NEVER, |&(until, _)| until)
     }
 
+    /// Whether any work but pulls, which may never end, waits for the disk.
+    pub fn has_waiting_tasks(&self) -> bool {
+        !self.queues.tasks.is_empty()
+    }
+
     pub fn on_result(
         &mut self,
         key: Key,
