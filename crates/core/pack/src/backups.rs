@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! CLUSTER/cuts/TIME                    a restore point
-//! CLUSTER/points/TIME                  empty; all that the point needs is archived
+//! CLUSTER/points/TIME                  all that the point needs is archived; empty, unless TIME is ahead of the clock
 //! CLUSTER/pieces/TIME-RANDOM/NUMBER    what the points of one series share
 //! CLUSTER/holds/OTHER                  empty; this cluster was restored, and reads the other's generations
 //! CLUSTER/succeeds/OTHER               empty; it has taken the other's place, and deletes those in their time

@@ -2,6 +2,8 @@
 //!
 //! A point is written at its beat, when the generations that it cuts are still open. It is *published* once the cuts of a
 //! later point show that they are all archived. The newest published point is never deleted, however old it is.
+//!
+//! Names only rise, so after one clock that was fast they run ahead of the right time. The mark then has the clock's time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +12,7 @@ use ledger::cut::Cut;
 use ledger::{ClusterId, GenerationId, Revision, ShardId, WallTime};
 use pack::{Bucket, Error, backups, copies};
 
+use crate::object;
 use crate::point::{Point, REQUESTS_AT_ONCE};
 use crate::series::SERIES_MAX;
 
@@ -25,6 +28,8 @@ pub struct Publisher {
     written: BTreeSet<WallTime>,
     pending: BTreeMap<WallTime, Pending>,
     published: BTreeSet<WallTime>,
+    /// When the newest published point was cut, by the clock.
+    backed_up_at: Option<WallTime>,
     /// Those that may still have restore points.
     predecessors: Vec<ClusterId>,
 }
@@ -33,6 +38,7 @@ struct Pending {
     /// See [`Cut::needs_below`].
     needs_below: Vec<(ShardId, GenerationId)>,
     sealed_by: Option<Revision>,
+    cut_at: WallTime,
 }
 
 /// A point that has just become usable.
@@ -52,16 +58,21 @@ impl Publisher {
         let mut pending = BTreeMap::new();
         for &time in written.iter().filter(|&time| Some(time) > published.last()).take(PENDING_MAX) {
             match Point::read(bucket, cluster, time).await {
-                Ok(point) => drop(pending.insert(time, Pending::of(&point))),
+                Ok(point) => drop(pending.insert(time, Pending::of(&point, time))),
                 Err(Error::Missing(_) | Error::Damaged(_)) => {}
                 Err(error) => return Err(error),
             }
+        }
+        let mut backed_up_at = None;
+        if let Some(&newest) = published.last() {
+            backed_up_at = Some(cut_at(bucket, cluster, newest).await?);
         }
         Ok(Self {
             cluster,
             written,
             pending,
             published,
+            backed_up_at,
             predecessors: backups::predecessors(bucket, cluster).await?,
         })
     }
@@ -76,13 +87,24 @@ impl Publisher {
         self.published.last().copied()
     }
 
+    /// When that point was cut, by the clock.
+    pub fn backed_up_at(&self) -> Option<WallTime> {
+        self.backed_up_at
+    }
+
     /// Takes a point that has just been written, and publishes all that it shows to be usable. Returns the newest of those.
-    pub async fn advance(&mut self, bucket: &impl Bucket, point: &Point) -> Result<Option<Published>, Error> {
+    /// `cut_at` is what [`Self::next_time`] was given for it.
+    pub async fn advance(
+        &mut self,
+        bucket: &impl Bucket,
+        point: &Point,
+        cut_at: WallTime,
+    ) -> Result<Option<Published>, Error> {
         if self.pending.len() >= PENDING_MAX {
             self.pending.pop_last();
         }
         self.written.insert(point.time);
-        self.pending.insert(point.time, Pending::of(point));
+        self.pending.insert(point.time, Pending::of(point, cut_at));
         let cuts: BTreeMap<_, _> = point.cuts.iter().map(|(cut, _)| (cut.key.shard, cut)).collect();
         // Numbers skip when a loss is accepted or risked, and then what a pending point names may never be archived.
         self.pending.retain(|_, pending| {
@@ -92,7 +114,11 @@ impl Publisher {
         while let Some(first) = self.pending.first_entry()
             && first.get().holds(&cuts, |below, cut| below <= cut.archived_below)
         {
-            bucket.put(&backups::point(self.cluster, *first.key()), Default::default()).await?;
+            let (name, cut_at) = (backups::point(self.cluster, *first.key()), first.get().cut_at);
+            let mark =
+                if cut_at < *first.key() { object::encode(&name, &cut_at) } else { Default::default() };
+            bucket.put(&name, mark).await?;
+            self.backed_up_at = Some(cut_at);
             let (time, Pending { sealed_by, .. }) = first.remove_entry();
             self.published.insert(time);
             newest = Some(Published { time, sealed_by });
@@ -129,6 +155,31 @@ impl Publisher {
         let began_before = WallTime(oldest.0.saturating_sub(SERIES_MAX.as_millis() as u64));
         delete_some_pieces(bucket, self.cluster, began_before).await.map(drop)
     }
+}
+
+/// When a published point was cut, by its keeper's clock. A mark that is damaged still marks its point.
+async fn cut_at(bucket: &impl Bucket, cluster: ClusterId, time: WallTime) -> Result<WallTime, Error> {
+    let name = backups::point(cluster, time);
+    let mark = bucket.get(&name).await?;
+    Ok(mark.and_then(|bytes| object::decode(&name, &bytes).ok()).unwrap_or(time))
+}
+
+/// Of the `published` points, the one that has this name, or else the last that was cut by then.
+pub(crate) async fn point_at(
+    bucket: &impl Bucket,
+    cluster: ClusterId,
+    published: &BTreeSet<WallTime>,
+    at: WallTime,
+) -> Result<Option<WallTime>, Error> {
+    if published.contains(&at) {
+        return Ok(Some(at));
+    }
+    let by_name = published.range(..at).next_back().map(|&time| (time, time));
+    let date = |time| async move { Ok::<_, Error>((cut_at(bucket, cluster, time).await?, time)) };
+    let named_later = Vec::from_iter(published.range(at..).copied());
+    let dated: Vec<_> =
+        stream::iter(named_later).map(date).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await?;
+    Ok(dated.into_iter().filter(|&(cut_at, _)| cut_at <= at).chain(by_name).max().map(|(_, time)| time))
 }
 
 /// Deletes the points that a cluster has written before it used any shard. Once it is restored into, they would pass for
@@ -177,9 +228,9 @@ async fn delete_some_pieces(
 }
 
 impl Pending {
-    fn of(point: &Point) -> Self {
+    fn of(point: &Point, cut_at: WallTime) -> Self {
         let needs_below = point.cuts.iter().map(|(cut, _)| (cut.key.shard, cut.needs_below())).collect();
-        Self { needs_below, sealed_by: point.sealed_by }
+        Self { needs_below, sealed_by: point.sealed_by, cut_at }
     }
 
     fn holds(&self, later: &BTreeMap<ShardId, &Cut>, test: impl Fn(GenerationId, &Cut) -> bool) -> bool {

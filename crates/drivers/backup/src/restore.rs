@@ -68,8 +68,8 @@ impl Restore {
         // Later points than a hand-over's have nothing more, and have less if the site's disks have been put back.
         let handed_over = succession::hand_over(bucket, original).await?;
         let at = order.at.or(handed_over.filter(|last| times.contains(last)));
-        let time = times.range(..=at.unwrap_or(WallTime(u64::MAX))).next_back();
-        let point = Point::read(bucket, original, *time.ok_or(Error::TooEarly(oldest))?).await?;
+        let time = publisher::point_at(bucket, original, &times, at.unwrap_or(WallTime(u64::MAX))).await?;
+        let point = Point::read(bucket, original, time.ok_or(Error::TooEarly(oldest))?).await?;
 
         let catalogue = point.read_catalogue(bucket).await?;
         let shards = point.records(bucket).await?;

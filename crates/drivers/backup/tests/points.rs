@@ -52,9 +52,10 @@ impl Original {
     }
 
     fn publish(&mut self, beat: Beat) {
-        let point = self.series.point_of(beat).unwrap();
+        let (cut_at, time) = (beat.time, self.publisher.next_time(beat.time));
+        let point = self.series.point_of(Beat { time, ..beat }).unwrap();
         assert!(done(self.series.write(&self.bucket, &point)));
-        done(self.publisher.advance(&self.bucket, &point)).unwrap();
+        done(self.publisher.advance(&self.bucket, &point, cut_at)).unwrap();
     }
 
     fn back_up(&mut self, time: u64) {
@@ -264,4 +265,17 @@ fn no_point_of_a_site_that_was_put_back_passes_for_its_hand_over() {
         (restore.point.time.0, restore.is_whole())
     });
     assert_eq!(taken, [(10, true), (20, false)]);
+}
+
+#[test]
+fn points_after_a_fast_clock_keep_their_own_times() {
+    let mut original = backed_up();
+    original.back_up(HOUR);
+    for time in [30, 40] {
+        original.put(key::topic(&format!("a/b/{time}")));
+        original.back_up(time);
+    }
+    assert_eq!([25, 35, 45, 2 * HOUR].map(|time| original.topics_at(time)), [1, 2, 3, 3]);
+    let successor = done(Publisher::resume(&original.bucket, ClusterId(1)));
+    assert_eq!([original.publisher.backed_up_at(), successor.backed_up_at()], [Some(WallTime(40)); 2]);
 }

@@ -128,7 +128,8 @@ impl World {
             return backup.keeper.take().map(drop);
         }
         let (bucket, publisher) = (&self.env.checker.bucket, &mut backup.keeper.as_mut()?.publisher);
-        let published = without_waiting(publisher.advance(bucket, &point)).expect("memory answers");
+        let published =
+            without_waiting(publisher.advance(bucket, &point, point.time)).expect("memory answers");
         let times =
             without_waiting(pack::backups::published(bucket, point.settings.id)).expect("memory answers");
         self.plan_restore(*times.first()?);

@@ -51,8 +51,8 @@ async fn answer(station: &Station, call: Call) -> Option<Answer> {
     let mut answer = Answer { sealed_by: seal.map(|(revision, _)| revision), cuts: Cuts::default() };
     match call {
         Call::Prepare(newest) => {
-            if newest.is_some() {
-                station.state().backed_up_at = newest;
+            if let Some(time) = newest {
+                station.note_backed_up(time);
             }
             station.step(Step::Prepare).await?;
         }

@@ -65,9 +65,9 @@ pub async fn keep_for_ever(
 ) -> Infallible {
     let interval = Duration::from_secs(config.bucket_seconds.get().into()) / BEATS_PER_PERIOD;
     let keep_millis = u64::from(config.bucket_keep_seconds) * 1000;
-    while station.state().backed_up_at.is_none() {
+    while station.state().backed_up.is_none() {
         match metadata::bucket::backed_up_at(&etcd, now()).await {
-            Ok(time) => _ = station.state().backed_up_at.get_or_insert(time),
+            Ok(time) => _ = station.state().backed_up.get_or_insert((time, Instant::now())),
             Err(_) => sleep(RETRY).await,
         }
     }
@@ -173,7 +173,7 @@ impl Keeper {
     ) -> Result<(), Miss> {
         self.confirm_bucket().await?;
         series.write_pieces(&self.bucket).await?;
-        let beat = self.lead_beat(series, publisher).await?;
+        let (beat, cut_at) = self.lead_beat(series, publisher).await?;
         let mut progress = followed.subscribe();
         drop(progress.wait_for(|(_, reached)| *reached >= beat.after.revision).await);
         pass_on(followed, series);
@@ -182,8 +182,8 @@ impl Keeper {
             return Ok(());
         }
         series.check(&self.bucket).await?;
-        let published = publisher.advance(&self.bucket, &point).await?;
-        if let Some(Published { time, .. }) = published {
+        let published = publisher.advance(&self.bucket, &point, cut_at).await?;
+        if let Some(time) = published.and(publisher.backed_up_at()) {
             metadata::bucket::note_backed_up(&self.etcd, time).await?;
         }
         if let Some(Published { time, sealed_by: Some(revision) }) = published {
@@ -204,12 +204,13 @@ impl Keeper {
     async fn call_all(&self, owners: &Owners, publisher: &Publisher) -> BTreeMap<NodeName, Line> {
         let calls = owners.brokers.iter().map(async |(name, record)| {
             let mut line = Line::open(record).await?;
-            line.ask(&Call::Prepare(publisher.newest())).await.map(|_| (name.clone(), line))
+            line.ask(&Call::Prepare(publisher.backed_up_at())).await.map(|_| (name.clone(), line))
         });
         join_all(calls).await.into_iter().flatten().collect()
     }
 
-    async fn lead_beat(&self, series: &Series, publisher: &Publisher) -> Result<Beat, Miss> {
+    /// Returns the clock's time too, which the beat's is ahead of if an earlier keeper's clock was fast.
+    async fn lead_beat(&self, series: &Series, publisher: &Publisher) -> Result<(Beat, WallTime), Miss> {
         let owners = Owners::read(&self.etcd).await?;
         let mut lines = self.call_all(&owners, publisher).await;
         if let Some((&shard, record)) =
@@ -218,7 +219,7 @@ impl Keeper {
             let owner = owners.brokers.contains_key(&record.owner.name).then(|| record.owner.name.clone());
             return Err(owner.map_or(Spoilt::Uncut(shard).into(), Miss::Unanswered));
         }
-        let (beat, time, before) = (rand::random(), publisher.next_time(now()), self.etcd.revision().await?);
+        let (beat, cut_at, before) = (rand::random(), now(), self.etcd.revision().await?);
         let held = ask_all(&mut lines, |_| Call::Hold(beat)).await;
         // Even if some do not hold, this lets the others go on.
         let cut = ask_all(&mut lines, |_| Call::Cut(beat)).await;
@@ -236,7 +237,7 @@ impl Keeper {
         }
         let mut seals = after.brokers.keys().chain(held.keys()).map(|name| held.get(name)?.sealed_by);
         let sealed_by = seals.next().flatten().filter(|&first| seals.all(|seal| seal == Some(first)));
-        Ok(Beat { time, before, cuts, sealed_by, after })
+        Ok((Beat { time: publisher.next_time(cut_at), before, cuts, sealed_by, after }, cut_at))
     }
 }
 

@@ -24,8 +24,8 @@ pub struct State {
     pub cuts: Option<(u64, Cuts)>,
     /// The revision at which a hand-over began, and when the last acks from before it will have been written.
     pub seal: Option<(Revision, Instant)>,
-    /// The time of the newest restore point, as the keeper last told it, or else etcd.
-    pub backed_up_at: Option<WallTime>,
+    /// The time of the newest restore point, as the keeper last told it, or else etcd, and when that was first heard.
+    pub backed_up: Option<(WallTime, Instant)>,
     /// The number of the examination of the bucket that is under way, and that of the last with its outcome.
     pub examining: Option<u64>,
     pub examined: Option<(u64, Result<(), String>)>,
@@ -46,9 +46,18 @@ impl Station {
         Some(cuts)
     }
 
+    pub fn note_backed_up(&self, time: WallTime) {
+        let backed_up = &mut self.state().backed_up;
+        if backed_up.is_none_or(|(known, _)| known != time) {
+            *backed_up = Some((time, Instant::now()));
+        }
+    }
+
     pub fn export(&self, metrics: &mut Metrics) {
-        let age =
-            self.state().backed_up_at.map(|time| Clock::start().now().wall.0.saturating_sub(time.0) / 1000);
+        // A point is no younger than the news of it, whatever its keeper's clock said.
+        let age = self.state().backed_up.map(|(time, heard)| {
+            (Clock::start().now().wall.0.saturating_sub(time.0) / 1000).max(heard.elapsed().as_secs())
+        });
         let help = "How much would be lost with the whole site; 0 without a bucket";
         metrics.gauge("broker_restore_point_age_seconds", help, age.unwrap_or(0));
     }
