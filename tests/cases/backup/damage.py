@@ -50,6 +50,17 @@ def disks_keep_the_only_good_copy(folder):
         return verdict(read=(site.read("van", 30)[0], sent))
 
 
+def lost_pack_is_uploaded_again(folder):
+    """The shard takes nothing more, so its generations never leave the disks."""
+    with Site(folder, 0, directory_bucket(folder), **SMALL) as site:
+        site.up()
+        sent = archive(site, folder, 2)
+        site.await_backup()
+        if not CONTROL:
+            pack_with(folder, sent[1]).unlink()
+        return bool(wait_until(lambda: "All its objects are there" in site.plan(), 60)), site.plan()
+
+
 def hand_over_mends_the_bucket(folder):
     bucket = directory_bucket(folder)
     with Site(folder, 0, bucket, **SMALL) as old, Site(folder, 1, bucket, **SMALL) as new:
@@ -247,6 +258,7 @@ CASES = by_name(
     waiting_broker_sees_a_promotion,
     deleted_topic_leaves_the_bucket,
     disks_keep_the_only_good_copy,
+    lost_pack_is_uploaded_again,
     hand_over_mends_the_bucket,
     points_outlive_a_lost_piece,
     hole_is_refused_until_it_is_accepted,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use probe::Bug;
 use rand::RngExt;
 
+use super::patrol::Patrol;
 use super::reader::{Generations, Reader};
 use super::upload::{self, Upload};
 use super::writer::Writer;
@@ -55,8 +56,9 @@ pub(super) struct Archiver {
     listed: Vec<GenerationId>,
     /// During a hand-over, which gives up all the disks: the generations on them that have been read back since it began.
     read_back: Option<BTreeSet<GenerationId>>,
-    /// Whether the upload is a last look for the sake of a hand-over, after which the generation keeps its seats.
+    /// Whether the upload is a last look for the sake of a hand-over or the patrol, after which the generation keeps its seats.
     stays_on_disks: bool,
+    patrol: Patrol,
     review_at: Time,
     roll_at: Time,
     /// What the open generation had at the last tick.
@@ -95,6 +97,8 @@ impl Archiver {
         closed: &[ClosedGeneration],
         env: &mut Env,
     ) -> Self {
+        // Shards that were opened together should not all roll together.
+        let roll_at = env.now.time + tuning.period.mul_f64(env.rng.random());
         let mut archiver = Self {
             tuning,
             epoch,
@@ -108,9 +112,9 @@ impl Archiver {
             listed: Vec::new(),
             read_back: None,
             stays_on_disks: false,
+            patrol: Patrol::new(roll_at),
             review_at: Time::default(),
-            // Shards that were opened together should not all roll together.
-            roll_at: env.now.time + tuning.period.mul_f64(env.rng.random()),
+            roll_at,
             counted: Extent::default(),
             short_since: None,
             is_held_up: false,
@@ -173,6 +177,7 @@ impl Archiver {
         let (now, confirmed) = (env.now.time, writer.confirmed());
         let earlier = mem::replace(&mut self.counted, confirmed);
         env.uploads.note_written(upload::weight(confirmed) - upload::weight(earlier), now);
+        self.patrol.tick(self.first.shard, closed, self.tuning.period, env);
         let mut wants_roll = false;
         if self.review_at <= now {
             self.review_at = now + REVIEW_INTERVAL;
@@ -215,8 +220,11 @@ impl Archiver {
         }
         let leaving = listed.first().copied().filter(|_| writer.is_described());
         let ordinary = leaving.or(waiting().next());
-        let (open, next) =
-            (writer.key(), ordinary.or_else(|| closed.iter().find(|record| self.awaits_read_back(record))));
+        let is_in_doubt = |record: &&ClosedGeneration| {
+            self.awaits_read_back(record)
+                || (self.patrol.incomplete == Some(record.id) && record.is_on_disks())
+        };
+        let (open, next) = (writer.key(), ordinary.or_else(|| closed.iter().find(is_in_doubt)));
         match (&self.upload, next) {
             (Some(upload), _) if upload.is_whole() && self.mark.is_none() => {
                 let mark = Archiving {
@@ -233,6 +241,7 @@ impl Archiver {
                 let permit = env.uploads.permit(weight, self.tuning.pack_bytes);
                 let is_new = record.archived.is_none() && record.id >= self.first.generation;
                 self.stays_on_disks = ordinary.is_none();
+                self.patrol.incomplete.take_if(|id| *id == record.id);
                 self.upload = Some(Upload::start(
                     Archived::whole(env.cluster).name(open.shard, record),
                     record,
@@ -345,6 +354,7 @@ impl Archiver {
         closed: &[ClosedGeneration],
         env: &mut Env,
     ) {
+        self.patrol.on_reply(id, &reply);
         if self.sweep.take_if(|awaited| *awaited == id).is_some() {
             if reply != (ArchiveReply::Swept { has_more: false }) {
                 self.want_sweep(env);

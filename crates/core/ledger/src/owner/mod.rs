@@ -18,6 +18,7 @@ mod gathering;
 mod merge;
 mod moved_seats;
 mod nodes;
+mod patrol;
 mod placement;
 mod reader;
 mod recovery;

@@ -38,7 +38,7 @@ pub async fn verify(etcd: &Client, address: Option<&Address>) -> Result<()> {
     }
     ensure!(
         damaged.is_empty(),
-        "{} archived generations are not whole; put their objects back, or see `cluster accept-loss --bucket`",
+        "{} archived generations are not whole; put their objects back, or see `cluster accept-loss --bucket`. What is missing there and still on the disks is uploaded again by itself",
         damaged.len()
     );
     match point {
