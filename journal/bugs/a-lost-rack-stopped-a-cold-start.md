@@ -16,7 +16,7 @@ A restore from before such a word can then go unnoticed. No witness is to be had
 If the rack took a member along, one restart of another waited too. Its disk might be old, and it might have committed a write with the absent one alone.
 
 **Fix.** Members now look at each other every second (`etcd-supervisor/src/absence.rs`). One that has seen a quorum work after a member fell silent for everybody, and has kept the other in sight until that stopped, has every committed write. It says so, and the restarted member starts.
-If it lost sight of the other while that still ran, or was frozen itself, the two may have met unseen, and the wait stays. A machine that crashes looks just like that. So the wait stays then, and if both restart; `racks/lost-before-both-members-restart` is expected to fail. A note on the restarted member's disk cannot help, since that disk is what is doubted.
+If it lost sight of the other while that still ran, or was frozen itself, the two may have met unseen, and the wait stays. A machine that crashes looks just like that. So the wait stays then, and if both restart; `racks/lost-before-both-members-restart` is expected to fail. So is `racks/lost-just-before-a-member-restarts`, by chance: if no quorum has worked since the loss was seen, the two may have written last. A note on the restarted member's disk cannot help, since that disk is what is doubted.
 
 The two could still meet and part again between two looks, or behind a firewall that refuses connections as a stopped process does. A write is lost only if the disk is then also an old one. The start is cold, so the roll call treats that as it does any restore.
 

@@ -4,6 +4,5 @@
 
 | Check | What could pass unseen | What would close it |
 |---|---|---|
-| `racks/lost-with-its-member` waits before the restart | A restart just after the loss | Keep the old form too |
 
 Two more changed tests have their old forms back, as known issues: a growth from two partitions, and an idle broker behind a translated address.

@@ -10,6 +10,8 @@ Grants were at first withheld, since to revoke a right that etcd lacks wrote not
 
 A reading then showed that `mqttLevels` came back too, which ends the sessions that devices have begun since. A test repeated the change. It now stays in a namespace that has topics.
 
+An independent test of the operator's tools deleted a tenant and lifted a cap that etcd lacked. Neither request wrote anything, so both came back. After a skip such requests now leave a mark too (`metadata/skipped-nodes-undo-no-later-wish`).
+
 ## What cannot come back
 
 Both histories have been confirmed by then, so no rule is right for everything. The node logs each key that it leaves.

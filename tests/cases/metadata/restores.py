@@ -263,6 +263,30 @@ def skipped_nodes_bring_their_changes_back(folder):
         return found == due, f"the rights, topics, schema's status, time to live and namespaces are {found}"
 
 
+def skipped_nodes_undo_no_later_wish(folder):
+    """A tenant and a cap that only skipped nodes know are deleted and lifted, which changes nothing in etcd. The nodes return."""
+    cap = "namespaces/public/default/maxProducersPerTopic"
+    with Cluster(folder, storage=4) as cluster:
+        ignorant, knowing = ("storage-0", "storage-1"), ("storage-2", "storage-3")
+        cluster.up()
+        cluster.sure("POST", "namespaces/public/default/maxConsumersPerTopic", 9)
+        cluster.kill(*ignorant)
+        cluster.back_up_etcd()
+        cluster.sure("PUT", "tenants/gone", {"adminRoles": ["eve"]})
+        cluster.sure("POST", cap, 1)
+        cluster.kill()
+        cluster.restore_etcd()
+        cluster.start(*ignorant, "broker")
+        require(wait_until(lambda: "with it: storage-2, storage-3." in cluster.command("cluster", "skip-absent")[1], 60), "no roll call")
+        require(*cluster.command("cluster", "skip-absent", "--yes"))
+        cluster.sure("DELETE", cap)
+        require(cluster.answer("DELETE", "tenants/gone")[0] == 404, "nothing was lost")
+        for node in knowing:
+            cluster.stop_with_a_whole_copy(node)
+        found = cluster.answer("GET", "tenants/gone")[0], cluster.sure("GET", cap)
+        return found == (404, None), f"the tenant's status and the cap are {found}"
+
+
 def unsaved_deletion(folder):
     """No storage node can save a deletion, which is repeated at another broker. Then etcd is lost."""
     with Cluster(folder, "broker:wait_seconds=3", brokers=2) as cluster:
@@ -315,5 +339,6 @@ CASES = (
     late_node_undoes_nothing,
     rights_outlive_a_restore,
     skipped_nodes_bring_their_changes_back,
+    skipped_nodes_undo_no_later_wish,
     unsaved_deletion,
 )

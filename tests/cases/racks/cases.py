@@ -224,14 +224,14 @@ def last_of_its_rack(folder):
         return is_drained and verifies(stage) and "only two racks" in operate(stage, "cluster verify")[1], said
 
 
-def after_a_lost_rack(folder, roles, *restarted):
+def after_a_lost_rack(folder, roles, *restarted, waits=True):
     """The cluster has outlived a rack's nodes of these `roles`. Then some members of etcd restart, and the broker."""
     with Stage(folder, SMALL_JOURNAL, brokers=1, storage=6, meta=3, racks=3) as stage:
         stage.up()
         if not CONTROL:
             stage.kill(*zone(stage, 0, *roles))
         require(publish(stage, "one", 60) == TOPICS, "the cluster did not outlive the rack")
-        if "meta" in roles and not CONTROL:
+        if waits and "meta" in roles and not CONTROL:
             wait_until(lambda: "etcd goes on without" in (stage.folder / "meta-2.log").read_text(), 15)
         stage.kill(*restarted, "broker")
         stage.start(*restarted, "broker")
@@ -245,6 +245,10 @@ def lost_at_a_cold_start(folder):
 
 def lost_with_its_member(folder):
     return after_a_lost_rack(folder, ["storage", "meta"], "meta-1")
+
+
+def lost_just_before_a_member_restarts(folder):
+    return after_a_lost_rack(folder, ["storage", "meta"], "meta-1", waits=False)
 
 
 def lost_before_both_members_restart(folder):
@@ -286,5 +290,5 @@ def own_zone(folder):
 
 CASES = by_name(
     after_restart, after_outage, striped, second_zone, zone_after_zone, zone_full, zone_full_for_long, zone_full_of_four, labelled_late, last_of_its_rack,
-    own_zone, lost_at_a_cold_start, lost_with_its_member, lost_before_both_members_restart, wide_drain,
+    own_zone, lost_at_a_cold_start, lost_with_its_member, lost_just_before_a_member_restarts, lost_before_both_members_restart, wide_drain,
 )

@@ -6,7 +6,8 @@
 //! | Writer | It stops with less free than |
 //! |---|---|
 //! | Repair of other nodes' seats, and merges | The reserve and a tenth of the disk |
-//! | Repair of the node's own seats | The reserve |
+//! | Repair of empty seats that only this node can take | The reserve |
+//! | Repair of the node's own seats | A quarter of the reserve, since they may have held that much |
 //! | Topics' entries: messages, feeds' pointers and tables | The reserve. What is under way by then, a quarter of it. |
 //! | Shards' records: acks, deletions, snapshots, contents and trims | An eighth of the reserve. Owners aim to leave half. |
 //! | Recoveries' copies, flushes and tidying | Nothing |
@@ -171,11 +172,21 @@ impl Space {
         self.status.room = self.status.room.min(self.room_in(self.status.free_bytes));
     }
 
-    /// Keeps only those that come before the reserve is reached, since one pull can be larger than all of that.
+    /// Whether there is room for an entry that repair has pulled.
+    pub fn admits_pulled(&self, entry: &Entry, is_own_seat: bool) -> bool {
+        let left = self.status.free_bytes.saturating_sub(cost(&entry.to_ref()));
+        match self.status.room {
+            Room::Ample => true,
+            Room::Reserve => is_own_seat && left >= self.reserve / ENTRIES_LEAVE,
+            Room::None => false,
+        }
+    }
+
+    /// Keeps only those that there is room for, since one pull can be larger than the whole reserve.
     /// The survey after the pull finds the others missing.
-    pub fn admit_pulled(&mut self, task: MaintenanceId, entries: &mut Vec<Entry>) {
+    pub fn admit_pulled(&mut self, task: MaintenanceId, entries: &mut Vec<Entry>, is_own_seat: bool) {
         entries.retain(|entry| {
-            let fits = self.status.room == Room::Ample;
+            let fits = self.admits_pulled(entry, is_own_seat);
             if fits {
                 self.consume(cost(&entry.to_ref()));
             }

@@ -382,6 +382,12 @@ mod tests {
     }
 
     #[test]
+    fn brokers_of_builds_with_five_reasons_for_a_drop_and_with_more_read_each_others_counts() {
+        let drops: topics::Drops = serde_json::from_str("[1,2,3,4,0]").unwrap();
+        assert_eq!(serde_json::to_string(&drops).unwrap(), "[1,2,3,4,0]");
+    }
+
+    #[test]
     fn golden_owner() {
         let mut golden = golden::Golden::new(formats::NODE_API, "owner");
         golden.heading("What one broker asks of a topic's owner");

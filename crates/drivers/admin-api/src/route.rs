@@ -160,6 +160,7 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
         api.check_caller().await?;
     }
     let may_change = parts.method != Method::GET || work == Work::Lookup;
+    let is_deletion = parts.method == Method::DELETE;
     let (store, patience) = (api.store.clone(), broker.patience());
     parts.extensions.insert(api);
     if T::body().is_none() {
@@ -172,6 +173,9 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
     let response = handler.call(Request::from_parts(parts, body), broker);
     let (response, pass) =
         tokio::spawn(async move { (response.await, pass) }).await.expect("a panic ends the process");
+    if is_deletion && response.status() == StatusCode::NOT_FOUND {
+        metadata::latecomer::note_vain_deletion(&store).await?;
+    }
     if may_change && !response.status().is_server_error() {
         let saved = tokio::time::timeout(patience, store.saved()).await;
         saved.map_err(|_| Failure::unavailable(metadata::Copies::NOT_SAVED))?;

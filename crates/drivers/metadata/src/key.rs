@@ -98,6 +98,8 @@ pub(crate) const SKIPPED: &str = "/ledgerline/skipped/";
 pub(crate) const HANDED_IN: &str = "/ledgerline/handed-in/";
 /// The roles whose rights in a namespace have been set or revoked after such a roll call.
 pub(crate) const ROLES_CHANGED: &str = "/ledgerline/role-changed/";
+/// The namespaces in which a policy has been set to the value that it had, after such a roll call.
+pub(crate) const POLICIES_SET: &str = "/ledgerline/policies-set/";
 /// The roll call with which the store was last rebuilt, or none. It is absent if the cluster is older than contents.
 pub const REBUILT: &str = "/ledgerline/rebuilt";
 /// Present from the first write of a rebuild until its last.
@@ -144,7 +146,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
     CATALOGUE_TOUCHED,
 ];
 /// What the cluster knows of itself. It is kept as the catalogue is, but a cluster that is restored from a bucket has its own.
-pub(crate) const OWN: &[&str] = &[SITE, BUCKET, ROLES_CHANGED];
+pub(crate) const OWN: &[&str] = &[SITE, BUCKET, ROLES_CHANGED, POLICIES_SET];
 /// What else they copy, for a rebuild to decide by.
 pub(crate) const COPIED_BESIDES: &[&str] =
     &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, INHERITED_SHARDS, MARKS, PLACES];
@@ -324,6 +326,10 @@ pub fn parse_seat(node: &str, key: &str) -> Option<Key> {
         generation: GenerationId(generation.parse().ok()?),
         tenure: Tenure::parse(tenure)?,
     })
+}
+
+pub(crate) fn policies_set(namespace: &str) -> String {
+    format!("{POLICIES_SET}{namespace}")
 }
 
 #[cfg(test)]

@@ -45,6 +45,14 @@ pub async fn is_expected(store: &impl Store) -> Result<bool, Error> {
     Ok(!store.list(key::SKIPPED.into()).await?.is_empty())
 }
 
+/// Call it after a deletion that found nothing. It may have been meant for what only a skipped node knows.
+pub async fn note_vain_deletion(store: &impl Store) -> Result<(), Error> {
+    if is_expected(store).await? {
+        store.transact(Txn::of([Op::put(key::CATALOGUE_TOUCHED.into(), &())])).await?;
+    }
+    Ok(())
+}
+
 /// Gives the store what it lacks of a copy that was made under `roll_call`, if a skip has passed that copy over. It can be
 /// interrupted, and made again.
 pub async fn hand_in(store: &impl Store, roll_call: RollCallId, ours: &Catalogue) -> Result<Returned, Error> {
@@ -73,7 +81,9 @@ pub async fn hand_in(store: &impl Store, roll_call: RollCallId, ours: &Catalogue
             list.push(key::grants(namespace));
             continue;
         }
-        if has_home && keys.iter().all(|key| histories.may_restore(key)) {
+        let is_settled =
+            matches!(part, Part::Namespace(name) if histories.is_written(&key::policies_set(name)));
+        if has_home && !is_settled && keys.iter().all(|key| histories.may_restore(key)) {
             histories.restore(store, part, &keys).await?;
             returned.restored.extend(keys.into_iter().cloned());
             continue;

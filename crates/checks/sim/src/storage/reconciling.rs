@@ -156,6 +156,7 @@ impl Reconciling {
                         task,
                         storage_engine::Maintenance::Store(..)
                             | storage_engine::Maintenance::Adopt(..)
+                            | storage_engine::Maintenance::Refill(..)
                             | storage_engine::Maintenance::Drop { .. }
                     ) {
                         env.pass(Moment::Reconciling, self.host);

@@ -119,10 +119,10 @@ impl Roster {
             || record.state != StorageState::Active
     }
 
-    /// The disks that can take a seat, with the room that they have.
+    /// The disks that may take a seat, with the room that they have.
     pub(super) fn targets(&self) -> impl Iterator<Item = (Holder, Presence)> {
         self.active().filter_map(|(name, record, life)| {
-            let Life::Present(presence @ Presence { free_bytes: 1.., .. }) = life else { return None };
+            let Life::Present(presence) = life else { return None };
             Some((Holder { node: name.clone(), disk: record.disk }, presence))
         })
     }

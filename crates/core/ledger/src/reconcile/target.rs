@@ -143,7 +143,17 @@ impl<'a> Outlook<'a> {
     }
 
     fn has_room(&self, repair: &Repair, presence: Presence) -> bool {
-        presence.has_spare_room() || !self.takes_spare_room(repair)
+        presence.has_spare_room()
+            || (!self.takes_spare_room(repair) && (presence.free_bytes > 0 || self.is_last_resort(repair)))
+    }
+
+    /// A full node still takes back a seat that it had on its last disk, if no other node has room for that.
+    fn is_last_resort(&self, Repair { seat, target }: &Repair) -> bool {
+        let could_take = |(other, presence): (Holder, Presence)| {
+            presence.has_spare_room() && !self.has_other_seat(*seat, &other.node)
+        };
+        self.closed.seats[*seat].as_ref().is_some_and(|holder| holder.disk != target.disk)
+            && !self.roster.targets().any(could_take)
     }
 
     fn spread_with(&self, seat: usize, node: &str) -> Spread {
@@ -228,5 +238,5 @@ fn target_of(closed: &ClosedGeneration, seat: usize) -> Option<&Holder> {
 fn draw(mut choices: Vec<Choice>, rng: &mut impl RngExt) -> Option<Repair> {
     let best = choices.iter().map(|choice| choice.merit).max()?;
     choices.retain(|choice| choice.merit == best);
-    Some(choices.choose_weighted(rng, |choice| choice.free_bytes as f64).ok()?.repair.clone())
+    Some(choices.choose_weighted(rng, |choice| choice.free_bytes.max(1) as f64).ok()?.repair.clone())
 }

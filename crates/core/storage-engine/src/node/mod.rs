@@ -177,7 +177,16 @@ impl Node {
             }
             Maintenance::Adopt(..) if !self.space.has_spare_room() => result = Some(MaintenanceResult::Full),
             Maintenance::Store(key, entries) | Maintenance::Adopt(key, entries) => {
-                self.space.admit_pulled(id, entries);
+                self.space.admit_pulled(id, entries, false);
+                self.replica.observe(*key);
+            }
+            Maintenance::Refill(_, entries)
+                if entries.first().is_some_and(|first| !self.space.admits_pulled(first, true)) =>
+            {
+                result = Some(MaintenanceResult::Full)
+            }
+            Maintenance::Refill(key, entries) => {
+                self.space.admit_pulled(id, entries, true);
                 self.replica.observe(*key);
             }
             Maintenance::Drop { key, .. } => self.store.give_up(*key, &[]),

@@ -195,9 +195,7 @@ impl Scheduler {
                 Step::Wait(until) => return until,
                 Step::Store(entries) => {
                     cx.counts.pulled_bytes += ledger::payload_bytes(&entries);
-                    let task =
-                        if takes_spare_room(key, cx) { Maintenance::Adopt } else { Maintenance::Store };
-                    cx.start(task(key, entries));
+                    cx.start(storing(key, entries, cx));
                 }
                 Step::Ask(_) if cx.now < ask_at => return ask_at,
                 Step::Ask(closed) if closed.is_draft() && cx.now < self.merge_at => return self.merge_at,
@@ -257,6 +255,19 @@ fn copies_missing(key: Key, cx: &Context) -> usize {
         cx.generations[&key].closed().filter(|it| !it.is_draft()).map_or(&[][..], |closed| &closed.seats);
     let others = seats.iter().flatten().filter(|holder| holder.node != cx.me.node);
     seats.len() - others.filter(|holder| cx.roster.is_readable(holder)).count()
+}
+
+/// The task says how much of the disk these entries may take.
+fn storing(key: Key, entries: Vec<ledger::Entry>, cx: &Context) -> Maintenance {
+    let mut holders =
+        cx.generations[&key].closed().into_iter().flat_map(|closed| closed.seats.iter().flatten());
+    if takes_spare_room(key, cx) {
+        Maintenance::Adopt(key, entries)
+    } else if holders.any(|holder| holder.node == cx.me.node) {
+        Maintenance::Refill(key, entries)
+    } else {
+        Maintenance::Store(key, entries)
+    }
 }
 
 fn takes_spare_room(key: Key, cx: &Context) -> bool {

@@ -233,3 +233,15 @@ fn a_pull_that_is_larger_than_the_disk_leaves_the_reserve() {
         assert_eq!(rig.unreadable(KEY, 1, 0..100), []);
     }
 }
+
+#[test]
+fn a_node_takes_back_its_own_seat_as_deep_as_messages_go_and_no_deeper() {
+    let settings = Settings { capacity_bytes: Some(400 << 10), reserve_bytes: 50 << 10, ..Settings::tiny() };
+    let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
+    for ledger in 1..100 {
+        rig.task(Maintenance::Refill(KEY, entries(KEY, ledger, 0..500)));
+        rig.pass_seconds(2);
+    }
+    assert_eq!(rig.node.status().room, Room::Reserve);
+    assert!(rig.node.stats().free_bytes < settings.reserve_bytes / 3);
+}

@@ -101,7 +101,23 @@ impl DropReason {
 
 /// How many messages have been dropped, for each reason.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u64>", into = "Vec<u64>")]
 pub struct Drops([u64; DropReason::ALL.len()]);
+
+/// A broker of another build may count more reasons, or fewer.
+impl From<Vec<u64>> for Drops {
+    fn from(counts: Vec<u64>) -> Self {
+        Self(std::array::from_fn(|reason| counts.get(reason).copied().unwrap_or(0)))
+    }
+}
+
+/// The later reasons are left out while they are zero, so that a broker which lacks them reads the rest.
+impl From<Drops> for Vec<u64> {
+    fn from(Drops(counts): Drops) -> Self {
+        let last = counts.iter().rposition(|&messages| messages > 0).unwrap_or(0);
+        counts[..=last.max(DropReason::Lost as usize)].to_vec()
+    }
+}
 
 impl Drops {
     /// Each reason with its count, even if that is zero.

@@ -127,7 +127,7 @@ async fn count_shard(etcd: Client, nodes: Arc<Nodes>, shard: ShardId) -> Result<
         findings.seated.retain(|seated| seated.key != key);
         let nodes = record.value.seats.iter().map(|seat| Some(seat.as_ref()?.node.clone())).collect();
         findings.seated.push(Seated { key, is_open: false, nodes });
-        findings.contents_copies = findings.contents_copies.max(contents_copies(&held));
+        findings.contents_copies = findings.contents_copies.max(contents_copies(&held, &held));
         findings.closed.push((key, count(&record.value, &held, replication)));
         findings.given_up +=
             record.value.lost.values().flatten().map(|lost| lost.end - lost.start).sum::<u64>();
@@ -143,7 +143,11 @@ async fn count_open(etcd: &Client, nodes: &Nodes, shard: ShardId) -> Result<Find
     findings.seated.push(Seated { key, is_open: true, nodes: seats.collect() });
     let names = || open.seats.iter().flatten().map(|seat| &seat.node).collect();
     let held = copies::scrub(key, names(), nodes).await;
-    findings.contents_copies = contents_copies(&held);
+    findings.contents_copies = contents_copies(&held, &held);
+    if (1..replication.ack_quorum()).contains(&findings.contents_copies) {
+        tokio::time::sleep(ARRIVAL).await;
+        findings.contents_copies = contents_copies(&held, &copies::scrub(key, names(), nodes).await);
+    }
     let unseen = copies::unseen_seats(shard, &open, &held, nodes).await;
     findings.unverified = (!copies::blind_spots(&open, replication, unseen).is_empty()).then_some(key);
     if let Some(so_far) = copies::as_if_closed(&open, &held) {
@@ -162,11 +166,13 @@ async fn count_open(etcd: &Client, nodes: &Nodes, shard: ShardId) -> Result<Find
     })
 }
 
-fn contents_copies(held: &Held) -> usize {
-    held.values()
-        .filter_map(|held| held.get(&LedgerId::CONTENTS)?.first())
-        .filter(|entries| entries.start == 0)
-        .count()
+/// The fewest copies that are `held` of any entry of the contents that was `seen`. Contents in parts count only whole.
+fn contents_copies(seen: &Held, held: &Held) -> usize {
+    let ranges = |held: &Held| -> Vec<_> {
+        held.values().filter_map(|held| held.get(&LedgerId::CONTENTS)).flatten().cloned().collect()
+    };
+    let (end, held) = (ranges(seen).iter().map(|range| range.end).max().unwrap_or(0), ranges(held));
+    (0..end).map(|entry| held.iter().filter(|range| range.contains(&entry)).count()).min().unwrap_or(0)
 }
 
 /// Counts only the copies that a reader would find: on a seat of the write set, or on an extra holder.
@@ -206,4 +212,18 @@ fn report(generations: &BTreeMap<Key, (Counts, usize)>, wanted: usize) -> Result
         short.len()
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn contents_in_parts_have_as_many_copies_as_their_rarest_part() {
+        let holding = |(node, end): (&str, u64)| {
+            (node.into(), [(LedgerId::CONTENTS, Vec::from_iter(Some(0..end)))].into())
+        };
+        let held = Held::from([("a", 3), ("b", 1), ("c", 1)].map(holding));
+        assert_eq!(contents_copies(&held, &held), 1);
+    }
 }

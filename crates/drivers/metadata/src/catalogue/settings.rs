@@ -62,6 +62,10 @@ pub async fn change<E: From<Failure>>(
         if after.notes != before.notes {
             txn.then.push(Op::put(key::notes(namespace), &after.notes));
         }
+        // A skipped node may know another value, which must not come back now.
+        if after == before && crate::latecomer::is_expected(store).await.map_err(Failure::from)? {
+            txn.then.push(Op::put(key::policies_set(namespace), &()));
+        }
         if txn.then.is_empty() || store.transact(txn).await.map_err(Failure::from)?.guards_held {
             return Ok(after);
         }
