@@ -307,7 +307,7 @@ def full_disk_refills(folder):
         store(cluster, TOPIC, 50 if CONTROL else 250, 100_000, keys=1)
         cluster.kill("storage")
         for name in cluster.names("storage"):
-            cluster.nodes[name]["command"] += ["--set", f"reserve_bytes={20 * MIB}"]
+            cluster.nodes[name]["command"] += ["--set", f"reserve_bytes={30 * MIB}"]
         cluster.up("storage")
         is_whole = lambda: wait_until(lambda: ledgerline("cluster", "verify", "--dir", cluster.folder)[0], 60, every=1)
         if not is_whole():
