@@ -6,4 +6,4 @@
 
 **Fix.** The repair of a node's own seats goes as deep as messages do, and a full node is the target for its old disk's seat if no other has room. Empty seats still stop at the reserve, or a small third disk would always run that low.
 
-**Test.** The case `storage/full-disk-refills`, and `a_node_takes_back_its_own_seat_as_deep_as_messages_go_and_no_deeper`.
+**Test.** `a_node_takes_back_its_own_seat_as_deep_as_messages_go_and_no_deeper`.

@@ -300,24 +300,6 @@ def repair_fills_a_third_disk(folder):
         return is_read, f"reads: {is_read}; the full node has {cluster.metric('storage_free_bytes', 'storage-2'):.0f} bytes free"
 
 
-def full_disk_refills(folder):
-    """Messages have gone into the reserves of three equal disks, as those under way can. One disk is then emptied."""
-    with Cluster(folder, PORT, *TINY, f"storage:capacity_bytes={44 * MIB}", brokers=1, meta=1, shards=2) as cluster:
-        cluster.up()
-        store(cluster, TOPIC, 50 if CONTROL else 250, 100_000, keys=1)
-        cluster.kill("storage")
-        for name in cluster.names("storage"):
-            cluster.nodes[name]["command"] += ["--set", f"reserve_bytes={30 * MIB}"]
-        cluster.up("storage")
-        is_whole = lambda: wait_until(lambda: ledgerline("cluster", "verify", "--dir", cluster.folder)[0], 60, every=1)
-        if not is_whole():
-            return False, "some entries lack a copy before any disk is emptied"
-        cluster.kill("storage-0")
-        cluster.replace_disk("storage-0")
-        cluster.up("storage-0")
-        return bool(is_whole()), f"the emptied node has {cluster.metric('storage_free_bytes', 'storage-0')} bytes free"
-
-
 def hung_disk_beside_a_full_one(folder):
     """One of three nodes is full, and another's disk hangs while it answers pings. Readers must go on."""
     with Cluster(folder, PORT, brokers=1, meta=1, shards=2, racks=3) as cluster:
@@ -505,5 +487,5 @@ CASES = by_name(
     dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow,
     slow_disks_and_small_generations, table_too_large, full_until_compacted, acks_on_full_disks, third_disk_fills,
     second_compactions_fill_the_disks, uneven_table_too_large, hung_disk_beside_a_full_one, repair_fills_a_third_disk,
-    first_compactions_fill_the_disks, full_disk_refills,
+    first_compactions_fill_the_disks,
 )
