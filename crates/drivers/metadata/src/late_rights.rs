@@ -13,13 +13,23 @@ use crate::kv::{Op, Store, Txn};
 use crate::origin::Origin;
 use crate::{Error, copy, key};
 
+const EVERY_ROLE: &str = "";
+
 /// Call it before a role's rights in a namespace are set or revoked.
 pub async fn note_change(store: &impl Store, namespace: &str, role: &str) -> Result<(), Error> {
     if !store.list(key::SKIPPED.into()).await?.is_empty() {
-        let notes = [note_key(namespace, role), key::GRANTS_CHANGED.into()];
-        store.transact(Txn::of(notes.map(|key| Op::put(key, &())))).await?;
+        store.transact(Txn::of(note(namespace, role))).await?;
     }
     Ok(())
+}
+
+/// A namespace that is made after a skip has all its rights from its maker, whatever a namesake had.
+pub(crate) fn note_creation(namespace: &str) -> [Op; 2] {
+    note(namespace, EVERY_ROLE)
+}
+
+fn note(namespace: &str, role: &str) -> [Op; 2] {
+    [note_key(namespace, role), key::GRANTS_CHANGED.into()].map(|key| Op::put(key, &()))
 }
 
 /// A copy that a skip has passed over.
@@ -66,6 +76,9 @@ impl LateCopy<'_> {
             // A skip without that record is from a build that left no notes.
             may_grant: newest.is_some() && !self.may_meet_namesakes,
         };
+        if merge.settled.contains(EVERY_ROLE) {
+            return Ok(copied == stored);
+        }
         let merged = merge.grants(&copied, &stored);
         let txn = Txn::of([Op::put(grants_key, &merged), Op::put(key::GRANTS_CHANGED.into(), &())])
             .guarded(newest_key, read.revision_at(1))

@@ -105,3 +105,22 @@ fn a_late_copy_brings_its_policies_back_and_ends_no_devices_session() {
     assert_eq!((found.mqtt_levels, found.schemas_are_fixed), (0, true));
     assert_eq!(returned.overruled, [key::namespace(NAMESPACE)]);
 }
+
+#[test]
+fn a_namespace_that_is_made_after_the_skip_keeps_the_rights_that_it_was_made_with() {
+    use metadata::catalogue::Failure;
+    use metadata::catalogue::settings::{self, Expect};
+
+    let store = restored_and_skipped();
+    let of = |role: &str| Grants {
+        namespace: [(role.into(), [Action::Consume].into())].into(),
+        ..Grants::default()
+    };
+    let made = settings::change::<Failure>(&store, "t/new", Expect::New, |settings| {
+        settings.grants = of("ann");
+        Ok(())
+    });
+    metadata::without_waiting(made).unwrap();
+    hand_in(&store, &copy_after(|lost| write(lost, Op::put(key::grants("t/new"), &of("eve")))));
+    assert_eq!(at_once(store.get::<Grants>(key::grants("t/new"))).unwrap().value, of("ann"));
+}

@@ -63,8 +63,13 @@ pub async fn change<E: From<Failure>>(
             txn.then.push(Op::put(key::notes(namespace), &after.notes));
         }
         // A skipped node may know another value, which must not come back now.
-        if after == before && crate::latecomer::is_expected(store).await.map_err(Failure::from)? {
+        let is_new = expect == Expect::New;
+        if (is_new || after == before) && crate::latecomer::is_expected(store).await.map_err(Failure::from)? {
             txn.then.push(Op::put(key::policies_set(namespace), &()));
+            if is_new {
+                txn.then.retain(|op| *op != grants::notice());
+                txn.then.extend(crate::late_rights::note_creation(namespace));
+            }
         }
         if txn.then.is_empty() || store.transact(txn).await.map_err(Failure::from)?.guards_held {
             return Ok(after);
