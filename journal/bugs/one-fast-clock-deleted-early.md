@@ -4,11 +4,12 @@
 
 **Cause.** Each broker went by its machine's clock alone.
 
-**Fix.** A broker asks up to eight other nodes for their time, every 10 s and after each jump of its own (`broker/src/clock_check.rs`). If most clocks agree within a second, and its own does not, it goes by theirs and logs an error (`control/src/clocks.rs`).
-A jump already ended the lease on the limits. That is now renewed only after the comparison, so nothing is dropped in between.
+**Fix.** A broker asks up to eight other nodes for their time, every 10 s and after each jump of its own (`broker/src/clock_check.rs`). A jump already ended the lease on the limits. That is now renewed only once some node has answered, and most clocks are not over 10 s behind (`control/src/clocks.rs`).
 
-To hold the clock still until the others have answered was rejected: after a pause of the whole machine, new messages would be dated before it.
+**Tried, and taken back.** At first the broker went by the others' time. An independent test showed three new losses. A right clock followed two fast nodes while the rest were silent. And messages that were dated just before a correction, or just before its end, expired at once.
 
-**What is left.** Without a majority, nothing tells which clock is right, and the broker keeps what it had. Between a jump and its comparison, usually a tenth of a second, delays and the dates of new messages go by the wrong clock.
+**Cost.** Until its clock is mended, such a broker deletes nothing, its subscriptions wait at what it takes for expired, and a producer that repeats an ID reconnects.
 
-**Test.** The case `expiry/one-clock-is-fast`, and `only_a_majority_that_agrees_overrules_a_clock`.
+**What is left.** Delays, and a device's Message Expiry Interval, need no lease, and go by the wrong clock. A slow clock dates messages too early, so they expire early once it is mended. If most of the nodes that answer are as fast, nothing tells.
+
+**Test.** The case `expiry/one-clock-is-fast`, and `a_clock_is_trusted_unless_half_of_all_are_behind_it`.

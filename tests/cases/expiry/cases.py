@@ -275,7 +275,7 @@ def message_falls_between_chunks_that_cross_a_roll(site):
 
 
 def one_clock_is_fast(folder):
-    """A broker's clock jumps a day ahead of the others', and it then restarts with that clock. Control: it stays right."""
+    """A broker's clock jumps a day ahead of the others', is still so at a restart, and is then mended. Control: it stays right."""
     with members.small_cluster(folder) as cluster:
         (fault := folder / "clock").write_bytes(bytes(8))
         cluster.environment["broker-0"].update(LD_PRELOAD=str(PROGRAMS / "clock.so"), CLOCK_FAULT=str(fault))
@@ -290,6 +290,9 @@ def one_clock_is_fast(folder):
         cluster.kill("broker")
         cluster.up("broker")
         require(cluster.publish([("scans", "last")], 60), "nothing was stored after the restart")
+        time.sleep(5)
+        with open(fault, "r+b") as file:
+            file.write(bytes(8))
         first = members.drain(attach(), 60, most=1)
         return first == ["young"], f"the first to come was {first}"
 

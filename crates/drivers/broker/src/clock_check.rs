@@ -1,13 +1,13 @@
 //! Comparing the machine's wall clock with the other nodes', by the rule in [`control::clocks`].
 //!
-//! A jump of the clock ends each lane's lease on the limits, and none is renewed until the clock has been compared again.
+//! A jump of the clock ends each lane's lease on the limits, and none is renewed until the clock is trusted again.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use control::clocks::{self, AGREEMENT_MILLIS};
+use control::clocks;
 use futures_util::future::join_all;
 use ledger::{NodeName, StorageState};
 use rand::seq::SliceRandom;
@@ -16,9 +16,9 @@ use transport::Clock;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const COMPARE_EVERY: Duration = Duration::from_secs(10);
-const RETRY: Duration = Duration::from_millis(500);
+const RETRY: Duration = Duration::from_secs(2);
 /// An answer is off by half of this at most.
-const PATIENCE: Duration = Duration::from_millis(AGREEMENT_MILLIS);
+const PATIENCE: Duration = Duration::from_secs(1);
 const ASKED_MAX: usize = 8;
 
 pub struct ClockCheck {
@@ -31,8 +31,8 @@ pub struct ClockCheck {
 struct State {
     /// The other nodes' HTTP addresses, by role and name.
     addresses: BTreeMap<(&'static str, NodeName), String>,
-    /// How the machine's clock was set when it was last compared.
-    compared: Option<Duration>,
+    /// How the machine's clock was set when it was last compared, unless it was then too far ahead.
+    trusted: Option<Duration>,
 }
 
 impl ClockCheck {
@@ -65,37 +65,39 @@ impl ClockCheck {
         }
     }
 
-    /// Whether the others have been asked since the machine's clock last jumped. Nothing waits for them to answer.
-    pub fn is_compared(&self) -> bool {
+    /// Whether other nodes have borne the machine's clock out since it last jumped.
+    pub fn is_trusted(&self) -> bool {
         let setting = self.clock.started_since_1970();
-        self.state().compared.is_some_and(|compared| compared.abs_diff(setting) <= PATIENCE)
+        self.state().trusted.is_some_and(|trusted| setting <= trusted + PATIENCE)
     }
 
     async fn compare_for_ever(self: Arc<Self>) -> Infallible {
-        let (mut due, mut applied) = (Instant::now(), 0);
+        let (mut due, mut quiet_until) = (Instant::now(), Instant::now() + COMPARE_EVERY);
         loop {
-            if due <= Instant::now() || !self.is_compared() {
-                let setting = self.clock.started_since_1970();
-                let mut asked: Vec<_> = self.state().addresses.values().cloned().collect();
-                asked.shuffle(&mut rand::rng());
-                let answers = join_all(asked.iter().take(ASKED_MAX).map(|address| ahead_by(address))).await;
-                let correction = clocks::correction(&Vec::from_iter(answers.into_iter().flatten()));
-                // Small differences are the measurement's, and would only shake the clock.
-                if let Some(millis) = correction
-                    && (millis == 0 || millis.abs_diff(applied) > AGREEMENT_MILLIS / 2)
-                {
-                    applied = millis;
-                    Clock::correct_by(millis);
-                }
-                if let Some(millis) = correction.filter(|&millis| millis != 0) {
-                    tracing::error!(
-                        "most nodes' clocks differ from this machine's by {millis} ms, so it goes by theirs"
-                    );
-                }
-                self.state().compared = Some(setting).filter(|_| !asked.is_empty());
-                due = Instant::now() + if correction.is_some() { COMPARE_EVERY } else { RETRY };
+            let mut pause = LOOK_EVERY;
+            if due <= Instant::now() || !self.is_trusted() {
+                self.compare().await;
+                due = Instant::now() + COMPARE_EVERY;
             }
-            tokio::time::sleep(LOOK_EVERY).await;
+            if self.is_trusted() {
+                quiet_until = Instant::now() + COMPARE_EVERY;
+            } else if quiet_until <= Instant::now() {
+                tracing::error!(
+                    "limits drop nothing here: this machine's clock is ahead of most nodes', or none answers on its HTTP port"
+                );
+                pause = RETRY;
+            }
+            tokio::time::sleep(pause).await;
+        }
+    }
+
+    async fn compare(&self) {
+        let setting = self.clock.started_since_1970();
+        let mut asked: Vec<_> = self.state().addresses.values().cloned().collect();
+        asked.shuffle(&mut rand::rng());
+        let answers = join_all(asked.iter().take(ASKED_MAX).map(|address| ahead_by(address))).await;
+        if let Some(is_trusted) = clocks::is_trusted(&Vec::from_iter(answers.into_iter().flatten())) {
+            self.state().trusted = is_trusted.then_some(setting);
         }
     }
 
@@ -104,11 +106,14 @@ impl ClockCheck {
     }
 }
 
-/// How many milliseconds that node's clock is ahead of this machine's.
+/// How many milliseconds that node's clock is ahead of this machine's. One that will not say, as in an upgrade, objects to nothing.
 async fn ahead_by(address: &str) -> Option<i64> {
     let (began, own) = (Instant::now(), Clock::of_machine());
     let url = format!("http://{address}{}", transport::status::CLOCK_PATH);
-    let answer = transport::call::get(&url, PATIENCE).await.ok()?;
+    let answer = match transport::call::get(&url, PATIENCE).await {
+        Err(transport::call::Error::Status(_)) => return Some(0),
+        answer => answer.ok()?,
+    };
     let theirs: i64 = transport::json::decode(answer).ok()?;
     let took = Some(began.elapsed()).filter(|&took| took <= PATIENCE)?;
     Some(theirs.saturating_sub((own + took / 2).as_millis() as i64))

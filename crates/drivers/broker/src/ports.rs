@@ -309,7 +309,7 @@ impl Peers for Ports<'_> {
         let lane = self.wiring.lane.clone();
         let reply = move |reply| lane.send(vec![lane::Input::Meta(id, reply)]);
         let Metadata { membership, polls, clock_check, .. } = &self.wiring.metadata;
-        if matches!(request, MetaRequest::CheckLimits(_)) && !clock_check.is_compared() {
+        if matches!(request, MetaRequest::CheckLimits(_)) && !clock_check.is_trusted() {
             return reply(MetaReply::Unknown);
         }
         let is_for_seats = polls.seats().intercept(&request);

@@ -1,11 +1,8 @@
 //! The machine's clocks, read as the time that the deciding crates take as an argument.
 
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use ledger::{Now, Time, WallTime};
-
-static CORRECTION_MILLIS: AtomicI64 = AtomicI64::new(0);
 
 /// Copies of a clock agree with each other.
 #[derive(Clone, Copy, Debug)]
@@ -23,19 +20,12 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now {
-        let correction = CORRECTION_MILLIS.load(Ordering::Relaxed);
-        let millis = (Self::of_machine().as_millis() as u64).saturating_add_signed(correction);
-        Now { time: self.time(), wall: WallTime(millis) }
+        Now { time: self.time(), wall: WallTime(Self::of_machine().as_millis() as u64) }
     }
 
-    /// The time since 1970 by the machine's wall clock, with no correction.
+    /// The time since 1970 by the machine's wall clock.
     pub fn of_machine() -> Duration {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-    }
-
-    /// Has every clock of this process add so many milliseconds to the machine's wall clock.
-    pub fn correct_by(millis: i64) {
-        CORRECTION_MILLIS.store(millis, Ordering::Relaxed);
     }
 
     /// How long ago `then` was when this clock showed `time`. It may be from before the clock started.
