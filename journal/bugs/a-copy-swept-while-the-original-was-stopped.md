@@ -10,6 +10,7 @@ A copy of a cluster that had written no point since still passed, and once it ha
 **Cost:** so it does after a whole cluster has moved, until an operator removes the folder that the brokers' log names.
 
 A copy at the same addresses, or of `standalone`, has the very bytes of the original. But its directories were born later, and no tool that copies files can set that time. Each storage node now notes it in etcd (`metadata/src/place.rs`), the point has it, and a change counts as a new address does.
+An independent test then ran a copy of an earlier build's cluster, whose points have no such times. There a directory that is younger than the point counts.
 
 What is left cannot be closed: an image of a whole file system keeps even that. The machine's identity would tell, but pods move between machines with their volumes, and each such restart would stop all deleting. Such an image deletes only what it lets go itself, a day later.
 

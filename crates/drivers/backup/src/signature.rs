@@ -6,7 +6,7 @@
 
 use ledger::catalogue_copy::Catalogue;
 use ledger::lineage::Provenance;
-use ledger::{ClusterId, RollCallId};
+use ledger::{ClusterId, RollCallId, WallTime};
 use metadata::kv::Store;
 use pack::{Bucket, backups, copies};
 
@@ -53,7 +53,7 @@ async fn has_other_history(
         Err(pack::Error::Missing(_) | pack::Error::Damaged(_)) => return Ok(false),
         read => read?,
     };
-    if is_elsewhere(store, &catalogue).await? {
+    if is_elsewhere(store, &catalogue, newest).await? {
         return Ok(true);
     }
     let mut undecided = None;
@@ -74,7 +74,7 @@ async fn has_other_history(
 
 /// Whether every disk that runs has another directory or address than in this catalogue. Nothing tells a copy from a cluster
 /// that has been moved as a whole, so an operator must. The one disk of `standalone` has a new port at each start.
-async fn is_elsewhere(store: &impl Store, catalogue: &Catalogue) -> Result<bool, Error> {
+async fn is_elsewhere(store: &impl Store, catalogue: &Catalogue, at: WallTime) -> Result<bool, Error> {
     let roll = metadata::roll_call::read(store).await?;
     let (mut copied, mut moved, mut stayed) = (0, 0, 0);
     for (name, before) in metadata::copy::storage_nodes(catalogue)? {
@@ -83,7 +83,7 @@ async fn is_elsewhere(store: &impl Store, catalogue: &Catalogue) -> Result<bool,
             .get(&name)
             .filter(|now| now.disk == before.disk && now.standing.signed == roll.call.id)
         {
-            Some(now) if metadata::place::has_changed(store, catalogue, now.disk).await? => copied += 1,
+            Some(now) if metadata::place::has_changed(store, catalogue, at, now.disk).await? => copied += 1,
             Some(now) if now.address == before.address => stayed += 1,
             Some(_) => moved += 1,
             None => {}
@@ -94,5 +94,7 @@ async fn is_elsewhere(store: &impl Store, catalogue: &Catalogue) -> Result<bool,
 
 async fn has_gone_on(store: &impl Store, key: ledger::Key) -> Result<bool, Error> {
     let is_over = metadata::roll_call::read(store).await?.call.is_over;
-    Ok(is_over && !metadata::seats::status(store, key).await?.is_stopped)
+    // An import may have brought that history back since the last look.
+    let status = metadata::seats::status(store, key).await?;
+    Ok(is_over && !status.is_stopped && !matches!(status.provenance, Provenance::Own | Provenance::CutShort))
 }

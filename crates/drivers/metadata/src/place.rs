@@ -1,22 +1,50 @@
 //! Where each storage disk's files lie. That is in none of their bytes, so it tells a copy of them from the original.
 
-use ledger::DiskId;
 use ledger::catalogue_copy::Catalogue;
+use ledger::{DiskId, WallTime};
 
 use crate::kv::{Op, Store, Txn};
 use crate::{Error, copy, key};
 
-/// A node says this at each start, before it signs a roll call.
+/// A node says this at each start, before it signs a roll call. It is a birth in nanoseconds since 1970, or else an inode.
 pub async fn note(store: &impl Store, disk: DiskId, place: u64) -> Result<(), Error> {
     store.transact(Txn::of([Op::put(key_of(disk), &place)])).await.map(drop)
 }
 
-/// Whether the disk is known to lie elsewhere than when `earlier` was copied from the store.
-pub async fn has_changed(store: &impl Store, earlier: &Catalogue, disk: DiskId) -> Result<bool, Error> {
-    let Some(before) = copy::record::<u64>(earlier, &key_of(disk))? else { return Ok(false) };
-    Ok(store.get::<u64>(key_of(disk)).await?.is_some_and(|now| now.value != before))
+/// Whether the disk is known to lie elsewhere than `at` the time when `earlier`, which names it, was copied from the store.
+pub async fn has_changed(
+    store: &impl Store,
+    earlier: &Catalogue,
+    at: WallTime,
+    disk: DiskId,
+) -> Result<bool, Error> {
+    let Some(now) = store.get::<u64>(key_of(disk)).await? else { return Ok(false) };
+    Ok(match copy::record::<u64>(earlier, &key_of(disk))? {
+        Some(before) => now.value != before,
+        None => now.value / 1_000_000 > at.0,
+    })
 }
 
 fn key_of(disk: DiskId) -> String {
     format!("{}{disk}", key::PLACES)
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{ClusterId, ClusterSettings};
+
+    use super::*;
+    use crate::{MemoryStore, at_once};
+
+    #[test]
+    fn a_directory_that_is_younger_than_a_point_without_places_is_a_copy() {
+        let store = MemoryStore::new(ClusterSettings {
+            id: ClusterId(1),
+            shards: 1,
+            replication: Default::default(),
+        });
+        at_once(note(&store, DiskId(1), 5_000_000_000));
+        let is_copy = |millis| at_once(has_changed(&store, &Catalogue::new(), WallTime(millis), DiskId(1)));
+        assert_eq!([4000, 6000].map(is_copy), [true, false]);
+    }
 }
