@@ -99,6 +99,16 @@ mod tests {
     #[test]
     fn the_buffer_of_a_large_message_leaves_memory_when_it_is_freed() {
         const PAGES: usize = 1280;
+        const ALONE: &str = "TEST_HAS_ITS_OWN_PROCESS";
+        // Other tests' threads would take the freed pages, and make them resident again.
+        if std::env::var_os(ALONE).is_none() {
+            let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+            let name = "process::tests::the_buffer_of_a_large_message_leaves_memory_when_it_is_freed";
+            let said = alone.args(["--exact", name]).env(ALONE, "1").output().unwrap().stdout;
+            let said = String::from_utf8_lossy(&said);
+            assert!(said.contains("1 passed; 0 failed"), "{said}");
+            return;
+        }
         super::return_large_buffers_at_once();
         let page_bytes = rustix::param::page_size();
         let (page_map, mut entries) = (std::fs::File::open("/proc/self/pagemap").unwrap(), [0; 8 * PAGES]);
@@ -108,7 +118,6 @@ mod tests {
         page_map.read_exact_at(&mut entries, 8 * first_page as u64).unwrap();
         let is_resident = |entry: &&[u8; 8]| u64::from_ne_bytes(**entry) >> 63 == 1;
         let resident = entries.as_chunks().0.iter().filter(is_resident).count();
-        // Another thread may have taken part of it since.
         assert!(resident < PAGES, "all its pages are still resident");
     }
 }

@@ -31,6 +31,12 @@ impl RefusedAcks {
         }
     }
 
+    /// A broker writes no refusal to a connection whose end it has seen. The client has failed those acks by itself.
+    pub fn on_closed(&mut self, socket: Socket) {
+        let failed = self.unanswered.extract_if((socket, 0)..=(socket, u64::MAX), |_, _| true);
+        self.refused.extend(failed.map(|(_, id)| id));
+    }
+
     pub fn take(&mut self) -> Vec<TransactionId> {
         std::mem::take(&mut self.refused)
     }
