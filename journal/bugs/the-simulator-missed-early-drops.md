@@ -8,4 +8,4 @@
 It also checks that [each drop is counted](a-sum-blurred-an-expiry.md), though not in feeds.
 
 **Test.** [Four seeds](a-limit-dropped-on-estimates.md) failed by the new measure. A planted broker that counts acked bytes at first escaped 7,000 seeds, since the simulated consumers seldom left one old message among many acked ones.
-Under such a limit half of them now do, and `limit-counts-acked` is caught within 2,000 seeds. `a_delayed_message_outlives_any_number_of_acked_ones` guards that too.
+Under such a limit one more subscription now does, and `limit-counts-acked` is caught within 2,000 seeds. `a_delayed_message_outlives_any_number_of_acked_ones` guards that too.

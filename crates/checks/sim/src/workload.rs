@@ -80,11 +80,13 @@ impl Workload {
                 let mut plan = self.consumer_plan(topic, Some(format!("sub-{number}")), may_seek_by_time);
                 plan.may_unsubscribe =
                     plan.starts_at == InitialPosition::Earliest && scenario.retention.is_none();
-                if scenario.evicts() && self.dice.chance(0.5) {
-                    // It leaves a few old messages among many that are surely acked, and those must not count.
-                    plan.habits = Habits { skip: 0.1, ..Habits::DILIGENT };
-                }
                 roles.extend(self.consumers(&plan));
+            }
+            if scenario.evicts() {
+                // It leaves a few old messages among many that are surely acked, and those must not count.
+                let habits = Habits { skip: 0.1, ..Habits::DILIGENT };
+                let plan = self.consumer_plan(topic, Some("diligent".into()), false);
+                roles.extend(self.consumers(&ConsumerPlan { habits, ..plan }));
             }
             if self.dice.chance(0.5) || scenario.seekers.is_some() {
                 let mut plan = self.consumer_plan(topic, None, false);

@@ -57,7 +57,7 @@ pub const SKIPS: &str = "/ledgerline/skip/";
 pub const GRANTS: &str = "/ledgerline/grants/";
 pub const GRANTS_CHANGED: &str = "/ledgerline/grants-changed";
 /// Each namespace's feeds. One that exists is under [`TOPICS`] as well.
-pub(crate) const FEEDS: &str = "/ledgerline/feeds/";
+pub const FEEDS: &str = "/ledgerline/feeds/";
 /// The last keys of the OpenID provider. Brokers write them anew, so no copy is kept.
 pub(crate) const PROVIDER_KEYS: &str = "/ledgerline/provider-keys";
 const NOTES: &str = "/ledgerline/notes/";

@@ -104,9 +104,13 @@ impl World {
         let is_promised = members >= replication.ack_quorum() && saved_up_to != Revision::ABSENT;
         (is_promised && self.nemesis.rebuilding.saved.is_none()).then_some(())?;
         let mut saved = catalogue_of(store);
-        // A real broker tells no schema's version before that is saved, and a simulated one does not wait.
-        let is_behind =
-            saved.iter().any(|(key, write)| copy::is_catalogue(key) && write.revision > saved_up_to);
+        let is_schema = |key: &str| {
+            [metadata::key::SCHEMAS, metadata::key::SCHEMA_INDEXES, metadata::key::FEEDS]
+                .iter()
+                .any(|it| key.starts_with(it))
+        };
+        // A real broker tells no schema's version before that and any feed that it counts by are saved, and a simulated one does not wait.
+        let is_behind = saved.iter().any(|(key, write)| is_schema(key) && write.revision > saved_up_to);
         if self.scenario.has_schemas && is_behind {
             return None;
         }
