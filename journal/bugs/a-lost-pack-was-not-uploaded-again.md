@@ -8,6 +8,6 @@
 
 **Fix.** In each upload's period, an owner looks for the objects of one such generation, in turn. If any is missing or has another size, it uploads that generation again as a hand-over would.
 
-**Cost.** About two small requests for each shard in three minutes. To read every byte would download a quiet shard's newest generations again and again. So damage that keeps a pack's size is found only when the generation leaves the disks, or by `verify --bucket`; remove the object that it names, and it comes back whole.
+**Cost.** About two small requests for each shard in three minutes. Damage that keeps a pack's size [takes more](a-damaged-pack-went-unnoticed.md).
 
 **Test.** The case `backup/lost-pack-is-uploaded-again`.

@@ -61,6 +61,19 @@ def lost_pack_is_uploaded_again(folder):
         return bool(wait_until(lambda: "All its objects are there" in site.plan(), 60)), site.plan()
 
 
+def damaged_pack_is_uploaded_again(folder):
+    """The same for damage that keeps the pack's size. The second time it has been read back before."""
+    with Site(folder, 0, directory_bucket(folder), **SMALL) as site:
+        site.up()
+        sent = archive(site, folder, 2)
+        site.await_backup()
+        for _ in range(2):
+            flip_a_bit(folder, sent[1])
+            if not wait_until(lambda: pack_with(folder, sent[1]), 60):
+                return False, "the pack stays damaged"
+        return site.command("cluster", "verify", "--bucket", site.bucket)
+
+
 def hand_over_mends_the_bucket(folder):
     bucket = directory_bucket(folder)
     with Site(folder, 0, bucket, **SMALL) as old, Site(folder, 1, bucket, **SMALL) as new:
@@ -259,6 +272,7 @@ CASES = by_name(
     deleted_topic_leaves_the_bucket,
     disks_keep_the_only_good_copy,
     lost_pack_is_uploaded_again,
+    damaged_pack_is_uploaded_again,
     hand_over_mends_the_bucket,
     points_outlive_a_lost_piece,
     hole_is_refused_until_it_is_accepted,

@@ -221,8 +221,7 @@ impl Archiver {
         let leaving = listed.first().copied().filter(|_| writer.is_described());
         let ordinary = leaving.or(waiting().next());
         let is_in_doubt = |record: &&ClosedGeneration| {
-            self.awaits_read_back(record)
-                || (self.patrol.incomplete == Some(record.id) && record.is_on_disks())
+            self.awaits_read_back(record) || (self.patrol.in_doubt == Some(record.id) && record.is_on_disks())
         };
         let (open, next) = (writer.key(), ordinary.or_else(|| closed.iter().find(is_in_doubt)));
         match (&self.upload, next) {
@@ -241,7 +240,7 @@ impl Archiver {
                 let permit = env.uploads.permit(weight, self.tuning.pack_bytes);
                 let is_new = record.archived.is_none() && record.id >= self.first.generation;
                 self.stays_on_disks = ordinary.is_none();
-                self.patrol.incomplete.take_if(|id| *id == record.id);
+                self.patrol.in_doubt.take_if(|id| *id == record.id);
                 self.upload = Some(Upload::start(
                     Archived::whole(env.cluster).name(open.shard, record),
                     record,
