@@ -14,7 +14,7 @@ An independent test found that the first fix lacked both, and locked a device ou
 No topic can be made without etcd, so its owner then says so, and the device is let in (`devices/deleted-topic-without-etcd`).
 At first the edge judged that, and an independent test of clients showed a device without its filters in a topic that had been made again (`devices/remade-topic-without-etcd`).
 
-A further test showed that a device which was let in without its topic missed what came before its next try. Its filters now apply from that topic's start (`devices/topic-is-remade-after-its-return`), by a new note between lanes.
+A further test showed that a device which was let in without its topic missed what came before its next try. Its filters [now apply from that topic's start](a-device-missed-a-remade-topics-first-orders.md) (`devices/topic-is-remade-after-its-return`), by a new note between lanes.
 
 An `UNSUBSCRIBE` also reaches the home if the token may not consume, so that the connection knows no such filter (`security/unsubscribes-without-the-right`).
 

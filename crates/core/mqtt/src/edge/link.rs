@@ -67,8 +67,6 @@ pub struct Link {
     pub expected: Vec<Filter>,
     /// Whether the device may hold packet IDs of level 2 that the topic has forgotten.
     pub has_lost_ids: bool,
-    /// Whether the device was let in although the topic did not exist.
-    pub has_preceded_topic: bool,
 }
 
 /// What a link needs once its guest has had a filter.
@@ -78,9 +76,7 @@ pub struct Subscriber {
     /// How many changes to them have been asked for, and the last if it is unanswered.
     pub changes: u64,
     pub change: Option<Change>,
-    /// The number of the last change that applies from the topic's start.
-    change_from_start: u64,
-    /// Whether the topic has made that change, and the home is being told.
+    /// Whether it is the home that is being told of that change. It hears last of a new filter, and first of a removal.
     pub is_copying: bool,
     pub changing: Retry,
     /// Whether an earlier connection may have been sent some of what this one is.
@@ -150,7 +146,6 @@ impl Link {
             subscriber: None,
             expected: Vec::new(),
             has_lost_ids: false,
-            has_preceded_topic: false,
         }
     }
 
@@ -217,10 +212,14 @@ impl Link {
         let added = self.expected.iter().map(|filter| (filter.clone(), false)).collect();
         let subscriber = self.subscriber.get_or_insert_default();
         subscriber.changes += 1;
-        if self.has_preceded_topic {
-            subscriber.change_from_start = subscriber.changes;
-        }
         subscriber.change = Some(Change { serial: subscriber.changes, added, removed: Vec::new() });
+    }
+
+    /// The device is let in. What the filters that were put back find was published in its absence.
+    pub fn note_return(&mut self) {
+        if let Some(subscriber) = &mut self.subscriber {
+            subscriber.is_resumed |= !subscriber.filters.is_empty();
+        }
     }
 
     /// Whether it may be due deliveries, and has not asked for them.
@@ -377,9 +376,7 @@ impl Link {
     }
 
     fn repeat_change(&mut self, index: u8, me: &Identity, lane: &mut Lane) {
-        let Some(Subscriber { change, is_copying, changing, change_from_start, .. }) =
-            self.subscriber.as_deref_mut()
-        else {
+        let Some(Subscriber { change, is_copying, changing, .. }) = self.subscriber.as_deref_mut() else {
             return;
         };
         let Some(change) = change.as_ref().filter(|_| changing.is_due(lane.now().time)).cloned() else {
@@ -387,10 +384,10 @@ impl Link {
         };
         if *is_copying {
             lane.post(to_home(lane, &me.session, HomeAsk::Copy(me.edge, self.topic.clone(), change)));
-        } else if change.serial == *change_from_start {
-            self.tell(GuestAsk::ChangeFromStart(change), index, me, lane);
-        } else {
+        } else if self.expected.is_empty() {
             self.tell(GuestAsk::Change(change), index, me, lane);
+        } else {
+            self.tell(GuestAsk::PutBack(self.expected.clone(), change), index, me, lane);
         }
     }
 

@@ -108,7 +108,7 @@ pub fn on_changed(index: usize, serial: u64, is_made: bool, links: &mut Links) -
     subscriber.filters.sort_unstable();
     subscriber.filters.dedup();
     links.kept.set(links.kept.amount() + subscriber.bytes() - before);
-    if links.me.is_kept {
+    if links.me.is_kept && !change.added.is_empty() {
         subscriber.change = Some(change);
         subscriber.is_copying = true;
     }
@@ -118,9 +118,12 @@ pub fn on_changed(index: usize, serial: u64, is_made: bool, links: &mut Links) -
 /// Takes the home's answer to the same.
 pub fn on_copied(topic: &TopicName, serial: u64, links: &mut Links) {
     if let Some(link) = links.all.iter_mut().find(|link| link.topic == *topic)
-        && let Some(subscriber) = &mut link.subscriber
-        && subscriber.change.take_if(|change| change.serial == serial).is_some()
+        && let is_gone = link.stage() == Stage::Absent
+        && let Some(subscriber) = link.subscriber.as_mut().filter(|own| own.is_copying)
+        && subscriber.change.as_ref().is_some_and(|change| change.serial == serial)
     {
+        // A removal goes on to its topic, unless that is gone.
+        subscriber.change.take_if(|change| change.removed.is_empty() || is_gone);
         subscriber.is_copying = false;
         subscriber.changing.end();
     }
@@ -191,10 +194,9 @@ fn remove(text: &str, link: &mut Link, is_kept: bool) -> bool {
     let is_known = was_expected || own.is_some_and(|own| own.filters.iter().any(|known| known == text));
     // The topic or the home may have one that has not been put back.
     if is_known || is_kept || own.is_some_and(|own| own.is_resumed) {
-        // If its topic is gone, only the home need be told.
         let is_gone = link.stage() == Stage::Absent;
         let subscriber = link.subscriber.get_or_insert_default();
-        subscriber.is_copying = is_gone;
+        subscriber.is_copying = is_kept || is_gone;
         let removed = &mut change_of(subscriber).removed;
         if removed.iter().all(|earlier| earlier != text) && (is_known || removed.len() < FILTERS_MAX) {
             removed.push(text.into());

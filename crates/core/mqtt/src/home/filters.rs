@@ -2,6 +2,8 @@
 //!
 //! A topic's deletion takes its guests' filters with it. A device that is told that its session is present does not
 //! subscribe again, so its next connection puts them back from this copy.
+//!
+//! The copy gets a filter after its topic, and loses it before. So only a deletion makes a topic lack one of the copy's.
 
 use records::TopicName;
 use topics::devices::{Change, Edge, EdgeNews, Objection, TopicNews};

@@ -1,8 +1,9 @@
 //! Finding the sessions whose filters their home has no copy of.
 
 use records::{Sharding, TopicName};
-use topics::devices::{Sender, TopicAsk};
+use topics::devices::{Sender, SessionName, TopicAsk};
 use topics::stored::SavedSession;
+use topics::transactions::Letter;
 use topics::{DeviceStore, Session};
 
 use crate::letters::to_topic;
@@ -16,23 +17,37 @@ pub(super) fn lacks_copy(session: &Session, topic: &TopicName) -> bool {
     session.called_at == 0 && session.saved().topics.contains(topic) && !session.filters.contains_key(topic)
 }
 
+/// The questions for the copies that a session lacks.
+fn questions<'a>(
+    name: &'a SessionName,
+    session: &'a Session,
+    sharding: &'a Sharding,
+) -> impl Iterator<Item = Letter> + 'a {
+    let SavedSession { birth, epoch, ref topics, .. } = *session.saved();
+    topics.iter().filter(|topic| lacks_copy(session, topic)).map(move |topic| {
+        let ask = TopicAsk::Join { name: name.name.clone(), birth, epoch, may_create: false };
+        to_topic(sharding.shard_of(topic), topic, Sender::Home(name.clone(), FOR_A_COPY), ask)
+    })
+}
+
+/// Asks for one session's, and returns whether it lacks any. A connection must then wait, or nothing would show that.
+pub(super) fn ask_for_copies(name: &SessionName, store: &mut DeviceStore, sharding: &Sharding) -> bool {
+    let Some(session) = store.session(name) else { return false };
+    let letters: Vec<_> = questions(name, session, sharding).collect();
+    let lacks_any = !letters.is_empty();
+    for letter in letters {
+        store.post_when_durable(letter);
+    }
+    lacks_any
+}
+
 /// Asks the topics for the filters of the sessions that an earlier build has left.
 pub(super) fn ask_for_missing_copies(store: &mut DeviceStore, sharding: &Sharding) {
-    let mut letters = Vec::new();
-    for (name, session) in store.sessions().filter(|(_, session)| session.called_at == 0) {
-        let SavedSession { birth, epoch, ref topics, .. } = *session.saved();
-        for topic in
-            topics.iter().filter(|topic| lacks_copy(session, topic)).take(QUESTIONS_PER_LOOK - letters.len())
-        {
-            let ask = TopicAsk::Join { name: name.name.clone(), birth, epoch, may_create: false };
-            letters.push(to_topic(
-                sharding.shard_of(topic),
-                topic,
-                Sender::Home(name.clone(), FOR_A_COPY),
-                ask,
-            ));
-        }
-    }
+    let all = store
+        .sessions()
+        .filter(|(_, session)| session.called_at == 0)
+        .flat_map(|(name, session)| questions(name, session, sharding));
+    let letters: Vec<_> = all.take(QUESTIONS_PER_LOOK).collect();
     for letter in letters {
         store.post_when_durable(letter);
     }

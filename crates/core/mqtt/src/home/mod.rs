@@ -326,6 +326,9 @@ impl Visit<'_, '_> {
         warrant: Option<SmolStr>,
     ) -> bool {
         self.count_absence(is_clean);
+        if !is_clean && missing_copies::ask_for_copies(self.name, self.store, self.sharding) {
+            return false;
+        }
         let earlier = self.load();
         let epoch = self.store.next_epoch();
         let mut saved = SavedSession {

@@ -100,8 +100,30 @@ impl Host<'_> {
         }
     }
 
-    /// Makes all of a change or none. A new filter takes the retained messages, and its start, at one offset.
+    /// Makes a change, unless it is a repeat. First it puts back those filters of the home's `copy` that the guest lacks.
     pub fn change(
+        self,
+        number: u64,
+        (copy, change): (Vec<Filter>, Change),
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) -> Result<(), String> {
+        let store = self.store(lane);
+        let Some(guest) = store.guest(number).filter(|guest| guest.changes < change.serial) else {
+            return Ok(());
+        };
+        let is_lost = |filter: &Filter| guest.filters.iter().all(|(own, _)| own.text != filter.text);
+        let added: Vec<_> = copy.into_iter().filter(is_lost).map(|filter| (filter, false)).collect();
+        if !added.is_empty() {
+            let lost = Change { serial: guest.changes, added, removed: Vec::new() };
+            // If there is no room for them, the edge tries again later.
+            _ = self.apply(number, (lost, Beginning::Start), lane, out);
+        }
+        self.apply(number, (change, Beginning::End), lane, out)
+    }
+
+    /// Makes all of a change or none. A new filter takes the retained messages, and its start, at one offset.
+    fn apply(
         self,
         number: u64,
         (change, from): (Change, Beginning),
@@ -109,11 +131,7 @@ impl Host<'_> {
         out: &mut impl Protocol,
     ) -> Result<(), String> {
         let store = &mut self.store(lane);
-        let Some(Guest { name, filters, .. }) =
-            store.guest(number).filter(|guest| guest.changes < change.serial)
-        else {
-            return Ok(());
-        };
+        let Guest { name, filters, .. } = store.guest(number).expect("it has just been found");
         let (had, mut filters, mut owed) = (subscriptions_of(name, filters), filters.clone(), Vec::new());
         let (mut growth, mut compared) = (0, 0);
         let (undecided, mut further) = (store.undecided(), Vec::new());

@@ -14,7 +14,7 @@ use lane::{ClientId, Lane, NoStore, Protocol};
 use probe::Bug;
 use records::TopicName;
 use topics::Attachment;
-use topics::devices::{Addressee, Beginning, DeviceNote, GuestAsk, Objection, TopicAsk, TopicNews};
+use topics::devices::{Addressee, Change, DeviceNote, Filter, GuestAsk, Objection, TopicAsk, TopicNews};
 use topics::stored::GuestRecord;
 use topics::transactions::Letter;
 
@@ -193,15 +193,14 @@ impl Owner {
             probe::reached("devices: a topic shuts out a connection that was replaced");
             return lane.post(asker.answer(topic, TopicNews::Refused(Objection::Superseded)));
         }
-        let from =
-            if matches!(ask, GuestAsk::ChangeFromStart(_)) { Beginning::Start } else { Beginning::End };
         match ask {
             GuestAsk::Greet => {
-                // A filter whose subscription has been deleted is left out, so that the edge puts it back.
+                // An edge is not told of a filter whose subscription has found no room, so that it keeps trying.
                 let guest = store.guest(number).expect("it has just been heard");
                 let filters = guest.filters.iter().map(|(filter, _)| filter);
-                let filters =
-                    filters.filter(|filter| store.has_subscription(subscription_of(&guest.name, filter)));
+                let filters = filters.filter(|filter| {
+                    asker.is_home() || store.has_subscription(subscription_of(&guest.name, filter))
+                });
                 let news = TopicNews::Joined {
                     guest: number,
                     held: guest.held.keys().copied().chain(guest.has_lost_ids.then_some(LOST_IDS)).collect(),
@@ -233,11 +232,11 @@ impl Owner {
                     store.post_when_durable(letter);
                 }
             }
-            GuestAsk::Change(change) | GuestAsk::ChangeFromStart(change) => {
-                let news =
-                    TopicNews::Changed(change.serial, host.change(number, (change, from), lane, out).err());
-                self.outlets.fit_taps(number, &mut self.client, lane, out);
-                host.store(lane).post_when_durable(asker.answer(topic, news));
+            GuestAsk::Change(change) => self.change(host, (asker, number), (Vec::new(), change), lane, out),
+            GuestAsk::PutBack(copy, change) => self.change(host, (asker, number), (copy, change), lane, out),
+            GuestAsk::ChangeFromStart(change) => {
+                let copy = change.added.iter().map(|(filter, _)| filter.clone()).collect();
+                self.change(host, (asker, number), (copy, change), lane, out);
             }
             GuestAsk::Listen { run, levels } => {
                 if let (true, restore) = (guest.has_lost_ids, guest.restore) {
@@ -254,5 +253,18 @@ impl Owner {
             GuestAsk::Saved(key, save) => self.outlets.on_saved((number, key), save, lane, out),
             GuestAsk::Leave => self.outlets.end(number, lane, out),
         }
+    }
+
+    fn change(
+        &mut self,
+        host: Host,
+        (asker, number): (Asker, u64),
+        (copy, change): (Vec<Filter>, Change),
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
+        let news = TopicNews::Changed(change.serial, host.change(number, (copy, change), lane, out).err());
+        self.outlets.fit_taps(number, &mut self.client, lane, out);
+        host.store(lane).post_when_durable(asker.answer(host.1, news));
     }
 }

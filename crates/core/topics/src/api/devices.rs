@@ -49,6 +49,9 @@ impl DeviceNote {
             | Self::ToHome(_, HomeAsk::Copy(_, _, change)) => {
                 NAME * (change.added.len() + change.removed.len())
             }
+            Self::ToTopic(_, _, TopicAsk::As { ask: GuestAsk::PutBack(filters, change), .. }) => {
+                NAME * (filters.len() + change.added.len() + change.removed.len())
+            }
             Self::ToEdge(_, EdgeNews::Connected { topics, .. }) => {
                 topics.iter().map(|(_, filters)| NAME * (1 + filters.len())).sum()
             }
@@ -220,8 +223,11 @@ pub enum GuestAsk {
     Greet,
     /// From the owner to itself: so many of the saves that the run with this key has asked for are done.
     Saved(u64, u64),
-    /// A change that puts filters back in a topic which has been made since the device was let in. They apply to all of it.
+    /// An earlier build's `PutBack`, of the filters that the change adds.
     ChangeFromStart(Change),
+    /// Puts back filters of its home's copy, and then makes the change. Those that the guest lacks went with a deleted topic,
+    /// and so apply to all of this one.
+    PutBack(Vec<Filter>, Change),
 }
 
 /// Where a device's new subscription begins.

@@ -7,16 +7,16 @@ use super::*;
 
 const HOLD: Verb = Verb::Hold { deletion: IntentId(1), force: true, subscription: None };
 
-fn operate(rig: &mut Rig, verb: Verb) {
+pub fn operate(rig: &mut Rig, verb: Verb) {
     rig.input(Input::Cluster(lane::Input::Admin(RequestId(0), Request { topic: topic(), verb })));
     rig.tick(None);
 }
 
-fn topic() -> records::TopicName {
+pub fn topic() -> records::TopicName {
     "persistent://public/default/mqtt".parse().unwrap()
 }
 
-fn rig_with_an_absent_truck() -> Rig {
+pub fn rig_with_an_absent_truck() -> Rig {
     let mut rig = Rig::new(Tuning::default());
     let truck = connected(&mut rig, "truck", 3600);
     exchange(&mut rig, truck, subscription("orders"));
@@ -29,6 +29,18 @@ fn orders_that_come(rig: &mut Rig, truck: ClientId) -> usize {
     let service = connected(rig, "service", 0);
     exchange(rig, service, encode(message(1, "orders", 1)));
     payloads(&exchange(rig, truck, Vec::new())).len()
+}
+
+/// Makes the homes look as an earlier build has left them.
+fn forget_copies(rig: &mut Rig) {
+    let lane = &mut rig.server.lane;
+    for home in (0..records::HOMES).map(records::TopicName::of_home) {
+        let Ok(mut store) = lane.device_store(lane.shard_of(&home), &home) else { continue };
+        for (_, session) in store.sessions() {
+            session.called_at = 0;
+            session.filters.clear();
+        }
+    }
 }
 
 #[test]
@@ -126,16 +138,91 @@ fn a_connected_device_misses_nothing_after_its_subscription_s_deletion() {
 #[test]
 fn a_session_of_an_earlier_build_s_keeps_its_filters_although_it_has_not_connected_since() {
     let mut rig = rig_with_an_absent_truck();
-    let lane = &mut rig.server.lane;
-    for home in (0..records::HOMES).map(records::TopicName::of_home) {
-        let Ok(mut store) = lane.device_store(lane.shard_of(&home), &home) else { continue };
-        for (_, session) in store.sessions() {
-            session.called_at = 0;
-            session.filters.clear();
-        }
-    }
+    forget_copies(&mut rig);
     (0..8).for_each(|_| rig.tick(None));
     operate(&mut rig, Verb::Delete);
     let (truck, _) = resumed(&mut rig, "truck");
     assert_eq!(orders_that_come(&mut rig, truck), 1);
+}
+
+#[test]
+fn a_session_of_an_earlier_build_s_keeps_its_filters_although_its_subscription_was_deleted() {
+    for returns_at_once in [false, true] {
+        let mut rig = rig_with_an_absent_truck();
+        operate(&mut rig, Verb::Unsubscribe { name: "mqtt:truck".into(), force: true });
+        forget_copies(&mut rig);
+        if returns_at_once {
+            resumed(&mut rig, "truck");
+        }
+        (0..8).for_each(|_| rig.tick(None));
+        operate(&mut rig, Verb::Delete);
+        let (truck, _) = resumed(&mut rig, "truck");
+        assert_eq!(orders_that_come(&mut rig, truck), 1, "{returns_at_once}");
+    }
+}
+
+fn allow_new_topics(rig: &mut Rig, is_allowed: bool) {
+    let auto_creation = Some(records::AutoCreation { is_allowed, partitions: 0 });
+    let policies = records::Policies { auto_creation, ..Default::default() };
+    rig.meta.set_policies(records::DEFAULT_NAMESPACE, policies);
+    rig.tick(None);
+}
+
+fn send_order(rig: &mut Rig) {
+    let service = connected(rig, "service", 0);
+    assert!(matches!(exchange(rig, service, encode(message(1, "orders", 1)))[..], [Packet::Puback(_)]));
+}
+
+/// The truck has waited for its topic so long that its next try is far off. Then that is made, and takes an order.
+fn rig_with_a_waiting_truck() -> (Rig, ClientId) {
+    let mut rig = rig_with_an_absent_truck();
+    allow_new_topics(&mut rig, false);
+    operate(&mut rig, Verb::Delete);
+    metadata::without_waiting(metadata::catalogue::topics::remove(&rig.meta, &topic().path(), None)).unwrap();
+    let (truck, _) = resumed(&mut rig, "truck");
+    (0..90).for_each(|_| rig.tick(None));
+    let lane = &mut rig.server.lane;
+    assert!(lane.device_store(lane.shard_of(&topic()), &topic()).is_err());
+    allow_new_topics(&mut rig, true);
+    send_order(&mut rig);
+    assert!(rig.port.packets.iter().all(|(to, _)| *to != truck));
+    (rig, truck)
+}
+
+#[test]
+fn a_device_that_waits_for_its_topic_gets_the_first_order_although_it_subscribes_just_then() {
+    for filter in ["orders", "news"] {
+        let (mut rig, truck) = rig_with_a_waiting_truck();
+        assert_eq!(payloads(&exchange(&mut rig, truck, subscription(filter))).len(), 1, "{filter}");
+    }
+}
+
+#[test]
+fn a_device_that_waits_for_its_topic_gets_the_first_order_although_it_reconnects_just_then() {
+    let (mut rig, _) = rig_with_a_waiting_truck();
+    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1);
+}
+
+#[test]
+fn a_device_that_is_connected_during_its_topic_s_deletion_gets_what_comes_before_it_is_back() {
+    let mut rig = rig_with_an_absent_truck();
+    let (truck, _) = resumed(&mut rig, "truck");
+    operate(&mut rig, Verb::Delete);
+    send_order(&mut rig);
+    assert_eq!(farewell(&exchange(&mut rig, truck, Vec::new())), Some(Code::AdministrativeAction));
+    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1);
+}
+
+#[test]
+fn an_unsubscribe_that_is_cut_short_brings_no_old_message_back() {
+    let mut rig = Rig::new(Tuning::default());
+    send_order(&mut rig);
+    let truck = connected(&mut rig, "truck", 3600);
+    exchange(&mut rig, truck, subscription("orders"));
+    let unsubscribe = v5::Unsubscribe::new(Pid::default(), vec!["orders".try_into().unwrap()]);
+    read(&mut rig, truck, &mut encode(unsubscribe));
+    rig.flush();
+    rig.input(Input::ClientClosed(truck));
+    rig.tick(None);
+    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 0);
 }

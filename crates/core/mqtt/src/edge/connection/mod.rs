@@ -321,6 +321,7 @@ impl Connection {
                 if self.links.all.iter().all(Link::is_settled) && Pending::is_due(&self.links) =>
             {
                 self.links.socket.send((**connack).clone(), cx.driver);
+                self.links.all.iter_mut().for_each(Link::note_return);
                 self.phase = Phase::Open;
                 self.pending = None;
                 self.heard_at = now;

@@ -90,7 +90,6 @@ impl Connection {
             }
             news => news,
         };
-        link.has_preceded_topic |= is_restoring && matches!(news, TopicNews::Refused(Objection::Unfit(_)));
         match (news, link.stage()) {
             (TopicNews::Stored(stored), _) => self.publishing.on_stored(index, stored, links, cx),
             (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
