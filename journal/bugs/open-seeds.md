@@ -11,14 +11,13 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 |---|---|
 | 42637600063533 | A state entry is on none of its holders. [The simulator spoiled too many disks](a-repairs-target-counted-as-a-copy.md), which is mended. |
 
-## Two that are open
+## One that is open
 
-Neither has a directed test yet, and no fix was tried.
+It has no directed test yet, and no fix was tried.
 
 | Seed | What the checker says | What its replay shows |
 |---|---|---|
 | 41854200001483 `--devices`, at `1667d346` | A producer cannot attach after healing. | Shards roll every 928 bytes, and one of three storage nodes is some 370 frames behind. The lane sends no append for 1.6 s while that node catches up, although the others are idle, and the client gives up each attach after 1.7 s. We did not find what the lane waits for. |
-| 85691100092786, at `0ed77814` | 64 messages have expired, and 63 are counted. | One sum of unlike batches reaches across a ledger's end, and each part's share is rounded down. We did not find why it reaches across. |
 
 ## At 1620a49e
 

@@ -1,7 +1,7 @@
 //! A limit that evicts leaves at least that much unacked, however little is known of the sizes.
 
 use message::{Chunk, Metadata};
-use pulsar_wire::{Command, SubType};
+use pulsar_wire::{AckId, Command, MessageId, Seek, SubType};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use records::{BacklogPolicy, Retention};
@@ -132,4 +132,54 @@ fn like_batches_are_counted_exactly_as_they_expire_behind_unlike_ones() {
         }
         assert_eq!(expired, 70);
     }
+}
+
+/// Two ledgers of unlike batches, a minute apart. The first has 25 messages.
+fn unlike_batches(retention: Retention) -> (Books, Vec<MessageId>) {
+    let (mut books, mut ids) = (Books::new(retention), Vec::new());
+    for (pause, batches) in [(0, [9, 8, 8]), (60_000, [1, 2, 1])] {
+        books.rig.wait(pause);
+        ids.extend(batches.map(|size| books.publish(200, |metadata| metadata.batch_size = Some(size))));
+        books.rig.roll();
+    }
+    (books, ids)
+}
+
+#[test]
+fn a_limit_that_is_set_on_a_backlog_counts_what_it_drops_exactly() {
+    let time_to_live = Retention { ttl_seconds: Some(60), ..Retention::default() };
+    for (limit, reason) in
+        [(time_to_live, DropReason::Expired), (limited(1, BacklogPolicy::Skip), DropReason::BacklogLimit)]
+    {
+        let (mut books, _) = unlike_batches(Retention::default());
+        books.rig.crash();
+        (0..3).for_each(|_| books.rig.wait(LOOK));
+        books.rig.shared.policies.set_retention("public/default".into(), Some(limit));
+        (0..2).for_each(|_| books.rig.wait(LOOK));
+        assert_eq!(books.dropped(), [(reason, 25)]);
+    }
+}
+
+/// All is acked under `ttl_seconds`, and then sought again under a time to live that takes the first ledger.
+fn expired_after_a_seek_back(ttl_seconds: Option<u64>) -> Vec<(DropReason, u64)> {
+    let (mut books, ids) = unlike_batches(Retention { ttl_seconds, ..Retention::default() });
+    books.ack(&ids);
+    (0..3).for_each(|_| books.rig.wait(LOOK));
+    let message_id = Some(AckId::new(ids[0].ledger, ids[0].entry));
+    books.rig.ask(A, Seek { message_id, ..Seek::default() });
+    let limit = Retention { ttl_seconds: Some(100), ..Retention::default() };
+    books.rig.shared.policies.set_retention("public/default".into(), Some(limit));
+    (0..10).for_each(|_| books.rig.wait(LOOK));
+    books.dropped()
+}
+
+#[test]
+fn what_expires_after_a_seek_back_is_counted_exactly() {
+    assert_eq!(expired_after_a_seek_back(Some(100)), [(DropReason::Expired, 25)]);
+}
+
+#[test]
+#[should_panic(expected = "it is an estimate")]
+fn known_issue_a_seek_back_before_a_limit_is_set_blurs_no_count() {
+    assert_eq!(expired_after_a_seek_back(None), [(DropReason::Expired, 25)], "it is an estimate");
 }

@@ -30,7 +30,8 @@ struct Needs<'a> {
     /// Those that have acked beyond their floors, each with the offsets between.
     gapped: Vec<(&'a Cursor, Range<Offset>)>,
     entries: &'a Entries,
-    /// The first entry that a limit may yet drop.
+    /// The first entry that a limit may yet drop. Any backlog may be given a limit, and under a limit any entry may join a
+    /// backlog. Nothing takes a sum apart again by then.
     droppable_from: Offset,
 }
 
@@ -85,14 +86,13 @@ impl<'a> Needs<'a> {
         is_limited: bool,
     ) -> Self {
         let (frontiers, in_flight, gapped) = Default::default();
-        let mut needs = Self { frontiers, in_flight, gapped, entries, droppable_from: Offset::MAX };
+        let droppable_from = if is_limited { entries.chain.start() } else { Offset::MAX };
+        let mut needs = Self { frontiers, in_flight, gapped, entries, droppable_from };
         needs.in_flight.extend(entries.tail.first().map(|first| first..Offset::MAX));
         for subscription in subscriptions {
             let (cursor, frontier) = (&subscription.cursor, subscription.cursor.acked_end());
             needs.frontiers.push(frontier);
-            if is_limited {
-                needs.droppable_from = needs.droppable_from.min(cursor.floor());
-            }
+            needs.droppable_from = needs.droppable_from.min(cursor.floor());
             let in_flight =
                 frontier..subscription.dispatcher.read_end().min(frontier + IN_FLIGHT_ENTRIES_MAX);
             if !in_flight.is_empty() {
