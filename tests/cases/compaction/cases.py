@@ -5,9 +5,12 @@ import itertools
 import random
 import sys
 import threading
+import zlib
 
 import exactness
+import leftovers
 import pulsar
+import wire
 from exactness import TOPIC, compact, keep_only_keys
 from harness import CONTROL, PROGRAMS, by_name, ledgerline, require, wait_until
 from members import EARLIEST, Cluster, stock_client
@@ -191,7 +194,27 @@ def reset_into_a_batch_of_the_table(folder):
         return got[-7:] == list(range(3, 10)), f"billing got {got}"
 
 
-CASES = exactness.CASES | by_name(
+def python_reads_a_zlib_tombstone(folder):
+    """A scripted consumer shows that the broker sends all three messages. The control compresses with LZ4."""
+    with cluster_of(folder, brokers=1) as cluster:
+        cluster.up()
+        leftovers.keep_all(cluster, "default")
+        client = stock_client(cluster.url)
+        compression = pulsar.CompressionType.LZ4 if CONTROL else pulsar.CompressionType.ZLib
+        producer = client.create_producer("positions", compression_type=compression, batching_enabled=False)
+        for key, value in ("truck", b"here"), ("truck", b""), ("end", b"end"):
+            producer.send(value, partition_key=key)
+        with leftovers.connect(cluster) as witness:
+            witness.expect(wire.SUCCESS, wire.subscription(leftovers.NAME, "witness"))
+            sent = witness.consume(3, 3)
+        require(CONTROL or list(map(zlib.decompress, sent)) == [b"here", b"", b"end"], f"the broker sent {sent}")
+        reader = client.create_reader("positions", pulsar.MessageId.earliest)
+        got = list(iter(lambda: reader.read_next(60_000).data(), b"end"))
+        return got == [b"here", b""], f"the reader got {len(got)} of 2 messages"
+
+
+CASES = exactness.CASES | leftovers.CASES | by_name(
+    python_reads_a_zlib_tombstone,
     java_uses_every_way_to_read,
     python_acks_a_thinned_batch,
     go_views_a_bare_tombstone,
