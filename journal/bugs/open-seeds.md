@@ -5,6 +5,16 @@ Those that begin with 42 fail at `649cfcc6`, those with 28 at `1620a49e`, those 
 
 The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
 
+## Five of 100,000 at cab204dd
+
+| Seed | What the checker says | State |
+|---|---|---|
+| 55844700027538 | Repair leaves an entry with one copy. | Not traced. |
+| 55844700034070 | After healing, a shard is stuck, since messages may have been lost with two disks. | Not traced. |
+| 55844700094922 | After healing, `diligent` is still owed a message. | Not traced. |
+| 55844700082196 | A generation is trimmed without a retention. | The checker's, and not mended. A rebuild undoes a merge, and `judge_early_trims` takes the volume for trimmed, although all 35 entries are back in its four parts. A scratch build that counts the parts passes. |
+| 55844700004631 | 225 messages are dropped, and 224 counted. | Not traced. It looks like [a mended count](a-new-limit-miscounted-its-drops.md). |
+
 ## Three of 100,000 at 649cfcc6
 
 | Seed | What the checker says |
@@ -17,7 +27,7 @@ It has no directed test yet, and no fix was tried.
 
 | Seed | What the checker says | What its replay shows |
 |---|---|---|
-| 41854200001483 `--devices`, at `1667d346` | A producer cannot attach after healing. | Shards roll every 928 bytes, and one of three storage nodes is some 370 frames behind. The lane sends no append for 1.6 s while that node catches up, although the others are idle, and the client gives up each attach after 1.7 s. We did not find what the lane waits for. |
+| 41854200001483 `--devices`, at `1667d346` | A producer cannot attach after healing. | A takeover of shard 0 lasts from 34 s to 165 s. It reads one seat's tail an entry at a time, since `append_bytes` is 9, and each request waits behind other shards' appends to that slow node. No control has been run. |
 
 ## At 1620a49e
 

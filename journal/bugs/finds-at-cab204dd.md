@@ -1,0 +1,33 @@
+# Open finds at cab204dd
+
+**Found by** independent tests of the core, of clients' records and of the operator's tools, on the real program. Each held without its trigger, and all but the two about clocks were repeated.
+The causes come from reading. None has a test that is expected to fail yet.
+
+[Unmerged patches](../unmerged) attempt those marked *patch*, as well as the early schema upload, two bugs after an accepted loss, and devices' packet IDs. No patch has been through CI or an independent test.
+
+| Find | Cause |
+|---|---|
+| A drained node is seated again while the active nodes pause. Wiping three such nodes before `storage forget` lost 50 of 100 messages. | `Node::health` rates a draining node `Poor`, and `choose_seats` still takes those. |
+| After a reset to the latest on a busy topic, a transaction that commits later arrives in part. *Patch.* | `operator::reset` caps the offset at `asked_end`, so `is_at_end` is false. |
+| A keeper whose clock was two days fast for 20 s deleted 33 of 34 restore points. *Patch.* | `Keeper::make_point` prunes by its own clock. |
+| After a keeper's clock was 30 s slow, `restore --at` took a point from 24 s later. *Patch.* It came with `f60a70c1`. | `point_at` prefers a mark that the slow clock dated. |
+| A peek ends at an aborted message. *Patch.* | Its 404 is taken for the end. |
+| Java's peek of an unbatched message lacks its properties, event time and schema version. | Java compares `X-Pulsar-PROPERTY` by case. The other headers are not sent. |
+| A view at the latest gets an open transaction's value, and never the later tombstone. | The tombstone lies in a gap. |
+| After two quick reconnections, a reader at the latest gets half of an earlier commit. *Patch.* | `continued` requires `named >= origin`. |
+| With an emptied log and an open transaction, a reset to the present gives the first view the whole table. *Patch.* | `is_earliest` becomes true. |
+| After a reset to the latest and an abort, the first view gets half of an earlier commit. | `on_view` takes the reset's skip for a limit's drop. |
+| A prepared view at the latest is refused over a tombstone from before its creation. | `of_joiner` judges by a stale start. |
+| With the bucket down and the disks full, 394,000 acks used up a reserve of 4 MiB, and reads stopped. After a broker's restart, the bucket's return did not help. | Trimmed state counts as freed, but its trims wait for uploads. |
+| On full disks, rolls of 15,000 topics used up such a reserve. Reads stopped, and a deletion got 503. | Each roll writes its shard's whole list of records again. |
+| A node that has dropped lists of ledgers to save memory scrubs nothing without etcd. It came with `2af82b81`. | The scrub waits for the lists. |
+
+Giving every compacted reader at the latest its gaps was tried against the half commits. It stops those, but then each such reader can miss a tombstone, which is worse.
+Next, try only the gaps that share no key with an earlier entry that the view gets.
+
+## Leads
+
+- With `LEDGERLINE_TOKEN` set, `--dir` commands took the client's credentials and failed. By reading, `rebuild-metadata --yes` would first stop a healthy cluster.
+- One publish at QoS 2 of about 7,000 was stored twice in each of two runs of hand-overs. It fits Paho's own fault, but was not traced.
+- In 5 of 322 histories, a batched message came again just after its ack had committed, perhaps through a reconnection.
+- By reading, a clock six hours fast forgets ended transactions, and full disks free nothing while uploads are behind.
