@@ -9,8 +9,8 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 
 | Seed | What the checker says | State |
 |---|---|---|
-| 55844700027538 | Repair leaves an entry with one copy. | Not traced. |
-| 55844700034070 | After healing, a shard is stuck, since messages may have been lost with two disks. | Not traced. |
+| 55844700027538 | Repair leaves an entry with one copy. | After a rebuild only one seat has the entry, and repair moves that copy before the others are refilled. A control was inconclusive. |
+| 55844700034070 | After healing, a shard is stuck, since messages may have been lost with two disks. | Only one disk went bad. Our guess is that a rebuild seats a holder of recovery copies, which then counts as lossy. No control has been run. |
 | 55844700094922 | After healing, `diligent` is still owed a message. | Not traced. |
 | 55844700082196 | A generation is trimmed without a retention. | The checker's, and not mended. A rebuild undoes a merge, and `judge_early_trims` takes the volume for trimmed, although all 35 entries are back in its four parts. A scratch build that counts the parts passes. |
 | 55844700004631 | 225 messages are dropped, and 224 counted. | Not traced. It looks like [a mended count](a-new-limit-miscounted-its-drops.md). |
