@@ -1,14 +1,16 @@
 """Cases about the beats in which restore points are made."""
 
 import contextlib
+import datetime
 import socket
+import struct
 import subprocess
 import threading
 import time
 import urllib.parse
 
 import wire
-from harness import CONTROL, by_name, require, wait_until
+from harness import CONTROL, PROGRAMS, by_name, require, wait_until
 from members import EARLIEST, stock_client
 from sites import Site, directory_bucket, point_in, seconds_of, send, unacked
 
@@ -106,4 +108,57 @@ def unrecovered_shard_stops_no_backup(folder):
         return has_point, "a restore point came" if has_point else "no restore point came"
 
 
-CASES = by_name(acks_come_back_only_with_their_results, shard_without_its_state_stops_no_backup, unrecovered_shard_stops_no_backup)
+def up_with_a_clock(site, folder):
+    """Returns a function that sets the broker's clock so many seconds ahead."""
+    (fault := folder / "clock").write_bytes(bytes(8))
+    site.environment["broker-0"].update(LD_PRELOAD=str(PROGRAMS / "clock.so"), CLOCK_FAULT=str(fault))
+    site.up()
+    require(site.publish([("van", "scan")], 60), "a publish failed")
+
+    def set_ahead(seconds):
+        with open(fault, "r+b") as file:
+            file.write(struct.pack("q", 0 if CONTROL else seconds))
+
+    return set_ahead
+
+
+def await_points(folder, count):
+    for _ in range(count):
+        known = set(folder.glob("bucket/*/points/*"))
+        require(wait_until(lambda known=known: set(folder.glob("bucket/*/points/*")) - known, 60), "no restore point came")
+
+
+def fast_clock_deletes_no_point(folder):
+    with Site(folder, 0, directory_bucket(folder), brokers=1, shards=1) as site:
+        set_ahead = up_with_a_clock(site, folder)
+        point = site.await_backup()
+        # The newest of the old points is kept in any case.
+        await_points(folder, 2)
+        set_ahead(2 * 86_400)
+        await_points(folder, 20)
+        said = site.plan("--at", point[1])
+        return point_in(said) == point, said
+
+
+def slow_clock_dates_no_point_early(folder):
+    with Site(folder, 0, directory_bucket(folder), brokers=1, shards=1) as site:
+        set_ahead = up_with_a_clock(site, folder)
+        site.await_backup()
+        set_ahead(-3600)
+        await_points(folder, 10)
+        wanted = datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%f")[:-3] + "Z"
+        # Clocks are compared only to a second.
+        time.sleep(1)
+        site.must("PUT", "persistent/public/default/later")
+        require(wait_until(lambda: "2 topics" in site.plan(), 60), "no restore point came")
+        said = site.plan("--at", wanted)
+        return "1 topics" in said, said
+
+
+CASES = by_name(
+    acks_come_back_only_with_their_results,
+    shard_without_its_state_stops_no_backup,
+    unrecovered_shard_stops_no_backup,
+    fast_clock_deletes_no_point,
+    slow_clock_dates_no_point_early,
+)

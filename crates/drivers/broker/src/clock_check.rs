@@ -24,6 +24,7 @@ const ASKED_MAX: usize = 8;
 pub struct ClockCheck {
     me: NodeName,
     clock: Clock,
+    started: Instant,
     state: Mutex<State>,
 }
 
@@ -33,11 +34,14 @@ struct State {
     addresses: BTreeMap<(&'static str, NodeName), String>,
     /// How the machine's clock was set when it was last compared, unless it was then too far ahead.
     trusted: Option<Duration>,
+    /// How it would then have had to be set, to agree with most.
+    unlagged: Option<Duration>,
 }
 
 impl ClockCheck {
     pub fn start(me: NodeName) -> Arc<Self> {
-        let check = Arc::new(Self { me, clock: Clock::start(), state: Mutex::default() });
+        let check =
+            Arc::new(Self { me, clock: Clock::start(), started: Instant::now(), state: Mutex::default() });
         tokio::spawn(Arc::clone(&check).compare_for_ever());
         check
     }
@@ -71,6 +75,16 @@ impl ClockCheck {
         self.state().trusted.is_some_and(|trusted| setting <= trusted + PATIENCE)
     }
 
+    /// How far the machine's clock is behind most nodes', if that is beyond doubt. A jump back counts at once.
+    pub async fn lag(&self) -> Duration {
+        // A broker that has just started gives the others a moment to answer.
+        while self.state().unlagged.is_none() && self.started.elapsed() < RETRY {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        let lag = self.state().unlagged.unwrap_or_default().saturating_sub(self.clock.started_since_1970());
+        if lag > PATIENCE { lag } else { Duration::ZERO }
+    }
+
     async fn compare_for_ever(self: Arc<Self>) -> Infallible {
         let (mut due, mut quiet_until) = (Instant::now(), Instant::now() + COMPARE_EVERY);
         loop {
@@ -96,8 +110,13 @@ impl ClockCheck {
         let mut asked: Vec<_> = self.state().addresses.values().cloned().collect();
         asked.shuffle(&mut rand::rng());
         let answers = join_all(asked.iter().take(ASKED_MAX).map(|address| ahead_by(address))).await;
-        if let Some(is_trusted) = clocks::is_trusted(&Vec::from_iter(answers.into_iter().flatten())) {
-            self.state().trusted = is_trusted.then_some(setting);
+        let answers = Vec::from_iter(answers.into_iter().flatten());
+        if let Some(is_trusted) = clocks::is_trusted(&answers) {
+            let mut state = self.state();
+            state.trusted = is_trusted.then_some(setting);
+            state.unlagged = Some(Duration::from_millis(
+                (setting.as_millis() as u64).saturating_add_signed(clocks::lag_millis(&answers)),
+            ));
         }
     }
 

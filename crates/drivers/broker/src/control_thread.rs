@@ -155,6 +155,8 @@ async fn start(
     };
     let watched = Arc::clone(overview);
     let membership = client.join(config.name.clone(), record, move || !watched.has_hung_lane()).await?;
+    let clock_check =
+        overview.backup.clock_check.get_or_init(|| ClockCheck::start(config.name.clone())).clone();
     overview.backup.lanes.get_or_init(|| handles.clone());
     if starts_sealed {
         backup::keep_clients_out(&overview.backup);
@@ -177,7 +179,6 @@ async fn start(
     catalogue.joined(membership.clone());
     let connections = Arc::new(Mutex::new(Budget::new(connections_max)));
     let polls = Arc::new(SeatPolls::new(Seats::new(me.clone(), client.settings().replication.ack_quorum())));
-    let clock_check = ClockCheck::start(config.name.clone());
     let timeouts = config.lane().0.timeouts;
     let mut doors = Vec::new();
     let mut greeted = Vec::new();

@@ -21,6 +21,7 @@ use transport::Clock;
 use super::calls::{Answer, Call, Line};
 use super::station::Station;
 use crate::Config;
+use crate::clock_check::ClockCheck;
 
 /// The loss is a period, an upload and two beats at most. With the defaults that leaves a minute of five for the upload.
 const BEATS_PER_PERIOD: u32 = 6;
@@ -89,6 +90,17 @@ pub async fn keep_for_ever(
 }
 
 impl Keeper {
+    fn clock_check(&self) -> &ClockCheck {
+        self.station.clock_check.get().expect("the broker has joined")
+    }
+
+    /// The present, unless most clocks say that it is later. A point that is dated too early would be restored for a time
+    /// at which its last changes had not been made.
+    async fn date(&self) -> WallTime {
+        let lag = self.clock_check().lag().await;
+        WallTime(now().0 + lag.as_millis() as u64)
+    }
+
     async fn until_first_is(&self, wanted: bool) {
         let is_first = |brokers: BTreeMap<_, _>| brokers.keys().next() == Some(&self.name);
         while metadata::cluster::brokers(&self.etcd).await.ok().map(is_first) != Some(wanted) {
@@ -129,7 +141,7 @@ impl Keeper {
         publisher: &mut Publisher,
         followed: &watch::Sender<Followed>,
     ) -> Result<(), Miss> {
-        let beginning = (publisher.next_time(now()), rand::random());
+        let beginning = (publisher.next_time(self.date().await), rand::random());
         let mut series = Series::begin(&self.bucket, &self.etcd, self.etcd.settings(), beginning).await?;
         let mut quiet_until = Instant::now() + 2 * self.interval;
         while pass_on(followed, &mut series) <= CHANGES_MAX {
@@ -192,8 +204,9 @@ impl Keeper {
             site::replace(&self.etcd, revision, Some(Site::Marking(time))).await?;
         }
         self.call_all(&Owners::read(&self.etcd).await?, publisher).await;
-        if let Err(cause) =
-            publisher.prune(&self.bucket, WallTime(now().0.saturating_sub(self.keep_millis))).await
+        let keep_from = WallTime(now().0.saturating_sub(self.keep_millis));
+        if self.clock_check().is_trusted()
+            && let Err(cause) = publisher.prune(&self.bucket, keep_from).await
         {
             tracing::warn!(%cause, "old restore points cannot be deleted");
         }
@@ -219,7 +232,7 @@ impl Keeper {
             let owner = owners.brokers.contains_key(&record.owner.name).then(|| record.owner.name.clone());
             return Err(owner.map_or(Spoilt::Uncut(shard).into(), Miss::Unanswered));
         }
-        let (beat, cut_at, before) = (rand::random(), now(), self.etcd.revision().await?);
+        let (beat, cut_at, before) = (rand::random(), self.date().await, self.etcd.revision().await?);
         let held = ask_all(&mut lines, |_| Call::Hold(beat)).await;
         // Even if some do not hold, this lets the others go on.
         let cut = ask_all(&mut lines, |_| Call::Cut(beat)).await;

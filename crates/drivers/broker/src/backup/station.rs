@@ -1,6 +1,6 @@
 //! What the backup's tasks and routes share within one broker.
 
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Instant;
 
 use lane::beat::{Cuts, Step};
@@ -8,12 +8,15 @@ use ledger::{Revision, WallTime};
 use transport::Clock;
 use transport::status::Metrics;
 
+use crate::clock_check::ClockCheck;
 use crate::handle::LaneHandle;
 
 #[derive(Default)]
 pub struct Station {
     /// Empty until the broker has joined.
     pub lanes: OnceLock<Vec<LaneHandle>>,
+    /// Likewise.
+    pub clock_check: OnceLock<Arc<ClockCheck>>,
     pub examination_wanted: tokio::sync::Notify,
     state: Mutex<State>,
 }
