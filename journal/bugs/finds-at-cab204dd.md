@@ -7,7 +7,6 @@ The causes come from reading. None has a test that is expected to fail yet.
 
 | Find | Cause |
 |---|---|
-| A drained node is seated again while the active nodes pause. Wiping three such nodes before `storage forget` lost 50 of 100 messages. | `Node::health` rates a draining node `Poor`, and `choose_seats` still takes those. |
 | After a reset to the latest on a busy topic, a transaction that commits later arrives in part. *Patch.* | `operator::reset` caps the offset at `asked_end`, so `is_at_end` is false. |
 | A peek ends at an aborted message. *Patch.* | Its 404 is taken for the end. |
 | Java's peek of an unbatched message lacks its properties, event time and schema version. | Java compares `X-Pulsar-PROPERTY` by case. The other headers are not sent. |

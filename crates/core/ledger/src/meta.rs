@@ -10,7 +10,7 @@ use crate::record::{Archived, Fork};
 use crate::roll_call::RollCall;
 use crate::{
     ClosedGeneration, Epoch, GenerationId, Key, LedgerId, NodeName, Revision, RollCallId, ShardId,
-    ShardRecord, StorageRecord, Versioned,
+    ShardRecord, StorageRecord, StorageState, Versioned,
 };
 
 /// Pairs a reply with its request, within one lane.
@@ -125,14 +125,18 @@ impl Swap {
     /// Whether the swap may apply, now that these records have been `found` for its `nodes`.
     ///
     /// A node that restarts looks for the records that name it, and then calls itself caught up. So no record may come
-    /// to count on it afterwards for a disk that it has lost, or for a copy that it took before that restart.
+    /// to count on it afterwards for a disk that it has lost, or for a copy that it took before that restart. Nor
+    /// may it name a node whose drain the sender has not heard of, since that drain may have ended.
     pub fn can_count_on(&self, found: &[StorageRecord]) -> bool {
         let is_unchanged = |((node, expected), found): (&(NodeName, StorageRecord), &StorageRecord)| {
             let mut vouchers = self.volume.iter().filter(|it| !it.is_draft()).flat_map(|it| it.holders());
             let has_copy = self.closed.as_ref().is_some_and(|closed| closed.has_extra_holder(node))
                 || (vouchers.any(|holder| holder.node == *node)
                     && !probe::planted(probe::Bug::VouchOutlivesRestart));
-            !found.has_lost(expected.disk) && (!has_copy || found.incarnation == expected.incarnation)
+            let has_begun_to_drain = found.state == StorageState::Draining && expected.state != found.state;
+            !found.has_lost(expected.disk)
+                && !has_begun_to_drain
+                && (!has_copy || found.incarnation == expected.incarnation)
         };
         // The seats were chosen without regard to a pledge that the sender had not heard of.
         let may_break_pledge = |((_, expected), node): (&(NodeName, StorageRecord), &StorageRecord)| {

@@ -117,7 +117,7 @@ impl Copying {
             }
             if seats.iter().flatten().any(|seat| seat.holder() == holder) {
                 self.add_taker(run);
-            } else if wants_substitute && !node.record.has_lost(holder.disk) {
+            } else if wants_substitute && !node.record.has_lost(holder.disk) && !node.is_draining() {
                 substitutes.push((run, node.record.rack.as_ref()));
             }
         }

@@ -30,7 +30,7 @@ pub enum Health {
     Down = 0,
     /// Only its reserve of space is left, which is kept for acks and takeovers.
     Full = 1,
-    /// Sick or draining, but fit to make up a quorum.
+    /// Sick, but fit to make up a quorum. A draining node counts as that for the seats that it still has.
     Poor = 2,
     /// It is connected, prompt and has room.
     Good = 3,
@@ -182,6 +182,10 @@ impl Node {
         self.seats > 0 || self.has_reads_out()
     }
 
+    pub(super) fn is_draining(&self) -> bool {
+        self.record.state == StorageState::Draining
+    }
+
     /// How well it takes new entries.
     pub fn health(&self, now: Time) -> Health {
         let Some(occupant) = &self.occupant else { return Health::Down };
@@ -190,7 +194,7 @@ impl Node {
             Health::Down
         } else if self.status.room == Room::Reserve {
             Health::Full
-        } else if self.record.state == StorageState::Draining || self.is_sick(now) {
+        } else if self.is_draining() || self.is_sick(now) {
             Health::Poor
         } else {
             Health::Good

@@ -108,7 +108,13 @@ impl Env {
     fn health_for_seats(&self, node: &Node) -> Health {
         let Standing { is_member, signed, .. } = node.record.standing;
         let is_eligible = self.roll_call.is_over && is_member && signed == self.roll_call.id;
-        if is_eligible { node.health(self.now.time) } else { Health::Down }
+        if is_eligible { self.health_if_staying(node) } else { Health::Down }
+    }
+
+    /// A draining node takes nothing new, however few others are left. Once no generation names it, an operator is told that
+    /// it can be switched off.
+    fn health_if_staying(&self, node: &Node) -> Health {
+        if node.is_draining() { Health::Down } else { node.health(self.now.time) }
     }
 
     /// Whether an ack quorum can be had only with a full node. Messages must then stay out of the log: they would
@@ -116,7 +122,7 @@ impl Env {
     pub fn is_out_of_room(&self) -> bool {
         let quorum = self.replication.ack_quorum();
         let best = self.best_seats(quorum, |node| {
-            if node.has_stopped(self.now.time) { Health::Down } else { node.health(self.now.time) }
+            if node.has_stopped(self.now.time) { Health::Down } else { self.health_if_staying(node) }
         });
         let is_full = |(_, node): (_, &Node)| node.health(self.now.time) == Health::Full;
         best.contains(&Health::Full) || (best.len() < quorum && self.nodes.iter().any(is_full))
@@ -370,8 +376,10 @@ mod tests {
     fn a_first_substitute_is_drawn_at_random_and_more_often_a_roomy_one() {
         let mut env = env(3, &["large", "small"]);
         shrink_to_a_quarter(&mut env, "small");
-        // Only active nodes are on the ring, so both are substitutes.
-        env.nodes.iter_mut().for_each(|(_, node)| node.record.state = StorageState::Draining);
+        // Only active nodes are on the ring. These are on new disks that their records do not show yet, so both are substitutes.
+        for (_, node) in env.nodes.iter_mut() {
+            (node.record.state, node.record.disk) = (StorageState::Lost, DiskId(0));
+        }
         let small = (0..800).filter(|_| env.candidates()[0].seat.node == "small").count();
         assert!((60..140).contains(&small), "one draw in eight is expected, and it won {small} of 800");
     }

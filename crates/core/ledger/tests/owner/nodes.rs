@@ -98,6 +98,15 @@ fn a_cluster_is_out_of_room_when_a_quorum_needs_a_reserve() {
 }
 
 #[test]
+fn the_room_on_draining_nodes_lets_no_message_into_the_reserves_of_the_others() {
+    let mut cluster = claimed(&["a", "b", "c", "d", "e"]);
+    ["d", "e"].into_iter().for_each(|node| cluster.set_state(node, StorageState::Draining));
+    let env = env(&mut cluster);
+    ["a", "b", "c"].into_iter().for_each(|node| set_room(env, node, Room::Reserve, 1));
+    assert!(env.is_out_of_room());
+}
+
+#[test]
 fn a_lane_keeps_its_unconfirmed_bytes_to_a_small_part_of_the_free_space() {
     let mut cluster = claimed(&["a", "b", "c", "draining", "full"]);
     cluster.set_state("draining", StorageState::Draining);

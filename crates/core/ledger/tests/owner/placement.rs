@@ -76,14 +76,23 @@ fn a_lane_takes_one_substitute_for_a_failed_node_and_not_one_for_each_generation
 }
 
 #[test]
-fn a_draining_node_only_makes_up_a_write_set() {
+fn a_draining_node_gets_no_seat_however_few_others_are_left() {
     let mut cluster = claimed(4, &["a", "b", "c", "d"]);
     cluster.set_state("d", StorageState::Draining);
     assert_eq!(share(&seatings(&mut cluster), "d"), 0);
 
     cluster.kill("c");
     cluster.wait(1500);
-    assert!(cluster.seats().contains(&"d".into()));
+    assert!(!cluster.seats().contains(&"d".into()));
+
+    cluster.kill("b");
+    cluster.append("old", "x");
+    cluster.wait(5_000);
+    assert!(cluster.confirmed("old").is_empty());
+
+    cluster.set_state("d", StorageState::Active);
+    cluster.wait(1500);
+    assert_eq!(cluster.confirmed("old").len(), 1);
 }
 
 #[test]

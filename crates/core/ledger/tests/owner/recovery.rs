@@ -251,6 +251,41 @@ fn no_generation_opens_with_a_seat_on_a_disk_that_is_gone() {
 }
 
 #[test]
+fn no_generation_opens_on_a_node_whose_drain_its_owner_has_not_heard_of() {
+    let mut cluster = Cluster::serving();
+    cluster.start("d");
+    cluster.hold_only(SWAPS, "old", &[META]);
+    cluster.kill("c");
+    cluster.roll("old");
+    assert_eq!(cluster.held(SWAPS), [META]);
+    cluster.set_state("d", StorageState::Draining);
+    cluster.release("old", &[META]);
+    assert!(!cluster.seats().contains(&"d".into()));
+}
+
+#[test]
+fn no_close_counts_a_copy_on_a_substitute_that_is_drained() {
+    for is_drained_first in [true, false] {
+        let mut cluster = with_x_on(&["a"]);
+        cluster.start("d");
+        cluster.kill("b");
+        cluster.set_state("d", if is_drained_first { StorageState::Draining } else { StorageState::Active });
+        cluster.hold_only(COPIES, "new", &["a", "c", "d"]);
+        cluster.claim("new");
+        cluster.wait(200);
+        assert_eq!(cluster.held(COPIES).contains(&"d"), !is_drained_first);
+        cluster.set_state("d", StorageState::Draining);
+        cluster.release("new", &["d"]);
+        cluster.wait(200);
+        assert!(!cluster.is_serving("new"));
+
+        cluster.release("new", &["a", "c"]);
+        assert!(extra_holders(&cluster).is_empty());
+        assert_eq!(cluster.history("new"), ["x"]);
+    }
+}
+
+#[test]
 fn a_claim_that_was_given_up_does_no_harm_when_it_applies_late() {
     let mut cluster = with_x_on(&["a", "b"]);
     cluster.hold_only(SWAPS, "new", &[META]);

@@ -85,6 +85,11 @@ fn no_plan_names_a_disk_that_its_node_no_longer_has() {
 }
 
 #[test]
+fn no_plan_names_a_node_whose_drain_may_have_ended() {
+    assert!(!is_planned(1, |store| drop(store.set_storage_state("d", StorageState::Draining))));
+}
+
+#[test]
 fn no_repair_applies_after_a_cold_start_that_followed_its_read() {
     assert!(!is_planned(1, |store| store.raise_term()));
     assert!(!is_planned(1, |store| {
