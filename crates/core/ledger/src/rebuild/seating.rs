@@ -71,12 +71,24 @@ pub(super) fn mark_substitutes(
 ) {
     let ends = unbroken(held.iter().map(|(_, holding)| &holding.entries));
     let Some(as_closed) = open.close(ends, Vec::new(), WallTime(0)) else { return };
-    for (index, (seat, listed)) in open.seats.iter_mut().zip(listed).enumerate() {
+    let mut substituted = BTreeMap::new();
+    for (index, (seat, listed)) in open.seats.iter().zip(listed).enumerate() {
         let (Some(seat), Some(listed)) = (seat, listed) else { continue };
         let is_unseated = as_closed.holders().all(|holder| *holder != listed.holder());
         let own = held.iter().find(|(holder, _)| *holder == seat.holder());
         let is_partial = own.is_none_or(|(_, own)| missing(&as_closed, index, &own.entries, replication) > 0);
         if gone.contains(&listed.node) && is_unseated && is_partial {
+            substituted.insert(index, &listed.node);
+        }
+    }
+    let is_striped = open.seats.len() > replication.write_quorum();
+    for (&index, &node) in &substituted {
+        // The gone node's next disk may have another seat of the same entries. It bears the mark, so that one node never
+        // counts as two bad ones.
+        let own_seat =
+            open.seats.iter().position(|seat| seat.as_ref().is_some_and(|seat| seat.node == *node));
+        let marked = own_seat.filter(|seat| !is_striped && !substituted.contains_key(seat)).unwrap_or(index);
+        if let Some(seat) = &mut open.seats[marked] {
             seat.incarnation = Incarnation::SUBSTITUTE;
         }
     }
@@ -139,4 +151,39 @@ fn union<'a>(held: impl Iterator<Item = &'a Ranges>) -> Ranges {
         });
     }
     all
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rebuild::Holding;
+    use crate::{DiskId, Key};
+
+    /// The nodes that are marked, when `seated` have taken the seats of a, b and c on new disks, and only b has everything.
+    fn marked(seated: [&str; 3], gone: &[&str]) -> Vec<String> {
+        let seat =
+            |node: &str, disk| Seat { node: node.into(), disk: DiskId(disk), incarnation: Incarnation(1) };
+        let listed = ["a", "b", "c"].map(|node| Some(seat(node, 1)));
+        let seats = seated.map(|node| seat(node, if gone.contains(&node) { 2 } else { 1 }));
+        let holding = |seat: &Seat| {
+            let entries =
+                [(LedgerId(1), Vec::from_iter(Some(0..if seat.node == "b" { 5 } else { 2 })))].into();
+            (seat.holder(), Holding { entries, ..Holding::default() })
+        };
+        let held = seats.iter().map(holding).collect();
+        let Key { generation: id, tenure, .. } = Key::default();
+        let mut open =
+            OpenGeneration { id, tenure, seats: seats.map(Some).into(), format: Default::default() };
+        let gone = gone.iter().map(|&node| node.into()).collect();
+        mark_substitutes(&mut open, &listed, &gone, &held, Replication::default());
+        let marked = open.seats.iter().flatten().filter(|seat| seat.incarnation == Incarnation::SUBSTITUTE);
+        marked.map(|seat| seat.node.to_string()).collect()
+    }
+
+    #[test]
+    fn each_gone_node_counts_as_one_bad_disk_wherever_its_next_disk_sits() {
+        assert_eq!(marked(["d", "b", "c"], &["a"]), ["d"]);
+        assert_eq!(marked(["d", "b", "a"], &["a"]), ["a"]);
+        assert_eq!(marked(["d", "b", "a"], &["a", "c"]), ["d", "a"]);
+    }
 }
