@@ -402,6 +402,23 @@ fn a_message_comes_whole_if_its_deletion_dies_with_the_owner() {
     assert_eq!(rig.unacked(), [10, 11, 12]);
 }
 
+/// The first owner dies before it has saved anything about chunks.
+#[test]
+fn chunks_that_a_takeover_finds_are_not_kept_for_a_later_message() {
+    let mut rig = Rig::new();
+    let retention = Retention { bytes: Some(1), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    rig.consume(A, subscribe(SubType::Shared), 0);
+    upload(&mut rig, &[10, 11, 12]);
+    rig.crash();
+    rig.fill(1);
+    rig.consume(A, subscribe(SubType::Shared), 100);
+    let ids = Vec::from_iter(rig.messages(A).into_iter().map(|(_, message)| message.message_id));
+    rig.ask(A, ack(&ids));
+    (0..2).for_each(|_| rig.wait(10_000));
+    assert_eq!(rig.stored().len(), 1);
+}
+
 /// An older build saved nothing about chunks. So these entries are stored as small messages, and then exchanged.
 #[test]
 fn the_retention_keeps_the_first_chunks_that_an_older_build_stored() {

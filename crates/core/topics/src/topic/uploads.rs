@@ -178,8 +178,13 @@ impl Uploads {
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
     pub fn confirm(&mut self, piece: Piece, offset: Offset, chain: &Chain, is_of_feed: bool) {
         self.is_changed[0] = true;
-        self.is_changed[2] |= self.chunks_from.is_none();
-        self.chunks_from.get_or_insert(offset);
+        if self.chunks_from.is_none() {
+            (self.chunks_from, self.is_changed[2]) = (Some(offset), true);
+            // The last owner may have died before it saved that.
+            if !chain.has_format_2() {
+                self.track_from(offset);
+            }
+        }
         if !piece.is_last() {
             self.early = if self.early.end == offset { self.early.start } else { offset }..offset + 1;
         }
