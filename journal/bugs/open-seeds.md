@@ -7,13 +7,15 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 
 ## Five of 100,000 at cab204dd
 
-| Seed | What the checker says | State |
+All are traced, and pass with their mends.
+
+| Seed | What the checker said | Cause |
 |---|---|---|
-| 55844700027538 | Repair leaves an entry with one copy. | After a rebuild only one seat has the entry, and repair moves that copy before the others are refilled. A control was inconclusive. |
-| 55844700034070 | After healing, a shard is stuck, since messages may have been lost with two disks. | Only one disk went bad. Our guess is that a rebuild seats a holder of recovery copies, which then counts as lossy. No control has been run. |
-| 55844700094922 | After healing, `diligent` is still owed a message. | Not traced. |
-| 55844700082196 | A generation is trimmed without a retention. | The checker's, and not mended. A rebuild undoes a merge, and `judge_early_trims` takes the volume for trimmed, although all 35 entries are back in its four parts. A scratch build that counts the parts passes. |
-| 55844700004631 | 225 messages are dropped, and 224 counted. | Not traced. It looks like [a mended count](a-new-limit-miscounted-its-drops.md). |
+| 55844700034070 | A shard is stuck, since messages may have been lost with two disks. | The product's: [one bad node counted twice](one-bad-node-counted-twice.md). |
+| 55844700094922 | `diligent` is still owed a message. | A backlog limit had rightly skipped it, but [replayed chunks held its ledger](replayed-chunks-held-their-ledger.md), so no trim showed that. |
+| 55844700004631 | 225 messages are dropped, and 224 counted. | The product's: [a miscount](a-new-limit-miscounted-its-drops.md). |
+| 55844700027538 | Repair leaves an entry with one copy. | The checker's. A control counted one copy before the move and one after. The other had gone with a node that was lost along with the store, and that the rebuilt record does not name. Until that disk is made up for, the check now demands that a move keeps as many copies as there were. |
+| 55844700082196 | A generation is trimmed without a retention. | The checker's. A rebuild undid a merge, and all 35 entries were back in the volume's four parts. It now counts the parts. |
 
 ## Three of 100,000 at 649cfcc6
 

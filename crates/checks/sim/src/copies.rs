@@ -136,10 +136,11 @@ impl World {
             old.iter().copied().filter(keeps_its_copy).chain(new).chain(forgotten.iter().copied()).collect();
         let old: BTreeSet<_> = old.into_iter().chain(forgotten).collect();
         let mut disks: Vec<_> = holders.into_iter().map(|node| self.inspect(node)).collect();
-        // A restored record may name holders that have since been released.
-        let is_restored = self.env.checker.has_restored();
+        // A restored record may name holders that have since been released, and a rebuilt one omits the bad disk that had copies.
+        let may_be_short = self.env.checker.has_restored()
+            || (self.env.checker.rebuilds() > 0 && self.nemesis.rebuilding.follows_bad_disk);
         let mut disks_before: Vec<_> =
-            old.iter().filter(|_| is_restored).map(|&node| self.inspect(node)).collect();
+            old.iter().filter(|_| may_be_short).map(|&node| self.inspect(node)).collect();
         for (&ledger, extent) in
             after.ledgers.iter().filter(|(ledger, _)| !self.env.checker.was_trimmed(key, **ledger))
         {
@@ -148,7 +149,7 @@ impl World {
                     disks.iter_mut().filter_map(|disk| disk.read(key, ledger, entry).pop()).count()
                 };
                 let copies = count(&mut disks);
-                let needed = if is_restored { needed.min(count(&mut disks_before)) } else { needed };
+                let needed = if may_be_short { needed.min(count(&mut disks_before)) } else { needed };
                 ensure!(
                     copies >= needed,
                     Durable,

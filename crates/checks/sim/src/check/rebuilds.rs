@@ -83,9 +83,16 @@ impl Checker {
     fn judge_early_trims(&mut self, open: Key, rebuilt: &BTreeMap<Key, ledger::ClosedGeneration>) {
         let is_earlier = |(key, _): &(Key, _)| key.shard == open.shard && key.generation < open.generation;
         for (key, mut closed) in self.closed.clone().into_iter().filter(is_earlier) {
-            closed
-                .ledgers
-                .retain(|ledger, _| rebuilt.get(&key).is_none_or(|it| !it.ledgers.contains_key(ledger)));
+            // A rebuild that undoes a merge lists the volume's entries under its parts.
+            let stands_for = closed.stands_for();
+            let in_parts = |ledger: &LedgerId| -> u64 {
+                let parts = rebuilt.values().filter(|part| stands_for.contains(&part.id));
+                parts.filter_map(|part| part.ledgers.get(ledger)).map(|extent| extent.entries).sum()
+            };
+            closed.ledgers.retain(|ledger, extent| {
+                rebuilt.get(&key).is_none_or(|it| !it.ledgers.contains_key(ledger))
+                    && in_parts(ledger) != extent.entries
+            });
             for (&ledger, &extent) in &closed.ledgers {
                 self.rebuilds.trimmed_early.insert((open, key, ledger), extent);
             }

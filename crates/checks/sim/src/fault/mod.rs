@@ -146,7 +146,7 @@ pub struct Nemesis {
     /// So many more disks go bad, each as soon as the budget allows.
     spoil_in_turn: u32,
     backup: Option<restore::Backup>,
-    rebuilding: rebuild::Rebuilding,
+    pub rebuilding: rebuild::Rebuilding,
     /// The storage nodes that do not start until the backup has been taken.
     pub unbuilt: Vec<Host>,
     /// The metadata has been restored, and the operator has not looked at the alerts yet.

@@ -29,7 +29,7 @@ pub struct Rebuilding {
     /// While the store is lost: the records of its catalogue that it had called saved.
     pub saved: Option<Catalogue>,
     /// There has been a rebuild since the bad disk went bad.
-    follows_bad_disk: bool,
+    pub follows_bad_disk: bool,
     /// What each node's present run has last copied.
     copied: BTreeMap<usize, (Incarnation, Catalogue)>,
 }
