@@ -37,4 +37,4 @@ An independent test of this fix showed that the floor doubled whenever a namespa
 
 An independent test found two more. A feed within a deleted wider one numbered the family's versions on from such an upload, so its consumer misread its sources. Only a source now does that (`a_feed_within_a_deleted_one_has_its_sources_numbers_whatever_was_uploaded_to_it`).
 
-**Open.** Such an index can be older than the floor, and its feed then gives a narrower, forgotten feed's numbers out again. No fix has been tried. To refuse the upload until the feed exists would close it.
+The other was [an upload that took a spent number](an-early-upload-took-a-spent-number.md).

@@ -7,12 +7,8 @@ The causes come from reading. None has a test that is expected to fail yet.
 
 | Find | Cause |
 |---|---|
-| After a reset to the latest on a busy topic, a transaction that commits later arrives in part. *Patch.* | `operator::reset` caps the offset at `asked_end`, so `is_at_end` is false. |
-| A peek ends at an aborted message. *Patch.* | Its 404 is taken for the end. |
 | Java's peek of an unbatched message lacks its properties, event time and schema version. | Java compares `X-Pulsar-PROPERTY` by case. The other headers are not sent. |
 | A view at the latest gets an open transaction's value, and never the later tombstone. | The tombstone lies in a gap. |
-| After two quick reconnections, a reader at the latest gets half of an earlier commit. *Patch.* | `continued` requires `named >= origin`. |
-| With an emptied log and an open transaction, a reset to the present gives the first view the whole table. *Patch.* | `is_earliest` becomes true. |
 | After a reset to the latest and an abort, the first view gets half of an earlier commit. | `on_view` takes the reset's skip for a limit's drop. |
 | A prepared view at the latest is refused over a tombstone from before its creation. | `of_joiner` judges by a stale start. |
 | With the bucket down and the disks full, 394,000 acks used up a reserve of 4 MiB, and reads stopped. After a broker's restart, the bucket's return did not help. | Trimmed state counts as freed, but its trims wait for uploads. |

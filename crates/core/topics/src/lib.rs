@@ -46,6 +46,7 @@ mod feed;
 mod golden;
 mod ledger_list;
 mod log;
+mod marked_ends;
 mod operations;
 mod participant;
 mod places;

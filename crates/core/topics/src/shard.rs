@@ -10,6 +10,7 @@ use ledger::{LedgerId, ShardId, Time};
 use crate::agenda::Agenda;
 use crate::api::Address;
 use crate::log::{HeldReceipts, PageWaiters, Pending, Reads, WaitingCharges};
+use crate::marked_ends::MarkedEnds;
 use crate::participant::Participant;
 use crate::settings::TopicTuning;
 use crate::shared::Roster;
@@ -74,6 +75,7 @@ pub struct Changes {
     pub count: u64,
     /// The count when a topic that the shard does not have was last deleted or held.
     pub absent_at: u64,
+    pub marked_ends: MarkedEnds,
 }
 
 impl Changes {

@@ -2,10 +2,11 @@
 
 use message::TransactionId;
 use pulsar_wire::{AckId, MessageId, Seek, SubType, Subscribe};
-use topics::admin::{Bookmark, Verb};
+use topics::admin::{Bookmark, Outcome, Verb};
 use topics::transactions::Ending;
 
 use super::compaction::last_id;
+use super::holds::marked;
 use super::operator::run;
 use super::rig::*;
 use super::transactions::send_in;
@@ -64,6 +65,100 @@ fn a_reader_at_the_latest_awaits_nothing_after_an_abort() {
     rig.consume(B, java_s_reader(MessageId::LATEST), 10);
     rig.end(later, Ending::Abort).unwrap();
     assert_eq!((rig.received(B), last_id(&mut rig, B)), (vec![], first));
+}
+
+#[test]
+fn a_reader_keeps_its_gaps_although_it_names_an_earlier_message_at_its_second_return() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    let (earlier, later) = (rig.begin(), rig.begin());
+    for (number, id) in (0..).zip([earlier, later, later, earlier, later]) {
+        rig.ask_all(A, send_in(id, send("p", number)));
+    }
+    rig.end(earlier, Ending::Commit).unwrap();
+    rig.consume(B, java_s_reader(MessageId::LATEST), 10);
+    rig.end(later, Ending::Commit).unwrap();
+    let messages = rig.messages(B);
+    for named in [1, 0] {
+        rig.crash();
+        rig.exchange();
+        rig.consume(B, java_s_reader(messages[named].1.message_id), 10);
+        assert_eq!(rig.received(B), [1, 2, 4][named..]);
+    }
+}
+
+#[test]
+fn a_reset_to_the_latest_tears_no_commit_whatever_has_come_since_its_mark() {
+    for commits_first in [false, true] {
+        let mut rig = Rig::new();
+        let (name, start) = (|| "billing".into(), topics::MessageId::EARLIEST);
+        run(&mut rig, Verb::Subscribe { name: name(), start, properties: Default::default() });
+        let later = interleave(&mut rig);
+        let reset = marked(&mut rig, reset_to_the_latest(&name()));
+        rig.ask_all(A, send("p", 3));
+        rig.ask_all(A, send_in(later, send("p", 4)));
+        if commits_first {
+            rig.end(later, Ending::Commit).unwrap();
+        }
+        assert_eq!(run(&mut rig, reset), Outcome::Done);
+        if !commits_first {
+            rig.end(later, Ending::Commit).unwrap();
+        }
+        rig.crash();
+        rig.exchange();
+        rig.consume(B, subscribe(SubType::Exclusive), 10);
+        rig.wait(2_000);
+        assert_eq!(rig.received(B), [1, 3, 4], "{commits_first}");
+    }
+}
+
+fn reset_to_the_latest(name: &str) -> Verb {
+    Verb::SeekId { name: name.into(), id: topics::MessageId::LATEST, unacked: Vec::new() }
+}
+
+#[test]
+fn a_reset_whose_mark_is_forgotten_must_be_marked_anew() {
+    let mut rig = Rig::new();
+    let start = topics::MessageId::EARLIEST;
+    run(&mut rig, Verb::Subscribe { name: "billing".into(), start, properties: Default::default() });
+    let later = interleave(&mut rig);
+    let reset = marked(&mut rig, reset_to_the_latest("billing"));
+    for number in 3..1_100 {
+        rig.ask_all(A, send_in(later, send("p", number)));
+        marked(&mut rig, Verb::Unload);
+    }
+    rig.end(later, Ending::Commit).unwrap();
+    assert_eq!(run(&mut rig, reset), Outcome::Changed);
+    let reset = marked(&mut rig, reset_to_the_latest("billing"));
+    rig.ask_all(A, send("p", 1_100));
+    assert_eq!(run(&mut rig, reset), Outcome::Done);
+    rig.consume(B, subscribe(SubType::Exclusive), 10);
+    rig.wait(2_000);
+    assert_eq!(rig.received(B), [1_100]);
+}
+
+#[test]
+fn an_operators_reset_of_a_reader_to_the_latest_tears_no_commit() {
+    for is_overtaken in [false, true] {
+        let mut rig = Rig::new();
+        let later = interleave(&mut rig);
+        let reader = || java_s_reader(MessageId::EARLIEST);
+        rig.consume(B, reader(), 0);
+        let reset = marked(&mut rig, reset_to_the_latest(&reader().subscription));
+        if is_overtaken {
+            rig.ask_all(A, send_in(later, send("p", 3)));
+        }
+        assert_eq!(run(&mut rig, reset), Outcome::Done);
+        if !is_overtaken {
+            rig.ask_all(A, send_in(later, send("p", 3)));
+        }
+        rig.end(later, Ending::Commit).unwrap();
+        rig.crash();
+        rig.exchange();
+        rig.consume(B, reader(), 10);
+        rig.wait(2_000);
+        assert_eq!(rig.received(B), [1, 3], "{is_overtaken}");
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use super::rig::*;
 const DELETION: IntentId = IntentId(7);
 
 /// The verb as a broker would send it now, however late it is to arrive.
-fn marked(rig: &mut Rig, verb: Verb) -> Verb {
+pub(super) fn marked(rig: &mut Rig, verb: Verb) -> Verb {
     let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb: Verb::Mark };
     rig.with(|topics, cx| topics.administer(RequestId(0), request, cx));
     let Some((_, Outcome::Mark(mark))) = rig.shared.outcomes.pop() else { panic!("a mark comes at once") };

@@ -199,3 +199,27 @@ fn another_topics_id_moves_no_subscription() {
     }
     assert_eq!(report(&mut rig).unwrap().subscriptions[0].backlog, 3);
 }
+
+#[test]
+fn a_peek_counts_no_aborted_message() {
+    let mut rig = Rig::new();
+    rig.consume(B, subscribe(SubType::Shared), 0);
+    rig.produce(A, producer("p"));
+    let aborted = rig.begin();
+    for number in 0..7 {
+        let frame = send("p", number);
+        rig.ask_all(A, if number % 2 == 0 { super::transactions::send_in(aborted, frame) } else { frame });
+    }
+    rig.end(aborted, topics::transactions::Ending::Abort).unwrap();
+    let open = rig.begin();
+    rig.ask_all(A, super::transactions::send_in(open, send("p", 7)));
+    let mut peek = |verb| match run(&mut rig, verb) {
+        Outcome::Entry(_, bytes) => Some(number_in(&message::Body::new(bytes))),
+        _ => None,
+    };
+    let (earliest, latest) = (topics::MessageId::EARLIEST, topics::MessageId::LATEST);
+    let shown = [Some(1), Some(3), Some(5), None];
+    assert_eq!([1, 2, 3, 4].map(|nth| peek(Verb::PeekUnacked { name: "billing".into(), nth })), shown);
+    assert_eq!([0, 1, 2, 3].map(|steps| peek(Verb::PeekFrom { place: earliest, steps })), shown);
+    assert_eq!([-3, -2, -1, -4].map(|steps| peek(Verb::PeekFrom { place: latest, steps })), shown);
+}

@@ -451,3 +451,21 @@ fn a_view_that_is_prepared_at_the_latest_gets_nothing_of_an_earlier_commit() {
     rig.consume(B, routing(), 10);
     assert_eq!(rig.received(B), [0; 0]);
 }
+
+#[test]
+fn a_reset_to_the_present_beside_an_open_transaction_gives_the_first_view_no_row() {
+    let mut rig = Rig::new();
+    write(&mut rig, "a1");
+    compact(&mut rig);
+    retain(&mut rig, AT_ONCE);
+    create_at(&mut rig, MessageId::EARLIEST);
+    rig.produce(A, producer("p"));
+    let open = rig.begin();
+    rig.ask_all(A, send_in(open, send("p", 0)));
+    rig.tick(1_000);
+    let reset = Verb::SeekTime { name: "billing".into(), time: rig.now.wall };
+    assert_eq!(run(&mut rig, reset), Outcome::Done);
+    rig.end(open, Ending::Abort).unwrap();
+    write(&mut rig, "b1");
+    assert_eq!(read(&mut rig, routing()), ["b1"]);
+}

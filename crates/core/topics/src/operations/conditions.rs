@@ -15,7 +15,10 @@ use crate::shard::Shard;
 use crate::shared::Context;
 use crate::stored::Record;
 
-pub fn mark(shard: &Shard, topic: &TopicName, log: &impl Log) -> Mark {
+pub fn mark(shard: &mut Shard, topic: &TopicName, log: &impl Log) -> Mark {
+    if let Some(ledger) = shard.table.find(topic) {
+        super::latest::on_mark(shard, ledger);
+    }
     let end = shard.table.find(topic).map_or(0, |ledger| shard.table[ledger].entries.chain.stored_end());
     Mark { generation: log.open_generation(), changes: shard.changes.count, end }
 }

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use ledger::Now;
+use ledger::{LedgerId, Now};
 
 use crate::entries::Offset;
 use crate::shard::Shard;
@@ -16,14 +16,34 @@ use crate::topic::Topic;
 
 /// Those of one who starts now, in order.
 pub fn gaps(topic: &Topic) -> Vec<Range<Offset>> {
-    let open = topic.withheld.as_ref().map(|withheld| withheld.undecided()).unwrap_or_default();
-    let ends = open.iter().skip(1).map(|next| next.start).chain([topic.entries.chain.stored_end()]);
+    gaps_between(&undecided(topic), topic.entries.chain.stored_end())
+}
+
+/// An operator has been told where a topic ends, and may go on to reset a subscription to that.
+pub fn on_mark(shard: &mut Shard, ledger: LedgerId) {
+    let topic = &shard.table[ledger];
+    shard.changes.marked_ends.note(ledger, topic.entries.chain.stored_end(), undecided(topic));
+}
+
+/// The start and the gaps of one who had begun when the topic was marked at `end`, unless that is forgotten.
+pub fn as_of_mark(shard: &Shard, ledger: LedgerId, end: Offset) -> Option<(Offset, Vec<Range<Offset>>)> {
+    let open = shard.changes.marked_ends.undecided_at(ledger, end)?;
+    let start = open.first().map_or(end, |first| first.start);
+    Some((start.max(shard.table[ledger].entries.chain.start()), gaps_between(&open, end)))
+}
+
+fn undecided(topic: &Topic) -> Vec<Range<Offset>> {
+    topic.withheld.as_ref().map(|withheld| withheld.undecided()).unwrap_or_default()
+}
+
+fn gaps_between(open: &[Range<Offset>], end: Offset) -> Vec<Range<Offset>> {
+    let ends = open.iter().skip(1).map(|next| next.start).chain([end]);
     open.iter().zip(ends).map(|(range, end)| range.end..end).filter(|gap| !gap.is_empty()).collect()
 }
 
-/// The same for a reader. A table has the rows of all commits alike, so one who may get that has none.
-pub fn gaps_of_reader(topic: &Topic, reads_compacted: bool) -> Vec<Range<Offset>> {
-    if reads_compacted && topic.compaction.is_some() { Vec::new() } else { gaps(topic) }
+/// What a reader has of these. A table has the rows of all commits alike, so one who may get that has none.
+pub fn gaps_of_reader(topic: &Topic, gaps: Vec<Range<Offset>>, reads_compacted: bool) -> Vec<Range<Offset>> {
+    if reads_compacted && topic.compaction.is_some() { Vec::new() } else { gaps }
 }
 
 /// Keeps these entries from a subscription that has just been made or moved.

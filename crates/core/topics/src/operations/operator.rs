@@ -167,13 +167,13 @@ fn apply_verb(
         }
         Verb::PeekFrom { place, steps } => {
             let ledger = ledger?;
-            let chain = &shard.table[ledger].entries.chain;
-            let offset = place_of(place, chain)?.checked_add_signed(steps);
+            let topic = &shard.table[ledger];
+            let offset = peek::step_from(topic, place_of(place, &topic.entries.chain)?, steps);
             return Ok(peek::peek(shard, id, ledger, offset, cx));
         }
         Verb::PeekUnacked { name, nth } => {
             let key = key_of(shard, ledger?, &name)?;
-            let offset = (nth > 0).then(|| shard.table.subscription(key).0.cursor.after_unacked(nth) - 1);
+            let offset = peek::nth_unacked(&shard.table[key.ledger], &name, nth);
             return Ok(peek::peek(shard, id, key.ledger, offset, cx));
         }
         Verb::SetProperties { name, properties } => {
@@ -241,12 +241,20 @@ fn reset(
             let sees_tables = subscription.view().is_some();
             let offset =
                 place_of(to, chain)?.min(chain.offset_for(sees_tables, to)).min(asked_end.max(chain.start()));
+            // The topic has grown since the mark, so its end is no longer the latest that was meant.
+            let (offset, gaps) = if to == MessageId::LATEST && asked_end < chain.stored_end() {
+                super::latest::as_of_mark(shard, ledger, asked_end).ok_or(Outcome::Changed)?
+            } else {
+                (offset, Vec::new())
+            };
+            let chain = &shard.table[ledger].entries.chain;
             let is_there = chain.find_for(sees_tables, to) == Ok(offset);
             // The end lies before the messages of open transactions.
             let floor = if offset >= chain.stored_end() { chain.readable_end() } else { offset };
             let with_tables = super::prepared::start_of(&shard.table[key.ledger], to, floor);
             let unacked = if is_there { &unacked[..] } else { &[] };
-            if seek::move_cursor(shard, key, offset, unacked, Asker::Operator(id), step, cx) {
+            let landing = seek::Landing { offset, unacked, gaps };
+            if seek::move_cursor(shard, key, landing, Asker::Operator(id), step, cx) {
                 super::prepared::set(shard, key, Some(with_tables), cx.now);
             }
         }

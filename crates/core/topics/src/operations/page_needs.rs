@@ -22,11 +22,6 @@ fn of_ids(chain: &Chain, ids: impl IntoIterator<Item = MessageId>) -> Spots {
     spots
 }
 
-/// What [`Chain::id_before`] needs.
-fn before(offset: Offset) -> Option<Spot> {
-    offset.checked_sub(1).map(Spot::Offset)
-}
-
 /// For a consumer's request.
 pub fn of_request(topic: &Topic, request: &Request, log: &impl Log) -> Spots {
     let chain = &topic.entries.chain;
@@ -61,16 +56,14 @@ pub fn of_verb(topic: &Topic, verb: &Verb, log: &impl Log) -> Spots {
         | Verb::Subscribe { start: id, .. }
         | Verb::Relay { request: Relayed::Queued(id), .. } => of_ids(chain, [*id]),
         Verb::PeekFrom { place, .. } if !chain.knows(*place) => of_ids(chain, [*place]),
-        Verb::PeekFrom { place, steps } => {
-            chain.offset_from(*place).checked_add_signed(*steps).map(Spot::Offset).into_iter().collect()
-        }
-        Verb::Transactions(_) => chain.spot_before(chain.readable_end()).into_iter().collect(),
-        Verb::PeekUnacked { name, nth } => topic
-            .subscriptions
-            .named(name)
-            .and_then(|it| before(it.cursor.after_unacked(*nth)))
+        Verb::PeekFrom { place, steps } => super::peek::step_from(topic, chain.offset_from(*place), *steps)
+            .map(Spot::Offset)
             .into_iter()
             .collect(),
+        Verb::Transactions(_) => chain.spot_before(chain.readable_end()).into_iter().collect(),
+        Verb::PeekUnacked { name, nth } => {
+            super::peek::nth_unacked(topic, name, *nth).map(Spot::Offset).into_iter().collect()
+        }
         _ => Spots::new(),
     }
 }

@@ -6,10 +6,40 @@ use ledger::protocol::Class;
 
 use crate::api::Events;
 use crate::api::admin::{Outcome, RequestId};
+use crate::cursor::Cursor;
 use crate::entries::{Fetched, Offset};
 use crate::log::Reader;
 use crate::shard::Shard;
 use crate::shared::Context;
+use crate::topic::Topic;
+
+/// A subscription's `nth` unacked entry, from 1. Aborted ones do not count, since a caller stops at the first that is missing.
+pub fn nth_unacked(topic: &Topic, subscription: &str, nth: u64) -> Option<Offset> {
+    nth_of(&with_void(topic, &topic.subscriptions.named(subscription)?.cursor), nth)
+}
+
+/// The same for the entry so many `steps` from a place.
+pub fn step_from(topic: &Topic, place: Offset, steps: i64) -> Option<Offset> {
+    let shown = with_void(topic, &Cursor::default());
+    let before = shown.unacked_before(place.min(topic.entries.chain.readable_end()));
+    nth_of(&shown, (before + 1).checked_add_signed(steps)?)
+}
+
+fn nth_of(cursor: &Cursor, nth: u64) -> Option<Offset> {
+    (nth > 0).then(|| cursor.after_unacked(nth) - 1)
+}
+
+/// A copy of a cursor that has acked the void entries too.
+fn with_void(topic: &Topic, cursor: &Cursor) -> Cursor {
+    let mut acks = cursor.acks();
+    if let Some(withheld) = &topic.withheld {
+        acks.ranges.extend(withheld.void().runs());
+        acks.words.extend(withheld.void().words());
+    }
+    let mut copy = Cursor::default();
+    copy.apply(acks);
+    copy
+}
 
 /// Starts to read the entry at `offset`. `None` if the answer comes with the read.
 pub fn peek(

@@ -22,7 +22,7 @@ use crate::topic::Topic;
 /// What a reader that attaches leaves out.
 pub fn gaps_of(reader: &ArrivingReader, topic: &Topic) -> Vec<Range<Offset>> {
     if reader.starts_at_end(topic.known()) {
-        return super::latest::gaps_of_reader(topic, reader.reads_compacted());
+        return super::latest::gaps_of_reader(topic, super::latest::gaps(topic), reader.reads_compacted());
     }
     reader.continued(topic.known()).map(|place| place.gaps().to_vec()).unwrap_or_default()
 }

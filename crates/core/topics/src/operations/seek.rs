@@ -4,6 +4,8 @@
 //! seek answered. A part of Java's reader of several topics is sent away later, since it must be attached to show that
 //! the other parts have had their answers too.
 
+use std::ops::Range;
+
 use ledger::log::Log;
 use ledger::{Time, WallTime};
 
@@ -24,6 +26,16 @@ use crate::stored::{Record, ViewStart};
 
 use crate::subscription::{Asker, Search, Subscription};
 use crate::topic::Topic;
+
+/// Where a cursor is to go.
+#[derive(Default)]
+pub struct Landing<'a> {
+    pub offset: Offset,
+    /// Unless it is empty, it names the messages of the first batch that are wanted.
+    pub unacked: &'a [i64],
+    /// What is left out, if the offset was [the latest](super::latest) before the topic grew.
+    pub gaps: Vec<Range<Offset>>,
+}
 
 /// Begins a consumer's seek, now that a barrier has passed since it asked.
 pub fn seek(
@@ -113,7 +125,14 @@ pub fn seek_entry(
     let is_there = chain.find_for(sees_tables, part.id) == Ok(offset);
     let unacked = if is_there { part.unacked.as_slice() } else { &[] };
     subscription.seek.end();
-    move_knowingly(shard, key, offset, unacked, asker, Some((part.id, index)), cx);
+    move_knowingly(
+        shard,
+        key,
+        Landing { offset, unacked, gaps: Vec::new() },
+        asker,
+        Some((part.id, index)),
+        cx,
+    );
 }
 
 /// Begins a seek to a publish time. Rounds of dispatch carry it on.
@@ -143,10 +162,13 @@ pub fn finish_search(
         Some((asker, _)) => {
             let (subscription, chain) = shard.table.subscription(key);
             let has_view = subscription.view().is_some();
-            let is_among_rows = !has_view && chain.start_for(true) < offset && offset <= chain.start();
+            // The end lies before the messages of open transactions.
+            let sought = if offset >= chain.stored_end() { chain.readable_end() } else { offset };
+            let is_among_rows = !has_view && chain.start_for(true) < sought && sought <= chain.start();
             let floor = if has_view { offset } else { offset.max(chain.start()) };
-            if move_cursor(shard, key, floor, &[], asker, step, cx) && is_among_rows {
-                super::prepared::set(shard, key, Some(ViewStart::Sought(offset)), cx.now);
+            let landing = Landing { offset: floor, ..Landing::default() };
+            if move_cursor(shard, key, landing, asker, step, cx) && is_among_rows {
+                super::prepared::set(shard, key, Some(ViewStart::Sought(sought)), cx.now);
             }
         }
         None => {
@@ -157,17 +179,17 @@ pub fn finish_search(
     }
 }
 
-/// `unacked`, unless it is empty, names the messages of the first batch that are wanted. Returns whether it has moved.
+/// Returns whether it has moved.
 pub fn move_cursor(
     shard: &mut Shard,
     key: SubscriptionKey,
-    offset: Offset,
-    unacked: &[i64],
+    landing: Landing,
     asker: Asker,
     step: ResetStep,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
     if let Asker::Operator(id) = asker {
+        let offset = landing.offset;
         let verdict = check_reset(shard, key, id, offset, step, cx);
         if verdict.is_err() || step == ResetStep::Check {
             shard.agenda.wake(key.ledger);
@@ -179,7 +201,7 @@ pub fn move_cursor(
             retention::drop_unacked(shard, key.ledger, DropReason::Skipped, end_of, cx);
         }
     }
-    move_knowingly(shard, key, offset, unacked, asker, None, cx);
+    move_knowingly(shard, key, landing, asker, None, cx);
     true
 }
 
@@ -228,23 +250,21 @@ fn check_reset(
 fn move_knowingly(
     shard: &mut Shard,
     key: SubscriptionKey,
-    offset: Offset,
-    unacked: &[i64],
+    Landing { offset, unacked, gaps }: Landing,
     asker: Asker,
     known: Option<(MessageId, Option<u32>)>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let (subscription, chain) = shard.table.subscription(key);
+    let is_operators = matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
     // The end lies before the messages of open transactions, as for a new subscription.
     let is_at_end = offset >= chain.stored_end()
-        && (subscription.durable || known.is_some_and(|(id, _)| id == MessageId::LATEST));
+        && (subscription.durable || is_operators || known.is_some_and(|(id, _)| id == MessageId::LATEST));
     let offset = if is_at_end { chain.readable_end() } else { offset };
     let is_view_of_reader = !subscription.durable && subscription.view().is_some();
-    let gaps = if is_at_end {
-        super::latest::gaps_of_reader(&shard.table[key.ledger], is_view_of_reader)
-    } else {
-        Vec::new()
-    };
+    let topic = &shard.table[key.ledger];
+    let gaps = if is_at_end { super::latest::gaps(topic) } else { gaps };
+    let gaps = super::latest::gaps_of_reader(topic, gaps, is_view_of_reader);
     let subscription = shard.table.subscription(key).0;
     let seeker = match asker {
         Asker::Client(address, _) => subscription.consumers.at(address).and_then(|it| it.quirks.place()),
@@ -265,8 +285,7 @@ fn move_knowingly(
         subscription.seek.set_lone_seeker(Some(*address));
     }
     subscription.kept_until = cx.now.time + RECONNECTION;
-    let has_bystanders = subscription.consumers.len() > 1
-        || matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
+    let has_bystanders = subscription.consumers.len() > 1 || is_operators;
     let sender = if let Asker::Client(address, _) = asker { Some(address) } else { None };
     let laden = (is_durable && has_bystanders).then(|| subscription.count_laden(sender));
     let is_one_of_several = match asker {
@@ -314,7 +333,6 @@ fn move_knowingly(
     let is_earliest = offset == shard.table[key.ledger].entries.chain.start();
     let start = if is_earliest { ViewStart::Earliest } else { ViewStart::At(offset) };
     let wants_all = target.map_or(is_earliest && !is_at_end, |id| id == MessageId::EARLIEST);
-    let is_operators = matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
     super::prepared::set(shard, key, (is_operators || wants_all).then_some(start), cx.now);
     shard.writer.when_durable(asker.success());
 }

@@ -292,8 +292,10 @@ impl<'a> ArrivingReader<'a> {
         self.place(topic).filter(|place| {
             let is_own = self.surely_owns(place) || place.request_id > REQUESTS_BETWEEN_MAX;
             let named = self.named().map_or(0, |id| topic.chain.offset_for(self.reads_compacted(), id));
+            // Java names the id before its queue, which may be no entry's, and at its next return the last that it took.
+            let names_taken = !place.was_closed && self.named().is_some_and(|id| id.entry >= 0);
             self.asks_for_latest()
-                || (is_own && self.resumption(topic, named).unwrap_or(named) >= place.origin)
+                || (is_own && (names_taken || self.resumption(topic, named).unwrap_or(named) >= place.origin))
         })
     }
 

@@ -73,7 +73,7 @@ pub async fn reserve(store: &impl CatalogueStore, new: &str) -> Result<Option<Re
         schemas::check_room(store, new).await?;
         after.0.push(new.into());
         txn.then.push(Op::put(key::feeds(namespace), &after));
-        store.transact(txn).await?;
+        store.transact(schemas::lift_uploads(store, new, txn).await?).await?;
     }
 }
 

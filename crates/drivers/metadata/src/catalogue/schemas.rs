@@ -20,6 +20,7 @@ use records::{Schema, SchemaVersion, namespace_of};
 pub(super) use self::admission::check_nothing_is_added;
 pub use self::admission::{admit, is_compatible};
 pub(super) use self::adoption::{Adoption, check_room, translation};
+pub(super) use self::floor::lift_uploads;
 use self::index::Index;
 use self::kept::change_of;
 pub(super) use self::kept::{Kept, may_name_partition};

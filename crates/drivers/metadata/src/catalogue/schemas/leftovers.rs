@@ -155,11 +155,23 @@ pub(super) async fn forget_feed(store: &impl CatalogueStore, family: &Kept) -> R
     if family.index.end() == 0 {
         return Ok(true);
     }
+    let feeds = feed_record::read(store, namespace_of(&family.name)).await?.0;
+    if !feeds.0.contains(&family.name) {
+        // It has had no sources, and the topics under its prefix may be another feed's.
+        return forget(store, family, change_of([])).await;
+    }
     let (prefix, is_source) =
         (feed::prefix(&family.name), |kept: &Kept| feed::covers(&family.name, &kept.name));
     let end =
         highest(store, prefix, |kept| is_source(kept).then(|| kept.index.end())).await? + count_of(family);
     floor::raise(store, namespace_of(&family.name), end).await?;
+    // What was uploaded to a feed within it would otherwise come into force, under numbers that are now spent.
+    let is_hidden = |kept: &Kept| {
+        kept.name != family.name
+            && feed::is_feed(&kept.name)
+            && feeds.family_of(&kept.name) == Some(&family.name)
+    };
+    forget_all(store, prefix, is_hidden).await?;
     if !forget(store, family, change_of([])).await? {
         return Ok(false);
     }

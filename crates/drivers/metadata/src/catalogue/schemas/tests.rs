@@ -387,8 +387,7 @@ async fn a_feed_within_a_deleted_one_has_its_sources_numbers_whatever_was_upload
 }
 
 #[tokio::test]
-#[should_panic(expected = "the number is given out again")]
-async fn known_issue_a_schema_that_was_uploaded_before_its_feed_takes_no_spent_number() {
+async fn a_schema_that_was_uploaded_before_its_feed_takes_no_spent_number() {
     let (store, wide) = (store(), "public/default/v*");
     bring(&store, wide, "pw", Write, Reach::ALL).await.unwrap();
     declare(&store).await;
@@ -399,6 +398,35 @@ async fn known_issue_a_schema_that_was_uploaded_before_its_feed_takes_no_spent_n
     remove(&store, FEED).await.unwrap();
     feeds::reserve(&store, wide).await.unwrap();
     assert_ne!(write(&store, ONE, "pw").await, version, "the number is given out again");
+    assert!(get(&store, ONE, version).await.is_err());
+    assert_eq!(get(&store, wide, None).await.unwrap().1, avro("pw"));
+}
+
+#[tokio::test]
+async fn an_upload_that_a_wider_feed_has_hidden_takes_no_spent_number_either() {
+    let (store, narrow) = (store(), "public/default/v-1*");
+    bring(&store, narrow, "pw", Write, Reach::ALL).await.unwrap();
+    declare(&store).await;
+    let version = write(&store, ONE, "wp").await;
+    topics::remove(&store, FEED, None).await.unwrap();
+    feeds::reserve(&store, narrow).await.unwrap();
+    topics::remove(&store, ONE, None).await.unwrap();
+    remove(&store, FEED).await.unwrap();
+    // This drops the wider feed from the namespace's record.
+    feeds::reserve(&store, "public/default/x*").await.unwrap();
+    assert_ne!(write(&store, ONE, "pw").await, version);
+}
+
+#[tokio::test]
+async fn deleting_an_upload_to_a_feed_that_never_was_renumbers_no_source_of_another() {
+    let (store, narrow) = (store(), "public/default/v-1*");
+    write(&store, ONE, "wp").await.unwrap();
+    declare(&store).await;
+    let shared = write(&store, ONE, "pw").await;
+    topics::remove(&store, ONE, None).await.unwrap();
+    bring(&store, narrow, "w", Write, Reach::ALL).await.unwrap();
+    remove(&store, narrow).await.unwrap();
+    assert_eq!(get(&store, ONE, shared).await.unwrap().1, avro("pw"));
 }
 
 #[tokio::test]
