@@ -5,15 +5,17 @@ Those that begin with 42 fail at `649cfcc6`, those with 28 at `1620a49e`, those 
 
 The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
 
-## Five of 100,000 at cab204dd
+## Three of 100,000 at e59ec510
 
-All are traced, and pass with their mends.
+Each passes with its mend. 93981400081643 was [a trim that stopped the uploads](a-trim-stopped-the-uploads.md). 93981400083275 and 93981400095294 were the checker's two faults in the next table.
+
+## Five of 100,000 at cab204dd
 
 | Seed | What the checker said | Cause |
 |---|---|---|
 | 55844700034070 | A shard is stuck, since messages may have been lost with two disks. | The product's: [one bad node counted twice](one-bad-node-counted-twice.md). |
 | 55844700094922 | `diligent` is still owed a message. | A backlog limit had rightly skipped it, but [replayed chunks held its ledger](replayed-chunks-held-their-ledger.md), so no trim showed that. |
-| 55844700004631 | 225 messages are dropped, and 224 counted. | The product's: [a miscount](a-new-limit-miscounted-its-drops.md). |
+| 55844700004631 | 225 messages are dropped, and 224 counted. | It looks like [a mended miscount](a-new-limit-miscounted-its-drops.md), and passes with that mend. But the run then differs from its fifth second on, so that is no control. |
 | 55844700027538 | Repair leaves an entry with one copy. | The checker's. A control counted one copy before the move and one after. The other had gone with a node that was lost along with the store, and that the rebuilt record does not name. Until that disk is made up for, the check now demands that a move keeps as many copies as there were. |
 | 55844700082196 | A generation is trimmed without a retention. | The checker's. A rebuild undid a merge, and all 35 entries were back in the volume's four parts. It now counts the parts. |
 

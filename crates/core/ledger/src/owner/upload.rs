@@ -42,6 +42,8 @@ pub(super) struct Upload {
     /// Each entry goes from here to `asked`, to `gathered`, to one of the `writes`, and then is in one of the `packs`.
     unread: VecDeque<Gap>,
     asked: Option<(ReadId, MoreEntries)>,
+    /// How many ledgers the record had at the last flush.
+    ledgers: usize,
     /// When the lane's pace lets it ask again.
     read_at: Time,
     gathered: Vec<Vec<Entry>>,
@@ -67,6 +69,7 @@ impl Upload {
             phase: if is_new { Phase::Packing } else { Phase::Resting(Time::default()) },
             unread: record.unpacked(&[]).into(),
             asked: None,
+            ledgers: record.ledgers.len(),
             read_at: Time::default(),
             gathered: Vec::new(),
             gathered_weight: 0,
@@ -101,6 +104,9 @@ impl Upload {
 
     pub fn flush(&mut self, record: &ClosedGeneration, pack_bytes: u64, reader: &mut Reader, env: &mut Env) {
         let shard = self.name.key.shard;
+        if mem::replace(&mut self.ledgers, record.ledgers.len()) != record.ledgers.len() {
+            self.forget_trimmed(record, reader);
+        }
         if !matches!(self.phase, Phase::Packing) {
             if self.deadline() <= env.now.time {
                 self.phase = Phase::Checking(
@@ -121,6 +127,17 @@ impl Upload {
         } else if self.deadline() <= env.now.time {
             self.ask(record, env.uploads.read_bytes().min(pack_bytes), reader, env);
         }
+    }
+
+    /// A generation that is uploaded again may be trimmed meanwhile. No holder would ever answer for those ledgers.
+    fn forget_trimmed(&mut self, record: &ClosedGeneration, reader: &mut Reader) {
+        if let Some((read, wanted)) = self.asked.take() {
+            reader.cancel(read);
+            for (ledger, entries) in wanted.into_iter().rev() {
+                self.unread.push_front(Gap { ledger, entries });
+            }
+        }
+        self.unread.retain(|gap| record.ledgers.contains_key(&gap.ledger));
     }
 
     /// Gathers about `weight_max` of the first unread entries.

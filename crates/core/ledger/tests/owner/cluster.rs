@@ -63,6 +63,8 @@ struct Storage {
 }
 
 pub struct Cluster {
+    /// For the brokers that start from now on.
+    pub tuning: LogTuning,
     /// The size of each frame that a storage node has been sent, or has answered with.
     pub frames: Vec<usize>,
     pub meta: MemoryStore,
@@ -89,6 +91,7 @@ impl Cluster {
         let mut cluster = Self {
             meta: MemoryStore::new(ClusterSettings { id: CLUSTER, shards: 1, replication }),
             replication,
+            tuning: LogTuning::default(),
             now: Now::default(),
             storage: BTreeMap::new(),
             brokers: BTreeMap::new(),
@@ -207,8 +210,7 @@ impl Cluster {
     /// A broker starts, and claims the shard as its record now stands.
     pub fn claim(&mut self, name: Name) {
         self.starts += 1;
-        let mut env =
-            Env::new(self.now, self.replication, LogTuning::default(), Default::default(), self.starts);
+        let mut env = Env::new(self.now, self.replication, self.tuning, Default::default(), self.starts);
         env.roll_call = self.roll_call().call;
         let me = Owner { name: name.into(), incarnation: Incarnation(self.starts) };
         let phase = Phase::TakingOver(Box::new(Takeover::start(SHARD, self.record().as_ref(), me, &mut env)));

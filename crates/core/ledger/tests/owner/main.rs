@@ -20,4 +20,5 @@ mod recovery;
 mod roll_call;
 mod seats;
 mod testimony;
+mod uploads;
 mod writing;
