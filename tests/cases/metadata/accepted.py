@@ -30,13 +30,29 @@ def after_an_accepted_loss(folder, prepare, change):
         yield cluster
 
 
-def feed_outlives_an_accepted_loss(folder):
-    with after_an_accepted_loss(folder, bool, lambda cluster: cluster.sure("PUT", "feeds/t/n/van-*")) as cluster:
+def feed_takes_all_in(folder, prepare, declare):
+    with after_an_accepted_loss(folder, prepare, declare) as cluster:
         cluster.send("persistent://t/n/van-1", ["early"])
         consumer = stock_client(cluster.url).subscribe("t/n/van-*", "all", **EARLIEST)
         cluster.send("persistent://t/n/van-1", ["late"])
         first = consumer.receive(60_000).data()
         return first == b"early", f"the feed begins with {first}"
+
+
+def feed_outlives_an_accepted_loss(folder):
+    return feed_takes_all_in(folder, bool, lambda cluster: cluster.sure("PUT", "feeds/t/n/van-*"))
+
+
+def replaced_feed_stays_away_after_an_accepted_loss(folder):
+    def replace(cluster):
+        cluster.sure("DELETE", "feeds/t/n/v*")
+        cluster.sure("PUT", "feeds/t/n/van-*")
+
+    def prepare(cluster):
+        cluster.sure("PUT", "feeds/t/n/v*")
+        cluster.send("persistent://t/n/van-1", ["of-the-first-feed"])
+
+    return feed_takes_all_in(folder, prepare, replace)
 
 
 def growth_outlives_an_accepted_loss(folder):
@@ -51,4 +67,4 @@ def growth_outlives_an_accepted_loss(folder):
         return len(found) == 2, f"billing gets {len(found)} of 2 messages"
 
 
-CASES = (feed_outlives_an_accepted_loss, growth_outlives_an_accepted_loss)
+CASES = (feed_outlives_an_accepted_loss, replaced_feed_stays_away_after_an_accepted_loss, growth_outlives_an_accepted_loss)

@@ -551,6 +551,7 @@ impl Lane {
                 if call.id != cluster.env.roll_call.id {
                     shards.shared.policies.lease.revoke();
                 }
+                shards.shared.first_free_number = call.first_free_number;
                 cluster.env.roll_call = call;
                 shards.on_health_changed(&cluster.env);
             }

@@ -16,13 +16,18 @@ use crate::topic::released;
 /// Refuses a new topic if it is a feed's partition, and another feed has some of its sources. The catalogue allows no such
 /// thing, but may have been restored from before the other was declared.
 pub fn check_overlap(shard: &Shard, name: &TopicName) -> Result<(), Refusal> {
-    let Some(new) = feed::of_partition(name.as_str()) else { return Ok(()) };
-    match shard.table.feeds().find(|(_, other)| feed::overlap(new, other)) {
+    match overlapping(shard, name) {
         Some((_, other)) => Err(RefusalKind::NotAllowed.because(format!(
             "it overlaps the feed {other}; delete this one, and create that one again to delete it"
         ))),
         None => Ok(()),
     }
+}
+
+/// The partition of another feed that has some of this partition's sources, and that feed's name.
+pub fn overlapping<'a>(shard: &'a Shard, name: &TopicName) -> Option<(LedgerId, &'a str)> {
+    let own = feed::of_partition(name.as_str())?;
+    shard.table.feeds().find(|&(_, other)| other != own && feed::overlap(own, other))
 }
 
 /// Makes a new topic a feed's partition, or else a source if a feed covers it.

@@ -405,7 +405,7 @@ fn empty(
 }
 
 /// The topic is gone at once. Housekeeping trims its chain, and then frees its ledger id.
-fn delete(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+pub fn delete(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     // Let in later, these would create the topic again without the catalogue's knowing.
     let name = &shard.table[ledger].name;
     for standby in cx.waitlist.take_standbys(|attach| attach.topic == *name) {

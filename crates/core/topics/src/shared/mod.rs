@@ -69,6 +69,8 @@ pub struct Shared {
     pub letters: Vec<Letter>,
     /// Undecided transactions with lower numbers are from before a restore, and abort.
     pub aborted_below: u64,
+    /// The cluster's, which skips ahead whenever the catalogue may have lost changes.
+    pub first_free_number: ledger::GenerationId,
     /// What consumers have asked between two attachments.
     pub relayed_requests: RelayedRequests,
     /// How long publishes take.
@@ -126,6 +128,7 @@ impl Shared {
             outcomes: Vec::new(),
             letters: Vec::new(),
             aborted_below: 0,
+            first_free_number: Default::default(),
             coordinators: (0..)
                 .map_while(records::TopicName::of_coordinator)
                 .map(|name| ShardId::of_topic(name.as_str(), shards))

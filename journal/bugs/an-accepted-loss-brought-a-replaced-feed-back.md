@@ -1,0 +1,13 @@
+# An accepted loss brought a replaced feed back
+
+**Symptom.** A feed was deleted, and another made over the same topics. That part of the shards' history was then given up. The new feed took nothing in, and refused its consumers.
+
+**Found by** an independent test of the fixes, at `1d270833`.
+
+**Cause.** The shards had the old feed's partitions again, and a topic can have only one feed. `restore_feeds` made what was listed, and removed nothing.
+
+**Fix.** It first deletes the partition of any feed that overlaps a listed one.
+
+It does not if `cluster skip-absent`, or anything else that makes the whole cluster's numbering skip, has come since the shard's state was written. The catalogue may then be the older of the two, and the deletion would lose the newer feed's backlog. The refusal names both feeds, and the operator chooses.
+
+**Test.** The case `metadata/replaced-feed-stays-away-after-an-accepted-loss`.
