@@ -4,7 +4,7 @@
 
 **Found by** an independent test of the fixes, at `1d270833`.
 
-**Cause.** The shards had the old feed's partitions again, and a topic can have only one feed. `restore_feeds` made what was listed, and removed nothing.
+**Cause.** The shards had the old feed's partitions again, and a topic can have only one feed. The takeover made what was listed, and removed nothing.
 
 **Fix.** It first deletes the partition of any feed that overlaps a listed one.
 

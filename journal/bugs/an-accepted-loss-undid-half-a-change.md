@@ -9,7 +9,11 @@
 **Fix, for feeds.** When a shard's numbering has skipped since its state was last written, its owner makes the partition of every listed feed before it serves. The same follows a rebuild or a restore, where the partitions are there already.
 To do it at every takeover would bring back those of a feed that is being deleted. That can still happen if such a deletion spans the skip; the stray partition then has no subscription, and holds nothing back.
 
-**What is left.** The subscriptions of added partitions. They are known only to other shards, and a broker has no credentials with which to ask those. No fix has been tried.
-`accept-loss` could record a growth for each topic that has grown, and repeat it through the admin API.
+**Fix, for growths.** A growth makes a partition at its owner before it lists it. So a listed partition that is new to a shard whose numbering has ever skipped is marked, and admits no client (`topics/src/operations/heirs.rs`).
+At the first attach its broker asks the catalogue whether a growth has added it. If so, it copies the subscriptions by the growth's own rule, and tells the first partition again. Then it takes the mark off.
+To have `accept-loss` repeat the growth was rejected: producers could come first, and the command may be interrupted.
 
-**Tests.** `metadata/feed-outlives-an-accepted-loss`, and `metadata/growth-outlives-an-accepted-loss`, which is expected to fail.
+**Cost.** After an accepted loss or a restore, the first client of each new partition but a topic's first waits for etcd and for one more commit. If a growth has added it, it also waits for the older partitions' owners.
+An added partition that an operator has emptied there gets the topic's subscriptions again. The format `state-ledger` has the new record `AwaitsInheritance`, and `node-api` the verb `Inherit`.
+
+**Tests.** `metadata/feed-outlives-an-accepted-loss`, `metadata/growth-outlives-an-accepted-loss` and `metadata/lost-growth-is-mended-after-a-takeover`.

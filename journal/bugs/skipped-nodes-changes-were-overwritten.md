@@ -17,9 +17,9 @@ An independent test of the operator's tools deleted a tenant and lifted a cap th
 Both histories have been confirmed by then, so no rule is right for everything. The node logs each key that it leaves.
 
 - A part that has been changed since the skip stays. Its author saw the older value, and may have meant to keep it.
-- A deletion of a topic, a schema or a namespace is not repeated, nor is the rest of its part, since messages may have been confirmed there since.
+- A deletion of a topic, a schema or a namespace is not repeated, nor is the rest of its part, since messages may have been confirmed there since. To repeat it would lose those, and not to repeat it loses none. A storage node cannot tell whether there are any, nor keep producers out while it looks.
 - Once anything has been deleted since the skip, no right is granted again, because it could pass to a namesake.
 
 To keep the catalogue read-only after a skip would leave one history. It was rejected, because most skips follow a plain power cut, and no topic could then be made until the nodes were back or forgotten.
 
-**Test.** The case `metadata/skipped-nodes-bring-their-changes-back`, and `metadata/tests/latecomer.rs`.
+**Test.** The case `metadata/skipped-nodes-bring-their-changes-back`, and `metadata/tests/latecomer.rs`. `metadata/skipped-nodes-bring-their-deletion-back` is expected to fail.

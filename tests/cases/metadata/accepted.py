@@ -67,4 +67,34 @@ def growth_outlives_an_accepted_loss(folder):
         return len(found) == 2, f"billing gets {len(found)} of 2 messages"
 
 
-CASES = (feed_outlives_an_accepted_loss, replaced_feed_stays_away_after_an_accepted_loss, growth_outlives_an_accepted_loss)
+def lost_growth_is_mended_after_a_takeover(folder):
+    """There were two growths. An operator's request makes the partitions again, and their owner dies before a client comes."""
+
+    def subscribe(cluster):
+        cluster.sure("PUT", f"{PATH}/partitions", 2)
+        cluster.sure("PUT", f"{PATH}/subscription/billing")
+
+    def grow(cluster):
+        for count in 3, 5:
+            cluster.sure("POST", f"{PATH}/partitions", count)
+
+    with after_an_accepted_loss(folder, subscribe, grow) as cluster:
+        cluster.sure("PUT", f"{PATH}/subscription/audit")
+        cluster.kill("broker")
+        cluster.up("broker")
+        for index in reversed(range(5)):
+            cluster.send(f"{TOPIC}-partition-{index}", ["scan"])
+        found = drain(stock_client(cluster.url).subscribe(TOPIC, "billing"), 10, 5)
+        cluster.sure("PUT", f"{PATH}-new/partitions", 2)
+        cluster.sure("PUT", f"{PATH}-new-partition-0/subscription/single")
+        cluster.send(f"{TOPIC}-new-partition-1", ["scan"])
+        copies = cluster.sure("GET", f"{PATH}-new-partition-1/subscriptions")
+        return len(found) == 5 and not copies, f"billing gets {len(found)} of 5 messages, and a topic that never grew has the copies {copies}"
+
+
+CASES = (
+    feed_outlives_an_accepted_loss,
+    replaced_feed_stays_away_after_an_accepted_loss,
+    growth_outlives_an_accepted_loss,
+    lost_growth_is_mended_after_a_takeover,
+)

@@ -287,6 +287,29 @@ def skipped_nodes_undo_no_later_wish(folder):
         return found == (404, None), f"the tenant's status and the cap are {found}"
 
 
+def skipped_nodes_bring_their_deletion_back(folder):
+    """Only two nodes know of a deletion. etcd forgets it, and goes on without them for a time."""
+    with Cluster(folder, storage=5) as cluster:
+        ignorant, knowing = cluster.names("storage")[:3], cluster.names("storage")[3:]
+        cluster.up()
+        cluster.sure("PUT", "tenants/t", {})
+        cluster.sure("PUT", "namespaces/t/n")
+        if CONTROL:
+            cluster.sure("DELETE", "namespaces/t/n")
+        cluster.kill(*ignorant)
+        cluster.back_up_etcd()
+        cluster.sure(*(("PUT", "tenants/other", {}) if CONTROL else ("DELETE", "namespaces/t/n")))
+        cluster.kill()
+        cluster.restore_etcd()
+        cluster.start(*ignorant, "broker")
+        require(wait_until(lambda: "with it: storage-3, storage-4." in cluster.command("cluster", "skip-absent")[1], 60), "no roll call")
+        require(*cluster.command("cluster", "skip-absent", "--yes"))
+        for node in knowing:
+            cluster.stop_with_a_whole_copy(node)
+        found = cluster.sure("GET", "namespaces/t")
+        return not found, "the deleted namespace is listed" if found else "it stays deleted"
+
+
 def unsaved_deletion(folder):
     """No storage node can save a deletion, which is repeated at another broker. Then etcd is lost."""
     with Cluster(folder, "broker:wait_seconds=3", brokers=2) as cluster:
@@ -340,5 +363,6 @@ CASES = (
     rights_outlive_a_restore,
     skipped_nodes_bring_their_changes_back,
     skipped_nodes_undo_no_later_wish,
+    skipped_nodes_bring_their_deletion_back,
     unsaved_deletion,
 )

@@ -6,7 +6,8 @@
 //! holds. The first producers of a watched topic
 //! then wait for a moment more, so that its consumers come first. A new subscription on the first partition of a topic that
 //! has grown waits until the added partitions have bookmarks for it. A producer of an added partition waits until the lane
-//! has heard of the growth, if its deduplication depends on that. All of them wait in their shard's `Waitlist`.
+//! has heard of the growth, if its deduplication depends on that. Any client of a partition whose growth may have been
+//! lost waits until that has the topic's subscriptions. All of them wait in their shard's `Waitlist`.
 
 use std::collections::BTreeMap;
 
@@ -267,6 +268,18 @@ impl<P: Protocol> Attaching<'_, P> {
         }
         if !self.shards.shared.budgets.has_steps_for(&topic, self.now.time) {
             self.hold(shard, waiting, Wait::Shard);
+            return;
+        }
+        let mut awaits_inheritance = false;
+        if topic.partition_index().is_some() && topics::validate(&waiting.attach, &self.shards.shared).is_ok()
+        {
+            self.shards.with_topics(shard, self.now, self.out, |topics, cx| {
+                awaits_inheritance = topics.awaits_inheritance(&topic, cx)
+            });
+        }
+        if awaits_inheritance {
+            let asked = self.catalogue.bookmarks.ask_inheritance(shard, &topic);
+            self.hold(shard, waiting, asked.map_or(Wait::Shard, |id| Wait::Bookmarks(id.0)));
             return;
         }
         if let Some((open, version)) = self.open_mut(shard).zip(version) {

@@ -59,6 +59,8 @@ pub enum Call {
     BeginGrowth(u32, Revision, IntentId),
     /// The growth that is recorded.
     FindGrowth,
+    /// How many partitions the topic had before the growth that added this one, or zero if none did.
+    CountBefore(u32),
     /// Lists so many partitions, if this growth is still recorded.
     ListPartitions(u32, IntentId),
     /// Records that so many are listed, and have every subscription.

@@ -139,6 +139,8 @@ pub enum Record {
     Delayed(SubscriptionId, Vec<SavedStretch>),
     /// The topic is a first partition, and these subscriptions have been deleted from it too.
     FormerSubscriptions(FormerNames),
+    /// Whether the topic is a partition that may lack what a growth had given it.
+    AwaitsInheritance(bool),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -403,6 +403,11 @@ impl Topics {
         self.shard.table.find(topic).is_some_and(|ledger| self.shard.table[ledger].translation.is_wanted())
     }
 
+    /// Whether an admitted attach must wait for [`Verb::Inherit`](crate::admin::Verb::Inherit). It may create the topic.
+    pub fn awaits_inheritance(&mut self, topic: &TopicName, cx: &mut Context<impl Log, impl Events>) -> bool {
+        crate::operations::create::awaits_inheritance(&mut self.shard, topic, cx)
+    }
+
     /// The bookmarks that other partitions must have before this attach makes its subscription.
     pub fn bookmarks_needed_by(&self, attach: &Attach) -> Option<admin::Bookmark> {
         bookmarks::needed_by(&self.shard, attach)

@@ -25,6 +25,7 @@ mod peek;
 mod policies;
 mod publishing;
 mod quota;
+mod relay;
 mod retention;
 mod route;
 mod schemas;
@@ -45,9 +46,9 @@ pub use self::api::{Api, Broker};
 pub use self::caller::Pauses;
 pub use self::failure::Failure;
 pub use self::handshake::OWN_AGENT;
-pub use self::owner::relay;
 pub use self::path::{cluster_name, escape, escape_subscription, name_cluster};
 pub use self::policies::grants::GRANTS_POLL;
+pub use self::relay::relay;
 use self::route::Routes;
 
 fn routes() -> Routes {

@@ -6,12 +6,11 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use ::topics::admin::{Bookmark, Location, Outcome, Relayed, Request, ResetStep, TopicReport, Verb};
+use ::topics::admin::{Location, Outcome, Relayed, Request, ResetStep, TopicReport, Verb};
 use axum::http::{HeaderValue, StatusCode, header};
 use control::changes;
 pub use control::changes::{QUESTION_PATIENCE, RETRY};
 use records::TopicName;
-use records::partitions::PARTITIONS_MAX;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -28,7 +27,7 @@ const CLIENTS_PATIENCE: Duration = Duration::from_secs(10);
 const FORWARDED_BYTES_MAX: usize = 32 << 20;
 /// What a producer, a consumer, a subscription or a ledger takes in a report and in its JSON, apart from its text.
 const ITEM_BYTES: usize = 1 << 10;
-const UNCERTAIN: &str =
+pub(crate) const UNCERTAIN: &str =
     "the topic's owner did not answer, and may or may not have done it; check, and try again";
 
 impl Api {
@@ -137,24 +136,12 @@ impl Api {
     }
 }
 
-/// Asks a topic's owner on behalf of a consumer, with this broker's own credentials.
-pub async fn relay(broker: &dyn Broker, sockets: &Semaphore, request: Request) -> Outcome {
-    let (Verb::Bookmark(Bookmark { partitions, .. }), Some(whole)) = (&request.verb, request.topic.parent())
-    else {
-        return relay_one(broker, sockets, request).await;
-    };
-    let members = members_of(&whole, partitions.end.min(PARTITIONS_MAX)).unwrap_or_default();
-    let verb = &request.verb;
-    let all = for_each(members.into_iter().skip(partitions.start as usize), |topic| async move {
-        match relay_one(broker, sockets, Request { topic, verb: verb.clone() }).await {
-            Outcome::Done | Outcome::UnusedTopic => Ok(()),
-            _ => Err(Failure::unavailable(UNCERTAIN)),
-        }
-    });
-    all.await.map_or(Outcome::Interrupted, |_| Outcome::Done)
-}
-
-async fn relay_one(broker: &dyn Broker, sockets: &Semaphore, Request { topic, verb }: Request) -> Outcome {
+/// Asks a topic's owner with this broker's own credentials.
+pub(crate) async fn relay_one(
+    broker: &dyn Broker,
+    sockets: &Semaphore,
+    Request { topic, verb }: Request,
+) -> Outcome {
     let until_answered = async {
         loop {
             let outcome = match ask_lane(broker, &topic, verb.clone()).await {

@@ -5,25 +5,28 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use control::changes::unfinished::Janitor;
-use control::changes::{Author, Failure, Kind, Pending, QUESTION_PATIENCE, Surroundings};
+use control::changes::{Author, Failure, Kind, Pending, QUESTION_PATIENCE, Surroundings, growth};
 use ledger::Time;
 use metadata::catalogue::{self, Service, Share, intents};
 use records::intents::{Call, IntentId, Reply};
 use records::{TopicName, namespace_of};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use topics::admin::{Outcome, Verb};
+use topics::admin::{Outcome, Request, Verb};
 use transport::Clock;
 
 use crate::api::{Api, Broker};
-use crate::owner::ask_lane;
+use crate::owner::{ask_lane, relay_one};
 use crate::retention;
 
 static CLOCK: LazyLock<Clock> = LazyLock::new(Clock::start);
 
-/// A broker has no credentials of its own with which to change another's topics, so without a caller it asks only its lanes.
+/// A broker that works for no caller.
 struct Alone<'a> {
     broker: &'a dyn Broker,
     catalogue: Service,
+    /// With these it asks other brokers too, as a node. Without them it asks only its own lanes.
+    sockets: Option<&'a Semaphore>,
 }
 
 /// Ends the deletions whose authors have fallen silent.
@@ -32,7 +35,20 @@ pub async fn end_abandoned_deletions(broker: &dyn Broker) {
     loop {
         sleep(Janitor::LOOK_EVERY).await;
         if let Some(catalogue) = broker.catalogue() {
-            janitor.look(Author(&Alone { broker, catalogue })).await;
+            janitor.look(Author(&Alone { broker, catalogue, sockets: None })).await;
+        }
+    }
+}
+
+/// Gives a partition the subscriptions that its shard may have lost. After a failure its lane asks again.
+pub async fn inherit_again(broker: &dyn Broker, sockets: &Semaphore, heir: &TopicName) -> Outcome {
+    let Some(catalogue) = broker.catalogue() else { return Outcome::NotNow };
+    match growth::inherit_again(Author(&Alone { broker, catalogue, sockets: Some(sockets) }), heir).await {
+        Ok(()) => Outcome::Done,
+        Err(failure) => {
+            tracing::warn!(%heir, ?failure, "a partition's clients wait until it has its topic's subscriptions");
+            sleep(QUESTION_PATIENCE).await;
+            Outcome::Interrupted
         }
     }
 }
@@ -95,8 +111,17 @@ impl Surroundings for Alone<'_> {
     }
 
     fn ask<'a>(&'a self, topic: &'a TopicName, verb: Verb) -> Pending<'a, Result<Outcome, Failure>> {
-        let answer = timeout(self.patience(), ask_lane(self.broker, topic, verb));
-        Box::pin(async move { answer.await.map_err(|elapsed| Kind::Unavailable.because(elapsed)) })
+        Box::pin(async move {
+            let Some(sockets) = self.sockets else {
+                let answer = timeout(self.patience(), ask_lane(self.broker, topic, verb)).await;
+                return answer.map_err(|elapsed| Kind::Unavailable.because(elapsed));
+            };
+            match relay_one(self.broker, sockets, Request { topic: topic.clone(), verb }).await {
+                Outcome::Refused(reason) => Err(Kind::Refused.because(reason)),
+                Outcome::Interrupted => Err(Kind::Unavailable.because(format!("{topic} does not answer"))),
+                outcome => Ok(outcome),
+            }
+        })
     }
 
     fn await_heard<'a>(&'a self, namespace: &'a str) -> Pending<'a, Result<(), Failure>> {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use probe::Bug;
 use records::TopicName;
-use records::intents::{Call, Growth};
+use records::intents::{Call, Growth, IntentId};
 use records::partitions::PARTITIONS_MAX;
 use smol_str::SmolStr;
 use topics::MessageId;
@@ -53,7 +53,7 @@ pub async fn grow(author: Author<'_>, topic: &TopicName, partitions: u32) -> Res
         author.0.await_heard(topic.namespace()).await?;
     }
     let old = &members[..members.len() - added.len()];
-    let mut heirs = Heirs { author, topic, growth, old, added, copied: BTreeSet::new() };
+    let mut heirs = Heirs { author, topic, growth: Some(growth.id), old, added, copied: BTreeSet::new() };
     let outcome = async {
         // This makes them at their owners. A bookmark must not, or it could bring a deleted topic back.
         let unacked_max = author.inspect(&old[0], true).await?.unacked_max;
@@ -90,6 +90,21 @@ pub async fn grow(author: Author<'_>, topic: &TopicName, partitions: u32) -> Res
     }
 }
 
+/// Gives a listed partition what a growth would, if one has added it, and then has its owner let clients in.
+pub async fn inherit_again(author: Author<'_>, heir: &TopicName) -> Result<(), Failure> {
+    let (Some(topic), Some(index)) = (&heir.parent(), heir.partition_index()) else {
+        return Err(Kind::Refused.because(format!("{heir} is no partition")));
+    };
+    let from = author.call(&topic.path(), Call::CountBefore(index)).await?;
+    let (old, added) = (&members_of(topic, from)?, std::slice::from_ref(heir));
+    if from > 0 {
+        let mut heirs = Heirs { author, topic, growth: None, old, added, copied: BTreeSet::new() };
+        author.change_if(&old[..1], &Verb::NoteGrowth(from..index + 1), || heirs.is_wanted()).await?;
+        heirs.inherit(false).await?;
+    }
+    author.change_all(added, &Verb::Inherit).await.map(drop)
+}
+
 /// Refuses a growth that would strand a compacted topic's keys. Their next values and their tombstones would go to other
 /// partitions, and the old tables would keep the old values for good.
 pub async fn check_keys(author: Author<'_>, topic: &TopicName, partitions: u32) -> Result<(), Failure> {
@@ -114,7 +129,8 @@ pub async fn check_keys(author: Author<'_>, topic: &TopicName, partitions: u32) 
 struct Heirs<'a> {
     author: Author<'a>,
     topic: &'a TopicName,
-    growth: Growth,
+    /// `None` if it was finished, and an owner has lost its part.
+    growth: Option<IntentId>,
     old: &'a [TopicName],
     added: &'a [TopicName],
     copied: BTreeSet<SmolStr>,
@@ -126,7 +142,7 @@ impl<'a> Heirs<'a> {
     /// some meanwhile, so that it must begin again.
     async fn disinherit(&self) -> Result<bool, Failure> {
         let count = self.author.partitions(self.topic).await?.len();
-        let listed = count.saturating_sub(self.growth.from as usize);
+        let listed = count.saturating_sub(self.old.len());
         let unlisted = self.added.get(listed..).unwrap_or_default();
         let copies = for_each(unlisted, |heir| async move {
             let report = self.author.inspect(heir, true).await?;
@@ -261,12 +277,14 @@ impl<'a> Heirs<'a> {
     async fn is_wanted(&self) -> Result<bool, Failure> {
         let path = &*self.topic.path();
         let must_wait = self.author.call::<bool>(path, Call::IsBeingDeleted).await?;
-        if self
-            .author
-            .call::<Option<Growth>>(path, Call::FindGrowth)
-            .await?
-            .is_none_or(|found| found.id != self.growth.id)
-        {
+        let stands = match self.growth {
+            Some(id) => {
+                let found = self.author.call::<Option<Growth>>(path, Call::FindGrowth).await?;
+                found.is_some_and(|found| found.id == id)
+            }
+            None => self.author.members(self.topic).await?.contains(&self.added[0]),
+        };
+        if !stands {
             let reason = format!("another request has deleted or grown {} meanwhile", self.topic);
             return Err(Kind::Conflict.because(reason));
         }

@@ -1,7 +1,7 @@
 //! Ending the deletions whose authors have fallen silent, so that none keeps a topic's clients waiting for good.
 //!
-//! One that is not decided is called off. One that is decided is finished: a broker has no credentials with which to ask
-//! another, so each deletes the partitions that it owns and notes them in the catalogue. Doing either too early is safe.
+//! One that is not decided is called off. One that is decided is finished: each broker
+//! deletes the partitions that it owns and notes them in the catalogue. Doing either too early is safe.
 
 use std::collections::BTreeMap;
 use std::mem;

@@ -1,6 +1,7 @@
 //! Asking a topic's later partitions to note where they end, before a subscription is made on its first.
 //!
-//! The topics' `bookmarks` says why. Those partitions may be anywhere, so the driver asks them.
+//! The topics' `bookmarks` says why. Those partitions may be anywhere, so the driver asks them. A partition that must
+//! inherit subscriptions needs the others too, and its attaches wait in the same way.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +27,15 @@ impl Bookmarks {
     /// `None` means that there is no room now.
     pub fn ask(&mut self, shard: ShardId, first: &TopicName, bookmark: Bookmark) -> Option<RequestId> {
         let key = (first.clone(), bookmark.name.clone(), bookmark.partitions.end);
+        self.share(shard, key, Verb::Bookmark(bookmark))
+    }
+
+    /// The same for a partition's inheritance.
+    pub fn ask_inheritance(&mut self, shard: ShardId, heir: &TopicName) -> Option<RequestId> {
+        self.share(shard, (heir.clone(), SmolStr::default(), 0), Verb::Inherit)
+    }
+
+    fn share(&mut self, shard: ShardId, key: (TopicName, SmolStr, u32), verb: Verb) -> Option<RequestId> {
         if let Some(&(id, _)) = self.under_way.get(&key) {
             return Some(id);
         }
@@ -34,9 +44,8 @@ impl Bookmarks {
         }
         let id = RequestId(self.asked);
         self.asked += 1;
+        self.unsent.push((id, Request { topic: key.0.clone(), verb }));
         self.under_way.insert(key, (id, shard));
-        let verb = Verb::Bookmark(bookmark);
-        self.unsent.push((id, Request { topic: first.clone(), verb }));
         Some(id)
     }
 

@@ -173,6 +173,8 @@ pub enum Verb {
     ForgetSchemas,
     /// One of the two steps of a [`Self::SeekId`] or a [`Self::SeekTime`] that must move several partitions or none.
     Reset(ResetStep, Box<Verb>),
+    /// Lets clients into a partition whose growth may have been lost. Its broker first gives it the topic's subscriptions.
+    Inherit,
 }
 
 /// How much of an operator's seek is to be done.

@@ -4,7 +4,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use records::TopicName;
 
-use super::{bookmarks, feed_life};
+use super::{bookmarks, feed_life, heirs};
 use crate::api::admin::Outcome;
 use crate::api::{Event, Events, Refusal, RefusalKind};
 use crate::entries::Offset;
@@ -45,33 +45,20 @@ pub fn topic_for(
         shard.writer.record(ledger, &record, cx.now);
     }
     feed_life::on_created(shard, ledger, is_feeds, cx.now);
+    heirs::on_created(shard, ledger, cx);
     cx.shared.stats.topics += 1;
     Ok(ledger)
 }
 
-/// Makes the partitions of the listed feeds, if the numbering has skipped since the state was last written. The shard may
-/// then have given up the part of its history that had them, while the catalogue has kept them.
-///
-/// A feed that overlaps a listed one was deleted in that history, and is deleted again. It stays if the whole cluster's
-/// numbering has skipped, since the catalogue may then be the one that is behind.
-pub fn restore_feeds(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
-    let with_state =
-        cx.log.closed().iter().rfind(|generation| generation.ledgers.contains_key(&LedgerId::STATE));
-    let skips = with_state.map_or(0, |generation| generation.last().skips());
-    if skips == cx.log.open_generation().skips() {
-        return;
-    }
-    let partitions: Vec<_> = cx.shared.sharding.feeds_in(shard.id).collect();
-    for partition in partitions {
-        while cx.shared.first_free_number.skips() <= skips
-            && let Some((replaced, _)) = feed_life::overlapping(shard, &partition)
-        {
-            super::operator::delete(shard, replaced, cx);
-        }
-        if let Err(refusal) = topic_for(shard, &partition, cx) {
-            tracing::error!(%partition, ?refusal, "a feed has lost this partition; create the feed again");
-        }
-    }
+/// Whether an attach that the catalogue has admitted must wait until its topic, which this may create, has its
+/// [inheritance](heirs). A topic for which there is no room refuses the attach by itself.
+pub fn awaits_inheritance(
+    shard: &mut Shard,
+    name: &TopicName,
+    cx: &mut Context<impl Log, impl Events>,
+) -> bool {
+    heirs::is_suspect(name, cx)
+        && topic_for(shard, name, cx).is_ok_and(|ledger| shard.table[ledger].awaits_inheritance)
 }
 
 /// Adds a subscription whose name is new to its topic.

@@ -144,6 +144,7 @@ fn apply_verb(
             let ledger = create::topic_for(shard, topic, cx)?;
             super::compaction::request(shard, ledger, cx)?;
         }
+        Verb::Inherit => super::heirs::set_awaiting(shard, ledger?, false, cx.now),
         Verb::Bookmark(bookmark) => bookmarks::set(shard, ledger?, &bookmark, cx)?,
         Verb::Subscribe { name, start, properties } => {
             subscribe(shard, topic, &name, start, &properties, cx)?

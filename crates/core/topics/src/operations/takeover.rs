@@ -155,7 +155,7 @@ impl Phase {
                     *self = Phase::Ready;
                     open_names(shard, cx);
                     settle::take_over(shard, cx);
-                    super::create::restore_feeds(shard, cx);
+                    super::listed_feeds::restore(shard, cx);
                 }
                 Phase::Ready | Phase::Failed(_) | Phase::Unreadable(_) => return,
             }

@@ -256,6 +256,7 @@ impl Remains {
             | Record::Rewound(_)
             | Record::EarlyChunks(_)
             | Record::Grown(_)
+            | Record::AwaitsInheritance(_)
             | Record::FormerSubscriptions(_)
             | Record::Backlog(_)
             | Record::Terminated

@@ -109,6 +109,8 @@ pub struct Topic {
     pub grown: Range<u32>,
     /// If it is a first partition, the durable subscriptions that have been deleted from it.
     pub unsubscribed: FormerNames,
+    /// Whether it is a later partition that may lack what a growth had given it.
+    pub awaits_inheritance: bool,
     /// The shard's count of changes when it was made, or last changed by an operator.
     pub changed_at: u64,
     /// Its time to live, as of the last [review](Self::review_policies).
@@ -157,6 +159,7 @@ impl Topic {
             held_for: None,
             grown: 0..0,
             unsubscribed: FormerNames::default(),
+            awaits_inheritance: false,
             changed_at: 0,
             ttl_seconds: None,
             policies_edition: 0,

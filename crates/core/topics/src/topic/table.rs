@@ -238,6 +238,7 @@ impl Table {
         topic.held_for = None;
         topic.named_until = None;
         topic.grown = 0..0;
+        topic.awaits_inheritance = false;
         topic.unsubscribed = Default::default();
         topic.expected_clients = Default::default();
         topic.policies_edition = 0;

@@ -12,6 +12,10 @@ pub async fn carry_out(store: &impl CatalogueStore, topic: &str, call: Call) -> 
         Call::CheckGrowth(to) => Reply::Done(topics::check_growth(store, topic, to).await?),
         Call::BeginGrowth(to, asked, id) => Reply::Growth(growths::begin(store, topic, to, asked, id).await?),
         Call::FindGrowth => Reply::Growth(growths::find(store, topic).await?.map(|found| found.value)),
+        Call::CountBefore(index) => {
+            let counts = topics::earlier_partitions(store, topic).await?;
+            Reply::Count(counts.into_iter().rfind(|&count| count <= index).unwrap_or(0))
+        }
         Call::ListPartitions(to, id) => Reply::Done(topics::grow(store, topic, to, Some(id)).await?),
         Call::FinishGrowth(to, id) => Reply::Done(growths::finish(store, topic, id, to).await?),
         Call::BeginDeletion(id, asked, was_listed) => {

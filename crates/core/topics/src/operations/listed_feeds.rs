@@ -1,0 +1,34 @@
+//! Bringing a shard's feeds into line with the catalogue's, after the shard has given up part of its history.
+
+use ledger::LedgerId;
+use ledger::log::Log;
+
+use super::{create, feed_life, operator};
+use crate::api::Events;
+use crate::shard::Shard;
+use crate::shared::Context;
+
+/// Makes the partitions of the listed feeds, if the numbering has skipped since the state was last written. The shard may
+/// then have given up the part of its history that had them, while the catalogue has kept them.
+///
+/// A feed that overlaps a listed one was deleted in that history, and is deleted again. It stays if the whole cluster's
+/// numbering has skipped, since the catalogue may then be the one that is behind.
+pub fn restore(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+    let with_state =
+        cx.log.closed().iter().rfind(|generation| generation.ledgers.contains_key(&LedgerId::STATE));
+    let skips = with_state.map_or(0, |generation| generation.last().skips());
+    if skips == cx.log.open_generation().skips() {
+        return;
+    }
+    let partitions: Vec<_> = cx.shared.sharding.feeds_in(shard.id).collect();
+    for partition in partitions {
+        while cx.shared.first_free_number.skips() <= skips
+            && let Some((replaced, _)) = feed_life::overlapping(shard, &partition)
+        {
+            operator::delete(shard, replaced, cx);
+        }
+        if let Err(refusal) = create::topic_for(shard, &partition, cx) {
+            tracing::error!(%partition, ?refusal, "a feed has lost this partition; create the feed again");
+        }
+    }
+}
