@@ -6,6 +6,6 @@
 
 **Fix.** A connection that puts a filter of QoS 2 back first releases all 512 IDs of that topic.
 
-**Cost.** A client that takes an unexpected release for an error, as rumqttc does, reconnects once. That is why the releases are not repeated, so a link that breaks again just then can still lose that message.
+**Cost.** A client that takes an unexpected release for an error, as rumqttc does, reconnects. So the releases were at first [not repeated](lost-ids-were-released-only-once.md).
 
 **Test.** `a_packet_id_that_a_deletion_has_made_the_topic_forget_is_released_once`.

@@ -3,7 +3,7 @@
 **Found by** independent tests of the core, of clients' records and of the operator's tools, on the real program. Each held without its trigger, and all but the two about clocks were repeated.
 The causes come from reading. None has a test that is expected to fail yet.
 
-[Unmerged patches](../unmerged) attempt those marked *patch*, as well as the early schema upload, two bugs after an accepted loss, and devices' packet IDs. No patch has been through CI or an independent test. The one for accepted losses fails the check of import circles.
+[Unmerged patches](../unmerged) attempt those marked *patch*, as well as the early schema upload and two bugs after an accepted loss. No patch has been through CI or an independent test. The one for accepted losses fails the check of import circles.
 
 | Find | Cause |
 |---|---|

@@ -17,10 +17,11 @@ import policies
 import pulsar
 import stores
 from disaster import JAVA, site_lost_under_load
-from harness import by_name, require, wait_until
+from harness import CONTROL, by_name, require, wait_until
 from members import EARLIEST, stock_client
 from pulsar.schema import StringSchema
 from sites import Site, directory_bucket, id_of, send, unacked, verdict
+from strict_truck import StrictTruck
 from subscribers import drive, numbers
 from trucks import MQTT_PORT, Truck
 
@@ -387,6 +388,27 @@ def tables_and_sessions_come_back(folder):
         )
 
 
+def device_subscribed_after_the_point(folder):
+    """After the point a truck subscribes, and holds an order's packet ID. The restored site's first order must count."""
+    bucket = directory_bucket(folder)
+    old, new = (Site(folder, number, bucket, **{"mqtt-port": MQTT_PORT}) for number in (0, 1))
+    with old, new:
+        old.up()
+        truck = StrictTruck()
+        with truck.connection():
+            if CONTROL:
+                truck.subscribe()
+            _, point = old.await_backup()
+            truck.subscribe()
+            truck.take_order(lambda: stock_client(old.url).create_producer("mqtt").send(b"old", partition_key="orders"))
+        old.destroy()
+        new.restore("--at", point, "--promote")
+        with truck.connection():
+            truck.subscribe()
+            truck.take_order(lambda: stock_client(new.url).create_producer("mqtt").send(b"new", partition_key="orders"))
+        return verdict(orders=(truck.orders, [b"old", b"new"]))
+
+
 def stuck_hand_over_is_cancelled(folder):
     with Site(folder, 0, directory_bucket(folder)) as site:
         site.up()
@@ -441,6 +463,7 @@ CASES = beats.CASES | damage.CASES | policies.CASES | stores.CASES | by_name(
     rebuild_keeps_unopened_shards,
     rebuild_keeps_the_disks_copies,
     tables_and_sessions_come_back,
+    device_subscribed_after_the_point,
     stuck_hand_over_is_cancelled,
     open_transaction_aborts_in_a_restore,
     open_transaction_outlives_a_hand_over,

@@ -8,6 +8,7 @@ import pulsar
 from depot import Service, fleet, owner_of, port_of
 from fencing import call, packet, text
 from harness import CONTROL, require, wait_until
+from strict_truck import StrictTruck
 from trucks import PATIENCE, Truck, properties
 
 
@@ -89,6 +90,20 @@ def releases_keep_their_order(folder):
         return released == expected, f"{released} were released, after {expected}"
 
 
+def link_breaks_after_a_deletion(folder):
+    """A truck holds an order's packet ID when its topic is deleted. Its first return breaks, and the next order must still count."""
+    with fleet(folder, brokers=1) as (cluster, _):
+        truck = StrictTruck()
+        with truck.connection():
+            truck.subscribe()
+            truck.take_order(lambda: Truck("office").publish("orders", b"old", 2))
+        cluster.must("DELETE", "persistent/public/default/mqtt?force=true")
+        truck.lose_a_packet()
+        with truck.connection():
+            truck.take_order(lambda: Truck("desk").publish("orders", b"new", 2))
+        return truck.orders == [b"old", b"new"], f"it took {truck.orders}"
+
+
 def unanswered_call_leaves_its_will(folder):
     """Trucks lose their links, call once more, and are gone before the answer. Each is reported lost."""
     with fleet(folder, brokers=2) as (_, client):
@@ -149,4 +164,4 @@ def etcd_is_restored_from_before_the_levels(folder):
         return is_kept, f"the trucks got {[truck.messages.qsize() for truck in trucks]} orders"
 
 
-ALL = [etcd_is_restored_from_before_the_levels, property_with_a_newline, share_with_a_member_at_level_0, retained_messages_expire, live_message_is_not_marked_retained, releases_keep_their_order, unanswered_call_leaves_its_will, edge_loses_only_etcd]
+ALL = [etcd_is_restored_from_before_the_levels, property_with_a_newline, share_with_a_member_at_level_0, retained_messages_expire, live_message_is_not_marked_retained, releases_keep_their_order, link_breaks_after_a_deletion, unanswered_call_leaves_its_will, edge_loses_only_etcd]

@@ -194,6 +194,7 @@ mod tests {
     mod deletions;
     mod deliveries;
     mod large;
+    mod lost_ids;
     mod sessions;
 
     use v5::{DisconnectReasonCode as Code, Packet};
@@ -254,6 +255,17 @@ mod tests {
     fn subscription(filter: &str) -> Vec<u8> {
         let wish = (filter.try_into().unwrap(), v5::SubscriptionOptions::new(QoS::Level2));
         encode(v5::Subscribe::new(Pid::default(), vec![wish]))
+    }
+
+    /// A device's answers to the releases among these packets.
+    fn completions(packets: &[Packet]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for packet in packets {
+            if let Packet::Pubrel(release) = packet {
+                bytes.extend(encode(v5::Pubcomp::new_success(release.pid)));
+            }
+        }
+        bytes
     }
 
     fn farewell(answers: &[Packet]) -> Option<Code> {

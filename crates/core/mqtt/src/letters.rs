@@ -8,9 +8,6 @@ use topics::devices::{
 };
 use topics::transactions::Letter;
 
-/// No packet has this ID. Among those that a guest holds, it says that its device may hold any of the topic's own.
-pub const LOST_IDS: u16 = 0;
-
 /// The topic that stands for a session's home.
 pub fn home_of(session: &SessionName) -> TopicName {
     TopicName::of_home(message::key_hash(session.name.as_bytes()) % records::HOMES)

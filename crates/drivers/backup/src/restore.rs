@@ -11,15 +11,13 @@ use metadata::backup::{Claim, Image, Vacancy};
 use metadata::kv::Store;
 use pack::{Bucket, backups, identity};
 use probe::Bug;
+use topics::transactions::SKEW_MILLIS_MAX;
 
 use crate::error::Error;
 use crate::examine::{Examiner, SHARDS_AT_ONCE};
 use crate::point::Point;
 use crate::publisher;
 use crate::succession::{self, Promotion};
-
-/// The original's clocks are taken to be no further ahead than this.
-const SKEW_MILLIS_MAX: u64 = 86_400_000;
 
 /// What an operator asks for.
 #[derive(Clone, Copy, Debug, Default)]

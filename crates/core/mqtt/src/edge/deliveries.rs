@@ -89,23 +89,6 @@ fn bytes_of(offer: &Offer, slices: &[Bytes]) -> usize {
     offer.entry.len() + slices.iter().map(Bytes::len).sum::<usize>()
 }
 
-/// Releases every packet ID of the topics that have forgotten theirs. A device takes a new message under one that it still
-/// holds for a repeat. Nothing waits for the answers, since some clients hang up at a release that they do not expect.
-pub fn release_lost_ids(links: &mut Links, cx: &mut Cx) {
-    for index in 0..links.all.len() {
-        let link = &mut links.all[index];
-        if matches!(link.stage(), Stage::Admitted(..))
-            && link.subscriber.as_ref().is_some_and(|own| !own.filters.is_empty())
-            && std::mem::take(&mut link.has_lost_ids)
-        {
-            for number in 0..NUMBERS {
-                let pid = packet_id(true, index, number, links).expect("the link is admitted");
-                links.socket.send(pubrel(pid), cx.driver);
-            }
-        }
-    }
-}
-
 impl Deliveries {
     pub fn new(receive_max: usize, aliases_max: usize) -> Self {
         Self {
@@ -158,6 +141,12 @@ impl Deliveries {
                     _ => return self.unsent.push_back((index, offer, slices)),
                 }
                 free(index, bytes_of(&offer, &slices), links);
+            }
+            Parcel::ReleaseAllBut(spared) => {
+                for number in (0..NUMBERS).filter(|number| !spared.contains(number)) {
+                    let Some(pid) = packet_id(true, index, number, links) else { return };
+                    links.socket.send(pubrel(pid), cx.driver);
+                }
             }
             // It must not wait behind messages, which may be waiting for the room that it makes.
             Parcel::Release(number) => {

@@ -65,8 +65,6 @@ pub struct Link {
     pub subscriber: Option<Box<Subscriber>>,
     /// Its home's copy of its filters. Once the topic has answered, those that only one of the two has.
     pub expected: Vec<Filter>,
-    /// Whether the device may hold packet IDs of level 2 that the topic has forgotten.
-    pub has_lost_ids: bool,
 }
 
 /// What a link needs once its guest has had a filter.
@@ -145,7 +143,6 @@ impl Link {
             releasing: Retry::default(),
             subscriber: None,
             expected: Vec::new(),
-            has_lost_ids: false,
         }
     }
 
@@ -197,11 +194,6 @@ impl Link {
 
     pub fn run(&mut self) -> Option<&mut Run> {
         self.subscriber.as_mut()?.run.as_mut()
-    }
-
-    /// The topic has nothing of the session's deliveries. If there were any, it has been deleted since.
-    pub fn note_lost_guest(&mut self) {
-        self.has_lost_ids = self.expected.iter().any(|filter| filter.level == 2);
     }
 
     /// Asks the topic and the home for the filters that either lacks.

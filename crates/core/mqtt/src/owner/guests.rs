@@ -66,8 +66,9 @@ impl Host<'_> {
             },
         };
         returns::forget_expired_ids(guest, store);
-        store.change(DeviceRecord::Joined { guest, name, birth, epoch });
         returns::forget_restored_ids(guest, store);
+        store.change(DeviceRecord::Joined { guest, name, birth, epoch });
+        returns::note_restore(guest, store);
         Ok(guest)
     }
 
@@ -108,7 +109,7 @@ impl Host<'_> {
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) -> Result<(), String> {
-        let store = self.store(lane);
+        let store = &mut self.store(lane);
         let Some(guest) = store.guest(number).filter(|guest| guest.changes < change.serial) else {
             return Ok(());
         };
@@ -116,6 +117,7 @@ impl Host<'_> {
         let added: Vec<_> = copy.into_iter().filter(is_lost).map(|filter| (filter, false)).collect();
         if !added.is_empty() {
             let lost = Change { serial: guest.changes, added, removed: Vec::new() };
+            returns::note_deletion(number, store);
             // If there is no room for them, the edge tries again later.
             _ = self.apply(number, (lost, Beginning::Start), lane, out);
         }

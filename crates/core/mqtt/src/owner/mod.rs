@@ -24,7 +24,7 @@ use self::guests::{Host, subscription_of};
 use self::inlets::{Batch, Inlets};
 use self::outlets::Outlets;
 use self::scouts::Scouts;
-use crate::letters::{Asker, LOST_IDS};
+use crate::letters::Asker;
 
 /// What a lane keeps for the guests of its topics, beside what those save.
 #[derive(Default)]
@@ -203,7 +203,7 @@ impl Owner {
                 });
                 let news = TopicNews::Joined {
                     guest: number,
-                    held: guest.held.keys().copied().chain(guest.has_lost_ids.then_some(LOST_IDS)).collect(),
+                    held: guest.held.keys().copied().collect(),
                     filters: filters.cloned().collect(),
                     must_listen: guest.must_listen(),
                 };
@@ -239,9 +239,6 @@ impl Owner {
                 self.change(host, (asker, number), (copy, change), lane, out);
             }
             GuestAsk::Listen { run, levels } => {
-                if let (true, restore) = (guest.has_lost_ids, guest.restore) {
-                    store.change_guest(number, GuestRecord::Restored(restore, false));
-                }
                 self.outlets.listen((topic.clone(), asker), (number, epoch), (run, levels), lane, out);
                 self.outlets.fit_taps(number, &mut self.client, lane, out);
             }

@@ -333,6 +333,8 @@ pub enum Parcel {
     Release(u16),
     /// A piece of the next offer's payload. They come in order, and before what its entry holds.
     Slice(Bytes),
+    /// Every number at level 2 is to be released, except these. No answer is passed back.
+    ReleaseAllBut(Vec<u16>),
 }
 
 impl Parcel {
@@ -340,7 +342,7 @@ impl Parcel {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Offer(offer) => offer.name.len() + offer.entry.len(),
-            Self::Release(_) => 0,
+            Self::Release(_) | Self::ReleaseAllBut(_) => 0,
             Self::Slice(slice) => slice.len(),
         }
     }

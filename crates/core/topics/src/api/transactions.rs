@@ -18,6 +18,14 @@ pub fn first_number_at(time: WallTime) -> u64 {
     time.0.saturating_mul(1 << 16).min(1 << 62)
 }
 
+/// A restore takes the original's clocks to be no further ahead than this.
+pub const SKEW_MILLIS_MAX: u64 = 86_400_000;
+
+/// The restore that has aborted the transactions below this number was planned no later than this.
+pub(crate) fn time_of_restore(aborted_below: u64) -> WallTime {
+    WallTime((aborted_below / first_number_at(WallTime(1))).saturating_sub(SKEW_MILLIS_MAX))
+}
+
 /// How a transaction ends. The state ledger numbers these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {

@@ -13,7 +13,7 @@ use records::TopicName;
 
 use super::{create, detach, postponed_receipts};
 use crate::api::devices::{Beginning, SessionName};
-use crate::api::transactions::Letter;
+use crate::api::transactions::{Letter, time_of_restore};
 use crate::api::{DropReason, Events, MessageId, Refusal};
 use crate::entries::{Offset, metadata_of};
 use crate::log::Action;
@@ -118,6 +118,11 @@ impl<'a> DeviceStore<'a> {
     /// A number that rises with each restore which may have cut anything off. It is zero before the first.
     pub fn last_restore(&self) -> u64 {
         self.shared.aborted_below
+    }
+
+    /// Whether a session's epoch was given out before that restore, by the clocks.
+    pub fn predates_restore(&self, epoch: u64) -> bool {
+        epoch <= time_of_restore(self.shared.aborted_below).0
     }
 
     /// Whether any guest has a filter with this text.

@@ -39,8 +39,8 @@ pub struct Guest {
     pub received: VecDeque<u16>,
     /// Its entries that takeovers have found beyond their checkpoints, until it is back.
     pub recovered: Vec<RecoveredEntry>,
-    /// See [`GuestRecord::Restored`].
-    pub restore: u64,
+    /// See [`GuestRecord::Restored`]. An earlier build noted none.
+    pub restore: Option<u64>,
     /// The same.
     pub has_lost_ids: bool,
     /// Whether it has not been heard since the last review.
@@ -94,7 +94,7 @@ impl Guest {
             GuestRecord::Recovered(Some(entry)) => self.recovered.push(entry),
             GuestRecord::Recovered(None) => self.recovered = Vec::new(),
             GuestRecord::Restored(restore, has_lost_ids) => {
-                self.restore = restore;
+                self.restore = Some(restore);
                 self.has_lost_ids = has_lost_ids;
             }
             GuestRecord::Undecided(text, ranges) => _ = self.undecided.insert(text, ranges),
@@ -117,7 +117,7 @@ impl Guest {
         let has_filters = self.changes > 0 || !self.filters.is_empty();
         let recovered = self.recovered.iter().map(|&entry| GuestRecord::Recovered(Some(entry)));
         let whole = [
-            (self.restore > 0).then_some(GuestRecord::Restored(self.restore, self.has_lost_ids)),
+            self.restore.map(|restore| GuestRecord::Restored(restore, self.has_lost_ids)),
             (self.stored > 0).then_some(GuestRecord::Stored(self.stored)),
             has_filters.then(|| GuestRecord::Filters(self.changes, self.filters.clone())),
             (!self.owed.is_empty()).then(|| GuestRecord::Owed(self.owed.iter().copied().collect())),

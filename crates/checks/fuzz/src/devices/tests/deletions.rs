@@ -31,6 +31,19 @@ fn orders_that_come(rig: &mut Rig, truck: ClientId) -> usize {
     payloads(&exchange(rig, truck, Vec::new())).len()
 }
 
+/// Answers the releases that a deletion calls for, and counts the orders that have waited for that.
+fn orders_behind_releases(rig: &mut Rig, (truck, first): (ClientId, Vec<Packet>)) -> usize {
+    assert_eq!(payloads(&first).len(), 0, "an order has not waited");
+    payloads(&exchange(rig, truck, completions(&first))).len()
+}
+
+/// Lets the truck return to its deleted topic, in which nothing may wait for it.
+fn returned(rig: &mut Rig) -> ClientId {
+    let (truck, first) = resumed(rig, "truck");
+    assert_eq!(orders_behind_releases(rig, (truck, first)), 0);
+    truck
+}
+
 /// Makes the homes look as an earlier build has left them.
 fn forget_copies(rig: &mut Rig) {
     let lane = &mut rig.server.lane;
@@ -52,9 +65,9 @@ fn a_device_that_calls_during_its_topic_s_deletion_is_let_in_with_its_filters() 
     assert_eq!(answers, []);
     operate(&mut rig, Verb::Delete);
     rig.port.is_catalogue_slow = false;
-    assert!(
-        matches!(&exchange(&mut rig, truck, Vec::new())[..], [Packet::Connack(it), ..] if it.session_present)
-    );
+    let first = exchange(&mut rig, truck, Vec::new());
+    assert!(matches!(&first[..], [Packet::Connack(it), ..] if it.session_present));
+    assert_eq!(orders_behind_releases(&mut rig, (truck, first)), 0);
     assert_eq!(orders_that_come(&mut rig, truck), 1);
 }
 
@@ -117,7 +130,9 @@ fn a_packet_id_that_a_deletion_has_made_the_topic_forget_is_released_once() {
     rig.input(Input::ClientClosed(truck));
     operate(&mut rig, Verb::Delete);
     let release = v5::Pubrel::new_success(order.qos_pid.pid().unwrap()).into();
-    assert!(resumed(&mut rig, "truck").1.contains(&release));
+    let (truck, first) = resumed(&mut rig, "truck");
+    assert!(first.contains(&release));
+    assert_eq!(orders_behind_releases(&mut rig, (truck, first)), 0);
     assert_eq!(resumed(&mut rig, "truck").1.len(), 1);
 }
 
@@ -141,7 +156,7 @@ fn a_session_of_an_earlier_build_s_keeps_its_filters_although_it_has_not_connect
     forget_copies(&mut rig);
     (0..8).for_each(|_| rig.tick(None));
     operate(&mut rig, Verb::Delete);
-    let (truck, _) = resumed(&mut rig, "truck");
+    let truck = returned(&mut rig);
     assert_eq!(orders_that_come(&mut rig, truck), 1);
 }
 
@@ -156,7 +171,7 @@ fn a_session_of_an_earlier_build_s_keeps_its_filters_although_its_subscription_w
         }
         (0..8).for_each(|_| rig.tick(None));
         operate(&mut rig, Verb::Delete);
-        let (truck, _) = resumed(&mut rig, "truck");
+        let truck = returned(&mut rig);
         assert_eq!(orders_that_come(&mut rig, truck), 1, "{returns_at_once}");
     }
 }
@@ -193,14 +208,16 @@ fn rig_with_a_waiting_truck() -> (Rig, ClientId) {
 fn a_device_that_waits_for_its_topic_gets_the_first_order_although_it_subscribes_just_then() {
     for filter in ["orders", "news"] {
         let (mut rig, truck) = rig_with_a_waiting_truck();
-        assert_eq!(payloads(&exchange(&mut rig, truck, subscription(filter))).len(), 1, "{filter}");
+        let first = exchange(&mut rig, truck, subscription(filter));
+        assert_eq!(orders_behind_releases(&mut rig, (truck, first)), 1, "{filter}");
     }
 }
 
 #[test]
 fn a_device_that_waits_for_its_topic_gets_the_first_order_although_it_reconnects_just_then() {
     let (mut rig, _) = rig_with_a_waiting_truck();
-    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1);
+    let back = resumed(&mut rig, "truck");
+    assert_eq!(orders_behind_releases(&mut rig, back), 1);
 }
 
 #[test]
@@ -210,7 +227,8 @@ fn a_device_that_is_connected_during_its_topic_s_deletion_gets_what_comes_before
     operate(&mut rig, Verb::Delete);
     send_order(&mut rig);
     assert_eq!(farewell(&exchange(&mut rig, truck, Vec::new())), Some(Code::AdministrativeAction));
-    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1);
+    let back = resumed(&mut rig, "truck");
+    assert_eq!(orders_behind_releases(&mut rig, back), 1);
 }
 
 #[test]

@@ -188,6 +188,7 @@ fn packet_ids_from_before_a_restore_hide_no_message_in_either_direction() {
     for (releases, stored) in [(512, 1), (0, 0)] {
         let (truck, answers) = resumed(&mut rig, "truck");
         assert_eq!(answers.iter().filter(|packet| matches!(packet, Packet::Pubrel(_))).count(), releases);
+        assert_eq!(exchange(&mut rig, truck, completions(&answers)), []);
         exchange(&mut rig, truck, scan());
         assert_eq!(payloads(&exchange(&mut rig, watcher, Vec::new())).len(), stored);
     }

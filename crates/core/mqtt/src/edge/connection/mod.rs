@@ -13,7 +13,7 @@ use security::TokenKeys;
 use smol_str::SmolStr;
 use topics::devices::{GuestAsk, HomeAsk};
 
-use super::deliveries::{Deliveries, release_lost_ids};
+use super::deliveries::Deliveries;
 use super::early::Early;
 use super::handshake::{Applicant, Application};
 use super::hold::Hold;
@@ -344,7 +344,6 @@ impl Connection {
         }
         // A run may bring a release at once, and nothing may come before the CONNACK.
         if matches!(self.phase, Phase::Open) {
-            release_lost_ids(&mut self.links, cx);
             self.links.begin_runs(cx);
         }
         self.catch_up(cx)?;

@@ -9,7 +9,6 @@ use super::{Connection, End, Phase};
 use crate::edge::link::Stage;
 use crate::edge::socket::{Cx, Refusal};
 use crate::edge::subscribing::{self, Pending};
-use crate::letters::LOST_IDS;
 
 impl Connection {
     pub fn on_news(&mut self, news: EdgeNews, cx: &mut Cx) -> Result<(), End> {
@@ -115,12 +114,10 @@ impl Connection {
             (TopicNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
             (TopicNews::Absent, Stage::Resuming) => {
                 link.enter(Stage::Absent);
-                link.note_lost_guest();
                 link.restore_filters();
             }
-            (TopicNews::Joined { guest, mut held, filters, must_listen }, Stage::Resuming) => {
+            (TopicNews::Joined { guest, held, filters, must_listen }, Stage::Resuming) => {
                 link.enter(Stage::Joined(guest));
-                link.has_lost_ids = held.pop_if(|id| *id == LOST_IDS).is_some();
                 self.publishing.inherit(number, held);
                 let uncopied =
                     filters.iter().filter(|filter| links.me.is_kept && !link.expected.contains(filter));
@@ -131,8 +128,6 @@ impl Connection {
                 link.restore_filters();
                 if must_listen {
                     self.resume_deliveries(index, filters, cx);
-                } else {
-                    link.note_lost_guest();
                 }
             }
             (TopicNews::Joined { guest, .. }, Stage::Joining) => {

@@ -4,6 +4,7 @@
 //! A message at level 2 is delivered once because its number is saved before it is offered, and because its ack is saved,
 //! no later than the receipt, before the device is told to release that number.
 
+mod lost_ids;
 mod retained;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -80,6 +81,8 @@ pub struct Outlet {
     /// Whether a retained message was still to be offered when it last looked.
     owes_retained: bool,
     next_number: u16,
+    /// The last of the lost IDs that it has released. Once that is answered, the device has read all before it.
+    awaited_release: Option<u16>,
     saves: Saves,
     charge: Charge,
 }
@@ -155,6 +158,7 @@ impl Outlet {
             unsettled,
             owes_retained: false,
             next_number: 0,
+            awaited_release: None,
             saves,
             charge: account.charge(0),
         }
@@ -239,6 +243,9 @@ impl Outlet {
                     self.finish((place, tap), number, lane, out)?;
                 }
                 Answer::Freed(bytes) => self.at_edge = self.at_edge.saturating_sub(bytes as usize),
+                Answer::Released(number) if self.awaited_release == Some(number) => {
+                    self.note_no_lost_ids(lane)?
+                }
                 Answer::Released(number) => {
                     let store = &mut self.store(lane)?;
                     if store.guest(self.guest).ok_or(Broken)?.handing.get(&number) == Some(&Handing::Received)
@@ -309,6 +316,7 @@ impl Outlet {
     /// Offers what it can, and sends what is due. Returns whether it has more to do at once.
     pub fn serve(&mut self, lane: &mut Lane, out: &mut impl Protocol) -> Result<bool, Broken> {
         self.release_acked(lane)?;
+        self.release_lost_ids(lane)?;
         let (mut look, mut draws) = (Look::Done, 0);
         while look == Look::Done && draws < DRAWS_PER_TURN {
             look = self.offer_next(lane, out)?;
@@ -369,7 +377,7 @@ impl Outlet {
         let store = self.store(lane)?;
         let guest = store.guest(self.guest).ok_or(Broken)?;
         let is_full = self.offered.len() >= OFFERED_MAX.0 || self.offered_bytes >= OFFERED_MAX.1;
-        if is_full || guest.handing.len() >= NUMBERS.into() {
+        if is_full || guest.handing.len() >= NUMBERS.into() || self.awaited_release.is_some() {
             return Ok(Look::Idle);
         }
         let mut owed = guest.owed.iter().map(|&offset| Place { source: Source::Retained, offset, index: 0 });

@@ -1,0 +1,187 @@
+//! A packet ID that a restore or a deletion has cut off hides no message, and one that is in use doubles none.
+
+use ledger::WallTime;
+use topics::stored::{DeviceRecord, GuestRecord};
+use topics::transactions::{SKEW_MILLIS_MAX, first_number_at};
+
+use super::deletions::{operate, rig_with_an_absent_truck, topic};
+use super::*;
+
+fn restore_at(rig: &mut Rig, time: WallTime) {
+    let below = first_number_at(WallTime(time.0 + SKEW_MILLIS_MAX));
+    rig.input(Input::Cluster(lane::Input::Change(records::Change::AbortedBelow(below))));
+    rig.tick(None);
+}
+
+fn restore(rig: &mut Rig) {
+    restore_at(rig, rig.now.wall);
+}
+
+fn delete(rig: &mut Rig) {
+    operate(rig, topics::admin::Verb::Delete);
+}
+
+fn at_level_2(name: &str, dup: bool) -> Vec<u8> {
+    encode(v5::Publish { qos_pid: QosPid::Level2(Pid::default()), dup, ..message(1, name, 1) })
+}
+
+fn send_order(rig: &mut Rig) {
+    let service = connected(rig, "service", 0);
+    exchange(rig, service, at_level_2("orders", false));
+}
+
+/// The order must come only once the device has answered the release of its ID.
+fn expect_order_behind_its_release(rig: &mut Rig, (truck, first): (ClientId, Vec<Packet>)) {
+    assert_eq!(payloads(&first).len(), 0, "it comes under an ID that the device may hold");
+    let then = exchange(rig, truck, completions(&first));
+    let [Packet::Publish(v5::Publish { qos_pid: QosPid::Level2(pid), .. })] = &then[..] else {
+        panic!("{then:?}")
+    };
+    assert!(first.contains(&v5::Pubrel::new_success(*pid).into()));
+}
+
+#[test]
+fn lost_ids_are_released_again_if_the_link_breaks_before_the_answer() {
+    for lose_ids in [restore, delete] {
+        let mut rig = rig_with_an_absent_truck();
+        lose_ids(&mut rig);
+        resumed(&mut rig, "truck");
+        send_order(&mut rig);
+        rig.restart_broker();
+        (0..40).for_each(|_| rig.tick(None));
+        let second = resumed(&mut rig, "truck");
+        expect_order_behind_its_release(&mut rig, second);
+    }
+}
+
+#[test]
+fn lost_ids_are_released_although_their_filter_or_their_topic_came_after_the_restore_point() {
+    for had_topic in [true, false] {
+        let mut rig = Rig::new(Tuning::default());
+        rig.tick(None);
+        let truck = connected(&mut rig, "truck", 3600);
+        rig.input(Input::ClientClosed(truck));
+        if !had_topic {
+            delete(&mut rig);
+        }
+        restore(&mut rig);
+        let (truck, _) = resumed(&mut rig, "truck");
+        let mut first = exchange(&mut rig, truck, subscription("orders"));
+        send_order(&mut rig);
+        first.extend(exchange(&mut rig, truck, Vec::new()));
+        expect_order_behind_its_release(&mut rig, (truck, first));
+    }
+}
+
+#[test]
+fn a_session_that_began_after_a_restore_is_sent_no_release() {
+    let mut rig = Rig::new(Tuning::default());
+    rig.tick(None);
+    restore(&mut rig);
+    connected(&mut rig, "truck", 3600);
+    delete(&mut rig);
+    let (truck, _) = resumed(&mut rig, "truck");
+    assert!(matches!(exchange(&mut rig, truck, subscription("orders"))[..], [Packet::Suback(_)]));
+}
+
+#[test]
+fn a_device_whose_link_keeps_breaking_is_asked_until_it_answers() {
+    let mut rig = rig_with_an_absent_truck();
+    restore(&mut rig);
+    send_order(&mut rig);
+    for _ in 0..20 {
+        assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 0);
+    }
+    let answering = resumed(&mut rig, "truck");
+    expect_order_behind_its_release(&mut rig, answering);
+}
+
+#[test]
+fn a_client_that_answers_no_release_gets_its_queue_once_it_asks_for_level_1() {
+    let mut rig = rig_with_an_absent_truck();
+    restore(&mut rig);
+    send_order(&mut rig);
+    let (truck, _) = resumed(&mut rig, "truck");
+    let wish = ("orders".try_into().unwrap(), v5::SubscriptionOptions::new(QoS::Level1));
+    exchange(&mut rig, truck, encode(v5::Subscribe::new(Pid::default(), vec![wish])));
+    let (_, answers) = resumed(&mut rig, "truck");
+    assert!(matches!(answers[1..], [Packet::Publish(v5::Publish { qos_pid: QosPid::Level1(_), .. })]));
+}
+
+#[test]
+#[should_panic(expected = "an ID that the device may hold")]
+fn known_issue_an_id_is_released_although_its_filter_was_dropped_before_the_deletion() {
+    let mut rig = rig_with_an_absent_truck();
+    send_order(&mut rig);
+    let (truck, _) = resumed(&mut rig, "truck");
+    exchange(
+        &mut rig,
+        truck,
+        encode(v5::Unsubscribe::new(Pid::default(), vec!["orders".try_into().unwrap()])),
+    );
+    rig.input(Input::ClientClosed(truck));
+    delete(&mut rig);
+    let (truck, mut first) = resumed(&mut rig, "truck");
+    first.extend(exchange(&mut rig, truck, subscription("orders")));
+    send_order(&mut rig);
+    first.extend(exchange(&mut rig, truck, Vec::new()));
+    expect_order_behind_its_release(&mut rig, (truck, first));
+}
+
+/// Writes the truck's guest anew, as an earlier build has left it: without a word about restores.
+fn make_guest_old(rig: &mut Rig) {
+    let lane = &mut rig.server.lane;
+    let mut store = lane.device_store(lane.shard_of(&topic()), &topic()).unwrap();
+    let number = store.number_of("mqtt:truck").unwrap();
+    let guest = store.guest(number).unwrap();
+    let joined = DeviceRecord::Joined {
+        guest: number,
+        name: guest.name.clone(),
+        birth: guest.birth,
+        epoch: guest.epoch,
+    };
+    let mut records = vec![GuestRecord::Filters(guest.changes, guest.filters.clone())];
+    records.extend(guest.held.iter().map(|(&id, &since)| GuestRecord::Held(id, since)));
+    records.extend(guest.handing.iter().map(|(&id, &step)| GuestRecord::Handing(id, Some(step))));
+    store.change(DeviceRecord::Left(number));
+    store.change(joined);
+    for record in records {
+        store.change_guest(number, record);
+    }
+}
+
+/// An order and a scan are under way at a fault, which is told a time before their connection. Each must count once.
+fn interrupt_both_ways(fault: impl Fn(&mut Rig, WallTime)) {
+    let mut rig = rig_with_an_absent_truck();
+    let before = rig.now.wall;
+    let watcher = connected(&mut rig, "watcher", 0);
+    exchange(&mut rig, watcher, subscription("scans"));
+    send_order(&mut rig);
+    let (truck, answers) = resumed(&mut rig, "truck");
+    let [_, Packet::Publish(order)] = &answers[..] else { panic!("{answers:?}") };
+    exchange(&mut rig, truck, at_level_2("scans", false));
+    rig.input(Input::ClientClosed(truck));
+    rig.tick(None);
+    fault(&mut rig, before);
+    let (truck, first) = resumed(&mut rig, "truck");
+    let release = v5::Pubrel::new_success(order.qos_pid.pid().unwrap()).into();
+    assert!(!first.contains(&release), "the order counts twice");
+    let then = exchange(&mut rig, truck, completions(&first));
+    assert!(matches!(&then[..], [Packet::Publish(again)] if again.qos_pid == order.qos_pid));
+    exchange(&mut rig, truck, at_level_2("scans", true));
+    assert_eq!(payloads(&exchange(&mut rig, watcher, Vec::new())).len(), 1, "the scan is stored twice");
+}
+
+#[test]
+fn the_upgrade_of_a_restored_site_doubles_no_message_that_is_under_way() {
+    interrupt_both_ways(|rig, before| {
+        make_guest_old(rig);
+        restore_at(rig, before);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the scan is stored twice")]
+fn known_issue_a_device_s_message_that_is_under_way_at_a_restore_point_is_stored_once() {
+    interrupt_both_ways(|rig, _| restore(rig));
+}
