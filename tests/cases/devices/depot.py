@@ -12,10 +12,10 @@ from trucks import MQTT_PORT, PATIENCE
 
 
 @contextlib.contextmanager
-def fleet(folder, brokers, levels=0, has_firewall=False, balance="false"):
+def fleet(folder, brokers, levels=0, has_firewall=False, balance="false", settings=()):
     shape = {"meta": 1, "storage": 3, "brokers": brokers, "shards": 16, "mqtt-port": MQTT_PORT}
     # The firewall knows only the port of the first thread.
-    with Cluster(folder, f"broker:threads={1 if has_firewall else 2}", f"broker:balance={balance}", **shape) as cluster, contextlib.ExitStack() as stack:
+    with Cluster(folder, f"broker:threads={1 if has_firewall else 2}", f"broker:balance={balance}", *settings, **shape) as cluster, contextlib.ExitStack() as stack:
         if has_firewall:
             cluster.firewall = stack.enter_context(Firewall(cluster))
         cluster.up()

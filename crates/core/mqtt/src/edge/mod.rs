@@ -31,6 +31,7 @@ use self::socket::Socket;
 pub use self::socket::{Cx, Refusal};
 use crate::packets::{Fault, Frame, Version, decode_connect};
 use crate::port::{Devices, KeySource};
+use crate::retry::PATIENCE;
 
 /// Every connection is looked at this often, and its token at every fourth look.
 const SWEEP: Duration = Duration::from_millis(250);
@@ -72,6 +73,8 @@ struct Seat {
     /// Without a connection, when its socket is closed, and whether all that it sends until then is ignored.
     closes_at: Time,
     is_lingering: bool,
+    /// It lingers only until its home has saved the connection's end.
+    awaits_home: bool,
     is_stirred: bool,
     is_restless: bool,
     /// The work before which it has been left unread.
@@ -236,9 +239,11 @@ impl Edges {
             }
         }
         let was_open = self.end(client, &end);
-        if is_told {
-            let closes_at = cx.lane.now().time + LINGER;
-            self.open.insert(client, Seat { closes_at, is_lingering: true, ..Seat::default() });
+        // A device that saw the close too soon could replace the connection, and so cancel the will that it has asked for.
+        let awaits_home = was_open && matches!(end, End::Goodbye(farewell) if farewell.wants_will);
+        if is_told || awaits_home {
+            let closes_at = cx.lane.now().time + if awaits_home { PATIENCE } else { LINGER };
+            self.open.insert(client, Seat { closes_at, is_lingering: true, awaits_home, ..Seat::default() });
         } else if was_open {
             cx.driver.hang_up(client);
             self.hung_up.push(client);
@@ -290,6 +295,9 @@ impl Edges {
                 self.hang_up(client, end, cx);
             } else if connection.is_over() {
                 self.closing.remove(&client);
+                if self.open.get(client).is_some_and(|seat| seat.awaits_home) {
+                    self.hang_up(client, End::Lost, cx);
+                }
             } else {
                 if seat.waits_for.take_if(|work| !connection.must_wait(*work)).is_some() {
                     self.relieved.push(client);

@@ -74,7 +74,7 @@ enum Phase {
 /// How a connection has ended.
 #[derive(Clone, Copy)]
 pub struct Farewell {
-    wants_will: bool,
+    pub wants_will: bool,
     expiry_seconds: Option<u32>,
 }
 
