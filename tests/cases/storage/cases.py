@@ -11,6 +11,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import wire
+from bucket import Bucket
 from harness import CONTROL, HTTP, PROCESSES, Cluster, by_name, ledgerline, require, wait_until
 
 SECONDS = 600
@@ -241,35 +242,56 @@ def compactions_fill_the_disks(folder, have_tables):
         return have_ended and resumes, f"free MiB {free_mib(cluster)}; all ended: {have_ended}; retention made room: {resumes}"
 
 
+def ack_on_full_disks(cluster):
+    """Fills the disks, and acks one message at a time until that has written more than the reserve holds. Returns what went wrong."""
+    store(cluster, TOPIC, 200_000, 100, keys=1)
+    require(wait_until(lambda: cluster.metric("storage_full", "storage") >= 2, 30), "never full")
+    stop = threading.Event()
+
+    def consume(name):
+        permit = wire.frame(wire.FLOW, (1, 1), (2, 1))
+        with contextlib.suppress(OSError), owner_of(cluster, TOPIC) as consumer:
+            consumer.expect(wire.SUCCESS, wire.subscription(TOPIC, name))
+            consumer.write(permit)
+            while not stop.is_set():
+                answer = consumer.read()
+                is_message = answer.kind == wire.MESSAGE
+                consumer.write(wire.frame(wire.ACK, (1, 1), (2, 0), (3, answer.fields[2]), (8, 9)) if is_message else permit)
+
+    written = lambda: cluster.metric("storage_appended_bytes_total", "storage") / 3
+    refusing = lambda: has_logged(cluster, "storage", "refusing appends")
+    goal = written() + (10_000 if CONTROL else 2 * MIB)
+    with ThreadPoolExecutor(8) as pool:
+        pool.map(consume, [f"billing-{number}" for number in range(8)])
+        wait_until(lambda: written() > goal or refusing(), 400, every=1)
+        stop.set()
+    return f"the acks have stopped, and {refusing()} nodes have refused appends" if written() <= goal or refusing() else None
+
+
 def acks_on_full_disks(folder):
     """The disks are full, and consumers ack one message at a time, until that has written more than the reserve holds."""
     with on_small_disks(folder, "size=12m", *TINY, f"storage:reserve_bytes={2 * MIB}", meta=1, shards=4) as cluster:
-        store(cluster, TOPIC, 200_000, 100, keys=1)
-        require(wait_until(lambda: cluster.metric("storage_full", "storage") >= 2, 30), "never full")
-        stop = threading.Event()
-
-        def consume(name):
-            permit = wire.frame(wire.FLOW, (1, 1), (2, 1))
-            with contextlib.suppress(OSError), owner_of(cluster, TOPIC) as consumer:
-                consumer.expect(wire.SUCCESS, wire.subscription(TOPIC, name))
-                consumer.write(permit)
-                while not stop.is_set():
-                    answer = consumer.read()
-                    is_message = answer.kind == wire.MESSAGE
-                    consumer.write(wire.frame(wire.ACK, (1, 1), (2, 0), (3, answer.fields[2]), (8, 9)) if is_message else permit)
-
-        written = lambda: cluster.metric("storage_appended_bytes_total", "storage") / 3
-        refusing = lambda: has_logged(cluster, "storage", "refusing appends")
-        goal = written() + (10_000 if CONTROL else 2 * MIB)
-        with ThreadPoolExecutor(8) as pool:
-            pool.map(consume, [f"billing-{number}" for number in range(8)])
-            wait_until(lambda: written() > goal or refusing(), 400, every=1)
-            stop.set()
-        if written() <= goal or refusing():
-            return False, f"the acks have stopped, and {refusing()} nodes have refused appends"
+        if failure := ack_on_full_disks(cluster):
+            return False, failure
         require(*ledgerline("retention", "set", "public/default", "--age", "1s", "--ttl", "1s", "--dir", cluster.folder))
         resumes = publishing_resumes(cluster)
         return resumes, f"retention made room: {resumes}"
+
+
+def acks_on_full_disks_without_the_bucket(folder):
+    """The same while the bucket is down. Then the brokers restart, and the bucket returns."""
+    with Bucket(folder / "s3") as bucket:
+        settings = *TINY, f"storage:reserve_bytes={2 * MIB}", f"broker:bucket={bucket.url}", "broker:bucket_seconds=5"
+        with on_small_disks(folder / "cluster", "size=12m", *settings, meta=1, shards=4) as cluster:
+            bucket.is_down = True
+            if failure := ack_on_full_disks(cluster):
+                return False, failure
+            cluster.kill("broker")
+            cluster.up("broker")
+            is_read = bool(wait_until(lambda: cluster.read("kept", 10)[0], 45))
+            bucket.is_down = False
+            resumes = publishing_resumes(cluster)
+            return is_read and resumes, f"reads: {is_read}; the bucket's return made room: {resumes}"
 
 
 def third_disk_fills(folder):
@@ -487,5 +509,5 @@ CASES = by_name(
     dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow,
     slow_disks_and_small_generations, table_too_large, full_until_compacted, acks_on_full_disks, third_disk_fills,
     second_compactions_fill_the_disks, uneven_table_too_large, hung_disk_beside_a_full_one, repair_fills_a_third_disk,
-    first_compactions_fill_the_disks,
+    first_compactions_fill_the_disks, acks_on_full_disks_without_the_bucket,
 )

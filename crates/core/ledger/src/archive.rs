@@ -1,7 +1,7 @@
 //! Closed generations in a bucket, and what a shard's owner asks of the threads that speak to it.
 //!
 //! 1. The owner reads a closed generation from its seats, and has it written in *packs*. Last comes the *head*, which says
-//!    where each entry is. The generation is not trimmed until then, so that a backup finds all of it.
+//!    where each entry is. The generation is not trimmed until then, so that a restore point finds all of it.
 //! 2. Once the head has been read back, the owner marks the record as [`Archived`].
 //! 3. When a later generation's confirmed [contents](crate::contents) show that mark, the record may
 //!    [leave the disks](ClosedGeneration::leave_disks). A rebuild of the metadata then knows where it has gone. Every byte is

@@ -67,7 +67,7 @@ pub struct Beat {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
 pub enum Spoilt {
-    #[error("shard {0} is stopped, slow or changing hands")]
+    #[error("shard {0} is stopped, slow or changing hands, or its disks are full and its uploads stuck")]
     Uncut(ShardId),
     #[error("a topic was being deleted or grown, or a feed was being made")]
     Change,

@@ -63,7 +63,7 @@ impl Lane {
             let owned = self.shards.table.get_mut(shard).filter(|owned| owned.epoch() == epoch);
             let Some(open) = owned.and_then(|owned| owned.open_mut()) else { continue };
             open.log.set_handing_over(self.beats.is_sealed);
-            let cut = open.log.cut();
+            let Some(cut) = open.log.cut(&self.cluster.env) else { continue };
             cuts.transactions_below = cuts.transactions_below.max(open.topics.transactions_below());
             if self.beats.is_sealed && !cut.ends.is_empty() {
                 open.log.request_roll();

@@ -172,6 +172,14 @@ impl Archiver {
         self.upload.as_ref()?.obstacle.clone().or_else(|| self.reader.alert(now, patience))
     }
 
+    /// Whether a generation awaits its upload, and that has failed or is a whole period late.
+    pub fn is_stuck(&self, now: WallTime) -> bool {
+        let has_failed = self.upload.as_ref().is_some_and(|upload| upload.obstacle.is_some());
+        let is_late =
+            |since: WallTime| Duration::from_millis(now.0.saturating_sub(since.0)) >= self.tuning.period;
+        self.unarchived.since.is_some_and(|since| has_failed || is_late(since))
+    }
+
     /// Returns whether the shard should roll.
     pub fn tick(&mut self, writer: &Writer, closed: &[ClosedGeneration], env: &mut Env) -> bool {
         let (now, confirmed) = (env.now.time, writer.confirmed());

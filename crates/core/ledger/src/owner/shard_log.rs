@@ -37,6 +37,8 @@ pub struct ShardLog {
     archiver: Option<Box<Archiver>>,
     /// Whether that has an upload, which a flush must move on.
     is_uploading: bool,
+    /// No cut names this generation or a later one. An earlier owner's may name any that it had.
+    uncut_from: GenerationId,
     /// Why the topics have stopped, if they have, and the request for an operator's consent.
     impasse: Option<(Cause, ConsentRequest)>,
     /// Once that consent has come: the generation that must be reached before the topics go on.
@@ -66,6 +68,7 @@ impl ShardLog {
             .map(|tuning| Archiver::new(tuning, open.key(shard), record.value.epoch, &closed, env).into());
         let mut log = Self {
             shard,
+            uncut_from: open.id,
             writer: Writer::new(shard, record.value.epoch, open, roll_call, env),
             reader: Reader::new(shard, record.value.epoch),
             roller: Roller::new(shard, record, env),
@@ -107,19 +110,29 @@ impl ShardLog {
         self.writer.generation()
     }
 
-    /// All that is confirmed now, for a restore point.
-    pub fn cut(&self) -> Cut {
+    /// All that is confirmed now, for a restore point. What a cut names stays on the disks until it is uploaded, however soon it
+    /// is dead. So there is none while the disks are full and the uploads are stuck, or acks would use up the reserves.
+    pub fn cut(&mut self, env: &Env) -> Option<Cut> {
+        if self.has_no_room_for_cuts(env) {
+            probe::reached("backup: full disks and a stuck upload put off a cut");
+            return None;
+        }
+        self.uncut_from = self.open().id.next();
         let (contents, trims) = self.writer.contents();
         let mut ends = self.writer.confirmed_ends();
         ends.remove(&LedgerId::CONTENTS);
-        Cut {
+        Some(Cut {
             key: self.writer.key(),
             epoch: self.record().value.epoch,
             ends,
             contents: contents.clone(),
             trims: trims.to_vec(),
             archived_below: self.archived_below(),
-        }
+        })
+    }
+
+    fn has_no_room_for_cuts(&self, env: &Env) -> bool {
+        self.archiver.as_ref().is_some_and(|archiver| archiver.is_stuck(env.now.wall)) && env.is_out_of_room()
     }
 
     /// How old the open generation counts as, unless it is still empty. After a long history it ages more slowly.
@@ -282,6 +295,7 @@ impl ShardLog {
             self.roller.record().value.epoch,
             &self.closed,
             self.merger.draft(),
+            self.has_no_room_for_cuts(env).then_some(self.uncut_from),
             env,
         );
         wants_fresh_holders |= self.moved_seats.are_suspected(self.shard, &self.closed, env);

@@ -2,7 +2,7 @@
 //!
 //! Each request is conditional on the owner's epoch, so a deposed owner can delete nothing. None is made before the
 //! generation's [contents](crate::contents) have it, nor, if there is a [bucket](crate::archive), before that has the
-//! generation.
+//! generation. The one exception is a generation that no restore point can need: see [`ShardLog::cut`](super::ShardLog::cut).
 
 use super::Env;
 use super::writer::Writer;
@@ -82,13 +82,15 @@ impl Trimmer {
         all.filter(|trims| !trims.is_empty()).any(|trims| !trims.ledgers_in(record).is_empty())
     }
 
-    /// Asks the store for what may go, but spares the sources of the `draft`.
+    /// Asks the store for what may go, but spares the sources of the `draft`. The generations from `uncut_from` on wait for
+    /// no upload.
     pub fn tick(
         &mut self,
         writer: &Writer,
         epoch: Epoch,
         closed: &[ClosedGeneration],
         draft: Option<&ClosedGeneration>,
+        uncut_from: Option<GenerationId>,
         env: &mut Env,
     ) {
         let period = env.now.time.0 / PERIOD_MICROS;
@@ -112,7 +114,8 @@ impl Trimmer {
         for record in closed.iter().take_while(|_| !self.noted.is_empty()) {
             let ledgers = self.noted.ledgers_in(record);
             is_done &= ledgers.is_empty();
-            let awaits_upload = has_bucket && record.awaits_upload();
+            let is_uncut = uncut_from.is_some_and(|first| first <= *record.stands_for().start());
+            let awaits_upload = has_bucket && record.awaits_upload() && !is_uncut;
             if !ledgers.is_empty()
                 && !awaits_upload
                 && !volume::must_keep(record, draft, !self.leftovers.is_empty())

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use ledger::cut::Cut;
 use ledger::log::{Log, LogEvent};
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::owner::{Env, LogTuning, Loss, ShardLog, Takeover};
@@ -303,6 +304,11 @@ impl Cluster {
         }
     }
 
+    /// Sets the wall clocks forward. The brokers see it when they next wait.
+    pub fn pass_wall_time(&mut self, by: std::time::Duration) {
+        self.now.wall.0 += by.as_millis() as u64;
+    }
+
     pub fn broker(&mut self, name: Name) -> &mut Broker {
         self.brokers.get_mut(name).unwrap()
     }
@@ -310,6 +316,13 @@ impl Cluster {
     pub fn log(&mut self, name: Name) -> &mut ShardLog {
         let Phase::Serving(log) = &mut self.broker(name).phase else { panic!("{name} is not serving") };
         log
+    }
+
+    pub fn cut(&mut self, name: Name) -> Option<Cut> {
+        let Broker { env, phase: Phase::Serving(log), .. } = self.broker(name) else {
+            panic!("{name} is not serving")
+        };
+        log.cut(env)
     }
 
     pub fn append(&mut self, broker: Name, text: &'static str) {

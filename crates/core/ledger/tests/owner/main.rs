@@ -19,6 +19,7 @@ mod reading;
 mod recovery;
 mod roll_call;
 mod seats;
+mod stuck_uploads;
 mod testimony;
 mod uploads;
 mod writing;

@@ -253,7 +253,7 @@ fn long_contents_are_written_in_parts() {
     (0..20).for_each(|_| cluster.append("old", "x"));
     cluster.roll("old");
     cluster.append("old", "y");
-    let cut = cluster.log("old").cut();
+    let cut = cluster.cut("old").unwrap();
     assert_eq!(cut.records(Default::default(), Default::default()).unwrap().len(), 2);
     cluster.claim("new");
     let written = cluster.closed().pop().unwrap().ledgers[&ledger::LedgerId::CONTENTS];
