@@ -162,6 +162,12 @@ pub(crate) fn split(whole: Payload, parts_max: usize) -> Vec<Payload> {
     parts.into_iter().map(Payload::new).collect()
 }
 
+/// About how large the [`Contents`] are that begin with this entry.
+pub fn whole_bytes(first: &[u8]) -> u64 {
+    let count = first.strip_prefix(&[IN_PARTS]).and_then(|rest| rest.first_chunk());
+    count.map_or(1, |count| u64::from(u32::from_le_bytes(*count))) * first.len() as u64
+}
+
 /// The inverse of [`split`], with the number of entries that it took. `None` if one is missing.
 pub(crate) fn join<'a>(entry: impl Fn(EntryId) -> Option<&'a Bytes>) -> Option<(Bytes, u64)> {
     let first = entry(0)?;
@@ -204,6 +210,7 @@ mod tests {
         assert!(whole.bytes.len() > FRAME_BYTES_MAX);
         let parts = split(whole.clone(), whole.bytes.len().div_ceil(16 << 20));
         assert!(parts.iter().all(|part| part.bytes.len() < FRAME_BYTES_MAX / 8));
+        assert!(whole_bytes(&parts[0].bytes).abs_diff(whole.bytes.len() as u64) < 1024);
         let join_first = |count: usize| join(|id| Some(&parts[..count].get(id as usize)?.bytes));
         assert!(join_first(parts.len() - 1).is_none());
         assert!(join_first(parts.len()) == Some((whole.bytes, parts.len() as u64)));

@@ -12,12 +12,16 @@
 //! | Shards' records: acks, deletions, snapshots, contents and trims | An eighth of the reserve. Owners aim to leave half. |
 //! | Recoveries' copies, flushes and tidying | Nothing |
 //!
+//! A node that fills makes its shards roll, and each roll writes the shard's whole [contents](ledger::contents) before the old ones
+//! go. Those grow with the history. So where the table says "the reserve", the node keeps room for them besides.
+//!
 //! If a write fails for lack of room all the same, the node refuses appends at once, and tries the write again later.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::protocol::{Room, Status};
-use ledger::{Entry, EntryRef, Time};
+use ledger::{Entry, EntryRef, ShardId, Time};
 
 use crate::error::{DIRECTORY, DiskResult};
 use crate::{Disk, Files, MaintenanceId, Result, Settings};
@@ -34,6 +38,12 @@ const PUBLISHES_PART: u64 = 10;
 /// Topics' entries leave this part of the reserve, and shards' records that part.
 const ENTRIES_LEAVE: u64 = 4;
 const RECORDS_LEAVE: u64 = 8;
+
+/// There is room for so many copies of the shards' contents, since each node that fills or restarts calls for another, and half
+/// of that room is offered to owners for their state and tables.
+const CONTENTS_COPIES: u64 = 8;
+/// They get at most this part of all the node's room.
+const CONTENTS_PART: u64 = 4;
 
 /// About what an entry takes in the journal or in a chunk.
 pub(crate) fn cost(entry: &EntryRef) -> u64 {
@@ -75,6 +85,11 @@ pub(crate) struct Space {
     reserve: u64,
     /// What is kept for publishes, as of the last measurement.
     headroom: u64,
+    /// The size of the last contents that each shard has sent since the start. A shard that leaves is not forgotten, or a full
+    /// node would have room again, and call it back.
+    contents: BTreeMap<ShardId, u64>,
+    /// What is kept for those, as of the last measurement.
+    for_contents: u64,
     status: Status,
     /// `None` while a measurement is under way.
     next_measurement: Option<Time>,
@@ -91,7 +106,19 @@ impl Space {
 
     /// What owners are told. They are offered only half of the reserve, so that what they plan still fits once the node is full.
     pub fn status(&self) -> Status {
-        Status { free_bytes: self.status.free_bytes.saturating_sub(self.reserve / 2), ..self.status }
+        let left = self.status.free_bytes.saturating_sub(self.reserve / 2);
+        Status { free_bytes: left - self.for_contents.min(left) / 2, ..self.status }
+    }
+
+    /// A shard has opened a generation here, whose contents are of this size.
+    #[cold]
+    pub fn note_contents(&mut self, shard: ShardId, bytes: u64) {
+        self.contents.insert(shard, bytes);
+    }
+
+    /// With less free than this, the node is full.
+    fn whole_reserve(&self) -> u64 {
+        self.reserve.saturating_add(self.for_contents)
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -129,6 +156,9 @@ impl Space {
         // It may show any part of what repair is writing. The last figure has counted all of that.
         let pulled = self.pulled.iter().map(|&(_, bytes)| bytes).sum();
         let free_bytes = self.status.free_bytes.clamp(free_bytes.saturating_sub(pulled), free_bytes);
+        let contents = self.contents.values().copied().fold(0, u64::saturating_add);
+        self.for_contents =
+            contents.saturating_mul(CONTENTS_COPIES).min(free_bytes.saturating_add(used) / CONTENTS_PART);
         let room = if self.is_exhausted() { Room::None } else { self.room_in(free_bytes) };
         self.status = Status { free_bytes, room };
         self.headroom = free_bytes.saturating_add(used) / PUBLISHES_PART;
@@ -137,12 +167,13 @@ impl Space {
     /// Whether repair may move other nodes' seats here.
     pub fn has_spare_room(&self) -> bool {
         self.status.room == Room::Ample
-            && self.status.free_bytes >= self.reserve.saturating_add(self.headroom)
+            && self.status.free_bytes >= self.whole_reserve().saturating_add(self.headroom)
     }
 
     /// How much more may be taken before the node turns anything away.
     pub fn spare_bytes(&self) -> u64 {
-        let spare_bytes = self.status.free_bytes.saturating_sub(self.reserve.saturating_add(self.headroom));
+        let spare_bytes =
+            self.status.free_bytes.saturating_sub(self.whole_reserve().saturating_add(self.headroom));
         if self.has_spare_room() { spare_bytes } else { 0 }
     }
 
@@ -157,7 +188,7 @@ impl Space {
     fn room_in(&self, free_bytes: u64) -> Room {
         // A margin keeps a node at the edge from making its shards roll again and again.
         let needed = |room, level: u64| level + if self.status.room < room { level / 4 } else { 0 };
-        if free_bytes >= needed(Room::Ample, self.reserve) {
+        if free_bytes >= needed(Room::Ample, self.whole_reserve()) {
             Room::Ample
         } else if free_bytes >= needed(Room::Reserve, self.reserve / RECORDS_LEAVE) {
             Room::Reserve

@@ -55,7 +55,7 @@ pub struct Config {
     // file system to itself. Set it where one must be shared. See journal/off-by-default.md.
     /// The most that the node may store, its journal included. By default the file system is the limit.
     capacity_bytes: Option<u64>,
-    /// With less free space than this, the node takes no new messages. It keeps that space for acks and recovery.
+    /// With less free space than this, the node takes no new messages. It keeps that space for acks and recovery, and adds to it as the shards' histories grow.
     #[serde_inline_default(Settings::default().reserve_bytes)]
     reserve_bytes: u64,
     /// The most that the journal may grow to. Below a quarter of `memory_bytes`, the sorted files come out smaller.

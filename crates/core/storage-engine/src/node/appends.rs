@@ -1,7 +1,7 @@
 //! Taking a frame of appends, which is nearly all that a busy node does.
 
 use ledger::protocol::{AppendRef, Appended, Frame, FrameError, Listing, Refusal, Reply};
-use ledger::{EntryId, EntryRef, Incarnation};
+use ledger::{EntryId, EntryRef, Incarnation, LedgerId, contents};
 use probe::Bug;
 use smallvec::SmallVec;
 
@@ -66,6 +66,9 @@ impl Node {
         for &entry in entries {
             self.stats.entries_appended += 1;
             self.stats.bytes_appended += entry.bytes.len() as u64;
+            if entry.ledger == LedgerId::CONTENTS && entry.id == 0 {
+                self.space.note_contents(key.shard, contents::whole_bytes(entry.bytes));
+            }
             self.keep(key, entry);
         }
         for &(ledger, end) in confirmed_ends {

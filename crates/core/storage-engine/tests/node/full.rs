@@ -1,6 +1,6 @@
 //! A full node refuses appends, serves everything else, and resumes by itself.
 
-use ledger::LedgerId;
+use ledger::{Entry, LedgerId, Payload};
 use ledger::protocol::{Refusal, Reply, Room, TailPart};
 use storage_engine::{Maintenance, MaintenanceResult, Settings, Setup};
 
@@ -57,6 +57,27 @@ fn a_node_at_its_capacity_resumes_once_a_generation_is_dropped() {
     rig.pass_seconds(1);
     assert_eq!(announcements(&mut rig), [Room::Ample]);
     rig.fill(key(2, 1), 1, 0..100);
+}
+
+#[test]
+fn a_full_node_has_room_for_its_shards_to_roll_although_their_contents_outweigh_its_reserve() {
+    let settings = Settings { capacity_bytes: Some(1 << 20), ..Settings::tiny() };
+    let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
+    let roll_all = |rig: &mut Rig, generation| {
+        (10..22).all(|shard| {
+            let contents = Entry { ledger: LedgerId::CONTENTS, id: 0, payload: Payload::new(vec![3; 1000]) };
+            rig.append(key(shard, generation), vec![contents], vec![]).is_ok()
+        })
+    };
+    assert!(roll_all(&mut rig, 1));
+    rig.pass_seconds(1);
+    for id in 0.. {
+        rig.append(KEY, vec![entry(KEY, 1, id)], vec![]).unwrap();
+        if announcements(&mut rig).contains(&Room::Reserve) {
+            break;
+        }
+    }
+    assert!((2..5).all(|generation| roll_all(&mut rig, generation)));
 }
 
 #[test]
