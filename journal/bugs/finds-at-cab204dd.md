@@ -11,7 +11,6 @@ The causes come from reading. None has a test that is expected to fail yet.
 | A view at the latest gets an open transaction's value, and never the later tombstone. | The tombstone lies in a gap. |
 | After a reset to the latest and an abort, the first view gets half of an earlier commit. | `on_view` takes the reset's skip for a limit's drop. |
 | A prepared view at the latest is refused over a tombstone from before its creation. | `of_joiner` judges by a stale start. |
-| A node that has dropped lists of ledgers to save memory scrubs nothing without etcd. It came with `2af82b81`. | The scrub waits for the lists. |
 
 Giving every compacted reader at the latest its gaps was tried against the half commits. It stops those, but then each such reader can miss a tombstone, which is worse.
 Next, try only the gaps that share no key with an earlier entry that the view gets.

@@ -10,7 +10,7 @@
 In one run of four minutes, the node with the fix stayed at about 92 MiB from 940 generations to 1,480, with one sample of 101. Its two neighbours without it went from 106 MiB to 127, with one sample of 135.
 The simulator passed 2,000 seeds with that memory set to 0 or 800 bytes for the occasion. Its usual seeds do not reach the bound.
 
-**Cost.** Where the lists do not fit, which by default is beyond 800,000 ledgers, a scrub or a repair takes one more read of etcd for each generation. Damage in such a generation is not mended while etcd is away.
+**Cost.** Where the lists do not fit, which by default is beyond 800,000 ledgers, a repair takes one more read of etcd for each generation. Damage in such a generation is not mended while etcd is away.
 
 **What is left.** Each generation still takes about a kilobyte, and four bytes for each ledger once it is partly trimmed. Records that wait for a pull or a repair stay whole. No test shows those outgrowing a node.
 With 3,000 topics, 30,000 messages a second and a retention of a second, nodes without the fix reached 79 MiB in eight minutes, ever more slowly, as the cache of indexes filled. The first run, of 12 minutes on a starved machine, has not been repeated.

@@ -39,7 +39,9 @@ impl Scrubber {
             match self.rests_until {
                 Some(until) if cx.now < until => return until,
                 None if cx.generations.get(&key).is_some_and(|state| state.record.is_some()) => {
-                    cx.update(key, |state| state.is_scrub_due = true);
+                    // It needs no list of ledgers, and so does not wait for the metadata store.
+                    cx.state(key).is_scrub_due = true;
+                    cx.to_work.insert(key);
                     return Time::NEVER;
                 }
                 Some(_) | None => self.rests_until = None,

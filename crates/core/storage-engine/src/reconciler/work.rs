@@ -117,11 +117,17 @@ impl Scheduler {
                     let pause = time_for(held.file_bytes, cx.tuning.scrub_bytes_per_second);
                     scrubber.rests_until = Some(cx.now + pause);
                 }
-                state.surveyed = state.closed().filter(|_| !state.is_survey_stale).map(|closed| {
-                    let share = closed.share_of(&cx.me.holder());
-                    let is_complete = gaps(closed, cx.replication, share, &held.ledgers).next().is_none();
-                    Surveyed { share, is_complete }
-                });
+                if !state.is_abridged {
+                    state.surveyed = state.closed().filter(|_| !state.is_survey_stale).map(|closed| {
+                        let share = closed.share_of(&cx.me.holder());
+                        let is_complete = gaps(closed, cx.replication, share, &held.ledgers).next().is_none();
+                        Surveyed { share, is_complete }
+                    });
+                } else if held.admits_loss {
+                    // Otherwise the last survey stands. Only the whole record can say what is missing.
+                    state.invalidate_survey();
+                    state.is_stale = true;
+                }
             }
             (Work::Drop, _) => cx.counts.dropped += 1,
             (Work::Reclaim, MaintenanceResult::Full) => _ = sweeper.unreclaimed.insert(key),
