@@ -1,11 +1,13 @@
-# Damage that has been mended keeps its whole chunk
+# Damage that had been mended kept its whole chunk
 
-**This is open.** An independent test of storage found it. 451d1bec has it too.
+**Found by** an independent test of storage. 451d1bec has it too.
 
-**How it shows.** One node's chunks are damaged, and two thirds of their messages are deleted. Repair ends, and `verify` passes. That node keeps 12 MB where the others keep 6.5, also after a restart. It was watched for two minutes. Nothing is lost.
+**How it showed.** One node's chunks were damaged, and two thirds of their messages were deleted. Repair ended, and `verify` passed. That node kept 12 MB where the others kept 6.5, also after a restart. Nothing was lost.
 
-**Cause.** By the code, the damaged run stays live after repair has stored a good copy, so `gather` in `rewrite.rs` fails at every try. The chunk stays until that ledger is deleted.
+**Cause.** The damaged run stays live after repair has stored a good copy, so every rewrite of its chunk failed.
 
-**Nothing has been tried.** A rewrite could leave out a damaged run whose entries the node holds intact elsewhere.
+**Fix.** A rewrite reads the damaged entries from the node's other copies, and writes them into the new chunk. It gives up only if one has no intact copy, so damage still never becomes absence. A chunk that it has given up on is tried again whenever repair stores entries of one of its generations.
 
-**Test.** `compaction/mended-damage-pins-its-chunk` is expected to fail. It passes without the damage.
+**Cost.** The mended entries are stored twice until their ledger is deleted.
+
+**Tests.** `a_chunk_goes_once_all_its_damage_is_mended` and `compaction/mended-damage-pins-its-chunk`.

@@ -128,6 +128,23 @@ fn a_rewrite_that_leaves_damage_out_is_caught() {
 }
 
 #[test]
+fn a_chunk_goes_once_all_its_damage_is_mended() {
+    let mut rig = sharing();
+    let source = rig.disk.archived().remove(0);
+    for ledger in [1, 2] {
+        rig.disk.rot("chunk-", &entry(KEY, ledger, 2).payload.bytes);
+    }
+    rig.task(Maintenance::Drop { key: NEIGHBOUR, successor: NEIGHBOUR });
+    for ledger in [1, 2] {
+        assert!(rig.disk.archived().contains(&source));
+        rig.task(Maintenance::Store(KEY, entries(KEY, ledger, 2..3)));
+    }
+    assert!(!rig.disk.archived().contains(&source));
+    let mut rig = rig.after_power_cut(1);
+    assert_eq!([1, 2].map(|ledger| rig.unreadable(KEY, ledger, 0..3)), [[], []]);
+}
+
+#[test]
 fn a_chunk_goes_if_its_damage_dies_during_the_rewrite_that_finds_it() {
     let mut rig = sharing();
     let source = rig.disk.archived().remove(0);

@@ -45,7 +45,9 @@ impl Archive {
     /// The same for entries that repair has pulled, which has a pace of its own.
     pub fn add_pulled(&self, disk: &dyn Disk, key: Key, entries: Vec<EntryRef>) -> Result<(), WriteError> {
         let contents = [(key, Share { entries, ..Share::default() })].into();
-        self.add(disk, contents, &|_| Access::Prompt, |_, _, _| {})
+        self.add(disk, contents, &|_| Access::Prompt, |_, _, _| {})?;
+        lock(&self.groups).on_pulled(key);
+        Ok(())
     }
 
     /// `admit` sees each slice under the lock, just before it becomes live, and may take runs out.

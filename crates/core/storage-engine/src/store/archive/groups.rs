@@ -35,6 +35,8 @@ pub(super) struct Groups {
     pub drafts: BTreeSet<u64>,
     /// Rises whenever chunks are removed, so that a reader can tell a rewrite from a loss.
     pub removals: u64,
+    /// Rises whenever repair has stored entries.
+    pub pulls: u64,
     /// The numbers and lengths of the chunks whose headers could not be read at the start.
     pub unreadable: Vec<(u64, u64)>,
     /// The generations from before this start, until the reconciler says which of their ledgers are wanted. Each has the
@@ -71,7 +73,8 @@ pub(super) struct Chunk {
     /// The runs known to be damaged, by offset, with the entries that are intact in each.
     #[serde(skip)]
     pub damaged: BTreeMap<u64, Vec<Range<EntryId>>>,
-    /// A rewrite could not read all that is live in it, and it may be the last copy. It stays until more of it dies.
+    /// A rewrite could not read all that is live in it, and it may be the last copy. It stays until more of it dies,
+    /// or repair stores entries of one of its generations.
     #[serde(skip)]
     pub is_stuck: bool,
     /// When tidying first saw it with as many live bytes as it has now.
@@ -217,6 +220,20 @@ impl Groups {
             groups.insert(groups.partition_point(|&earlier| earlier < group), group);
             Part { chunks: 0, slice: Place::Memory(Arc::default()), keep: None }
         })
+    }
+
+    /// Repair has stored entries of this generation, which may be what kept a chunk from being rewritten.
+    pub fn on_pulled(&mut self, key: Key) {
+        self.pulls += 1;
+        for number in self.generations.get(&key).into_iter().flatten() {
+            let group = self.groups.get_mut(number).expect("it has the part");
+            let is_in_doubt =
+                |&(&place, chunk): &(&u8, &Chunk)| chunk.is_stuck && group.parts[&key].is_in(place);
+            for place in Vec::from_iter(group.chunks.iter().filter(is_in_doubt).map(|(&place, _)| place)) {
+                group.chunk_mut(place).expect("it has just been seen").is_stuck = false;
+                self.may_be_wasteful = true;
+            }
+        }
     }
 
     /// Gives the group no more chunks, so that its index can be written.

@@ -1,12 +1,13 @@
 //! The two ways to free what is dead in a chunk: copying the rest to a new one, or, without room for that, making holes.
 //!
-//! A chunk is removed only once all that is live in it is durable elsewhere. If some of that cannot be read, the chunk
-//! stays, or damage would become absence.
+//! A chunk is removed only once all that is live in it is durable elsewhere. If some of that cannot be read, neither
+//! there nor where repair has stored it again, the chunk stays, or damage would become absence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::BytesMut;
+use ledger::protocol::Span;
 use ledger::{Entry, Extent, Key, LedgerId};
 use probe::Bug;
 use rangemap::RangeSet;
@@ -15,7 +16,7 @@ use super::chunk::{Share, read_header};
 use super::file::{File, own_name};
 use super::groups::{Groups, View, split};
 use super::shared::{Archive, lock};
-use super::slice::{Slice, raise};
+use super::slice::{Run, Slice, raise};
 use crate::error::{DiskResult, WriteError, fitted};
 use crate::{Access, Disk, Result};
 
@@ -39,15 +40,17 @@ impl Archive {
         for &source in sources {
             let live_bytes =
                 lock(&self.groups).chunk_mut(source).expect("only tidying removes chunks").live_bytes;
+            let pulls = lock(&self.groups).pulls;
             if !self
                 .gather(disk, source, &mut gathered, |gathered| self.put(disk, sources, gathered, access))?
                 && !probe::planted(Bug::RewriteDropsDamage)
             {
                 probe::reached("store: a damaged chunk is not rewritten");
                 let mut groups = lock(&self.groups);
+                let may_be_mended = groups.pulls != pulls;
                 let chunk = groups.chunk_mut(source).expect("only tidying removes chunks");
-                // What could not be read may have died meanwhile, and then nothing would free the chunk again.
-                chunk.is_stuck = chunk.live_bytes == live_bytes;
+                // What could not be read may have died or been mended meanwhile, and then nothing would free the chunk again.
+                chunk.is_stuck = chunk.live_bytes == live_bytes && !may_be_mended;
                 return Ok(());
             }
         }
@@ -94,17 +97,53 @@ impl Archive {
                 let (entries, _) = gathered.generations.entry(view.key).or_default();
                 // A copy, or each entry would keep the dead bytes that were read with it in memory.
                 let mut copies = BytesMut::with_capacity(bytes.min(2 * self.settings.piece_bytes) as usize);
+                let start = entries.len();
                 let keep = |mut entry: Entry| {
                     copies.extend_from_slice(&entry.payload.bytes);
                     entry.payload.bytes = copies.split().freeze();
                     entries.push(entry);
                 };
                 if !self.read_runs(disk, &view, neighbours.to_vec(), Access::Background, keep) {
-                    return Ok(false);
+                    let Some(mended) = self.read_mended(disk, view.key, neighbours, &entries[start..])?
+                    else {
+                        return Ok(false);
+                    };
+                    probe::reached("store: a rewrite replaces damage that repair has mended");
+                    entries.extend(mended);
                 }
             }
         }
         Ok(true)
+    }
+
+    /// The entries of these runs that are not among the `intact` ones, if the node has other copies of them all.
+    fn read_mended(
+        &self,
+        disk: &dyn Disk,
+        key: Key,
+        runs: &[&Run],
+        intact: &[Entry],
+    ) -> Result<Option<Vec<Entry>>> {
+        let intact: BTreeSet<_> = intact.iter().map(|entry| (entry.ledger, entry.id)).collect();
+        let mut mended = Vec::new();
+        for run in runs {
+            let (ledger, mut ids) = (run.ledger, run.ids());
+            while let Some(first) = ids.find(|&id| !intact.contains(&(ledger, id))) {
+                let span = Span {
+                    generation: key.generation,
+                    ledger,
+                    entries: first..ids.end,
+                    bytes_max: run.bytes,
+                };
+                let payloads = self.read(disk, key, &span, Access::Background)?;
+                if payloads.is_empty() {
+                    return Ok(None);
+                }
+                ids.start = first + payloads.len() as u64;
+                mended.extend((first..).zip(payloads).map(|(id, payload)| Entry { ledger, id, payload }));
+            }
+        }
+        Ok(Some(mended))
     }
 
     fn put(
