@@ -1,11 +1,17 @@
-# A broker's restart strands a compaction's blocks
+# A broker's restart stranded a compaction's blocks
 
-**This is open.** Two independent tests found it, of the core and of full disks. 451d1bec has it too.
+**Found by** two independent tests, of the core and of full disks. 451d1bec has it too.
 
-**How it shows.** A topic that has a table is compacted again, and its broker is killed in the middle. What was written stays on the disks. If no whole table fits beside that, the compaction waits until room is added, and retention frees nothing of the topic. Nothing is lost.
+**How it showed.** A topic that had a table was compacted again, and its broker was killed in the middle. What was written stayed on the disks. If no whole table fitted beside that, the compaction waited until room was added, and retention freed nothing of the topic. Nothing was lost.
 
-**Cause.** A pass is not durable. Its blocks lie behind the live table, and a shelf is trimmed only from its start. So they go only after a later pass has ended, whose room they have taken.
+**Cause.** A pass is not durable. Its blocks lay behind the live table, and a shelf is trimmed only from its start. So they went only after a later pass had ended, whose room they had taken.
 
-**Nothing has been tried.** Each pass could have a shelf of its own, which a new owner deletes.
+**Fix.** A pass writes to a shelf that has no table, and the topic gets a further one if need be. Usually two take turns. Dead blocks then always lie at a shelf's start, or on one without a table, and are trimmed. So a later pass can also give up on full disks, as a first one did.
 
-**Test.** `compaction/restart-strands-a-compaction` is expected to fail. It passes without the kill.
+Shelves are kept until their topic is deleted. A new one for each table was rejected, since deleting a ledger takes a roll and a snapshot.
+
+**Cost.** The state ledger has the new records `FurtherShelf` and `TableOn`, which earlier builds refuse. Each shelf takes a topic's memory, and counts as one in its shard's limit.
+
+**Limit.** What an earlier build has stranded goes only with the table before it.
+
+**Tests.** `compaction/restart-strands-a-compaction`, and `a_pass_that_a_takeover_cuts_short_leaves_nothing_behind_the_old_table`.

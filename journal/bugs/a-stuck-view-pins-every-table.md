@@ -1,11 +1,11 @@
-# A stuck view keeps every later table
+# A stuck view kept every later table
 
-**This is open.** An independent test of the core found it.
+**Found by** an independent test of the core.
 
-**How it shows.** A compacted consumer stops inside a table, or a reader's client dies there. Each later compaction then takes a table's room, and frees none. With a threshold of 5 KB, 150 KB of new messages took each disk to 16 MB, against 2 MB without the view.
+**How it showed.** A compacted consumer stopped inside a table, or a reader's client died there. Each later compaction then took a table's room, and freed none. With a threshold of 5 KB, 150 KB of new messages took each disk to 16 MB, against 2 MB without the view.
 
-**Cause.** `review` in `operations/compaction.rs` trims a shelf only up to the oldest table that is being read, so the retired ones behind that stay. By the code, a dead reader's place holds them for six hours.
+**Cause.** A shelf was trimmed only up to the oldest table that was being read, so the retired ones behind that stayed.
 
-**Nothing has been tried.** A shelf for each table could mend both this and [a stranded compaction](a-restart-strands-a-compaction.md).
+**Fix.** [A new table goes on a shelf that has no other](a-restart-strands-a-compaction.md). The stuck view keeps its own shelf, and two others take turns.
 
-**Test.** `compaction/stuck-view-pins-every-table` is expected to fail. It passes without the view.
+**Tests.** `compaction/stuck-view-pins-every-table`, and `a_stuck_view_keeps_no_table_but_its_own`.

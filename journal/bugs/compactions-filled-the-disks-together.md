@@ -16,7 +16,7 @@ A topic's first pass gives up on full disks, and then asks for twice the room. O
 
 **Cost.** Until a pass has written a sixth of the free space without seeing a rival, its lane writes tables at no more than a quarter of the free space a second, divided by the lanes up to 16. With 100 GB free that is 1.5 GB a second.
 
-**Limits.** Publishes can still take the room that a pass needs. That is a table which does not fit, as in [the runbook](../../docs/operate/runbooks.md).
+**Limits.** Publishes can still take the room that a pass needs. It then [gives its blocks back](a-restart-strands-a-compaction.md), and is a table which does not fit, as in [the runbook](../../docs/operate/runbooks.md).
 The pauses are random, so it is only unlikely that passes overdraw together.
 
 **Rivals were thought to take hours**, because a second reading found the model's limit raised from 3,600 s to 20,000. The limit is back, and the test met it with no other change: 16 tables that each took 70% of the room were made within 1,930 s.

@@ -18,7 +18,7 @@ behind it. So owners also keep to shares of what is left (`topics/src/shared/dis
 
 **Cost.** On full disks, receipts for acks can take a second, and busy shards roll more often. A third node that is full gets no copies from that moment, and not half a reserve later.
 
-**Limits.** State that is live, such as new subscriptions, can still outgrow a reserve that is too small for it. A shelf is trimmed from its start, so the blocks of a pass that waits behind an older table stay until it ends or the topic is deleted.
+**Limits.** State that is live, such as new subscriptions, can still outgrow a reserve that is too small for it.
 
 **A bug of that fix.** An independent test found that a table of 1 MB was never made on full disks with 32 MiB of reserve, since its share was divided among all lanes. Retention then freed nothing. A pass may now take a quarter of what is left, and asks again for each block (`a_small_table_fits_on_full_disks_however_many_lanes_there_are`).
 

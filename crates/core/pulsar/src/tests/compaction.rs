@@ -22,6 +22,7 @@ use super::rig::*;
 use super::transactions::ack_in;
 
 const SHELF: LedgerId = LedgerId(2);
+const SECOND_SHELF: LedgerId = LedgerId(3);
 pub(super) const AT_ONCE: Retention = Retention { age_seconds: Some(0), ..Retention::ALL_LIFTED };
 const NOTHING: [&str; 0] = [];
 
@@ -88,6 +89,11 @@ pub(super) fn read(rig: &mut Rig, request: Subscribe) -> Vec<String> {
 
 pub(super) fn view(rig: &mut Rig) -> Vec<String> {
     read(rig, Subscribe { subscription: "view".into(), ..compacted(reader(MessageId::EARLIEST)) })
+}
+
+/// How many are stored on all the topic's shelves.
+fn blocks(rig: &Rig) -> usize {
+    (SHELF.0..SHELF.0 + 20).map(|shelf| rig.log.entries(LedgerId(shelf)).count()).sum()
 }
 
 fn finish_passes(rig: &mut Rig) {
@@ -171,10 +177,10 @@ fn a_paused_reader_keeps_its_table_and_meets_every_deletion() {
     rig.consume(A, compacted(reader(ids[1])), 100);
     assert_eq!(seen(&mut rig, A), ["a1", "b1", "c1", "a", "b2"]);
 
-    assert_eq!(rig.log.entries(SHELF).count(), 2);
+    assert_eq!(blocks(&rig), 2);
     rig.ask(A, ack(&later));
     retain(&mut rig, AT_ONCE);
-    assert_eq!([LEDGER, SHELF].map(|ledger| rig.log.entries(ledger).count()), [0, 1]);
+    assert_eq!([rig.log.entries(LEDGER).count(), blocks(&rig)], [0, 1]);
 }
 
 #[test]
@@ -419,7 +425,7 @@ fn an_owner_may_die_at_any_step_of_a_pass() {
     };
     let die_anywhere = || {
         (0..20).for_each(|steps| {
-            [LedgerId::STATE, SHELF].into_iter().for_each(|ledger| die_after(steps, ledger))
+            [LedgerId::STATE, SHELF, SECOND_SHELF].into_iter().for_each(|ledger| die_after(steps, ledger))
         })
     };
     die_anywhere();
@@ -442,7 +448,7 @@ fn a_row_that_is_never_acked_holds_up_no_retention_and_goes_once_its_replacement
     rig.ask(A, ack(&acked));
     compact(&mut rig);
     retain(&mut rig, AT_ONCE);
-    assert_eq!([LEDGER, SHELF].map(|ledger| rig.log.entries(ledger).count()), [0, 1]);
+    assert_eq!([rig.log.entries(LEDGER).count(), blocks(&rig)], [0, 1]);
     rig.crash();
     assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive))), ["c1"]);
 }
@@ -663,4 +669,48 @@ fn acks_of_a_table_of_format_2_count_after_its_ledgers_have_gone() {
         rig.disconnect(A);
         assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive))), left);
     }
+}
+
+/// How many blocks are stored, once all that may go has gone.
+fn stored_blocks(rig: &mut Rig) -> usize {
+    retain(rig, AT_ONCE);
+    retain(rig, AT_ONCE);
+    blocks(rig)
+}
+
+#[test]
+fn a_stuck_view_keeps_no_table_but_its_own() {
+    let mut rig = Rig::new();
+    write(&mut rig, "a0 b0 c0");
+    compact(&mut rig);
+    rig.consume(A, compacted(subscribe(SubType::Exclusive)), 1);
+    assert_eq!(seen(&mut rig, A), ["a0"]);
+    for round in 1..10 {
+        write(&mut rig, &format!("b{round}"));
+        compact(&mut rig);
+        rig.roll();
+    }
+    rig.crash();
+    assert_eq!(stored_blocks(&mut rig), 2);
+    assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive)))[..4], ["a0", "b0", "c0", "b1"]);
+}
+
+#[test]
+fn a_pass_that_a_takeover_cuts_short_leaves_nothing_behind_the_old_table() {
+    let mut rig = Rig::tuned(|tuning| (tuning.read_bytes, tuning.load_steps_per_turn) = (2, 1));
+    write(&mut rig, "a1");
+    compact(&mut rig);
+    write(&mut rig, "b1 c1 d1 e1 f1 g1 h1 i1 j1 k1");
+    assert_eq!(run(&mut rig, Verb::Compact), Outcome::Done);
+    (0..1_000).find(|_| {
+        rig.wait(1);
+        blocks(&rig) > 2
+    });
+    assert!(rig.inspect().compaction.unwrap().is_running);
+    rig.shared.disk_room.follow(true, 0, 1, 1);
+    rig.crash();
+    assert_eq!(stored_blocks(&mut rig), 1);
+    rig.shared.disk_room.follow(false, u64::MAX, 1, 1);
+    finish_passes(&mut rig);
+    assert_eq!(view(&mut rig).len(), 11);
 }

@@ -1,7 +1,7 @@
 //! A full node refuses appends, serves everything else, and resumes by itself.
 
-use ledger::{Entry, LedgerId, Payload};
 use ledger::protocol::{Refusal, Reply, Room, TailPart};
+use ledger::{Entry, LedgerId, Payload};
 use storage_engine::{Maintenance, MaintenanceResult, Settings, Setup};
 
 use crate::disk::FaultyDisk;

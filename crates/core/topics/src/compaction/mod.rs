@@ -18,14 +18,15 @@ use crate::api::Events;
 use crate::entries::{Chain, Offset};
 use crate::log::Reads;
 use crate::shared::{Context, Shared};
-use crate::shelf::Shelf;
+use crate::shelf::{Chains, Shelves};
 use crate::stored::{CompactionRecord, Deletions, SavedTable};
 use crate::subscription::{Fetcher, Round};
 
 /// What a topic has once it is compacted.
 #[derive(Debug)]
 pub struct Compaction {
-    pub shelf: LedgerId,
+    /// There is at least one.
+    pub shelves: Vec<LedgerId>,
     /// The newest is last. The others stay while somebody reads them.
     pub tables: Vec<SavedTable>,
     /// Those of all its tables.
@@ -38,7 +39,7 @@ pub struct Compaction {
 pub struct Work {
     /// Passes go on until the horizon is here.
     pub wanted_end: Offset,
-    /// Set until the state ledger has confirmed whose shelf it is. No block may be appended before.
+    /// Set until the state ledger has confirmed whose the newest shelf is. No block may be appended before.
     pub awaits_shelf: bool,
     /// The size of the table for which the last pass found no room on the disks. No other begins until there is.
     pub lacked_bytes: u64,
@@ -47,23 +48,48 @@ pub struct Work {
 
 impl Compaction {
     pub fn new(shelf: LedgerId) -> Self {
-        Self { shelf, tables: Vec::new(), deletions: Deletions::default(), work: Work::default() }
+        Self {
+            shelves: vec![shelf],
+            tables: Vec::new(),
+            deletions: Deletions::default(),
+            work: Work::default(),
+        }
     }
 
-    /// What a round reads of it, given the chain of its shelf, and what a round changes.
-    pub fn split<'a>(&'a mut self, chain: &'a Chain) -> (Shelf<'a>, &'a mut Work) {
-        (Shelf { ledger: self.shelf, chain, tables: &self.tables }, &mut self.work)
+    /// What a round reads of it, and what a round changes.
+    pub fn split<'a>(&'a mut self, chains: &'a dyn Chains) -> (Shelves<'a>, &'a mut Work) {
+        (Shelves { ledgers: &self.shelves, chains, tables: &self.tables }, &mut self.work)
+    }
+
+    /// The record of what it is to do.
+    pub fn wanted(&self) -> CompactionRecord {
+        CompactionRecord::Wanted { shelf: self.shelves[0], end: self.work.wanted_end }
+    }
+
+    /// The record of one of its tables.
+    pub fn record_of(&self, table: &SavedTable) -> CompactionRecord {
+        if table.shelf == self.shelves[0] {
+            CompactionRecord::Table(table.clone())
+        } else {
+            CompactionRecord::TableOn(table.shelf, table.clone())
+        }
+    }
+
+    /// Where the blocks begin that are of use on this shelf, if any are.
+    pub fn first_block_on(&self, shelf: LedgerId) -> Option<Offset> {
+        let draft = self.work.pass.as_ref().and_then(|pass| pass.draft());
+        self.tables.iter().chain(draft).find(|table| table.shelf == shelf).map(|table| table.first_block)
     }
 
     /// The records for a snapshot.
     pub fn save(&self) -> impl Iterator<Item = CompactionRecord> {
-        let wanted = CompactionRecord::Wanted { shelf: self.shelf, end: self.work.wanted_end };
-        std::iter::once(wanted)
+        std::iter::once(self.wanted())
+            .chain(self.shelves[1..].iter().copied().map(CompactionRecord::FurtherShelf))
             .chain(
                 (self.deletions != Deletions::default())
                     .then_some(CompactionRecord::Deletions(self.deletions)),
             )
-            .chain(self.tables.iter().cloned().map(CompactionRecord::Table))
+            .chain(self.tables.iter().map(|table| self.record_of(table)))
     }
 }
 
@@ -81,9 +107,8 @@ impl Work {
         plan: impl FnOnce(Offset) -> (u64, FirstChunks),
         round: &mut Round<impl Log, impl Events>,
     ) -> Option<(SavedTable, Deletions)> {
-        let start = uncompacted_from(round.shelf?.tables, round.chain);
+        let start = uncompacted_from(round.shelves.filter(|_| !self.awaits_shelf)?.tables, round.chain);
         if self.pass.is_none()
-            && !self.awaits_shelf
             && self.lacked_bytes <= round.cx.shared.disk_room.for_tables()
             && start < self.wanted_end.min(round.chain.readable_end())
         {
@@ -108,9 +133,9 @@ impl Work {
         table
     }
 
-    /// Where on the shelf the table begins that is being made.
-    pub fn first_block(&self) -> Option<Offset> {
-        self.pass.as_ref().map(|pass| pass.first_block())
+    /// Whether the pass cannot go on until the topic has a spare shelf, and none is on its way.
+    pub fn lacks_shelf(&self) -> bool {
+        !self.awaits_shelf && self.pass.as_ref().is_some_and(|pass| pass.lacks_shelf())
     }
 
     /// Gives up the pass, if there is one.

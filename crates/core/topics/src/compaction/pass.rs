@@ -2,7 +2,7 @@
 //!
 //! It surveys the log from the old horizon on, for as long as it has room for the keys. Then it copies the old table's rows
 //! whose keys it has not met, and then the stretch's own survivors. It works in its topic's rounds, a little at a time, and
-//! reads as a subscription with a backlog does. Nothing of it is durable, so a takeover only leaves some unused blocks.
+//! reads as a subscription with a backlog does. Nothing of it is durable, so a takeover only leaves some blocks to be trimmed.
 //!
 //! A table that would not fit on the disks is not begun, and a pass [waits](super::right_of_way) while its rest would not.
 
@@ -20,7 +20,7 @@ use crate::entries::{CachedEntry, Offset};
 use crate::log::Action;
 use crate::settings::TIMER_RESOLUTION;
 use crate::shared::Shared;
-use crate::shelf::{Row, Shelf};
+use crate::shelf::{Row, Shelves};
 use crate::stored::{Deletions, RowForm, SavedTable, SubscriptionId};
 use crate::subscription::{Fetcher, Round, Step, Walk};
 
@@ -38,6 +38,8 @@ enum Stage {
     Surveying {
         next: Offset,
     },
+    /// All the topic's shelves have tables.
+    LackingShelf,
     /// The old table's rows from this offset on are left.
     CopyingTable {
         from: Offset,
@@ -81,19 +83,17 @@ pub struct FirstChunks {
 }
 
 impl Pass {
-    /// A pass from `start` on. The shelf must have no unconfirmed block.
+    /// A pass from `start` on. No shelf may have an unconfirmed block.
     pub fn new(
         start: Offset,
         keys_max: usize,
         first_chunks: FirstChunks,
         round: &mut Round<impl Log, impl Events>,
     ) -> Self {
-        let (shelf, chain) = (shelf_of(round), round.chain);
-        let mut draft = Draft::default();
-        draft.table.first_block = shelf.chain.stored_end();
+        let (tables, chain) = (shelves_of(round).tables, round.chain);
         Self {
             stage: Stage::Surveying {
-                next: shelf.tables.last().map_or(first_chunks.straddling, |table| table.chunks_from),
+                next: tables.last().map_or(first_chunks.straddling, |table| table.chunks_from),
             },
             end: if probe::planted(Bug::CompactUndecided) {
                 chain.stored_end()
@@ -102,12 +102,12 @@ impl Pass {
             },
             awaited_chunks: (chain.stored_end(), first_chunks.unfinished),
             survey: Survey::new(start, &round.cx.shared.secrets.random(), keys_max),
-            draft,
+            draft: Draft::default(),
             right_of_way: RightOfWay::default(),
             has_logged_wait: false,
             log: Fetcher::default(),
             old_table: Walk::default(),
-            deletes_older: shelf.tables.is_empty() && start > 0,
+            deletes_older: tables.is_empty() && start > 0,
         }
     }
 
@@ -126,9 +126,14 @@ impl Pass {
         }
     }
 
-    /// Where on the shelf its table begins.
-    pub fn first_block(&self) -> Offset {
-        self.draft.table.first_block
+    /// Its table so far, once that has a place on a shelf.
+    pub fn draft(&self) -> Option<&SavedTable> {
+        matches!(self.stage, Stage::CopyingTable { .. } | Stage::CopyingLog { .. } | Stage::Confirming)
+            .then_some(&self.draft.table)
+    }
+
+    pub fn lacks_shelf(&self) -> bool {
+        matches!(self.stage, Stage::LackingShelf)
     }
 
     pub fn fetchers(&self) -> [&Fetcher; 2] {
@@ -153,8 +158,8 @@ impl Pass {
         if spent >= allowed {
             round.wake_after(TIMER_RESOLUTION);
         }
-        let is_confirmed = self.unconfirmed_blocks(round) == 0 || probe::planted(Bug::TableBeforeBlocks);
-        (matches!(self.stage, Stage::Confirming) && is_confirmed)
+        let is_confirmed = || self.unconfirmed_blocks(round) == 0 || probe::planted(Bug::TableBeforeBlocks);
+        (matches!(self.stage, Stage::Confirming) && is_confirmed())
             .then(|| (std::mem::take(&mut self.draft.table), self.deletions()))
     }
 
@@ -167,6 +172,7 @@ impl Pass {
     fn step(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<usize> {
         match self.stage {
             Stage::Surveying { next } => self.survey_entry(next, round),
+            Stage::LackingShelf => self.take_shelf(round),
             Stage::CopyingTable { from } => self.copy_row(from, round),
             Stage::CopyingLog { next, .. } if next == self.survey.offsets().end => {
                 self.append_block(round)?;
@@ -188,8 +194,10 @@ impl Pass {
             self.draft.table.chunks_from =
                 if offset == stored_end { unfinished.max(first_upload).min(offset) } else { unfinished };
             let bytes = self.expected_bytes(round);
-            let fits = bytes <= round.cx.shared.disk_room.for_tables();
-            self.stage = if fits { Stage::CopyingTable { from: 0 } } else { Stage::TooLarge(bytes) };
+            if bytes <= round.cx.shared.disk_room.for_tables() {
+                return self.take_shelf(round);
+            }
+            self.stage = Stage::TooLarge(bytes);
             return Some(0);
         }
         let is_void =
@@ -203,8 +211,17 @@ impl Pass {
         }))
     }
 
+    fn take_shelf(&mut self, round: &Round<impl Log, impl Events>) -> Option<usize> {
+        let shelves = shelves_of(round);
+        self.stage = Stage::LackingShelf;
+        self.draft.table.shelf = shelves.spare()?;
+        self.draft.table.first_block = shelves.chains.of(self.draft.table.shelf).stored_end();
+        self.stage = Stage::CopyingTable { from: 0 };
+        Some(0)
+    }
+
     fn copy_row(&mut self, from: Offset, round: &mut Round<impl Log, impl Events>) -> Option<usize> {
-        let table = shelf_of(round).tables.last();
+        let table = shelves_of(round).tables.last();
         let step = table
             .map_or(Some(Step::End), |table| self.old_table.peek(table, from, SubscriptionId::PASS, round))?;
         match (step, table) {
@@ -293,7 +310,7 @@ impl Pass {
             self.take_room_on_disks(round)?;
         }
         if let Some(block) = self.draft.take_block() {
-            let shelf = shelf_of(round).ledger;
+            let shelf = self.draft.table.shelf;
             round
                 .pending
                 .push(round.cx.log.append(shelf, block), Action::Shelved { shelf, topic: round.ledger });
@@ -302,7 +319,7 @@ impl Pass {
     }
 
     fn expected_bytes(&self, round: &Round<impl Log, impl Events>) -> u64 {
-        shelf_of(round).tables.last().map_or(0, |table| table.bytes) + self.survey.surviving_bytes()
+        shelves_of(round).tables.last().map_or(0, |table| table.bytes) + self.survey.surviving_bytes()
     }
 
     /// `None` if the present block must wait.
@@ -310,10 +327,8 @@ impl Pass {
         let (expected, written) = (self.expected_bytes(round), self.draft.table.bytes);
         let (block, now) = (self.draft.block_bytes() as u64, round.cx.now.time);
         let rest = expected.saturating_sub(written).max(block);
-        // A shelf is trimmed from its start, so blocks behind a table are better finished later than left.
-        let can_be_undone = shelf_of(round).tables.is_empty();
         let Shared { disk_room, secrets, .. } = &mut *round.cx.shared;
-        let wait = if can_be_undone && disk_room.is_full() && rest > disk_room.free_bytes() {
+        let wait = if disk_room.is_full() && rest > disk_room.free_bytes() {
             let has_filled_them = written >= expected / 4;
             self.stage = if has_filled_them {
                 Stage::TooLarge(2 * expected.max(written))
@@ -334,10 +349,10 @@ impl Pass {
     }
 
     fn unconfirmed_blocks(&self, round: &Round<impl Log, impl Events>) -> u64 {
-        self.draft.table.stretch().end - shelf_of(round).chain.stored_end()
+        self.draft.table.stretch().end - shelves_of(round).chains.of(self.draft.table.shelf).stored_end()
     }
 }
 
-fn shelf_of<'a>(round: &Round<'a, '_, impl Log, impl Events>) -> Shelf<'a> {
-    round.shelf.expect("a compacted topic has a shelf")
+fn shelves_of<'a>(round: &Round<'a, '_, impl Log, impl Events>) -> Shelves<'a> {
+    round.shelves.expect("a compacted topic has a shelf")
 }

@@ -1,6 +1,6 @@
 //! Which pass goes on, when the disks have room for each of several tables but not for all.
 //!
-//! A shelf is trimmed from its start, so the blocks of a pass stay until it ends, and only one that ends frees anything.
+//! A pass that gives up has worked in vain, and only one that ends frees an older table.
 //! Passes on other lanes cannot be asked, but all see the free space. So, as in the banker's algorithm, a pass writes a
 //! block only while all the rest of its table fits: whichever wrote last can finish.
 //!

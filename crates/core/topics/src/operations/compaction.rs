@@ -1,7 +1,7 @@
 //! Beginning a topic's compaction, putting its new tables in force, and clearing the old ones away.
 //!
 //! A table is recorded only once its blocks are confirmed. Whatever relies on it comes later in the state ledger: a view, a
-//! new start of the log, or a trim of the shelf. So no successor finds one of those without the table.
+//! new start of the log, or a trim of a shelf. So no successor finds one of those without the table.
 
 use std::collections::BTreeSet;
 
@@ -44,21 +44,34 @@ pub fn request(
 
 /// Has passes made until all that can be read now is compacted, if need be by the next owner.
 fn begin(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
-    let mut compaction =
-        shard.table[ledger].compaction.take().unwrap_or_else(|| add_shelf(shard, ledger, cx));
+    let mut compaction = shard.table[ledger].compaction.take().unwrap_or_else(|| {
+        let mut compaction = Box::new(Compaction::new(add_shelf(shard, ledger, cx)));
+        compaction.work.awaits_shelf = true;
+        compaction
+    });
     let end = shard.table[ledger].entries.chain.readable_end();
     compaction.work.wanted_end = end;
     compaction.work.lacked_bytes = 0;
-    record(shard, ledger, CompactionRecord::Wanted { shelf: compaction.shelf, end }, cx.now);
+    record(shard, ledger, compaction.wanted(), cx.now);
     shard.table[ledger].compaction = Some(compaction);
     shard.agenda.wake(ledger);
 }
 
-fn add_shelf(
-    shard: &mut Shard,
-    ledger: LedgerId,
-    cx: &mut Context<impl Log, impl Events>,
-) -> Box<Compaction> {
+/// A pass needs a shelf that has no table. The topic gets one more, unless a table can be retired.
+#[cold]
+pub fn find_shelf(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+    if retire_unread(shard, ledger, cx.now) {
+        return shard.agenda.wake(ledger);
+    }
+    probe::reached("compaction: a topic gets a further shelf");
+    let shelf = add_shelf(shard, ledger, cx);
+    record(shard, ledger, CompactionRecord::FurtherShelf(shelf), cx.now);
+    let compaction = shard.table[ledger].compaction.as_mut().expect("it has a pass");
+    compaction.shelves.push(shelf);
+    compaction.work.awaits_shelf = true;
+}
+
+fn add_shelf(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) -> LedgerId {
     let places = shard.table.len();
     let shelf = shard.table.create_shelf(ledger);
     shard.table[shelf].charge =
@@ -68,9 +81,7 @@ fn add_shelf(
     }
     record(shard, shelf, CompactionRecord::Shelf, cx.now);
     shard.writer.when_durable(Action::ShelfAdded(ledger));
-    let mut compaction = Box::new(Compaction::new(shelf));
-    compaction.work.awaits_shelf = true;
-    compaction
+    shelf
 }
 
 /// The state ledger has confirmed that a topic has its shelf.
@@ -110,13 +121,12 @@ pub fn put_in_force(
         compaction.deletions = all;
         record(shard, ledger, CompactionRecord::Deletions(all), cx.now);
     }
-    record(shard, ledger, CompactionRecord::Table(table.clone()), cx.now);
-    if let (topic, Some(chain)) = shard.table.with_shelf(ledger)
-        && let Some(compaction) = &topic.compaction
+    let saved = shard.table[ledger].compaction.as_ref().expect("it has had a pass").record_of(&table);
+    record(shard, ledger, saved, cx.now);
+    if let Some(replaced) = shard.table[ledger].tables().last()
         && probe::planted(probe::Bug::EarlyTableTrim)
-        && !table.blocks.is_empty()
     {
-        cx.log.trim(compaction.shelf, chain.position(table.first_block).generation);
+        cx.log.trim(replaced.shelf, cx.log.open_generation());
     }
     shard.table[ledger].add_table(table);
     shard.writer.touch(ledger, cx.now);
@@ -132,19 +142,22 @@ pub fn take_over(shard: &mut Shard, now: Now) {
                 shard.writer.record(ledger, &Record::Compaction(record), now);
             }
         }
-        let Some(shelf) = shard.table[ledger].compaction.as_ref().map(|compaction| compaction.shelf) else {
-            continue;
-        };
-        shard.table[shelf].name = shard.table[ledger].name.clone();
-        let place = &mut shard.table[shelf];
-        place.sizes.fit_to(&place.entries.chain, place.entries.checkpoint);
-        for offset in place.entries.checkpoint..place.entries.chain.stored_end() {
-            let closed = place.entries.chain.link_of(offset).newest;
-            place.entries.timeline.record(offset + 1, closed, closed);
-            place.sizes.push(Size { messages: 1, bytes: place.entries.chain.mean_bytes(offset) as u32 });
-            shard.writer.touch(shelf, now);
+        for shelf in shelves_of(shard, ledger) {
+            shard.table[shelf].name = shard.table[ledger].name.clone();
+            let place = &mut shard.table[shelf];
+            place.sizes.fit_to(&place.entries.chain, place.entries.checkpoint);
+            for offset in place.entries.checkpoint..place.entries.chain.stored_end() {
+                let closed = place.entries.chain.link_of(offset).newest;
+                place.entries.timeline.record(offset + 1, closed, closed);
+                place.sizes.push(Size { messages: 1, bytes: place.entries.chain.mean_bytes(offset) as u32 });
+                shard.writer.touch(shelf, now);
+            }
         }
     }
+}
+
+fn shelves_of(shard: &Shard, ledger: LedgerId) -> Vec<LedgerId> {
+    shard.table[ledger].compaction.as_ref().map(|compaction| compaction.shelves.clone()).unwrap_or_default()
 }
 
 /// Housekeeping's part: begins a pass that is due, and lets go of the tables that nobody reads. Returns how many bytes only a
@@ -160,32 +173,34 @@ pub fn review(
     {
         begin(shard, ledger, cx);
     }
-    let Some(shelf) = shard.table[ledger].compaction.as_ref().map(|compaction| compaction.shelf) else {
+    if shard.table[ledger].compaction.is_none() {
         return 0;
-    };
+    }
     if shard.table[ledger].is_compacting() {
         shard.agenda.wake(ledger);
     }
-    super::views::review(shard, ledger, cx.now);
     retire_unread(shard, ledger, cx.now);
-    let topic = &shard.table[ledger];
-    // Without a table, the shelf may still have the blocks of a pass that a takeover cut short.
-    let start = (topic.tables().first().map(|oldest| oldest.first_block))
-        .or_else(|| topic.compaction.as_ref()?.work.first_block())
-        .unwrap_or(shard.table[shelf].entries.chain.stored_end());
-    for fetcher in shard.table[ledger].fetchers_mut() {
-        fetcher.cancel_before(shelf, start, &mut shard.reads, cx);
+    let mut retired_bytes = 0;
+    for shelf in shelves_of(shard, ledger) {
+        // One without a table may still have a retired one, or the blocks of a pass that was cut short.
+        let in_use = shard.table[ledger].compaction.as_ref().and_then(|it| it.first_block_on(shelf));
+        let start = in_use.unwrap_or(shard.table[shelf].entries.chain.stored_end());
+        for fetcher in shard.table[ledger].fetchers_mut() {
+            fetcher.cancel_before(shelf, start, &mut shard.reads, cx);
+        }
+        retired_bytes += retention::trim_before(shard, shelf, start, cx);
     }
-    let retired_bytes = retention::trim_before(shard, shelf, start, cx);
     if retired_bytes > RETIRED_BYTES_MAX || cx.shared.disk_room.is_full() { retired_bytes } else { 0 }
 }
 
-fn retire_unread(shard: &mut Shard, ledger: LedgerId, now: Now) {
+/// Returns whether it has retired any.
+fn retire_unread(shard: &mut Shard, ledger: LedgerId, now: Now) -> bool {
+    super::views::review(shard, ledger, now);
     let topic = &shard.table[ledger];
-    let [older @ .., _] = topic.tables() else { return };
+    let [older @ .., _] = topic.tables() else { return false };
     let mut unread: BTreeSet<_> = older.iter().map(|table| table.horizon).collect();
     if unread.is_empty() {
-        return;
+        return false;
     }
     let subscribed = topic.subscriptions.iter().filter_map(|each| Some((each.view()?, each.cursor.floor())));
     for (view, floor) in subscribed.chain(topic.places.views()) {
@@ -197,17 +212,19 @@ fn retire_unread(shard: &mut Shard, ledger: LedgerId, now: Now) {
         shard.table[ledger].retire_tables(|horizon| unread.contains(&horizon));
         shard.writer.touch(ledger, now);
     }
-    for horizon in unread {
+    for &horizon in &unread {
         record(shard, ledger, CompactionRecord::Retired(horizon), now);
     }
+    !unread.is_empty()
 }
 
-/// Call it before a topic is deleted. Its shelf goes the way of a deleted topic.
+/// Call it before a topic is deleted. Its shelves go the way of a deleted topic.
 pub fn on_deleted(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     let Some(compaction) = &mut shard.table[ledger].compaction else { return };
     compaction.work.stop(&mut shard.reads, cx);
-    let shelf = compaction.shelf;
-    shard.table[shelf].life = Life::Dying;
-    record(shard, shelf, CompactionRecord::NoShelf, cx.now);
-    shard.writer.when_durable(Action::Deleted(shelf));
+    for shelf in shelves_of(shard, ledger) {
+        shard.table[shelf].life = Life::Dying;
+        record(shard, shelf, CompactionRecord::NoShelf, cx.now);
+        shard.writer.when_durable(Action::Deleted(shelf));
+    }
 }

@@ -32,10 +32,9 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     if may_expire {
         retention::apply_ttl(shard, ledger, cx);
     }
-    let (topic, shelf_chain) = shard.table.with_shelf(ledger);
+    let (topic, others) = shard.table.with_others(ledger);
     let expiry = topic.expiry(cx.now.wall);
-    let (shelf, work) =
-        topic.compaction.as_deref_mut().zip(shelf_chain).map(|(own, chain)| own.split(chain)).unzip();
+    let (shelves, mut work) = topic.compaction.as_deref_mut().map(|own| own.split(&others)).unzip();
     let steps_min = STEPS_MIN.min(cx.shared.tuning.budgets.steps_per_turn).max(1);
     let messages_before = cx.shared.stats.delivered_messages;
     let bytes_before = cx.shared.stats.delivered_bytes;
@@ -48,7 +47,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         void: topic.withheld.as_ref().map(|withheld| withheld.void()),
         timeline: &topic.entries.timeline,
         feed: topic.feed.as_deref(),
-        shelf,
+        shelves,
         ttl: topic.ttl_seconds.map(Duration::from_secs),
         expired_end: expiry.outlived_end,
         may_expire: may_expire && expiry.expired_end == expiry.outlived_end,
@@ -84,7 +83,8 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         let straddling = straddling.map_or(start, |first| first.min(start));
         (messages, FirstChunks { straddling, unfinished: first_upload.unwrap_or(u64::MAX) })
     };
-    let new_table = work.and_then(|work| work.advance(plan, &mut round));
+    let new_table = work.as_mut().and_then(|work| work.advance(plan, &mut round));
+    let lacks_shelf = work.is_some_and(|work| work.lacks_shelf());
     let Round { alarm, deliveries, has_expired_any, passed_chunk, steps, steps_max, .. } = round;
     if let Some(offset) = passed_chunk {
         topic.producers.uploads.get_or_insert_default().note_passed(offset, &topic.entries.chain);
@@ -111,6 +111,8 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     }
     if let Some((table, deletions)) = new_table {
         super::compaction::put_in_force(shard, ledger, table, deletions, cx);
+    } else if lacks_shelf {
+        super::compaction::find_shelf(shard, ledger, cx);
     }
     for (id, offset) in found {
         // A search's reads teach the topic no sizes, which acks need. So what is delivered is read again.

@@ -106,8 +106,7 @@ fn last_row(
     let is_last = horizon > 0 && log_end <= horizon && !probe::planted(probe::Bug::LastIdIgnoresTable);
     // If that table has been retired, the next has the same rows.
     let table = compaction.tables.iter().find(|table| table.horizon >= horizon).filter(|_| is_last)?;
-    let blocks_end =
-        topics[compaction.shelf].entries.chain.end_before_lost(table.stretch().end, compaction.shelf, log);
+    let blocks_end = topics[table.shelf].entries.chain.end_before_lost(table.stretch().end, table.shelf, log);
     Some(match table.blocks[..blocks_end.saturating_sub(table.first_block) as usize].last() {
         Some(block) => (block.last + 1, topic.entries.chain.tabled_id(block.last)?, block.last_batch_size),
         None => (0, MessageId::EARLIEST, None),

@@ -357,11 +357,14 @@ fn separate_ordinals(table: &mut Table) {
     }
 }
 
-/// Whether a topic [fits], and so do its shelf and its tables.
+/// Whether a topic [fits], and so do its shelves and its tables.
 pub fn fits_with_tables(table: &Table, ledger: LedgerId) -> bool {
     fits(&table[ledger])
         && table.has_tables_of(ledger)
-        && table[ledger].compaction.as_ref().is_none_or(|compaction| fits(&table[compaction.shelf]))
+        && table[ledger]
+            .compaction
+            .as_ref()
+            .is_none_or(|it| it.shelves.iter().all(|&shelf| fits(&table[shelf])))
 }
 
 /// Whether the topic's cursors and checkpoint speak only of what its chain holds.

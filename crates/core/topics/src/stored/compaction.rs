@@ -15,12 +15,12 @@ pub enum CompactionRecord {
     NoShelf,
     /// The topic is compacted.
     Wanted {
-        /// Where its tables are.
+        /// Its first shelf.
         shelf: LedgerId,
         /// Passes go on until a table accounts for the entries before this.
         end: u64,
     },
-    /// A new table, whose blocks are confirmed.
+    /// A new table on the first shelf, whose blocks are confirmed.
     Table(SavedTable),
     /// Nobody reads the table with this horizon any more.
     Retired(u64),
@@ -34,6 +34,10 @@ pub enum CompactionRecord {
     Prepared(SubscriptionId, Option<Prepared>),
     /// Where a view would begin in a subscription that has none.
     ViewStart(SubscriptionId, Option<ViewStart>),
+    /// The topic has one more shelf.
+    FurtherShelf(LedgerId),
+    /// Like `Table`, for such a shelf.
+    TableOn(LedgerId, SavedTable),
 }
 
 /// The tombstones that compaction has left out. Only the log can still tell a view of them.
@@ -122,6 +126,9 @@ pub struct SavedTable {
     pub horizon: u64,
     /// No message that ends at the horizon or later has a chunk before this.
     pub chunks_from: u64,
+    /// The record that brings it says which.
+    #[serde(skip)]
+    pub shelf: LedgerId,
     /// The offset of its first block in the shelf. The others follow.
     pub first_block: u64,
     /// What each of them holds.

@@ -87,10 +87,11 @@ impl Fetcher {
         self.start(id, offsets, mean_bytes, is_backlog, Round::span, round);
     }
 
-    /// The same for blocks of the topic's shelf.
+    /// The same for blocks of one of the topic's shelves.
     pub fn request_blocks(
         &mut self,
         id: SubscriptionId,
+        shelf: LedgerId,
         blocks: Range<Offset>,
         round: &mut Round<impl Log, impl Events>,
     ) {
@@ -98,15 +99,15 @@ impl Fetcher {
             return;
         }
         self.window.clear(&mut round.cx.shared.stats.read_bytes);
-        let shelf = round.shelf.expect("a topic with a table has a shelf");
-        let mean_bytes = shelf.chain.mean_bytes(blocks.start);
+        let chain = round.shelves.expect("a topic with a table has a shelf").chains.of(shelf);
+        let mean_bytes = chain.mean_bytes(blocks.start);
         let is_backlog = (blocks.end - blocks.start) * mean_bytes > TAIL_BYTES;
         self.start(
             id,
             blocks,
             mean_bytes,
             is_backlog,
-            |_, blocks, bytes| shelf.chain.span(shelf.ledger, blocks, bytes),
+            |_, blocks, bytes| chain.span(shelf, blocks, bytes),
             round,
         );
     }

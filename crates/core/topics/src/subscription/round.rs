@@ -17,7 +17,7 @@ use crate::log::{Pending, Reads};
 use crate::quirks::Turn;
 use crate::settings::MEMORY_POLL;
 use crate::shared::Context;
-use crate::shelf::Shelf;
+use crate::shelf::Shelves;
 
 /// What a subscription may use during a round, and what the round has to report.
 pub struct Round<'a, 'b, L: Log, E: Events> {
@@ -32,7 +32,7 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     /// Set if the topic is a feed's partition.
     pub feed: Option<&'a FeedPartition>,
     /// Set if it is compacted.
-    pub shelf: Option<Shelf<'a>>,
+    pub shelves: Option<Shelves<'a>>,
     /// The topic's time to live.
     pub ttl: Option<Duration>,
     /// The entries before this have outlived their time to live.

@@ -18,9 +18,9 @@ impl Subscription {
         if let Some(search) = self.seek.search() {
             let in_log = search.advance(self.id, self.dispatcher.fetcher(), round)?;
             // A seek leads to the newest table. A reader that starts in the past has its view already.
-            let table = round.shelf.and_then(|shelf| match search.asker {
-                Some(_) => shelf.tables.last(),
-                None => shelf.table_of(self.dispatcher.reading.as_ref()?.view),
+            let table = round.shelves.and_then(|shelves| match search.asker {
+                Some(_) => shelves.tables.last(),
+                None => shelves.table_of(self.dispatcher.reading.as_ref()?.view),
             });
             return match (search.time_sought(), table, &mut self.dispatcher.reading) {
                 (Some(time), Some(table), Some(reading)) if in_log == round.chain.start() => {

@@ -1,7 +1,7 @@
 //! Going through a table's rows in order, and reading its blocks as they are needed.
 
-use ledger::WallTime;
 use ledger::log::Log;
+use ledger::{LedgerId, WallTime};
 
 use super::fetch::Fetcher;
 use super::round::Round;
@@ -13,8 +13,9 @@ use crate::stored::{SavedTable, SubscriptionId};
 /// A place in one table. [Restart](Self::restart) it before it is used for another, or for an earlier offset.
 #[derive(Debug, Default)]
 pub struct Walk {
-    /// Its window has blocks, under their offsets in the shelf.
+    /// Its window has blocks, under their offsets in this `shelf`.
     pub fetcher: Fetcher,
+    shelf: LedgerId,
     /// The index of the block in its table.
     block: usize,
     /// Where the present row begins in it, and where the next one does.
@@ -49,6 +50,9 @@ impl Walk {
         id: SubscriptionId,
         round: &mut Round<impl Log, impl Events>,
     ) -> Option<Step> {
+        if std::mem::replace(&mut self.shelf, table.shelf) != table.shelf {
+            self.fetcher.cancel(round.reads, round.cx);
+        }
         loop {
             let Some(known) = table.blocks.get(self.block) else { return Some(Step::End) };
             if known.last < from {
@@ -57,7 +61,7 @@ impl Walk {
             }
             let place = table.first_block + self.block as u64;
             let Some(block) = self.fetcher.window.get(place) else {
-                self.fetcher.request_blocks(id, place..table.stretch().end, round);
+                self.fetcher.request_blocks(id, table.shelf, place..table.stretch().end, round);
                 return None;
             };
             if block.is_lost() {

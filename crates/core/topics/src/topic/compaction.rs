@@ -175,9 +175,9 @@ impl Topic {
             && self.tables().iter().any(|table| table.view() == view && table.hides_messages)
     }
 
-    /// Makes a table the newest.
+    /// Makes a table the newest. `None` if its shelf is not the topic's.
     pub fn add_table(&mut self, table: SavedTable) -> Option<()> {
-        let tables = &mut self.compaction.as_mut()?.tables;
+        let tables = &mut self.compaction.as_mut().filter(|it| it.shelves.contains(&table.shelf))?.tables;
         tables.push(table);
         self.entries.chain.follow_tables(tables);
         Some(())
@@ -226,7 +226,11 @@ impl Topic {
             CompactionRecord::Wanted { shelf, end } => {
                 self.compaction.get_or_insert_with(|| Box::new(Compaction::new(shelf))).work.wanted_end = end
             }
-            CompactionRecord::Table(table) => self.add_table(table)?,
+            CompactionRecord::FurtherShelf(shelf) => self.compaction.as_mut()?.shelves.push(shelf),
+            CompactionRecord::Table(table) => {
+                self.add_table(SavedTable { shelf: self.compaction.as_ref()?.shelves[0], ..table })?
+            }
+            CompactionRecord::TableOn(shelf, table) => self.add_table(SavedTable { shelf, ..table })?,
             CompactionRecord::Retired(horizon) => self.retire_tables(|other| other == horizon),
             CompactionRecord::SubscriptionView(id, Some(view)) => {
                 _ = self.subscriptions.with_id(id)?.set_view(view)

@@ -16,6 +16,7 @@ use crate::entries::{Chain, Late, Numbering};
 use crate::places::Places;
 use crate::prefetch::Pass;
 use crate::shared::SubscriptionKey;
+use crate::shelf::Chains;
 use crate::stored::Pointer;
 use crate::subscription::Subscription;
 
@@ -33,6 +34,20 @@ pub struct Table {
     last_found: Cell<Option<LedgerId>>,
     /// The highest ordinal, once this owner has created a topic.
     last_ordinal: Option<u64>,
+}
+
+/// All the places of a table but one.
+pub struct Others<'a> {
+    before: &'a [Topic],
+    after: &'a [Topic],
+}
+
+impl Chains for Others<'_> {
+    fn of(&self, shelf: LedgerId) -> &Chain {
+        let index = shelf.0 as usize - 1;
+        let place = self.before.get(index).unwrap_or_else(|| &self.after[index - self.before.len() - 1]);
+        &place.entries.chain
+    }
 }
 
 impl Table {
@@ -180,28 +195,25 @@ impl Table {
         ledger
     }
 
-    /// A topic, with the chain of its shelf if it has one.
+    /// A topic, and the other places, among which are its shelves.
     #[inline]
-    pub fn with_shelf(&mut self, ledger: LedgerId) -> (&mut Topic, Option<&Chain>) {
-        let Some(shelf) = self[ledger].compaction.as_ref().map(|compaction| compaction.shelf) else {
-            return (&mut self[ledger], None);
-        };
-        let both = self.topics.get_disjoint_mut([ledger, shelf].map(|ledger| ledger.0 as usize - 1));
-        let [topic, shelf] = both.expect("a shelf has a place of its own");
-        (topic, Some(&shelf.entries.chain))
+    pub fn with_others(&mut self, ledger: LedgerId) -> (&mut Topic, Others<'_>) {
+        let (before, rest) = self.topics.split_at_mut(ledger.0 as usize - 1);
+        let (topic, after) = rest.split_first_mut().expect("the topic has a place");
+        (topic, Others { before, after })
     }
 
-    /// Whether a topic's tables, if it has any, lie within its chain and its shelf.
+    /// Whether a topic's tables, if it has any, lie within its chain and its shelves.
     pub fn has_tables_of(&self, ledger: LedgerId) -> bool {
         let Some(compaction) = &self[ledger].compaction else { return true };
-        let Some(shelf) = self.get(compaction.shelf).filter(|shelf| shelf.life == Life::Shelf) else {
-            return false;
-        };
-        compaction.tables.iter().all(|table| {
-            table.horizon <= self[ledger].entries.chain.stored_end()
-                && shelf.entries.chain.start() <= table.first_block
-                && table.stretch().end <= shelf.entries.chain.stored_end()
-        })
+        let is_shelf = |&shelf: &LedgerId| self.get(shelf).is_some_and(|place| place.life == Life::Shelf);
+        compaction.shelves.iter().all(is_shelf)
+            && compaction.tables.iter().all(|table| {
+                let shelf = &self[table.shelf].entries.chain;
+                table.horizon <= self[ledger].entries.chain.stored_end()
+                    && shelf.start() <= table.first_block
+                    && table.stretch().end <= shelf.stored_end()
+            })
     }
 
     /// The ordinal that a new topic gets, unless message ids could not tell it from those that exist.

@@ -39,7 +39,7 @@ impl Dispatcher {
     ) -> Option<()> {
         let View::Table { horizon, rows_end } = reading.view else { return None };
         let offset = Some(parts.cursor.next_unacked(self.next)).filter(|&offset| offset < horizon)?;
-        let Some(table) = round.shelf?.table_of(reading.view).filter(|_| offset < rows_end) else {
+        let Some(table) = round.shelves?.table_of(reading.view).filter(|_| offset < rows_end) else {
             self.leave_out(offset, horizon, reading, parts, round);
             return Some(());
         };
