@@ -82,3 +82,29 @@ fn any_number_of_aborts_in_a_row_leave_room_for_the_next_transaction() {
         }
     }
 }
+
+#[test]
+fn a_transactions_numbers_stay_free_when_pulsars_deduplication_is_turned_on_later() {
+    type Change = fn(&mut Rig);
+    let reattach: Change = |rig| {
+        rig.ask(A, pulsar_wire::CloseProducer::default());
+        rig.produce(A, producer("p"));
+    };
+    let take_over: Change = |rig| {
+        rig.crash_after_checkpoint();
+        rig.produce(A, producer("p"));
+    };
+    for change in [|_: &mut Rig| {}, reattach, take_over] {
+        let mut rig = Rig::new();
+        rig.produce(A, producer("p"));
+        assert_eq!(rig.send_all(A, [1]), [true]);
+        let id = rig.begin();
+        (2..=4).for_each(|number| drop(rig.ask_all(A, send_in(id, send("p", number)))));
+        rig.end(id, Ending::Abort).unwrap();
+        rig.shared.policies.set_deduplication("public/default".into(), true);
+        rig.wait(5_000);
+        rig.frames(A);
+        change(&mut rig);
+        assert_eq!(rig.send_all(A, [1, 2, 3, 4, 4]), [false, true, true, true, false]);
+    }
+}

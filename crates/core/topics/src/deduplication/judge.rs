@@ -7,9 +7,9 @@ use super::Rule;
 use super::history::{Entry, first_match};
 use super::name::{Name, NameId, NumberUse};
 use super::names::{Names, STRAYS};
-use super::numbers::Sequence;
+use super::numbers::{Sequence, is_numbered};
 use super::session::{Session, Stage};
-use super::verdict::{Stamp, Verdict, is_numbered};
+use super::verdict::{Stamp, Verdict};
 use crate::entries::Offset;
 use crate::settings::TopicTuning;
 

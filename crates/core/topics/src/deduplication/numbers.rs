@@ -1,6 +1,7 @@
 //! A producer's sequence numbers: what a new producer is told of them, and Pulsar's rule.
 
 use message::{Body, Metadata};
+use probe::Bug;
 
 use super::Rule;
 
@@ -14,6 +15,8 @@ pub struct Sequence {
     /// One more than its highest number.
     end: u64,
     part: Part,
+    /// See [`is_numbered`].
+    is_numbered: bool,
 }
 
 /// The chunks of a message share one number.
@@ -22,6 +25,13 @@ enum Part {
     Whole,
     Chunk,
     LastChunk,
+}
+
+/// Whether Pulsar's rule judges and counts a send. One in a transaction may be aborted, and then come again under its number.
+/// That holds under either rule, since the policy may be turned on later.
+#[inline]
+pub(super) fn is_numbered(metadata: &Metadata) -> bool {
+    metadata.transaction.is_none() || probe::planted(Bug::NumberTransactionalSends)
 }
 
 impl Sequence {
@@ -34,7 +44,11 @@ impl Sequence {
             Some(chunk) if chunk.is_last() => Part::LastChunk,
             Some(_) => Part::Chunk,
         };
-        Self { end: declared.max(metadata.sequence_id).saturating_add(1), part }
+        Self {
+            end: declared.max(metadata.sequence_id).saturating_add(1),
+            part,
+            is_numbered: is_numbered(metadata),
+        }
     }
 
     /// The same with the numbers inside a batch, as far as they follow one another. One that is left out may be in
@@ -49,20 +63,28 @@ impl Sequence {
 /// One more than the highest numbers that a name has used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Numbers {
-    /// Among the messages that are complete.
+    /// Among the messages that are complete, and in no transaction.
     pub complete_end: u64,
     /// Among all messages, including those that lack their last chunk.
     pub begun_end: u64,
 }
 
 impl Numbers {
+    /// Counts an entry among those that outlast an attachment. Of a transaction's only chunks are, for the reason in
+    /// [`Self::last`], since a name is kept for as long as `begun_end` is ahead.
+    pub fn keep(&mut self, sequence: Sequence) {
+        if sequence.is_numbered || sequence.part != Part::Whole {
+            self.advance(sequence);
+        }
+    }
+
     /// Counts an entry.
     pub fn advance(&mut self, sequence: Sequence) {
         if sequence.end > NUMBERS_END {
             return;
         }
         self.begun_end = self.begun_end.max(sequence.end);
-        if sequence.part != Part::Chunk {
+        if sequence.part != Part::Chunk && sequence.is_numbered {
             self.complete_end = self.complete_end.max(sequence.end);
         }
     }
@@ -70,7 +92,7 @@ impl Numbers {
     /// Pulsar's rule. A batch with any new number is new. A chunk is never judged by it: other messages may
     /// pass between the chunks of one, and the rest of that would then be dropped.
     pub fn covers(self, sequence: Sequence) -> bool {
-        sequence.part == Part::Whole && sequence.end <= self.complete_end
+        sequence.part == Part::Whole && self.has_completed(sequence)
     }
 
     /// Whether an entry with this number or a higher one has been counted. A chunk's may be its own message's.
@@ -80,12 +102,21 @@ impl Numbers {
 
     /// Whether a message with this number or a higher one is complete.
     pub fn has_completed(self, sequence: Sequence) -> bool {
-        sequence.end <= self.complete_end
+        sequence.end <= self.complete_end_for(sequence)
     }
 
     /// Whether the entry ends with the highest number so far.
     pub fn ends_with(self, sequence: Sequence) -> bool {
-        sequence.end == self.complete_end
+        sequence.end == self.complete_end_for(sequence)
+    }
+
+    /// A transaction's send may be the copy or the twin of another transaction's, which only `begun_end` has counted.
+    #[inline]
+    fn complete_end_for(self, sequence: Sequence) -> u64 {
+        if sequence.is_numbered {
+            return self.complete_end;
+        }
+        self.complete_end.max(self.begun_end.saturating_sub((sequence.part != Part::Whole).into()))
     }
 
     /// What a new producer counts on from, or -1. Under Pulsar's rule an application resumes from here, so an

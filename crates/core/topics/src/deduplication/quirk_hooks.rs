@@ -172,7 +172,7 @@ impl Names {
         });
         if let Some(sequence) = stamp.sequence.filter(|_| is_taken_again) {
             self.edit(id, |name| {
-                name.numbers.advance(sequence);
+                name.numbers.keep(sequence);
                 name.attached().accepted.advance(sequence);
             });
         }

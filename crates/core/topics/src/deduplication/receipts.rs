@@ -30,7 +30,7 @@ impl Names {
             if name.parting != Parting::ClosedForGood {
                 name.history.push(Entry { offset, fingerprint: stamp.fingerprint });
             }
-            stamp.sequence.into_iter().for_each(|sequence| name.numbers.advance(sequence));
+            stamp.sequence.into_iter().for_each(|sequence| name.numbers.keep(sequence));
             name.forget_zero();
             name.unconfirmed -= 1;
         });

@@ -7,7 +7,8 @@ use super::history::Entry;
 use super::name::NameId;
 use super::names::{Names, STRAYS};
 use super::naming::Naming;
-use super::verdict::{Stamp, is_numbered};
+use super::numbers::is_numbered;
+use super::verdict::Stamp;
 use crate::entries::Offset;
 
 impl Names {
@@ -39,16 +40,17 @@ impl Names {
             senders = smallvec::smallvec![strays];
         }
         // Under the wrong name a fingerprint does no harm, but a sequence number could have new messages dropped.
-        stamp.sequence.take_if(|_| senders.len() > 1 || !is_numbered(metadata));
+        stamp.sequence.take_if(|_| senders.len() > 1);
+        let is_counted = stamp.sequence.is_some() && is_numbered(metadata);
         for id in senders {
-            self.edit_count(id, |count| count.confirm(stamp.sequence.map(|_| (*metadata, body))));
+            self.edit_count(id, |count| count.confirm(is_counted.then_some((*metadata, body))));
             self.edit(id, |name| {
                 let own = naming.map(|_| name.fingerprinting());
                 let Stamp { fingerprint, .. } =
                     if own == naming { stamp } else { Stamp::of(metadata, body, key, own) };
                 name.history.push(Entry { offset, fingerprint });
                 let sequence = stamp.sequence.map(|declared| name.complete(declared, metadata, body));
-                sequence.into_iter().for_each(|sequence| name.numbers.advance(sequence));
+                sequence.into_iter().for_each(|sequence| name.numbers.keep(sequence));
                 name.set_away(None);
             });
             self.note_change(id);

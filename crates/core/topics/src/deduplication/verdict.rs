@@ -53,8 +53,3 @@ impl Stamp {
         Self { fingerprint, sequence: naming.map(|_| Sequence::of(metadata)) }
     }
 }
-
-/// Whether Pulsar's rule judges and counts a send. One in a transaction may be aborted, and then come again under its number.
-pub(super) fn is_numbered(metadata: &Metadata) -> bool {
-    metadata.transaction.is_none() || probe::planted(Bug::NumberTransactionalSends)
-}
