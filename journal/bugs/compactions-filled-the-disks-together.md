@@ -10,7 +10,7 @@ The room that it saw also had the nodes' whole reserves in it, and shrank to a p
 **Fix.** A pass writes a block only while all the rest of its table fits, so the last to write can always end. Lanes learn the free space late, so tables are paced to take seconds over it,
 and a pass pauses at random when others take half of what it could spare (`topics/src/compaction/right_of_way.rs`). Nodes always offer half of their reserve, and one large disk or rack makes no room by itself. An independent test found that two small disks were at first added up, although each gets every block.
 
-A topic's first pass gives up on full disks, and then asks for twice the room. One that had only waited for another asks for no more than before.
+A pass gives up on full disks, and [may then ask for more room](a-crowded-out-compaction-asked-for-too-much.md). One that had only waited for another asks for no more than before.
 
 **Rejected, by reasoning.** A reservation in etcd or on the nodes would need a lease, and a new message.
 

@@ -695,22 +695,40 @@ fn a_stuck_view_keeps_no_table_but_its_own() {
     assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive)))[..4], ["a0", "b0", "c0", "b1"]);
 }
 
-#[test]
-fn a_pass_that_a_takeover_cuts_short_leaves_nothing_behind_the_old_table() {
+/// The topic has a table of one block, and so many blocks of the next are written.
+fn in_a_second_pass(written: usize) -> Rig {
     let mut rig = Rig::tuned(|tuning| (tuning.read_bytes, tuning.load_steps_per_turn) = (2, 1));
     write(&mut rig, "a1");
     compact(&mut rig);
-    write(&mut rig, "b1 c1 d1 e1 f1 g1 h1 i1 j1 k1");
+    let rows = Vec::from_iter(('b'..='k').map(|key| format!("{key}{}", "1".repeat(1000))));
+    write(&mut rig, &rows.join(" "));
     assert_eq!(run(&mut rig, Verb::Compact), Outcome::Done);
     (0..1_000).find(|_| {
         rig.wait(1);
-        blocks(&rig) > 2
+        blocks(&rig) > written
     });
     assert!(rig.inspect().compaction.unwrap().is_running);
+    rig
+}
+
+#[test]
+fn a_pass_that_a_takeover_cuts_short_leaves_nothing_behind_the_old_table() {
+    let mut rig = in_a_second_pass(2);
     rig.shared.disk_room.follow(true, 0, 1, 1);
     rig.crash();
     assert_eq!(stored_blocks(&mut rig), 1);
     rig.shared.disk_room.follow(false, u64::MAX, 1, 1);
+    finish_passes(&mut rig);
+    assert_eq!(view(&mut rig).len(), 11);
+}
+
+#[test]
+fn a_pass_that_others_have_left_no_room_gives_its_blocks_back_and_needs_no_more_room_than_before() {
+    let mut rig = in_a_second_pass(6);
+    rig.shared.disk_room.follow(true, 0, 1, 1);
+    assert_eq!(stored_blocks(&mut rig), 1);
+    rig.shared.disk_room.follow(false, 18_000, 1, 1);
+    (0..100).for_each(|_| rig.wait(1_000));
     finish_passes(&mut rig);
     assert_eq!(view(&mut rig).len(), 11);
 }

@@ -329,9 +329,11 @@ impl Pass {
         let rest = expected.saturating_sub(written).max(block);
         let Shared { disk_room, secrets, .. } = &mut *round.cx.shared;
         let wait = if disk_room.is_full() && rest > disk_room.free_bytes() {
-            let has_filled_them = written >= expected / 4;
-            self.stage = if has_filled_them {
-                Stage::TooLarge(2 * expected.max(written))
+            // Only a table that has outgrown its estimate is taken to need more. Rivals may have filled the disks with it.
+            self.stage = if written > expected {
+                Stage::TooLarge(2 * written)
+            } else if written >= expected / 4 {
+                Stage::TooLarge(expected)
             } else {
                 Stage::Displaced(expected)
             };
