@@ -1,7 +1,7 @@
 //! Messages that come from devices or go to them, which know nothing of batches or of this layout.
 
 use crate::fields::{Fields, Value, put_bytes, put_number, put_sized, without};
-use crate::metadata::{DEVICE_STAMP, PUBLISH_TIME, split};
+use crate::metadata::{DEVICE_STAMP, NONCE, PUBLISH_TIME, split};
 use crate::{Body, Metadata};
 
 pub(crate) const PROPERTIES: u64 = 4;
@@ -67,6 +67,11 @@ impl Body {
     /// The same message, about something that happened at this time.
     pub fn with_event_time(&self, time: u64) -> Self {
         self.with_field(|out| put_number(EVENT_TIME, time, out))
+    }
+
+    /// The same message, with bytes that no other has if the `nonce` is random.
+    pub fn with_nonce(&self, nonce: u64) -> Self {
+        self.with_field(|out| put_number(NONCE, nonce, out))
     }
 
     fn with_field(&self, write: impl FnOnce(&mut Vec<u8>)) -> Self {

@@ -36,6 +36,8 @@ pub(crate) const TRANSACTION: u64 = 2045;
 pub(crate) const SOURCE_SLOT: u64 = 2044;
 /// Nor this one, which only the messages of devices have.
 pub(crate) const DEVICE_STAMP: u64 = 2040;
+/// Nor this one, which only messages that were posted over HTTP have.
+pub(crate) const NONCE: u64 = 2039;
 
 /// In the header of each message inside a batch.
 pub(crate) const BATCHED_PROPERTIES: u64 = 1;

@@ -142,10 +142,27 @@ impl Message {
         };
         let properties =
             self.properties.iter().flatten().map(|(name, value)| (name.as_str(), value.as_str()));
-        let entry = Body::compose_with(&metadata, properties, self.payload.as_bytes());
+        let mut entry = Body::compose_with(&metadata, properties, self.payload.as_bytes());
+        // Namesakes may be given one number in one millisecond, and equal bytes would pass for a resend.
+        if self.sequence_id().is_none() {
+            entry = entry.with_nonce(rand::random());
+        }
         match self.event_time {
             Some(Lenient(time @ 1..)) => entry.with_event_time(time),
             _ => entry,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_messages_without_an_id_are_no_resends_of_each_other() {
+        let message: Message = serde_json::from_str(r#"{"payload": "one pallet"}"#).unwrap();
+        let [first, second] = [(); 2].map(|()| message.entry(Metadata::default()));
+        assert_ne!(first.bytes, second.bytes);
+        assert_eq!(first.metadata(), second.metadata());
     }
 }
