@@ -7,8 +7,8 @@
 **Cause.** The owner's regular look compared only sizes. Bytes were read when a generation left the disks, and a quiet shard's newest never leave.
 
 **Fix.** The owner also reads those generations back in turn, as it does before one leaves, and uploads again what is damaged (`ledger/src/owner/patrol.rs`).
-Before each it waits one upload's period for every 256 KiB, and 60 periods at most. By default eight small generations take about half an hour, and eight large ones a day. A new owner begins the round again.
+By default a small generation has a turn about every half hour, and a large one [twice a day](a-takeover-restarted-the-patrol.md).
 
-**Cost.** A shard downloads up to 120 MiB a day, or eight generations if they are larger than that.
+**Cost.** A shard downloads up to 120 MiB a day, or sixteen generations if they are larger than that.
 
 **Test.** The case `backup/damaged-pack-is-uploaded-again`.

@@ -114,6 +114,47 @@ def missing_objects_are_refused(folder):
         return backs_up(site)
 
 
+def rot(store, kind):
+    """The store refuses to serve its newest object of this kind, until that is written again. Returns its name."""
+    rotten = [[key for key in store.objects.copy() if kind in key][-1]]
+
+    def rule(request):
+        if request.key in rotten and request.command == "PUT" and not request.headers["If-None-Match"]:
+            rotten.clear()
+        return not CONTROL and request.command == "GET" and request.key in rotten and 400
+
+    store.rule = rule
+    return rotten[0]
+
+
+def unserved_pack_is_uploaded_again(folder):
+    store = Store(folder)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        site.up()
+        require(*backs_up(site))
+        rot(store, ".pack-")
+        return bool(wait_until(lambda: "All its objects are there" in site.plan(), 60)), site.plan()
+
+
+def unserved_head_stops_no_upload(folder):
+    """The operator is told its name, and removes it."""
+    store = Store(folder)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        site.up()
+        require(*backs_up(site))
+        head = rot(store, ".head")
+        if not CONTROL and not wait_until(lambda: site.brokers_say(f"the object {head} cannot be read"), 60):
+            return False, "the log does not name the head"
+        known = {key for key in store.objects.copy() if ".head" in key}
+        require(site.publish([("van", "later")], 60), "a publish failed")
+        if not wait_until(lambda: any(".head" in key and key not in known for key in store.objects.copy()), 60):
+            return False, "nothing more is uploaded"
+        store.rule = lambda request: None
+        with store.lock:
+            del store.objects[head]
+        return bool(wait_until(lambda: "All its objects are there" in site.plan(), 60)), site.plan()
+
+
 def oldest_object_is_cold(folder):
     store = Store(folder)
     with Site(folder, 0, store.url, shards=1, brokers=1) as site:
@@ -208,6 +249,8 @@ CASES = by_name(
     brokers_die_before_the_hand_overs_marker,
     new_keys_need_no_restart,
     missing_objects_are_refused,
+    unserved_pack_is_uploaded_again,
+    unserved_head_stops_no_upload,
     oldest_object_is_cold,
     pack_takes_over_half_a_minute,
     clocks_are_an_hour_apart,

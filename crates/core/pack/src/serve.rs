@@ -19,7 +19,9 @@ impl<B: Bucket> Archive<B> {
         };
         let verdict = |is_whole| if is_whole { ArchiveReply::Whole } else { ArchiveReply::Incomplete };
         match request {
-            ArchiveRequest::Check(name, record) => reply(self.is_whole(name, &record).await.map(verdict)),
+            ArchiveRequest::Check(name, record) => {
+                reply(self.needs_no_upload(name, &record).await.map(verdict))
+            }
             ArchiveRequest::Pack(name, entries) => {
                 reply(self.write_pack(name, entries).await.map(ArchiveReply::Packed))
             }

@@ -42,9 +42,7 @@ impl<B: Bucket> Archive<B> {
 
     async fn check_objects(&self, name: Name, record: &ClosedGeneration, depth: Depth) -> Result<()> {
         let head = self.head(name).await?;
-        if let Some(gap) = head.first_gap(record).filter(|_| !name.is_index) {
-            return Err(Error::Lacks(names::head(name), gap.ledger, gap.entries.start));
-        }
+        check_entries(&head, record)?;
         self.check_packs(&head, record, depth).await?;
         for &original in &head.originals {
             self.check_packs(&self.head(original).await?, record, depth).await?;
@@ -81,7 +79,8 @@ impl<B: Bucket> Archive<B> {
     pub async fn verify(&self, name: Name, record: &ClosedGeneration) -> Result<Option<Damage>> {
         let (mut unread, mut damaged) = (vec![name], BTreeMap::new());
         while let Some(next) = unread.pop() {
-            damaged.extend(self.verify_own(next, &mut unread).await?.map(|damage| (next, damage)));
+            let damage = self.verify_own(next, (next == name).then_some(record), &mut unread).await?;
+            damaged.extend(damage.map(|damage| (next, damage)));
         }
         let Some(example) = damaged.values().next().map(|damage| damage.example.clone()) else {
             return Ok(None);
@@ -110,12 +109,18 @@ impl<B: Bucket> Archive<B> {
         Ok(is_lacking.then_some(Damage { example, intact }))
     }
 
-    async fn verify_own(&self, name: Name, originals: &mut Vec<Name>) -> Result<Option<Damage>> {
-        let (mut example, mut intact) = (None, Ranges::new());
+    async fn verify_own(
+        &self,
+        name: Name,
+        record: Option<&ClosedGeneration>,
+        originals: &mut Vec<Name>,
+    ) -> Result<Option<Damage>> {
+        let mut intact = Ranges::new();
         let head = match unless_damaged(self.head(name).await)? {
             Ok(head) => head,
             Err(example) => return Ok(Some(Damage { example, intact })),
         };
+        let mut example = record.and_then(|record| check_entries(&head, record).err());
         let mut intact_blocks = BTreeSet::new();
         for (pack_number, pack) in (0..).zip(&head.packs) {
             let object = names::pack(name, pack);
@@ -136,6 +141,14 @@ impl<B: Bucket> Archive<B> {
         }
         originals.extend(head.originals);
         Ok(example.map(|example| Damage { example, intact }))
+    }
+}
+
+/// A head that has taken a damaged one's place lacks the ledgers that had been trimmed, which a restore may bring back.
+fn check_entries(head: &Head, record: &ClosedGeneration) -> Result<()> {
+    match head.first_gap(record).filter(|_| !head.name.is_index) {
+        Some(gap) => Err(Error::Lacks(names::head(head.name), gap.ledger, gap.entries.start)),
+        None => Ok(()),
     }
 }
 

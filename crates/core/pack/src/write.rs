@@ -28,7 +28,7 @@ impl<B: Bucket> Archive<B> {
         if !self.bucket.create(&object, head.encode().into()).await? {
             probe::reached("archive: a head is there already");
             match self.head(head.name).await {
-                Ok(rival) if self.covers(&rival, &head.record).await? => return Ok(true),
+                Ok(rival) if may_stay(self.covers(&rival, &head.record).await)? => return Ok(true),
                 Ok(rival) => self.bucket.put(&object, head.replacing(rival).encode().into()).await?,
                 Err(Error::Damaged(_)) => self.bucket.put(&object, head.encode().into()).await?,
                 Err(error) => return Err(error),
@@ -47,10 +47,27 @@ impl<B: Bucket> Archive<B> {
         }
     }
 
+    /// The same for a generation that could be uploaded again.
+    pub(crate) async fn needs_no_upload(&self, name: Name, record: &ClosedGeneration) -> Result<bool> {
+        match unless_damaged(self.head(name).await)? {
+            Ok(head) => may_stay(self.covers(&head, record).await),
+            Err(_) => Ok(false),
+        }
+    }
+
     async fn covers(&self, head: &Head, record: &ClosedGeneration) -> Result<bool> {
         let depth = if record.archived.is_some() || head.name.is_index { Depth::Bytes } else { Depth::Sizes };
         let has_packs = unless_damaged(self.check_packs(head, record, depth).await)?.is_ok()
             || probe::planted(Bug::HeadBeforePacks);
         Ok(has_packs && head.first_gap(record).is_none())
+    }
+}
+
+/// A store that checks its own bytes fails the request for a damaged pack, and it does no harm to write a sound one again.
+/// Not so with a head, since a new one would lack the ledgers that have been trimmed.
+fn may_stay(covers: Result<bool>) -> Result<bool> {
+    match covers {
+        Err(Error::Bucket(_)) => Ok(false),
+        covers => covers,
     }
 }

@@ -253,3 +253,21 @@ fn a_second_upload_keeps_the_ledgers_that_have_been_trimmed_since_the_first() {
     bucket.objects().insert(mislaid, bytes);
     assert_eq!(read_all(&bucket, name(1), ENTRIES), written(1..2));
 }
+
+#[test]
+fn a_head_that_was_written_anew_is_not_taken_to_have_what_was_trimmed_by_then() {
+    let bucket = MemoryBucket::default();
+    let mut trimmed = Box::new(record(1));
+    trimmed.ledgers.remove(&LedgerId(1));
+    let rest = (0..ENTRIES).map(|id| Entry { ledger: LedgerId(3), id, payload: payload(1, 3, id) }).collect();
+    let ArchiveReply::Packed(pack) = ask(&bucket, ArchiveRequest::Pack(name(1), vec![rest])) else {
+        panic!()
+    };
+    assert_eq!(ask(&bucket, ArchiveRequest::Seal(name(1), trimmed.clone(), vec![pack])), ArchiveReply::Whole);
+    let archive = Archive::new(bucket, Settings::default());
+    let verify = |record| archive.verify(name(1), &record).now_or_never().unwrap().unwrap();
+    assert_eq!(verify(*trimmed), None);
+    let damage = verify(record(1)).expect("the hole is found");
+    let lacking: Vec<_> = record(1).lacking(&damage.intact).map(|gap| (gap.ledger, gap.entries)).collect();
+    assert_eq!(lacking, [(LedgerId(1), 0..ENTRIES)]);
+}

@@ -13,13 +13,18 @@ impl From<Error> for pack::Error {
     }
 }
 
+/// The store may have found the object damaged, and the operator must then know which it is.
+fn unread(name: &str, cause: &Error) -> pack::Error {
+    pack::Error::Bucket(format!("the object {name} cannot be read: {cause}"))
+}
+
 impl pack::Bucket for Bucket {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, pack::Error> {
-        Ok(Self::get(self, name).await?)
+        Self::get(self, name).await.map_err(|cause| unread(name, &cause))
     }
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>, pack::Error> {
-        Ok(Self::get_range(self, name, range).await?)
+        Self::get_range(self, name, range).await.map_err(|cause| unread(name, &cause))
     }
 
     async fn size(&self, name: &str) -> Result<Option<u64>, pack::Error> {

@@ -185,7 +185,7 @@ impl Archiver {
         let (now, confirmed) = (env.now.time, writer.confirmed());
         let earlier = mem::replace(&mut self.counted, confirmed);
         env.uploads.note_written(upload::weight(confirmed) - upload::weight(earlier), now);
-        self.patrol.tick(self.first.shard, closed, self.tuning.period, env);
+        self.patrol.tick(self.first.shard, closed, &self.tuning, env);
         let mut wants_roll = false;
         if self.review_at <= now {
             self.review_at = now + REVIEW_INTERVAL;
@@ -223,11 +223,14 @@ impl Archiver {
                 if upload.is_last_look { record.is_on_disks() } else { record.awaits_upload() }
             })
         };
-        if let Some(read) = self.upload.take_if(is_over).and_then(|upload| upload.read()) {
-            self.reader.cancel(read);
-        }
         let leaving = listed.first().copied().filter(|_| writer.is_described());
         let ordinary = leaving.or(waiting().next());
+        // A read-back that fails must not keep newer generations out of the bucket.
+        let gives_way = self.stays_on_disks && ordinary.is_some();
+        let ended = self.upload.take_if(|upload| is_over(upload) || (gives_way && upload.obstacle.is_some()));
+        if let Some(read) = ended.and_then(|upload| upload.read()) {
+            self.reader.cancel(read);
+        }
         let is_in_doubt = |record: &&ClosedGeneration| {
             self.awaits_read_back(record) || (self.patrol.in_doubt == Some(record.id) && record.is_on_disks())
         };
