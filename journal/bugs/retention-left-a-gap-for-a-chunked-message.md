@@ -11,6 +11,9 @@ That is done only if another message ends between the chunks. Otherwise the mess
 
 The simulator's checker learnt of a size limit's work only by a trim. In seed 89321100070598 at `770fdc6e` it therefore expected an acked message of such a ledger after a seek. It now allows for that, as it does for a volume.
 
-**What is left.** A feed's reader can still meet the gap, since each source lets go of its own oldest message. So can any reader of a message that an earlier build stored.
+**In a feed** the gap stayed at first, since each source let go of its own oldest message. A source now keeps the ledger for every message that crosses, and the feed keeps its pointers as any topic keeps chunks.
+A pointer before its source's start is followed only into such a ledger, and yields nothing but an early chunk.
 
-**Tests.** `retention_leaves_no_gap_where_a_message_crosses_from_a_ledger_that_it_lets_go` and `the_first_table_has_a_message_whose_first_chunk_lies_before_the_topics_start`.
+**What is left.** A reader can still meet the gap at a message that an earlier build stored.
+
+**Tests.** `retention_leaves_no_gap_in_a_feed_where_a_message_crosses_a_roll`, `retention_leaves_no_gap_where_a_message_crosses_from_a_ledger_that_it_lets_go` and `the_first_table_has_a_message_whose_first_chunk_lies_before_the_topics_start`.

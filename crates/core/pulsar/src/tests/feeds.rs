@@ -375,9 +375,44 @@ fn a_resend_after_a_long_outage_reaches_the_feed_or_fails() {
     }
 }
 
+/// With a retention for all, or for the sources alone. The first chunk's ledger also has a whole chunked message.
 #[test]
-#[should_panic(expected = "there is a gap")]
-fn known_issue_retention_leaves_no_gap_in_a_feed_where_a_message_crosses_a_roll() {
+fn retention_leaves_no_gap_in_a_feed_where_a_message_crosses_a_roll() {
+    for is_feeds_longer in [false, true] {
+        let mut rig = fleet();
+        let piece =
+            |uuid, index| Metadata { chunk: Some(Chunk { uuid, index, count: 2 }), ..metadata("gps", 0) };
+        rig.ask(A, send_with(&piece(b"gps-0", 0), 10));
+        rig.ask(A, send_with(&piece(b"old-0", 0), 20));
+        rig.ask(A, send_with(&piece(b"old-0", 1), 21));
+        rig.roll();
+        rig.wait(120_000);
+        drive(&mut rig, [1]);
+        rig.ask(A, send_with(&piece(b"gps-0", 1), 11));
+        drive(&mut rig, [2, 3]);
+        skip_all(&mut rig);
+        let by_age = Retention { age_seconds: Some(100), ..Retention::default() };
+        if is_feeds_longer {
+            limit(&mut rig, "van-a", by_age);
+        } else {
+            rig.shared.policies.set_retention("public/default".into(), Some(by_age));
+        }
+        let_retention_work(&mut rig);
+        rewind(&mut rig);
+        assert_eq!(unacked(&mut rig), [1, 10, 11, 2, 3], "there is a gap");
+        rig.take_over(|_| true);
+        assert_eq!(unacked(&mut rig), [1, 10, 11, 2, 3], "there is a gap");
+        skip_all(&mut rig);
+        rig.roll();
+        rig.wait(120_000);
+        let_retention_work(&mut rig);
+        let has_chunk = |payload: &Payload| payload.bytes.windows(5).any(|bytes| bytes == b"gps-0");
+        assert!(!rig.log.ledgers.values().flatten().any(has_chunk), "the first chunk stays for good");
+    }
+}
+
+#[test]
+fn a_source_keeps_a_crossing_message_for_its_feed_although_none_of_its_own_lies_between_the_chunks() {
     let mut rig = fleet();
     let piece =
         |index| Metadata { chunk: Some(Chunk { uuid: b"gps-0", index, count: 2 }), ..metadata("gps", 0) };

@@ -73,7 +73,7 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
 impl<L: Log, E: Events> Round<'_, '_, L, E> {
     /// The first entry that can be read as a chunk of a later message. It may lie before the topic's start.
     pub fn chunks_held_from(&self) -> Offset {
-        if self.feed.is_some() { self.chain.start() } else { self.chain.base().offset }
+        self.chain.base().offset
     }
 
     /// Asks for another round after `wait` at the latest.

@@ -37,6 +37,7 @@ pub use self::room::TopicBudget;
 use self::room::TopicCharge;
 use self::subscriptions::Subscriptions;
 pub use self::table::Table;
+use self::uploads::FeedRole;
 use crate::api::FormerNames;
 use crate::api::{Refusal, RefusalKind};
 use crate::backlog::Sizes;
@@ -216,8 +217,12 @@ impl Topic {
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
     pub fn note_chunk(&mut self, offset: Offset, metadata: &Metadata) {
         if let Some(piece) = Piece::of(metadata).filter(|_| self.life == Life::Live) {
-            let uploads = self.producers.uploads.get_or_insert_default();
-            uploads.confirm(piece, offset, &self.entries.chain, self.feed.is_some());
+            let role = match (&self.feed, &self.source) {
+                (Some(_), _) => FeedRole::Partition,
+                (None, Some(_)) => FeedRole::Source,
+                (None, None) => FeedRole::None,
+            };
+            self.producers.uploads.get_or_insert_default().confirm(piece, offset, &self.entries.chain, role);
         }
     }
 

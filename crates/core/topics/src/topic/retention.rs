@@ -180,10 +180,10 @@ pub fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usiz
 
 impl Topic {
     /// What must stay on the disks if all before `end` is let go. A message whose last chunk is left behind another
-    /// needs its others, or readers would find a gap in its place. A feed's pointers could keep nothing.
+    /// needs its others, or readers would find a gap in its place.
     pub fn chunks_kept_from(&self, end: Offset) -> Offset {
         let start = end.max(self.entries.chain.start());
-        let uploads = self.producers.uploads.as_ref().filter(|_| self.feed.is_none());
+        let uploads = self.producers.uploads.as_ref();
         uploads.and_then(|uploads| uploads.first_straddling(start)).unwrap_or(end)
     }
 }

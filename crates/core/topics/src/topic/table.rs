@@ -104,6 +104,15 @@ impl Table {
         chain.is_some_and(|chain| (chain.start()..chain.stored_end()).contains(&pointer.offset))
     }
 
+    /// The same, or else whether it is still stored, and may be an early chunk of a message that has not been let go.
+    pub fn may_need(&self, pointer: Pointer) -> bool {
+        self.get(pointer.source).is_some_and(|source| {
+            let chain = &source.entries.chain;
+            let first = source.chunks_kept_from(chain.start()).clamp(chain.base().offset, chain.start());
+            (first..chain.stored_end()).contains(&pointer.offset)
+        })
+    }
+
     /// None, unless this is a feed's partition.
     pub fn sources_of(&self, ledger: LedgerId) -> Vec<LedgerId> {
         let candidates = if self[ledger].feed.is_some() { &self.topics[..] } else { &[] };

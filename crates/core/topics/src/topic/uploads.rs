@@ -129,6 +129,14 @@ impl Series {
     }
 }
 
+/// What a topic has to do with a feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FeedRole {
+    None,
+    Source,
+    Partition,
+}
+
 /// What a topic knows of its chunked messages, once it has had one.
 #[derive(Debug, Default)]
 pub struct Uploads {
@@ -176,7 +184,7 @@ impl Uploads {
     }
 
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
-    pub fn confirm(&mut self, piece: Piece, offset: Offset, chain: &Chain, is_of_feed: bool) {
+    pub fn confirm(&mut self, piece: Piece, offset: Offset, chain: &Chain, role: FeedRole) {
         self.is_changed[0] = true;
         if self.chunks_from.is_none() {
             (self.chunks_from, self.is_changed[2]) = (Some(offset), true);
@@ -190,7 +198,7 @@ impl Uploads {
         }
         let held = chain.start()..offset;
         let completed = self.confirmed.advance(piece, offset, None);
-        if let Some(oldest) = self.confirmed.shed().filter(|_| is_of_feed) {
+        if let Some(oldest) = self.confirmed.shed().filter(|_| role == FeedRole::Partition) {
             self.keep_from(oldest.first.max(chain.start()));
         }
         let Some(first) = completed.filter(|first| held.contains(first)) else { return };
@@ -198,7 +206,8 @@ impl Uploads {
         if ledger_end <= offset {
             probe::reached("publish: a chunked message crosses from one ledger to another");
             self.is_changed[1] = true;
-            if self.whole_end(offset) > first {
+            // In a feed, other topics' messages may be left around it.
+            if self.whole_end(offset) > first || role == FeedRole::Source {
                 self.straddles_until = offset;
             }
             let is_alike = |it: &&mut Range<Offset>| {
@@ -310,8 +319,7 @@ impl Uploads {
         now: Time,
     ) -> bool {
         let counts = [self.confirmed.0.len(), self.crossings.len()];
-        self.crossings
-            .retain(|crossing| crossing.start >= chain.base().offset && crossing.end >= chain.start());
+        self.forget_crossings(chain);
         self.confirmed.0.retain_mut(|upload| {
             let idle = upload.idle.count(now);
             let memory = Duration::from_secs(tuning.producer_memory_seconds);
@@ -339,7 +347,7 @@ impl Uploads {
         let size = |upload: &Upload| (upload.next.count, upload.next.bytes);
         let awaited: BTreeSet<_> =
             sources.iter().flat_map(|(source, _)| &source.confirmed.0).map(size).collect();
-        self.crossings.retain(|crossing| crossing.start >= chain.start());
+        self.forget_crossings(chain);
         self.confirmed.0.retain(|upload| awaited.contains(&size(upload)));
         self.note_changes_since(counts)
     }
@@ -358,6 +366,11 @@ impl Uploads {
             self.is_changed[1] = true;
             self.crossings.extend(awaited_from.map(|first| first..UNKNOWN));
         }
+    }
+
+    fn forget_crossings(&mut self, chain: &Chain) {
+        self.crossings
+            .retain(|crossing| crossing.start >= chain.base().offset && crossing.end >= chain.start());
     }
 
     fn note_changes_since(&mut self, [uploads, crossings]: [usize; 2]) -> bool {

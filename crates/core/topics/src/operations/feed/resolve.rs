@@ -66,9 +66,15 @@ pub fn on_gathered(
         let (_, place) = asked.find(|&(name, _)| name == (entry.ledger, entry.id)).expect("it was asked for");
         let slot = &mut resolution.slots[place].1;
         let is_meant = matches!(slot, Slot::Open(pointer) if pointer.crc == entry.payload.crc);
+        let is_let_go = matches!(slot, Slot::Open(pointer) if !shard.table.holds(*pointer));
         // Only an accepted loss can have put another entry in its place.
         let body = body_of(if is_meant { entry.payload } else { Payload::lost() });
-        let body = index::shown(&shard.table[entry.ledger], &body, &metadata_of(&body));
+        let metadata = metadata_of(&body);
+        if is_let_go && metadata.chunk.is_none_or(|chunk| chunk.is_last()) {
+            *slot = Slot::Filled(vacancy());
+            continue;
+        }
+        let body = index::shown(&shard.table[entry.ledger], &body, &metadata);
         *slot = Slot::Filled(Payload::with_crc(body.crc, body.bytes));
     }
     advance(shard, id, read, resolution, log).map(|(read, fetched)| (id, read, fetched))
@@ -93,7 +99,7 @@ fn advance(
     let (mut generation, mut bytes_max) = (None, 0_u32);
     for (place, (_, slot)) in resolution.slots.iter_mut().enumerate() {
         let Slot::Open(pointer @ Pointer { source, offset, bytes, .. }) = *slot else { continue };
-        if !shard.table.holds(pointer) {
+        if !shard.table.may_need(pointer) {
             probe::reached("feed: a pointer's entry has been deleted");
             *slot = Slot::Filled(vacancy());
             continue;
