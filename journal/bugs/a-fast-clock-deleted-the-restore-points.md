@@ -8,6 +8,6 @@
 
 **Fix.** The keeper deletes no point while its clock is not trusted. The sweep needs no such rule, since it spares all that any point needs.
 
-**Cost.** Old points stay for as long as the keeper's clock is ahead, or it has reached no other node's HTTP port.
+**Cost.** Old points stay for as long as the keeper's clock is ahead, or it has reached too few other nodes' HTTP ports.
 
 **Test.** The case `backup/fast-clock-deletes-no-point`.

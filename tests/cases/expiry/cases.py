@@ -298,3 +298,31 @@ def one_clock_is_fast(folder):
 
 
 CASES["one-clock-is-fast"] = one_clock_is_fast
+
+
+def fast_machine_is_cut_off(folder):
+    """A broker and a storage node share a clock that is a day ahead. For a time no other node answers."""
+    with members.small_cluster(folder) as cluster:
+        (fault := folder / "clock").write_bytes(bytes(8))
+        for name in "broker-0", "storage-0":
+            cluster.environment[name].update(LD_PRELOAD=str(PROGRAMS / "clock.so"), CLOCK_FAULT=str(fault))
+        cluster.up()
+        cluster.must("POST", TTL, 3600)
+        attach = lambda: members.stock_client(cluster.url).subscribe("scans", "billing", **members.EARLIEST)
+        attach().close()
+        require(cluster.publish([("scans", "young")], 60), "nothing was stored")
+        for name in (others := ("storage-1", "storage-2")):
+            cluster.pause(name)
+        with open(fault, "r+b") as file:
+            file.write(struct.pack("q", 0 if CONTROL else 86400))
+        time.sleep(8)
+        for name in others:
+            cluster.resume(name)
+        require(cluster.publish([("scans", "last")], 60), "nothing was stored after the pause")
+        with open(fault, "r+b") as file:
+            file.write(bytes(8))
+        first = members.drain(attach(), 60, most=1)
+        return first == ["young"], f"the first to come was {first}"
+
+
+CASES["fast-machine-is-cut-off"] = fast_machine_is_cut_off

@@ -58,7 +58,8 @@ impl ClockCheck {
                 }
                 Change::Storage(name, Some(node)) => (
                     ("storage", name.clone()),
-                    (node.state != StorageState::Lost).then(|| node.http_address()),
+                    // One that is drained may have been switched off.
+                    (node.state == StorageState::Active).then(|| node.http_address()),
                 ),
                 _ => continue,
             };
@@ -97,7 +98,7 @@ impl ClockCheck {
                 quiet_until = Instant::now() + COMPARE_EVERY;
             } else if quiet_until <= Instant::now() {
                 tracing::error!(
-                    "limits drop nothing here: this machine's clock is ahead of most nodes', or none answers on its HTTP port"
+                    "limits drop nothing here: this machine's clock is ahead of most nodes', or too few answer on their HTTP ports"
                 );
                 pause = RETRY;
             }
@@ -110,13 +111,14 @@ impl ClockCheck {
         let mut asked: Vec<_> = self.state().addresses.values().cloned().collect();
         asked.shuffle(&mut rand::rng());
         let answers = join_all(asked.iter().take(ASKED_MAX).map(|address| ahead_by(address))).await;
-        let answers = Vec::from_iter(answers.into_iter().flatten());
+        let (mut state, millis) = (self.state(), setting.as_millis() as i64);
         if let Some(is_trusted) = clocks::is_trusted(&answers) {
-            let mut state = self.state();
             state.trusted = is_trusted.then_some(setting);
-            state.unlagged = Some(Duration::from_millis(
-                (setting.as_millis() as u64).saturating_add_signed(clocks::lag_millis(&answers)),
-            ));
+        }
+        if answers.iter().any(Option::is_some) {
+            let earlier = state.unlagged.map_or(0, |unlagged| unlagged.as_millis() as i64 - millis);
+            let unlagged = millis.saturating_add(clocks::lag_millis(&answers, earlier));
+            state.unlagged = Some(Duration::from_millis(unlagged.max(0).cast_unsigned()));
         }
     }
 
