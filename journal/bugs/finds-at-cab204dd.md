@@ -17,7 +17,6 @@ Next, try only the gaps that share no key with an earlier entry that the view ge
 
 ## Leads
 
-- With `LEDGERLINE_TOKEN` set, `--dir` commands took the client's credentials and failed. By reading, `rebuild-metadata --yes` would first stop a healthy cluster.
 - One publish at QoS 2 of about 7,000 was stored twice in each of two runs of hand-overs. It fits Paho's own fault, but was not traced.
 - In 5 of 322 histories, a batched message came again just after its ack had committed, perhaps through a reconnection.
 - By reading, a clock six hours fast forgets ended transactions, and full disks free nothing while uploads are behind.

@@ -417,8 +417,23 @@ def consume_encrypted(folder):
         return printed or backlog == 1, f"it is {'' if printed else 'not '}printed, and the backlog is {backlog}"
 
 
+def dry_rebuild_by_another_build(folder):
+    """The manifest names another program, whose disks this one might convert by opening them."""
+    with Site(folder) as site:
+        site.up()
+        site.kill()
+        manifest = json.loads((site.folder / "cluster.json").read_text())
+        for node in manifest["nodes"]:
+            node["command"][0] = shutil.which("true")
+        (site.folder / "cluster.json").write_text(json.dumps(manifest))
+        written = lambda: {path: path.stat().st_mtime_ns for path in Path(site.data("storage-0")).rglob("*")}
+        before = written()
+        said = site.command("cluster", "rebuild-metadata")[1]
+        return written() == before and "run that program" in said, said
+
+
 CASES = by_name(
-    consume_keys, consume_encrypted,
+    consume_keys, consume_encrypted, dry_rebuild_by_another_build,
     size_zero, ttl_lifted, forget_damaged, verify_journal, caught_up_early, forget_address, standalone_damage,
     silent_read, standalone_first_start, member_first_start, lost_tail, refused_unsubscribe, consume_latest, consume_ack,
 )

@@ -76,4 +76,20 @@ def wrong_token_or_port(folder: Path) -> Verdict:
         return verdict(expectations)
 
 
-CASES = (contexts, wrong_token_or_port)
+def token_stops_no_cluster(folder: Path) -> Verdict:
+    """An operator's shell has a token, or a client's folder too, when the cluster's own commands are run."""
+    with Cluster() as cluster:
+        layout, run = cluster.folder / "cluster", harness.ledgerline
+        os.environ["LEDGERLINE_TOKEN"] = cluster.token("app", "public/default=produce")
+        require(*run("produce", "t", "scan", "--dir", layout))
+        expectations = {
+            "a client's command is judged by it": "lacks the right" in run("tenants", "list", "--dir", layout)[1],
+            "verify reaches etcd": run("cluster", "verify", "--dir", layout)[0],
+            "a rebuild sees that etcd runs": "etcd is running" in run("cluster", "rebuild-metadata", "--dir", layout, "--yes")[1],
+        }
+        os.environ["LEDGERLINE_CREDENTIALS"] = str(cluster.vault / "client")
+        said = run("cluster", "rebuild-metadata", "--dir", layout, "--yes")[1]
+        return verdict({**expectations, "it refuses a client's folder": "no node's certificate" in said})
+
+
+CASES = (contexts, wrong_token_or_port, token_stops_no_cluster)

@@ -52,8 +52,17 @@ pub fn find(flags: Context) -> Result<Context> {
     Ok(Context { credentials, login_file, ..place })
 }
 
-/// As [`find`], and installs the credentials with which to call it.
+/// As [`find`], and installs the credentials with which to call etcd and the nodes.
 pub fn reach(flags: Context) -> Result<Context> {
+    reach_as(flags, false)
+}
+
+/// The same for a command that is the brokers' client. Whoever brings it a token means to be judged by that.
+pub fn reach_as_client(flags: Context) -> Result<Context> {
+    reach_as(flags, true)
+}
+
+fn reach_as(flags: Context, is_client: bool) -> Result<Context> {
     let context = find(flags)?;
     let has_login = context.login_file.is_some() || env::var_os("LEDGERLINE_TOKEN").is_some();
     let mut folder = context.credentials.clone().or_else(folder_in_environment);
@@ -61,9 +70,8 @@ pub fn reach(flags: Context) -> Result<Context> {
         && let Some(dir) = &context.dir
         && Manifest::read(dir).is_ok_and(|manifest| manifest.service_url.starts_with("pulsar+ssl"))
     {
-        folder = Some(
-            folder_of_nodes(dir, has_login).context("the cluster is secured; set LEDGERLINE_CREDENTIALS")?,
-        );
+        let found = folder_of_nodes(dir, has_login && is_client).or_else(|| folder_of_nodes(dir, has_login));
+        folder = Some(found.context("the cluster is secured; set LEDGERLINE_CREDENTIALS")?);
     }
     if let Some(folder) = folder {
         credentials::install(&folder)?;
@@ -78,15 +86,15 @@ pub fn folder_in_environment() -> Option<PathBuf> {
     env::var_os("LEDGERLINE_CREDENTIALS").filter(|dir| !dir.is_empty()).map(PathBuf::from)
 }
 
-/// The credentials of a node that was laid out in `dir`, if this user may read them. Whoever brings a token means to be
-/// judged by it, and is given the client's folder of the same vault.
-fn folder_of_nodes(dir: &Path, has_login: bool) -> Option<PathBuf> {
+/// The credentials of a node that was laid out in `dir`, if this user may read them. With `prefers_client`, it is
+/// the client's folder of the same vault if there is one.
+fn folder_of_nodes(dir: &Path, prefers_client: bool) -> Option<PathBuf> {
     let usable = |home: fs::DirEntry| {
         let config: toml::Table =
             transport::text::read(&home.path().join("config.toml")).ok()?.parse().ok()?;
         let own = PathBuf::from(config.get("credentials")?.as_str()?);
         let client = own.parent()?.parent()?.join("client");
-        if has_login && client.join(AUTHORITY).exists() {
+        if prefers_client && client.join(AUTHORITY).exists() {
             return Some(client);
         }
         fs::File::open(own.join(PRIVATE_KEY)).ok().map(|_| own)

@@ -53,7 +53,7 @@ impl<Verb: clap::Subcommand> Args<Verb> {
             admin_url: Vec::from_iter(self.url.or(inherited)),
             ..Context::default()
         };
-        let urls = match context::reach(flags)? {
+        let urls = match context::reach_as_client(flags)? {
             Context { admin_url, .. } if !admin_url.is_empty() => admin_url,
             Context { dir: Some(dir), .. } => {
                 let brokers =

@@ -36,7 +36,7 @@ pub fn aim(target: &mut Target) -> Result<()> {
         .as_ref()
         .map(|path| if path.is_file() { path.with_file_name(".") } else { path.clone() });
     let flags = Context { dir, url: target.url.clone(), ..Context::default() };
-    let (is_named, found) = (flags.names_a_cluster(), context::reach(flags)?);
+    let (is_named, found) = (flags.names_a_cluster(), context::reach_as_client(flags)?);
     if !is_named {
         ensure!(
             found.url.is_some() || found.dir.is_some(),

@@ -26,6 +26,11 @@ pub fn run(args: &Args) -> Result<()> {
         !dir.as_deref().is_some_and(is_standalone),
         "standalone has no etcd: its metadata lies on the same disk as its messages, and cannot be rebuilt"
     );
+    // etcd would hang up on any other, and be taken for lost.
+    ensure!(
+        transport::credentials::installed().is_none_or(|own| own.certificates().is_node()),
+        "these credentials have no node's certificate. Nothing was changed; set LEDGERLINE_CREDENTIALS to a host's folder"
+    );
     let nodes = match (&dir, &args.storage[..]) {
         (Some(dir), []) => {
             let manifest = Manifest::read(dir)?;
