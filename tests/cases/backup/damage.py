@@ -267,7 +267,36 @@ def copy_at_the_same_addresses_deletes_nothing(folder):
     return copy_deletes_nothing(folder, 0)
 
 
+def image_deletes_nothing(folder):
+    """The image runs in the original's own directories, which then get their files back."""
+    with Site(folder, 0, directory_bucket(folder), "broker:bucket_keep_seconds=1", "broker:generations_on_disk=0", **SMALL) as site:
+        disks = site.names("meta", "storage")
+        site.up()
+        sent = archive_until_the_first_has_left(site, folder)
+        site.await_backup()
+        site.kill()
+        for name in disks:
+            site.copy_disk(name, folder / f"original-{name}")
+        if not CONTROL:
+            site.up()
+            site.must("DELETE", "persistent/public/default/van?force=true")
+            for _ in range(20):
+                if not pack_with(folder, sent[0]):
+                    break
+                site.publish([("drill", "scan")])
+                site.await_backup()
+                site.kill("broker")
+                site.up("broker")
+            site.kill()
+        for name in disks:
+            site.revert_disk(name, folder / f"original-{name}")
+        site.up()
+        is_whole = site.read("van", 15)[0] == sent
+        return is_whole, "the original has all" if is_whole else "the original has lost messages"
+
+
 CASES = by_name(
+    image_deletes_nothing,
     waiting_broker_sees_a_promotion,
     deleted_topic_leaves_the_bucket,
     disks_keep_the_only_good_copy,

@@ -51,6 +51,12 @@ class Site(members.Cluster):
         for name in self.names("meta", "storage"):
             shutil.rmtree(self.data(name))
 
+    def revert_disk(self, name, source):
+        """Puts earlier files into a stopped node's directory, which keeps its time of birth as in an image of its file system."""
+        for entry in Path(self.data(name)).iterdir():
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+        harness.PROCESSES.run(["cp", "-a", "--sparse=always", f"{source}/.", self.data(name)], 60)
+
     def brokers_say(self, words):
         return all(words in (self.folder / f"{name}.log").read_text() for name in self.names("broker"))
 

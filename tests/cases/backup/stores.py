@@ -1,6 +1,7 @@
 """Cases about object stores that refuse, or are slow. The store is a small imitation of S3 on loopback."""
 
 import calendar
+import contextlib
 import re
 import threading
 import time
@@ -217,8 +218,9 @@ def brokers_die_before_the_hand_overs_marker(folder):
         return is_reported_done and "nothing is lost" in site.plan(), said + site.plan()
 
 
-def put_back_site_sees_its_hand_over(folder):
-    """The bucket refuses everything until the broker has stopped waiting for it."""
+@contextlib.contextmanager
+def put_back_after_a_hand_over(folder, put_back):
+    """Its broker has just been started, and the bucket refuses everything. Also yields the store, and the plan of a restore."""
     store = Store(folder)
     with Site(folder, 0, store.url, shards=1, brokers=1) as site:
         disks = site.names("meta", "storage")
@@ -233,19 +235,62 @@ def put_back_site_sees_its_hand_over(folder):
         site.kill()
         before = site.plan()
         for name in disks:
-            site.replace_disk(name, folder / f"earlier-{name}")
+            put_back(site, name, folder / f"earlier-{name}")
         (site.folder / "broker-0.log").write_text("")
         store.rule = lambda request: not CONTROL and 403
         site.up("meta", "storage")
         site.start("broker")
+        yield site, store, before
+
+
+def put_back_site_sees_its_hand_over(folder):
+    """The bucket refuses everything until the broker has stopped waiting for it."""
+    with put_back_after_a_hand_over(folder, Site.revert_disk) as (site, store, before):
         require(CONTROL or wait_until(lambda: site.ready("broker"), 60), "the broker waits for its bucket")
         store.rule = lambda request: None
         has_stopped = wait_until(lambda: site.brokers_say("has been handed over; go on elsewhere"), 60)
         return bool(has_stopped) and site.plan() == before, site.plan()
 
 
+def put_back_site_confirms_nothing(folder, put_back):
+    with put_back_after_a_hand_over(folder, put_back) as (site, store, _):
+        require(wait_until(lambda: site.ready("broker") or site.brokers_say("are copies") or CONTROL, 60), "the broker does not start")
+        if site.publish([("van", "lost")], 5 + 55 * bool(site.ready("broker"))):
+            return False, "a site that was handed over confirms a message"
+        store.rule = lambda request: None
+        has_stopped = wait_until(lambda: site.brokers_say("has been handed over; go on elsewhere"), 60)
+        return bool(has_stopped), "it has stopped" if has_stopped else "it has not stopped"
+
+
+def copied_site_waits_for_its_bucket(folder):
+    return put_back_site_confirms_nothing(folder, Site.replace_disk)
+
+
+def reverted_site_waits_for_its_bucket(folder):
+    return put_back_site_confirms_nothing(folder, Site.revert_disk)
+
+
+def moved_site_needs_its_bucket_only_once(folder):
+    store = Store(folder)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        site.up()
+        site.kill()
+        for name in site.names("meta", "storage"):
+            site.copy_disk(name, folder / "copy")
+            site.replace_disk(name, folder / "copy")
+        site.up()
+        site.kill()
+        store.rule = lambda request: not CONTROL and 403
+        site.up()
+        is_served = bool(site.publish([("van", "scan")], 60))
+        return is_served, "it serves" if is_served else "it does not serve"
+
+
 CASES = by_name(
     put_back_site_sees_its_hand_over,
+    copied_site_waits_for_its_bucket,
+    reverted_site_waits_for_its_bucket,
+    moved_site_needs_its_bucket_only_once,
     brokers_die_before_the_hand_overs_marker,
     new_keys_need_no_restart,
     missing_objects_are_refused,

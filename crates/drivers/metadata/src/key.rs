@@ -76,6 +76,8 @@ pub const IMPASSES: &str = "/ledgerline/impasse/";
 pub const MARKS: &str = "/ledgerline/mark/";
 /// For each storage disk, a number that its file system has given its directory, and that no copy of the files has.
 pub(crate) const PLACES: &str = "/ledgerline/place/";
+/// A storage disk came to a cold start as a copy, and no broker has since asked the bucket whether the cluster has ended.
+pub(crate) const PUT_BACK: &str = "/ledgerline/put-back";
 /// For each storage node, the revision of [`LIMITS_CHANGED`] that it has saved on its disk.
 pub const LIMITS_SAVED: &str = "/ledgerline/limits-saved/";
 pub const CLOSED: &str = "/ledgerline/closed/";
@@ -340,7 +342,18 @@ mod tests {
     const DISPOSABLE: &[(&[&str], &str)] = &[
         (&[ROOT, LIVE, NODES], "only a prefix of others"),
         (
-            &[FORMATS, CLOCK, BARRIER, TERM, CATALOGUE_ORIGIN, SKIPPED, HANDED_IN, STRANGERS, HALF_REBUILT],
+            &[
+                FORMATS,
+                CLOCK,
+                BARRIER,
+                TERM,
+                CATALOGUE_ORIGIN,
+                SKIPPED,
+                HANDED_IN,
+                STRANGERS,
+                HALF_REBUILT,
+                PUT_BACK,
+            ],
             "it describes the store that holds it",
         ),
         (

@@ -4,11 +4,26 @@ use ledger::catalogue_copy::Catalogue;
 use ledger::{DiskId, WallTime};
 
 use crate::kv::{Op, Store, Txn};
-use crate::{Error, copy, key};
+use crate::{Error, copy, key, roll_call};
 
 /// A node says this at each start, before it signs a roll call. It is a birth in nanoseconds since 1970, or else an inode.
 pub async fn note(store: &impl Store, disk: DiskId, place: u64) -> Result<(), Error> {
-    store.transact(Txn::of([Op::put(key_of(disk), &place)])).await.map(drop)
+    let is_copy = store.get::<u64>(key_of(disk)).await?.is_some_and(|before| before.value != place);
+    let mut ops = vec![Op::put(key_of(disk), &place)];
+    if is_copy && !roll_call::read(store).await?.call.is_over {
+        ops.push(Op::put(key::PUT_BACK.into(), &place));
+    }
+    store.transact(Txn::of(ops)).await.map(drop)
+}
+
+/// Whether the cluster may have been put back from a backup, and so have forgotten that it has ended.
+pub async fn is_put_back(store: &impl Store) -> Result<bool, Error> {
+    Ok(store.get::<u64>(key::PUT_BACK.into()).await?.is_some())
+}
+
+/// The bucket has said that it has not ended.
+pub async fn clear_put_back(store: &impl Store) -> Result<(), Error> {
+    store.transact(Txn::of([Op::Delete(key::PUT_BACK.into())])).await.map(drop)
 }
 
 /// Whether the disk is known to lie elsewhere than `at` the time when `earlier`, which names it, was copied from the store.

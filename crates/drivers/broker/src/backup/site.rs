@@ -11,8 +11,8 @@ use backup::succession;
 use bucket::Bucket;
 use futures_util::{StreamExt, stream};
 use ledger::{Revision, Versioned, WallTime};
-use metadata::Client;
 use metadata::backup::site::{self, Site};
+use metadata::{Client, place};
 use tokio::time::{sleep, timeout};
 use transport::call::{Method, StatusCode};
 use transport::status::Router;
@@ -29,7 +29,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const BUCKET_LOOK_EVERY: Duration = Duration::from_secs(2);
 /// One whose connection has silently died must not hold up the next.
 const LOOKS_AT_ONCE: usize = 8;
-/// A broker starts although its bucket is down.
+/// A broker starts although its bucket is down, unless the disks are copies.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(3);
 /// Beyond the delay of acks, this is for those that were on their way.
 const SETTLING: Duration = Duration::from_secs(1);
@@ -44,31 +44,43 @@ pub struct Lookout {
 impl Lookout {
     /// Fails if the broker must not serve.
     pub async fn look_first(&self) -> Result<(), Error> {
-        // A roll call can keep etcd from answering for any time, so the look that counts comes after that.
-        let site = tokio::select! {
-            site = self.read_site() => site?,
-            ended = self.until_marked() => return Err(ended),
-        };
-        if let Ok(Some(ended)) = timeout(BUCKET_PATIENCE, self.find_any_marker()).await {
-            return Err(self.note(ended).await);
+        loop {
+            // A roll call can keep etcd from answering for any time, so the look that counts comes after that.
+            let (site, is_put_back) = tokio::select! {
+                found = self.read_site() => found?,
+                ended = self.until_marked() => return Err(ended),
+            };
+            let patience = if is_put_back { Duration::MAX } else { BUCKET_PATIENCE };
+            match timeout(patience, self.find_any_marker()).await {
+                Ok(Ok(Some(ended))) => return Err(self.note(ended).await),
+                Ok(Ok(None)) if is_put_back => drop(place::clear_put_back(&self.etcd).await),
+                Ok(Err(_)) if is_put_back => {
+                    tracing::error!(
+                        "the storage disks are copies, so nobody is served until the bucket says that no other site has taken over"
+                    );
+                    sleep(BUCKET_LOOK_EVERY).await;
+                }
+                Ok(_) | Err(_) => return self.obey(site).await,
+            }
         }
-        self.obey(site).await
     }
 
     async fn until_marked(&self) -> Error {
         let turns = stream::repeat(()).then(|()| sleep(BUCKET_LOOK_EVERY));
         let mut looks = pin!(turns.map(|()| self.find_any_marker()).buffer_unordered(LOOKS_AT_ONCE));
         loop {
-            if let Some(ended) = looks.next().await.flatten() {
+            if let Some(Ok(Some(ended))) = looks.next().await {
                 return self.note(ended).await;
             }
         }
     }
 
-    async fn read_site(&self) -> Result<Option<Versioned<Site>>, Error> {
+    /// Also returns whether the cluster [may have been put back](place::is_put_back).
+    async fn read_site(&self) -> Result<(Option<Versioned<Site>>, bool), Error> {
         loop {
-            match site::read(&self.etcd).await {
-                Ok(site) => return Ok(site),
+            let read = async { Ok((site::read(&self.etcd).await?, place::is_put_back(&self.etcd).await?)) };
+            match read.await {
+                Ok(found) => return Ok(found),
                 Err(metadata::Error::Fatal(fatal)) => return Err(fatal.into()),
                 Err(_) => sleep(LOOK_EVERY / 10).await,
             }
@@ -94,17 +106,21 @@ impl Lookout {
     }
 
     /// etcd may know of neither, if the whole cluster has been put back.
-    async fn find_any_marker(&self) -> Option<Site> {
-        let last = succession::hand_over(self.bucket.as_ref()?, self.etcd.settings().id);
-        let (promoted, last) = tokio::join!(self.find_promotion(), last);
-        promoted.or(last.ok().flatten().map(Site::HandedOver))
-    }
-
-    async fn find_promotion(&self) -> Option<Site> {
-        let found = succession::promotion(self.bucket.as_ref()?, self.etcd.settings().id).await;
-        let warn = |cause: &_| tracing::warn!(%cause, "a promotion of another site would go unnoticed");
-        let promotion = found.inspect_err(warn).ok()??;
-        Some(Site::Superseded(promotion.successor))
+    async fn find_any_marker(&self) -> Result<Option<Site>, backup::Error> {
+        let Some(bucket) = &self.bucket else { return Ok(None) };
+        let cluster = self.etcd.settings().id;
+        let found =
+            tokio::join!(succession::promotion(bucket, cluster), succession::hand_over(bucket, cluster));
+        match found {
+            (Ok(Some(promotion)), _) => Ok(Some(Site::Superseded(promotion.successor))),
+            (_, Ok(Some(last))) => Ok(Some(Site::HandedOver(last))),
+            (Ok(None), Ok(None)) => Ok(None),
+            (Err(cause), _) => {
+                tracing::warn!(%cause, "a promotion of another site would go unnoticed");
+                Err(cause)
+            }
+            (_, Err(cause)) => Err(cause),
+        }
     }
 
     async fn note(&self, ended: Site) -> Error {
