@@ -62,6 +62,53 @@ pub async fn set_storage_state(
     .await
 }
 
+/// The right to begin or cancel one drain. It lapses if another is begun or cancelled first, so what was checked
+/// since it was taken still holds.
+#[derive(Clone, Copy, Debug)]
+pub struct DrainTurn(Revision);
+
+impl DrainTurn {
+    /// Take it before reading the nodes' records.
+    pub async fn take(store: &impl Store) -> Result<Self, Error> {
+        Ok(Self(revision_of(&store.get::<()>(key::CATALOGUE_TOUCHED.into()).await?)))
+    }
+
+    /// Returns false if the turn has lapsed, or the node's record is no longer `known`. The write counts as a change
+    /// of the catalogue, so that a restored store [gets it back](crate::reinstate).
+    pub async fn set_state(
+        self,
+        store: &impl Store,
+        name: &str,
+        known: &StorageRecord,
+        state: StorageState,
+    ) -> Result<bool, Error> {
+        let changed = Op::put(key::storage(name), &StorageRecord { state, ..known.clone() });
+        let txn = Txn::of([changed, Op::put(key::CATALOGUE_TOUCHED.into(), &())])
+            .guarded(key::CATALOGUE_TOUCHED.into(), self.0)
+            .holding(key::storage(name), known);
+        Ok(store.transact(txn).await?.guards_held)
+    }
+}
+
+/// Begins and cancels drains, so that they are as in these `later` records. What is said of a lost disk, or of another, stands.
+pub(crate) async fn reinstate_drains(
+    store: &impl Store,
+    later: &BTreeMap<NodeName, StorageRecord>,
+) -> Result<(), Error> {
+    for (name, found) in storage_nodes(store).await? {
+        let Some(wanted) = later.get(&name).filter(|wanted| wanted.state != StorageState::Lost) else {
+            continue;
+        };
+        let differs = |known: &StorageRecord| !known.has_lost(wanted.disk) && known.state != wanted.state;
+        if differs(&found) {
+            let update =
+                |known: Option<_>| Some(StorageRecord { state: wanted.state, ..known.filter(differs)? });
+            update_storage(store, &name, update).await?;
+        }
+    }
+    Ok(())
+}
+
 async fn update_storage(
     store: &impl Store,
     name: &str,

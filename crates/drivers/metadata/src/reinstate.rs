@@ -16,7 +16,7 @@ use crate::kv::{Op, Store, Txn};
 use crate::origin::{Origin, being_written_by};
 use crate::rebuild::Filling;
 use crate::roll_call::{self, Reading};
-use crate::{Error, copy, key, starts};
+use crate::{Error, cluster, copy, key, starts};
 
 /// A node's copy.
 #[derive(Clone, Copy)]
@@ -123,6 +123,8 @@ async fn replace(
         last.extend(starts::restored(None));
     }
     Filling::under(store, guards.clone(), overtaken).write(writes).await?;
+    // A node whose drain has ended may be switched off at any time, and must not come back into service.
+    cluster::reinstate_drains(store, &copy::storage_nodes(held.records)?).await?;
     // If the store has been restored again meanwhile, it may have the first claim and lack some of those writes.
     Filling::under(store, claim(guards).await?, overtaken).write([last]).await
 }

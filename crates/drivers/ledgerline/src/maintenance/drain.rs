@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use ledger::reconcile::{Outlook, Roster};
-use ledger::{Presence, StorageState, Time};
+use ledger::{Presence, StorageRecord, StorageState, Time};
+use metadata::cluster::DrainTurn;
 use metadata::{Client, Error, cluster, copy, seats};
 
 use super::spread::Layout;
@@ -34,26 +35,10 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let name = args.node.as_str();
     args.access.run(async |etcd| {
-        match (storage_node(&etcd, name).await?.state, args.cancel) {
-            (StorageState::Lost, _) => bail!(
-                "{name} has been forgotten, and takes no seats on this disk again. Keep the disk until \
-                 `ledgerline cluster verify` passes; only then may the node start on an empty data directory"
-            ),
-            (StorageState::Active, true) => {
-                println!("{name} was not draining; nothing was changed.");
-                return Ok(());
-            }
-            (StorageState::Draining, true) => {
-                cluster::set_storage_state(&etcd, name, StorageState::Active).await?;
-                println!("{name} may take seats again. Those that have moved stay where they are.");
-                return Ok(());
-            }
-            (StorageState::Active | StorageState::Draining, false) => {}
+        if args.cancel {
+            return cancel(&etcd, name).await;
         }
-        ensure_no_lost_history(&etcd, name).await?;
-        check_room(&etcd, name, args.even_if_racks_are_too_few).await?;
-        check_seats_can_move(&etcd, name).await?;
-        cluster::set_storage_state(&etcd, name, StorageState::Draining).await?;
+        begin(&etcd, name, args.even_if_racks_are_too_few).await?;
         await_empty(&etcd, name).await?;
         Waiting::during("other nodes are copying the catalogue", await_catalogue_elsewhere(&etcd)).await?;
         ensure_no_lost_history(&etcd, name).await?;
@@ -61,6 +46,43 @@ pub fn run(args: &Args) -> Result<()> {
         println!("If it is to stay off, then run `ledgerline storage forget {name} --yes`, so that no roll call waits for it.");
         Ok(())
     })
+}
+
+/// Drains that are begun together must not each count on the others' nodes.
+async fn begin(etcd: &Client, name: &str, may_give_up_racks: bool) -> Result<()> {
+    loop {
+        let (turn, known) = take_turn(etcd, name).await?;
+        ensure_no_lost_history(etcd, name).await?;
+        check_room(etcd, name, may_give_up_racks).await?;
+        check_seats_can_move(etcd, name).await?;
+        if turn.set_state(etcd, name, &known, StorageState::Draining).await? {
+            return Ok(());
+        }
+    }
+}
+
+async fn cancel(etcd: &Client, name: &str) -> Result<()> {
+    loop {
+        let (turn, known) = take_turn(etcd, name).await?;
+        if known.state == StorageState::Active {
+            println!("{name} was not draining; nothing was changed.");
+            return Ok(());
+        }
+        if turn.set_state(etcd, name, &known, StorageState::Active).await? {
+            println!("{name} may take seats again. Those that have moved stay where they are.");
+            return Ok(());
+        }
+    }
+}
+
+async fn take_turn(etcd: &Client, name: &str) -> Result<(DrainTurn, StorageRecord)> {
+    let (turn, known) = (DrainTurn::take(etcd).await?, storage_node(etcd, name).await?);
+    ensure!(
+        known.state != StorageState::Lost,
+        "{name} has been forgotten, and takes no seats on this disk again. Keep the disk until \
+         `ledgerline cluster verify` passes; only then may the node start on an empty data directory"
+    );
+    Ok((turn, known))
 }
 
 async fn check_room(etcd: &Client, name: &str, may_give_up_racks: bool) -> Result<()> {
