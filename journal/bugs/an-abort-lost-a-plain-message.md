@@ -13,7 +13,7 @@ A topic is added to a transaction once, with no count of messages. Nothing that 
 | Hold the receipt until the transaction ends | The client commits only when it has all receipts. |
 | Show the batch after an abort | That delivers aborted messages. |
 
-**Fix.** A transaction's batch of two or more is refused, also after the abort, with an error that names the remedies. A batch of one cannot be mixed. A producer or a namespace can declare that it never mixes.
+**Fix.** A transaction's batch of two or more is refused, also after the abort, with an error that names the remedies. A batch of one cannot be mixed, although [Go's may be plain](gos-plain-send-died-with-an-abort.md). A producer or a namespace can declare that it never mixes.
 
 **Cost.** A Java program that batches in transactions must declare that, or turn batching off. The changelog has the step.
 

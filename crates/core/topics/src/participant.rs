@@ -59,6 +59,8 @@ pub struct Share {
     pub ledgers: SmallVec<[LedgerId; 2]>,
     /// How many of its entries are appended and not confirmed.
     pub unconfirmed: u32,
+    /// The topics for which this owner has appended or refused a [doubtful](Membership::is_doubtful) send of it.
+    pub labelled: SmallVec<[LedgerId; 2]>,
     /// Whether the coordinator is to hear that its commit is saved.
     pub owes_report: bool,
     /// The producers whose queues begin with a send of it.
@@ -154,6 +156,7 @@ impl Participant {
             asked_at: now.time,
             ledgers: SmallVec::new(),
             unconfirmed: 0,
+            labelled: SmallVec::new(),
             owes_report: false,
             producers: SmallVec::new(),
             acks: Vec::new(),

@@ -182,3 +182,52 @@ fn a_plain_batch_outwaits_a_worker_that_is_stuck_at_the_last_owner() {
     rig.ask_all(B, send_in(id, send("unbatched", 7)));
     assert_eq!(rig.stored(), [7, 0]);
 }
+
+fn is_refused(heard: &[Command]) -> bool {
+    matches!(heard.first(), Some(Command::SendError(error)) if error.message.contains("DisableBatching"))
+}
+
+#[test]
+fn a_later_batch_that_names_an_open_transaction_may_be_plain_and_waits_for_the_commit() {
+    for takes_over in [false, true] {
+        let mut rig = with_gos_producer();
+        let id = rig.announce();
+        rig.ask_all(A, send_in(id, batch(0, 1)));
+        if takes_over {
+            rig.crash();
+            assert_eq!(rig.return_as(A, 1), None);
+            assert!(!is_refused(&rig.ask_all(A, send_in(id, batch(0, 1)))), "a resend is no later batch");
+            rig.pass(100);
+        }
+        let heard = rig.ask_all(A, send_in(id, batch(1, 1)));
+        assert!(is_refused(&heard), "{heard:?}");
+        assert_eq!(rig.stored(), [0]);
+        rig.end(id, Ending::Commit).unwrap();
+        assert_eq!(rig.return_as(B, 2), None);
+        rig.ask_all(B, send_in(id, batch(1, 1)));
+        rig.pass_seconds(1);
+        assert_eq!(rig.stored(), [0, 1]);
+    }
+}
+
+#[test]
+fn a_batch_behind_a_refused_one_of_the_transaction_may_be_plain_too() {
+    let mut rig = with_gos_producer();
+    let id = rig.begin();
+    assert!(is_refused(&rig.ask_all(A, send_in(id, batch(0, 2)))));
+    assert_eq!(rig.return_as(B, 1), None);
+    let heard = rig.ask_all(B, send_in(id, batch(2, 1)));
+    assert!(is_refused(&heard), "{heard:?}");
+}
+
+#[test]
+#[should_panic(expected = "a plain message has a receipt, and is void")]
+fn known_issue_a_plain_batch_outlives_the_abort_of_a_transaction_whose_send_never_came() {
+    let mut rig = with_gos_producer();
+    let id = rig.announce();
+    let heard = rig.ask_all(A, send_in(id, batch(1, 1)));
+    rig.end(id, Ending::Abort).unwrap();
+    rig.consume(B, reader(pulsar_wire::MessageId::EARLIEST), 10);
+    let is_delivered = rig.heard(B).iter().any(|command| matches!(command, Command::Message(_)));
+    assert!(is_refused(&heard) || is_delivered, "a plain message has a receipt, and is void");
+}

@@ -82,9 +82,11 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
         Verdict::New(stamp) => stamp,
         verdict => return duplicates::carry_out(shard, incoming, verdict, &metadata, cx),
     };
-    if (summary.is_chunk || topic.producers.uploads.is_some())
-        && !chunks::admit(shard, incoming, &metadata, cx)
-    {
+    let has_uploads = topic.producers.uploads.is_some();
+    if summary.has_transaction && !is_surely_member(shard, incoming, &metadata, cx) {
+        return;
+    }
+    if (summary.is_chunk || has_uploads) && !chunks::admit(shard, incoming, &metadata, cx) {
         return;
     }
     if let Some(throttles) = &mut shard.table[ledger].subscriptions.throttles
@@ -253,6 +255,24 @@ fn admit_to_transaction(
         return true;
     }
     false
+}
+
+/// Returns whether a new send in a transaction may be stored. If not, it has been refused.
+#[inline(never)]
+fn is_surely_member(
+    shard: &mut Shard,
+    incoming: Incoming,
+    metadata: &Metadata,
+    cx: &mut Context<impl Log, impl Events>,
+) -> bool {
+    let Incoming { ledger, producer, .. } = incoming;
+    let may_be_plain = |member| sends::may_be_plain(shard, (ledger, producer), member, cx.shared);
+    let is_refused = Membership::of(metadata).is_some_and(may_be_plain);
+    if is_refused {
+        shard.table[ledger].producers.names.retract(producer.name);
+        turn_down(shard, incoming, Unfit::Refused(sends::MAY_BE_PLAIN.into()), cx);
+    }
+    !is_refused
 }
 
 /// Why a send is not stored, whatever else its producer has sent.

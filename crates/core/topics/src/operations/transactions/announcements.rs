@@ -5,7 +5,7 @@ use ledger::{LedgerId, Time};
 use message::{Metadata, TransactionId};
 use records::TopicName;
 
-use super::queries;
+use super::{queries, sends};
 use crate::api::transactions::{Announcer, Caller, Fault, Letter};
 use crate::api::{Address, Events, Request};
 use crate::log::Action;
@@ -103,7 +103,7 @@ fn judge(
     let client = shared.connections.client(address.client);
     if metadata.message_count() > 1
         && client.hides_transactions()
-        && !(producer.has_unmixed_batches || shared.policies.has_unmixed_batches(&topic.name))
+        && !sends::is_unmixed(producer, topic, shared)
         && let Some(announcements) = &mut topic.announcements
         && let Some(name) = topic.producers.names.get(producer.name)
     {

@@ -16,12 +16,16 @@ use crate::participant::{Membership, Queued};
 use crate::shard::Shard;
 use crate::shared::{Context, Producer, Shared};
 use crate::stored::Record;
-use crate::topic::Life;
+use crate::topic::{Life, Topic};
 
 const UNBATCH: &str = "create the producer with DisableBatching";
 const MAY_BE_MIXED: &str = "a transaction's batch of several messages may have plain ones too, which an abort would \
      lose; create the producer with enableBatching(false), or, if it sends only in transactions, with the property \
      unmixed-batches=true; `ledgerline namespaces set --unmixed-batches true` says that of all a namespace's producers";
+
+pub const MAY_BE_PLAIN: &str = "this client names a transaction in every batch after that transaction's first, so this may be a \
+     plain message, which an abort would lose; create the producer with DisableBatching, or, if it sends only in \
+     transactions, with the property unmixed-batches=true";
 
 /// Why a send of a transaction is not stored.
 pub enum Rejection {
@@ -76,7 +80,7 @@ pub fn enqueue(
 
 /// Whether a send of a transaction whose status is known may be stored.
 pub fn check(
-    shard: &Shard,
+    shard: &mut Shard,
     (address, ledger, producer): (Address, LedgerId, Producer),
     Membership { id, is_doubtful }: Membership,
     metadata: &Metadata,
@@ -87,8 +91,7 @@ pub fn check(
         return Err(Rejection::Other("a non-persistent topic takes no part in transactions".into()));
     }
     // Nothing in a batch says which of its messages are the transaction's.
-    let is_unmixed = producer.has_unmixed_batches || shared.policies.has_unmixed_batches(&topic.name);
-    if metadata.message_count() > 1 && !is_doubtful && !is_unmixed {
+    if metadata.message_count() > 1 && !is_doubtful && !is_unmixed(producer, topic, shared) {
         return Err(Rejection::Other(MAY_BE_MIXED.into()));
     }
     let status = shard.participant.as_ref().and_then(|participant| participant.status(id));
@@ -99,6 +102,7 @@ pub fn check(
     let fault = match status.expect("the send has waited for it") {
         Status::Open(subject) if *subject != shared.connections.subject(address.client) => Fault::Unknown,
         Status::Open(_) if is_doubtful && metadata.message_count() > 1 => {
+            note_label(shard, id, ledger);
             return Err(Rejection::Other(format!(
                 "this client may have batched a transaction's message with others; {UNBATCH}"
             )));
@@ -121,6 +125,35 @@ pub fn check(
         false if may_be_refused => Rejection::Late(reason),
         false => Rejection::Other(reason),
     })
+}
+
+pub fn is_unmixed(producer: Producer, topic: &Topic, shared: &Shared) -> bool {
+    producer.has_unmixed_batches || shared.policies.has_unmixed_batches(&topic.name)
+}
+
+/// Whether a new send that has passed the [`check`] must be refused all the same. Only the first doubtful one is surely the
+/// transaction's, since it is what made the client take up the label.
+pub fn may_be_plain(
+    shard: &mut Shard,
+    (ledger, producer): (LedgerId, Producer),
+    Membership { id, is_doubtful }: Membership,
+    shared: &Shared,
+) -> bool {
+    let topic = &shard.table[ledger];
+    if !is_doubtful || is_unmixed(producer, topic, shared) {
+        return false;
+    }
+    let is_stored = topic.withheld.as_ref().is_some_and(|it| it.transactions().any(|(other, _)| other == id));
+    !note_label(shard, id, ledger) || is_stored
+}
+
+/// Returns whether it is the first that this owner has seen.
+fn note_label(shard: &mut Shard, id: TransactionId, ledger: LedgerId) -> bool {
+    let share = shard.participant.as_mut().and_then(|participant| participant.shares.get_mut(&id));
+    let labelled = &mut share.expect("the send has waited for its status").labelled;
+    let is_first = !labelled.contains(&ledger);
+    labelled.extend(is_first.then_some(ledger));
+    is_first
 }
 
 /// An entry of the transaction has been appended. The transaction is not settled before that is confirmed.
