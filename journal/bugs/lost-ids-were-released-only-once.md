@@ -13,9 +13,6 @@ A restore puts every guest in doubt, and also the later guests of a session that
 
 ## What is left
 
-A deletion raises no doubt if the device had dropped all its filters in that topic while it still held an ID. Its return then looks like one to a topic that has removed an idle guest.
-To release all IDs at each of those would keep rumqttc out in plain use.
-
 A session seems younger than the restore if the original's clock was ahead by more than its age. The IDs of a topic that it first used after the point are then not released.
 
 ## What no broker can mend

@@ -169,6 +169,64 @@ def filters_wait_for_room(folder):
         return is_back and truck.ends.empty(), f"its subscription is back: {is_back}"
 
 
+def deleted_subscription_waits_for_room(folder):
+    """The same if only its subscription has been deleted, and another has taken the room. It can publish meanwhile."""
+    with fleet(folder, brokers=1) as (cluster, client):
+        truck, path = Truck("truck"), "persistent/public/default/mqtt"
+        truck.subscribe("orders")
+        truck.leave()
+        is_away = lambda: not cluster.must("GET", f"{path}/stats")["subscriptions"]["mqtt:truck"]["consumers"]
+        require(wait_until(is_away, PATIENCE), "it has not left")
+        cluster.must("POST", "namespaces/public/default/maxSubscriptionsPerTopic", 2 if CONTROL else 1)
+        cluster.must("DELETE", f"{path}/subscription/mqtt:truck")
+        restart(cluster, "broker")
+        service = client.subscribe("mqtt", "service")
+        truck = Truck("truck")
+        for number in range(3):
+            truck.publish("scans", str(number), 1)
+            wait_until(lambda: len(truck.acks) == truck.sent or not truck.ends.empty(), PATIENCE)
+        service.unsubscribe()
+        is_back = wait_until(lambda: "mqtt:truck" in cluster.must("GET", f"{path}/subscriptions"), PATIENCE)
+        return is_back and truck.ends.empty(), f"its subscription is back: {is_back}; it was sent away {truck.ends.qsize()} times"
+
+
+def share_finds_no_room(folder):
+    """A truck's new topic has room for its own subscription, but not for its share. It subscribes again, and misses no order."""
+    with fleet(folder, brokers=1) as (cluster, client):
+        truck = Truck("truck")
+        for name in ("orders", "$share/fleet/jobs"):
+            truck.subscribe(name)
+        truck.leave()
+        cluster.must("POST", "namespaces/public/default/maxSubscriptionsPerTopic", 2 if CONTROL else 1)
+        cluster.must("DELETE", "persistent/public/default/mqtt?force=true")
+        restart(cluster, "broker")
+        producer = client.create_producer("mqtt")
+        producer.send(b"first", partition_key="orders")
+        truck = Truck("truck")
+        truck.subscribe("orders")
+        producer.send(b"second", partition_key="orders")
+        came = truck.until(b"second")
+        return len(came) == 1, f"{len(came)} of 1 orders had waited"
+
+
+def retention_in_a_remade_topic(folder):
+    """A truck is away while its topic is deleted, made again, and sent an order. Nothing is retained that all have acked."""
+    with fleet(folder, brokers=1) as (cluster, client):
+        truck, path = Truck("truck"), "persistent/public/default/mqtt"
+        truck.subscribe("orders")
+        truck.leave()
+        cluster.must("DELETE", f"{path}?force=true")
+        producer = client.create_producer("mqtt")
+        producer.send(b"first", partition_key="orders")
+        if not CONTROL:
+            cluster.must("POST", "namespaces/public/default/retention", {"retentionTimeInMinutes": 0, "retentionSizeInMB": 0})
+            wait_until(lambda: cluster.must("GET", f"{path}/stats")["storageSize"] == 0, 2 * PATIENCE)
+        truck = Truck("truck")
+        producer.send(b"second", partition_key="orders")
+        came = truck.until(b"second")
+        return len(came) == 1, f"{len(came)} of 1 orders had waited"
+
+
 def unsubscribes_from_a_deleted_topic(folder):
     """A truck drops one of two filters while their topic cannot be made again. Only the other comes back."""
     with fleet(folder, brokers=1, levels=1) as (cluster, client):
@@ -262,4 +320,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, deleted_topic_without_etcd, remade_topic_without_etcd, topic_is_remade_after_its_return, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, deleted_subscription_waits_for_room, share_finds_no_room, retention_in_a_remade_topic, deleted_topic_without_etcd, remade_topic_without_etcd, topic_is_remade_after_its_return, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]

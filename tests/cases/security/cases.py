@@ -15,7 +15,13 @@ import harness
 import logins
 import odd_provider
 import rights
-from devices import confined_truck, consume_is_revoked_and_granted, unsubscribes_without_the_right, will_after_revocation
+from devices import (
+    confined_truck,
+    consume_is_granted_after_a_deletion,
+    consume_is_revoked_and_granted,
+    unsubscribes_without_the_right,
+    will_after_revocation,
+)
 from harness import CONTROL, PROGRAMS, by_name
 from secured import *
 from wire import CLOSE_PRODUCER, FLOW, PRODUCER, PRODUCER_SUCCESS, SEND_RECEIPT, SUCCESS, encode, frame, message, subscription
@@ -390,6 +396,7 @@ CASES = by_name(
     swelling_batches,
     relayed_question,
     consume_is_revoked_and_granted,
+    consume_is_granted_after_a_deletion,
     unsubscribes_without_the_right,
     confined_truck,
     will_after_revocation,

@@ -103,6 +103,26 @@ def consume_is_revoked_and_granted(_folder):
         return came == 20, f"{came} of 20 orders came after the grant"
 
 
+def consume_is_granted_after_a_deletion(_folder):
+    """A truck returns to a deleted topic while it may not consume. Its filter comes back with the right, from that topic's start."""
+    with Cluster(f"broker:mqtt=127.0.0.1:{MQTT_PORT}") as cluster:
+
+        def truck(rights):
+            return Truck("truck", user="any", token=cluster.token("truck", f"public/default={rights}"), authority=cluster.authority)
+
+        device = truck("produce,consume")
+        device.subscribe("orders")
+        device.leave()
+        cluster.http("DELETE", "/admin/v2/persistent/public/default/mqtt?force=true", cluster.operator)
+        device = truck("produce")
+        device.publish("orders", "go", 1)
+        device.settle()
+        if "mqtt:truck" in cluster.http("GET", "/admin/v2/persistent/public/default/mqtt/subscriptions", cluster.operator)[1]:
+            return False, "it has a subscription without the right"
+        cluster.http("POST", "/admin/v2/namespaces/public/default/permissions/truck", cluster.operator, ["consume"])
+        return not device.until(b"go"), "the order came after the grant"
+
+
 def unsubscribes_without_the_right(_folder):
     """A filter that is dropped while its topic is gone, by a token that may not consume, does not return with the right."""
     with Cluster(f"broker:mqtt=127.0.0.1:{MQTT_PORT}") as cluster:

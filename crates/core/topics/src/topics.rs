@@ -16,9 +16,9 @@ use crate::operations::prefetch::{self, Errand};
 use crate::operations::requests::Sequel;
 use crate::operations::takeover::Phase;
 use crate::operations::{
-    attach, attach_consumer, attach_producer, bookmarks, create, detach, devices, dispatch, handover,
-    invariants, letters, log_events, merges, operator, paged_requests, permits, publish, relayed_requests,
-    report, requests, retention,
+    attach, attach_consumer, attach_producer, bookmarks, create, detach, device_subscriptions, dispatch,
+    handover, invariants, letters, log_events, merges, operator, paged_requests, permits, publish,
+    relayed_requests, report, requests, retention,
 };
 use crate::prefetch::{Pass, prefetch};
 use crate::quirks::SendDigest;
@@ -321,8 +321,10 @@ impl Topics {
         cx: &mut Context<impl Log, impl Events>,
     ) -> Result<(), Refusal> {
         match (self.shard.table.find(topic), wanted_from) {
-            (Some(ledger), Some(from)) => devices::open_subscription(self.ready(), ledger, name, from, cx)?,
-            (Some(ledger), None) => devices::close_subscription(self.ready(), ledger, name, cx),
+            (Some(ledger), Some(from)) => {
+                device_subscriptions::open_subscription(self.ready(), ledger, name, from, cx)?
+            }
+            (Some(ledger), None) => device_subscriptions::close_subscription(self.ready(), ledger, name, cx),
             (None, _) => {}
         }
         Ok(())

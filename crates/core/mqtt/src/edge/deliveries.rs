@@ -145,6 +145,7 @@ impl Deliveries {
             Parcel::ReleaseAllBut(spared) => {
                 for number in (0..NUMBERS).filter(|number| !spared.contains(number)) {
                     let Some(pid) = packet_id(true, index, number, links) else { return };
+                    self.in_flight.remove(&pid.value());
                     links.socket.send(pubrel(pid), cx.driver);
                 }
             }

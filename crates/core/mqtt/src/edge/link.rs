@@ -65,6 +65,10 @@ pub struct Link {
     pub subscriber: Option<Box<Subscriber>>,
     /// Its home's copy of its filters. Once the topic has answered, those that only one of the two has.
     pub expected: Vec<Filter>,
+    /// Whether the session has ever had a filter here.
+    pub has_had_filters: bool,
+    /// Whether those that are expected wait for the right to consume.
+    pub awaits_right: bool,
 }
 
 /// What a link needs once its guest has had a filter.
@@ -143,6 +147,8 @@ impl Link {
             releasing: Retry::default(),
             subscriber: None,
             expected: Vec::new(),
+            has_had_filters: false,
+            awaits_right: false,
         }
     }
 
@@ -196,9 +202,14 @@ impl Link {
         self.subscriber.as_mut()?.run.as_mut()
     }
 
+    /// The filters that it may put back.
+    pub fn restorable(&self) -> &[Filter] {
+        if self.awaits_right { &[] } else { &self.expected }
+    }
+
     /// Asks the topic and the home for the filters that either lacks.
     pub fn restore_filters(&mut self) {
-        if self.expected.is_empty() {
+        if self.restorable().is_empty() {
             return;
         }
         let added = self.expected.iter().map(|filter| (filter.clone(), false)).collect();
@@ -376,10 +387,10 @@ impl Link {
         };
         if *is_copying {
             lane.post(to_home(lane, &me.session, HomeAsk::Copy(me.edge, self.topic.clone(), change)));
-        } else if self.expected.is_empty() {
-            self.tell(GuestAsk::Change(change), index, me, lane);
+        } else if self.has_had_filters {
+            self.tell(GuestAsk::PutBack(self.restorable().to_vec(), change), index, me, lane);
         } else {
-            self.tell(GuestAsk::PutBack(self.expected.clone(), change), index, me, lane);
+            self.tell(GuestAsk::Change(change), index, me, lane);
         }
     }
 

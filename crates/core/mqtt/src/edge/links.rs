@@ -97,10 +97,20 @@ impl Links {
     /// Begins the runs that are missing. A token that lacks the right gets none, and its messages wait until it has that.
     pub fn begin_runs(&mut self, cx: &Cx) {
         for link in self.all.iter_mut().filter(|link| link.lacks_run()) {
-            if self.pass.as_ref().is_none_or(|pass| pass.rights.allow_on(&link.topic, &[Right::Consume])) {
+            if may_consume(self.pass.as_deref(), &link.topic) {
                 link.begin_run(cx.lane);
             }
         }
+    }
+
+    /// Lets the filters that have waited for a right be put back, once it is granted. Returns whether there are any.
+    pub fn note_grants(&mut self) -> bool {
+        let mut has_any = false;
+        for link in self.all.iter_mut().filter(|link| link.awaits_right) {
+            link.awaits_right = !may_consume(self.pass.as_deref(), &link.topic);
+            has_any |= !link.restorable().is_empty();
+        }
+        has_any
     }
 
     pub fn add(&mut self, topic: TopicName, stage: Stage, cx: &Cx) -> &mut Link {
@@ -109,4 +119,8 @@ impl Links {
         self.all.push(Link::new(topic, self.me.levels, stage, cx.lane));
         self.all.last_mut().expect("it has just been added")
     }
+}
+
+pub fn may_consume(pass: Option<&Pass>, topic: &TopicName) -> bool {
+    pass.is_none_or(|pass| pass.rights.allow_on(topic, &[Right::Consume]))
 }

@@ -101,6 +101,7 @@ pub fn on_changed(index: usize, serial: u64, is_made: bool, links: &mut Links) -
     if !is_made {
         return true;
     }
+    link.has_had_filters |= !change.added.is_empty();
     link.expected.retain(|filter| change.added.iter().all(|(added, _)| added.text != filter.text));
     let before = subscriber.bytes();
     subscriber.filters.retain(|text| !change.removed.contains(text));

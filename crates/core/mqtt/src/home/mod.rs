@@ -372,8 +372,9 @@ impl Visit<'_, '_> {
     fn welcome(&mut self, edge: Edge) {
         let Some(session) = self.store.session(self.name) else { return };
         let SavedSession { birth, epoch, ref topics, .. } = *session.saved();
-        let filters_in =
-            |topic| session.filters.get(topic).map(|copy| copy.filters.clone()).unwrap_or_default();
+        let filters_in = |topic| {
+            session.filters.get(topic).filter(|copy| copy.has_had_any()).map(|copy| copy.filters.clone())
+        };
         let topics = topics.iter().map(|topic| (topic.clone(), filters_in(topic))).collect();
         self.store.post_when_durable(to_edge(edge, EdgeNews::Connected { birth, epoch, topics }));
     }

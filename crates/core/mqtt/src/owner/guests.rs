@@ -3,6 +3,8 @@
 //! A guest with filters has one subscription, which acks whatever they do not match. So its offline queue is only a
 //! cursor. Each shared filter is a subscription too, which lasts while any guest has that filter.
 
+use std::collections::BTreeMap;
+
 use lane::{Lane, Protocol};
 use ledger::ShardId;
 use probe::Bug;
@@ -10,7 +12,7 @@ use records::TopicName;
 use smol_str::SmolStr;
 use topics::devices::{Beginning, Change, Filter, Objection, TopicNews};
 use topics::stored::{DeviceRecord, GuestRecord};
-use topics::{DeviceStore, Guest};
+use topics::{DeviceStore, Guest, Refusal};
 
 use super::returns;
 use crate::names::{is_shared, matches, stem_of};
@@ -101,11 +103,24 @@ impl Host<'_> {
         }
     }
 
+    /// Makes a guest's subscription again, if it has been deleted. A connection that has outlived that misses nothing since.
+    pub fn remake(
+        self,
+        number: u64,
+        name: &str,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) -> Result<(), Refusal> {
+        let cut = self.store(lane).guest(number).and_then(|guest| guest.cuts.get(name).copied());
+        lane.keep_subscription(self.1, name, Some(cut.map_or(Beginning::End, Beginning::At)), out)
+    }
+
     /// Makes a change, unless it is a repeat. First it puts back those filters of the home's `copy` that the guest lacks.
+    /// There is a copy once the session has had any here.
     pub fn change(
         self,
         number: u64,
-        (copy, change): (Vec<Filter>, Change),
+        (copy, change): (Option<Vec<Filter>>, Change),
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) -> Result<(), String> {
@@ -114,12 +129,19 @@ impl Host<'_> {
             return Ok(());
         };
         let is_lost = |filter: &Filter| guest.filters.iter().all(|(own, _)| own.text != filter.text);
-        let added: Vec<_> = copy.into_iter().filter(is_lost).map(|filter| (filter, false)).collect();
-        if !added.is_empty() {
-            let lost = Change { serial: guest.changes, added, removed: Vec::new() };
+        let is_forgotten = copy.is_some() && !guest.has_subscribed;
+        let mut lost: BTreeMap<SmolStr, Vec<_>> = BTreeMap::new();
+        for filter in copy.into_iter().flatten().filter(is_lost) {
+            lost.entry(subscription_of(&guest.name, &filter).clone()).or_default().push((filter, false));
+        }
+        let serial = guest.changes;
+        if is_forgotten {
             returns::note_deletion(number, store);
-            // If there is no room for them, the edge tries again later.
-            _ = self.apply(number, (lost, Beginning::Start), lane, out);
+        }
+        // If a subscription finds no room, the others are still made. The edge tries again later.
+        for added in lost.into_values().rev() {
+            let change = Change { serial, added, removed: Vec::new() };
+            _ = self.apply(number, (change, Beginning::Start), lane, out);
         }
         self.apply(number, (change, Beginning::End), lane, out)
     }
@@ -168,9 +190,18 @@ impl Host<'_> {
             }
         }
         let needed = subscriptions_of(name, &filters);
+        let is_new_share =
+            |name: &&SmolStr| is_shared(name) && !store.has_filter(name) && !store.has_subscription(name);
+        let late: Vec<_> = needed.iter().filter(is_new_share).filter(|_| from == Beginning::End).collect();
         let mut admitted = if growth > 0 { store.admit(self.1.namespace(), growth) } else { Ok(()) };
         for name in needed.iter().filter(|_| !probe::planted(Bug::CursorAfterRetained)) {
-            admitted = admitted.and_then(|()| lane.keep_subscription(self.1, name, Some(from), out));
+            admitted = admitted.and_then(|()| {
+                if had.contains(name) {
+                    self.remake(number, name, lane, out)
+                } else {
+                    lane.keep_subscription(self.1, name, Some(from), out)
+                }
+            });
         }
         if let Err(refusal) = admitted {
             self.close_unused(needed.into_iter().filter(|name| !had.contains(name)).collect(), lane, out);
@@ -178,6 +209,9 @@ impl Host<'_> {
         }
         let store = &mut self.store(lane);
         store.change_guest(number, GuestRecord::Filters(change.serial, filters));
+        for name in late {
+            store.change(DeviceRecord::ShareBegan(name.clone(), Some(store.end())));
+        }
         for text in further {
             store.change_guest(number, GuestRecord::Undecided(text, undecided.clone()));
         }

@@ -232,11 +232,13 @@ impl Owner {
                     store.post_when_durable(letter);
                 }
             }
-            GuestAsk::Change(change) => self.change(host, (asker, number), (Vec::new(), change), lane, out),
-            GuestAsk::PutBack(copy, change) => self.change(host, (asker, number), (copy, change), lane, out),
+            GuestAsk::Change(change) => self.change(host, (asker, number), (None, change), lane, out),
+            GuestAsk::PutBack(copy, change) => {
+                self.change(host, (asker, number), (Some(copy), change), lane, out)
+            }
             GuestAsk::ChangeFromStart(change) => {
                 let copy = change.added.iter().map(|(filter, _)| filter.clone()).collect();
-                self.change(host, (asker, number), (copy, change), lane, out);
+                self.change(host, (asker, number), (Some(copy), change), lane, out);
             }
             GuestAsk::Listen { run, levels } => {
                 self.outlets.listen((topic.clone(), asker), (number, epoch), (run, levels), lane, out);
@@ -256,7 +258,7 @@ impl Owner {
         &mut self,
         host: Host,
         (asker, number): (Asker, u64),
-        (copy, change): (Vec<Filter>, Change),
+        (copy, change): (Option<Vec<Filter>>, Change),
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) {

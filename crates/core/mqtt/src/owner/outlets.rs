@@ -8,10 +8,10 @@ use lane::{Lane, Protocol};
 use ledger::Epoch;
 use records::TopicName;
 use topics::Attachment;
-use topics::devices::{Answer, Beginning, Segment, TopicNews};
+use topics::devices::{Answer, Objection, Segment, TopicNews};
 
 use super::client::{self, Client, Heard};
-use super::guests::subscriptions_of;
+use super::guests::{Host, subscriptions_of};
 use super::outlet::{Broken, Outlet};
 use super::tap::{Tap, WINDOW_MAX};
 use crate::letters::Asker;
@@ -79,15 +79,27 @@ impl Outlets {
         let Ok(store) = outlet.store(lane) else { return };
         let Some(guest) = store.guest(number) else { return };
         let (name, needed) = (guest.name.clone(), subscriptions_of(&guest.name, &guest.filters));
+        let cuts = guest.cuts.clone();
         for tap in outlet.taps.extract_if(.., |tap| !needed.contains(&tap.subscription)) {
             self.by_consumer.remove(&tap.consumer);
             client::close(tap.consumer, lane, out);
         }
         for subscription in needed {
-            if outlet.taps.iter().all(|tap| tap.subscription != subscription) {
-                let consumer = client.attach(&outlet.topic, Tap::role(&subscription, &name), lane, out);
-                self.by_consumer.insert(consumer, number);
-                outlet.taps.push(Tap::new(consumer, subscription));
+            if outlet.taps.iter().any(|tap| tap.subscription == subscription) {
+                continue;
+            }
+            match Host(outlet.shard, &outlet.topic).remake(number, &subscription, lane, out) {
+                Ok(()) => {
+                    let consumer = client.attach(&outlet.topic, Tap::role(&subscription, &name), lane, out);
+                    self.by_consumer.insert(consumer, number);
+                    outlet.taps.push(Tap::new(consumer, subscription));
+                }
+                // Only a connection that has begun without the subscription knows that it must keep trying.
+                Err(refusal) if cuts.contains_key(&subscription) => {
+                    let news = TopicNews::Refused(Objection::Unfit(refusal.to_string()));
+                    lane.post(outlet.asker.answer(&outlet.topic, news));
+                }
+                Err(_) => {}
             }
         }
     }
@@ -144,13 +156,9 @@ impl Outlets {
                 if let Some(objection) = objection {
                     lane.post(outlet.asker.answer(&outlet.topic, TopicNews::Refused(objection)));
                 } else if outlet.store(lane).is_ok() {
-                    // An operator may have deleted it. The device stays, and must miss nothing until its next run.
-                    _ = lane.keep_subscription(
-                        &outlet.topic,
-                        &outlet.taps[index].subscription,
-                        Some(Beginning::End),
-                        out,
-                    );
+                    // An operator may have deleted it. Retention must keep what comes until the next run.
+                    let host = Host(outlet.shard, &outlet.topic);
+                    _ = host.remake(guest, &outlet.taps[index].subscription, lane, out);
                 }
                 self.end(guest, lane, out);
             }

@@ -51,7 +51,7 @@ pub fn note_restore(number: u64, store: &mut DeviceStore) {
     store.change_guest(number, GuestRecord::Restored(restore, has_lost_ids));
 }
 
-/// A guest's filters went with a deleted topic, and so did the IDs of their deliveries.
+/// What the session had here went with a deleted topic, and so did the IDs of its deliveries.
 pub fn note_deletion(number: u64, store: &mut DeviceStore) {
     store.change_guest(number, GuestRecord::Restored(store.last_restore(), true));
 }

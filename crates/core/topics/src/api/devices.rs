@@ -53,7 +53,7 @@ impl DeviceNote {
                 NAME * (filters.len() + change.added.len() + change.removed.len())
             }
             Self::ToEdge(_, EdgeNews::Connected { topics, .. }) => {
-                topics.iter().map(|(_, filters)| NAME * (1 + filters.len())).sum()
+                topics.iter().map(|(_, filters)| NAME * (1 + filters.iter().flatten().count())).sum()
             }
             Self::ToEdge(_, EdgeNews::FromTopic(_, TopicNews::Joined { held, filters, .. })) => {
                 size_of_val(&held[..]) + NAME * filters.len()
@@ -162,8 +162,9 @@ pub enum HomeAsk {
 pub enum EdgeNews {
     /// The ticket that it has asked for.
     Invited(u64),
-    /// It has the session, which is new if the two epochs are the same. Each topic comes with the home's copy of its filters.
-    Connected { birth: u64, epoch: u64, topics: Vec<(TopicName, Vec<Filter>)> },
+    /// It has the session, which is new if the two epochs are the same. Each topic comes with the home's copy of its filters,
+    /// if it has ever had any there.
+    Connected { birth: u64, epoch: u64, topics: Vec<(TopicName, Option<Vec<Filter>>)> },
     /// It may speak as this guest, whose topic has that place in the session's list.
     Admitted { guest: u64, slot: u8 },
     /// Its end is saved.
@@ -226,7 +227,7 @@ pub enum GuestAsk {
     /// An earlier build's `PutBack`, of the filters that the change adds.
     ChangeFromStart(Change),
     /// Puts back filters of its home's copy, and then makes the change. Those that the guest lacks went with a deleted topic,
-    /// and so apply to all of this one.
+    /// and so apply to all of this one. Even without any, it says that the session has had filters under this topic's name.
     PutBack(Vec<Filter>, Change),
 }
 
@@ -237,6 +238,8 @@ pub enum Beginning {
     Start,
     /// At its next.
     End,
+    /// At this offset, or else at the first message after it.
+    At(u64),
 }
 
 /// A change to a guest's filters.

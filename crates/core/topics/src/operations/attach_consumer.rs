@@ -115,6 +115,10 @@ pub fn admit_consumer(
                 join(shard, key, request, &ranges, reader.as_ref(), cx)?,
                 joined_view.transpose()?.flatten(),
             ),
+            // It may have outlived a deleted topic. Only a guest's filters say where its subscription begins.
+            None if attach.address.client == crate::api::ClientId::DEVICES => {
+                return Err(RefusalKind::TryAgain.because("the device's subscription is gone").into());
+            }
             None => create_for(shard, ledger, request, reader.as_ref(), &quirks, demand, cx)?,
         };
     if has_place_of_seek || is_at_readers_seek {

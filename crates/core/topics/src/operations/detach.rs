@@ -188,6 +188,7 @@ pub fn unsubscribe(
     create::remove_subscription(shard, key, cx);
     if let Some(name) = durable_name {
         create::note_former_subscription(shard, key.ledger, &name, cx.now);
+        super::devices::note_cut(shard, key.ledger, &name, cx);
         bookmarks::note_unsubscribe(shard, key.ledger, &name, cx);
     }
     shard.writer.when_durable(Action::Unsubscribed(address, request_id));

@@ -11,15 +11,15 @@ use probe::Bug;
 use rand::RngExt;
 use records::TopicName;
 
-use super::{create, detach, postponed_receipts};
-use crate::api::devices::{Beginning, SessionName};
+use super::postponed_receipts;
+use crate::api::devices::SessionName;
 use crate::api::transactions::{Letter, time_of_restore};
 use crate::api::{DropReason, Events, MessageId, Refusal};
 use crate::entries::{Offset, metadata_of};
 use crate::log::Action;
 use crate::sessions::{Devices, Guest, Retained, Session};
 use crate::shard::Shard;
-use crate::shared::{Budgets, Context, Demand, Shared, SubscriptionKey};
+use crate::shared::{Budgets, Context, Demand, Shared};
 use crate::stored::{DeviceRecord, GuestRecord, Record, RecoveredEntry};
 use crate::topic::Topic;
 
@@ -341,40 +341,13 @@ pub fn review(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, im
     }
 }
 
-/// Makes sure that a topic has a durable subscription of this name. A new one begins at the topic's end.
-pub fn open_subscription(
-    shard: &mut Shard,
-    ledger: LedgerId,
-    name: &str,
-    from: Beginning,
-    cx: &mut Context<impl Log, impl Events>,
-) -> Result<(), Refusal> {
-    let topic = &shard.table[ledger];
-    if topic.subscriptions.named(name).is_none() {
-        topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
-        if from == Beginning::Start {
-            create::create_subscription(shard, ledger, name, true, topic.entries.chain.start(), cx);
-            return Ok(());
-        }
-        let key =
-            create::create_subscription(shard, ledger, name, true, topic.entries.chain.readable_end(), cx);
-        let gaps = super::latest::gaps(&shard.table[ledger]);
-        super::latest::pass(shard, key, &gaps, cx.now);
-    }
-    Ok(())
-}
-
-/// Makes sure that it has none.
-pub fn close_subscription(
-    shard: &mut Shard,
-    ledger: LedgerId,
-    name: &str,
-    cx: &mut Context<impl Log, impl Events>,
-) {
-    if let Some(subscription) = shard.table[ledger].subscriptions.named(name) {
-        let key = SubscriptionKey { ledger, id: subscription.id };
-        detach::evict_consumers(shard, key, cx);
-        create::remove_subscription(shard, key, cx);
+/// Somebody has deleted a subscription. A device that stays connected has lost only what was queued, whenever it notices.
+pub fn note_cut(shard: &mut Shard, ledger: LedgerId, name: &str, cx: &mut Context<impl Log, impl Events>) {
+    let Some(devices) = &shard.table[ledger].devices else { return };
+    let readers = devices.readers_of(name);
+    let mut store = DeviceStore::new(shard, ledger, cx.shared, cx.now);
+    for guest in readers {
+        store.change_guest(guest, GuestRecord::Cut(name.into(), store.stable_end()));
     }
 }
 

@@ -11,6 +11,7 @@ pub mod compaction;
 pub mod conditions;
 pub mod create;
 pub mod detach;
+pub mod device_subscriptions;
 pub mod devices;
 pub mod dispatch;
 pub mod feed;

@@ -219,6 +219,7 @@ fn apply_verb(
             create::remove_subscription(shard, key, cx);
             if is_durable {
                 create::note_former_subscription(shard, ledger, &name, cx.now);
+                super::devices::note_cut(shard, ledger, &name, cx);
             }
         }
     }

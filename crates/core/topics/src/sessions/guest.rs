@@ -29,6 +29,10 @@ pub struct Guest {
     pub changes: u64,
     /// Each with the offset from which it applies.
     pub filters: Vec<(Filter, u64)>,
+    /// Whether it has ever changed them. It is then kept, so that only a deletion makes the topic forget that.
+    pub has_subscribed: bool,
+    /// See [`GuestRecord::Cut`].
+    pub cuts: BTreeMap<SmolStr, u64>,
     /// The earlier entries to which some of them apply too, so that they get all of a commit.
     pub(super) undecided: BTreeMap<SmolStr, Vec<Range<u64>>>,
     /// The offsets of the retained messages that it has yet to get.
@@ -60,13 +64,18 @@ impl Guest {
 
     /// Whether nothing would be lost with it.
     pub(super) fn is_blank(&self) -> bool {
-        self.stored == 0 && self.held.is_empty() && !self.must_listen()
+        self.stored == 0 && self.held.is_empty() && !self.has_subscribed && !self.must_listen()
     }
 
     pub(super) fn bytes(&self) -> usize {
         let filters: usize = self.filters.iter().map(|(filter, _)| ITEM_BYTES + filter.text.len()).sum();
         let ranges: usize = self.undecided.values().map(|ranges| ranges.len() + 1).sum();
-        let items = ranges + self.held.len() + self.owed.len() + self.handing.len() + self.recovered.len();
+        let items = ranges
+            + self.cuts.len()
+            + self.held.len()
+            + self.owed.len()
+            + self.handing.len()
+            + self.recovered.len();
         GUEST_BYTES + self.name.len() + filters + items * ITEM_BYTES
     }
 
@@ -75,6 +84,7 @@ impl Guest {
         self.epoch = epoch;
         self.stored = 0;
         self.changes = 0;
+        self.cuts.clear();
         self.is_quiet = false;
         for since in self.held.values_mut() {
             *since = 0;
@@ -88,6 +98,10 @@ impl Guest {
             GuestRecord::Released(id) => _ = self.held.remove(&id),
             GuestRecord::Filters(changes, filters) => {
                 self.changes = changes;
+                self.has_subscribed = true;
+                self.cuts.retain(|name, _| {
+                    *name == self.name || filters.iter().any(|(filter, _)| filter.text == *name)
+                });
                 self.undecided.retain(|text, _| filters.iter().any(|(filter, _)| filter.text == *text));
                 self.filters = filters;
             }
@@ -98,6 +112,7 @@ impl Guest {
                 self.has_lost_ids = has_lost_ids;
             }
             GuestRecord::Undecided(text, ranges) => _ = self.undecided.insert(text, ranges),
+            GuestRecord::Cut(name, offset) => _ = self.cuts.insert(name, offset),
             GuestRecord::Owed(offsets) => self.owed.extend(offsets),
             GuestRecord::Paid(offset) => _ = self.owed.remove(&offset),
             GuestRecord::Handing(number, handing) => {
@@ -114,12 +129,11 @@ impl Guest {
 
     /// What follows its `Joined` in a snapshot.
     pub(super) fn save(&self) -> impl Iterator<Item = GuestRecord> {
-        let has_filters = self.changes > 0 || !self.filters.is_empty();
         let recovered = self.recovered.iter().map(|&entry| GuestRecord::Recovered(Some(entry)));
         let whole = [
             self.restore.map(|restore| GuestRecord::Restored(restore, self.has_lost_ids)),
             (self.stored > 0).then_some(GuestRecord::Stored(self.stored)),
-            has_filters.then(|| GuestRecord::Filters(self.changes, self.filters.clone())),
+            self.has_subscribed.then(|| GuestRecord::Filters(self.changes, self.filters.clone())),
             (!self.owed.is_empty()).then(|| GuestRecord::Owed(self.owed.iter().copied().collect())),
         ];
         let held = self.held.iter().map(|(&id, &since)| GuestRecord::Held(id, since));
@@ -129,6 +143,7 @@ impl Guest {
             .map(|&number| GuestRecord::Handing(number, Some(self.handing[&number])));
         let undecided =
             self.undecided.iter().map(|(text, ranges)| GuestRecord::Undecided(text.clone(), ranges.clone()));
-        whole.into_iter().flatten().chain(undecided).chain(recovered).chain(held).chain(handing)
+        let cuts = self.cuts.iter().map(|(name, &offset)| GuestRecord::Cut(name.clone(), offset));
+        whole.into_iter().flatten().chain(undecided).chain(cuts).chain(recovered).chain(held).chain(handing)
     }
 }

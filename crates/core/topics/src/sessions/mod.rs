@@ -38,6 +38,8 @@ pub struct Devices {
     pub open_keys: open_keys::OpenKeys,
     /// How many guests have each filter.
     filters: BTreeMap<SmolStr, usize>,
+    /// See [`DeviceRecord::ShareBegan`].
+    pub late_shares: BTreeMap<SmolStr, u64>,
     /// What the guests take.
     bytes: usize,
     pub charge: Option<Charge>,
@@ -105,6 +107,16 @@ impl Devices {
         self.filters.contains_key(text)
     }
 
+    /// The guests that read the subscription of this name. It is one's own, or a share.
+    pub fn readers_of(&self, name: &str) -> Vec<u64> {
+        if !self.has_filter(name) {
+            return self.number_of(name).into_iter().collect();
+        }
+        let is_reader =
+            |guest: &Guest| guest.name == name || guest.filters.iter().any(|(filter, _)| filter.text == name);
+        self.guests.iter().filter(|(_, guest)| is_reader(guest)).map(|(&number, _)| number).collect()
+    }
+
     /// What its guests and its retained messages take.
     pub fn bytes(&self) -> usize {
         self.bytes + self.retained.bytes()
@@ -170,11 +182,18 @@ impl Devices {
                 let guest = self.guests.get_mut(&number)?;
                 if let GuestRecord::Filters(_, filters) = &record {
                     recount(&mut self.filters, &guest.filters, filters);
+                    for (filter, _) in
+                        guest.filters.iter().filter(|(filter, _)| !self.filters.contains_key(&filter.text))
+                    {
+                        self.late_shares.remove(&filter.text);
+                    }
                 }
                 self.bytes -= guest.bytes();
                 guest.apply(record);
                 self.bytes += guest.bytes();
             }
+            DeviceRecord::ShareBegan(name, Some(offset)) => _ = self.late_shares.insert(name, offset),
+            DeviceRecord::ShareBegan(name, None) => _ = self.late_shares.remove(&name),
             DeviceRecord::Retained(name, message) => self.retained.set(name, message),
         }
         Some(())
@@ -206,11 +225,16 @@ impl Devices {
                 self.retained.at(offset).map(|entry| (offset, entry.clone())),
             )
         });
+        let shares = self
+            .late_shares
+            .iter()
+            .map(|(name, &offset)| DeviceRecord::ShareBegan(name.clone(), Some(offset)));
         [DeviceRecord::LastEpoch(self.last_epoch)]
             .into_iter()
             .chain(clock)
             .chain(sessions)
             .chain(guests)
+            .chain(shares)
             .chain(retained)
     }
 

@@ -41,6 +41,8 @@ pub enum DeviceRecord {
     Warrant(SessionName, Option<SmolStr>),
     /// The home's copy of this session's filters in that topic. It lasts until the session begins anew.
     Filters(SessionName, TopicName, Box<SavedFilters>),
+    /// This share began behind so many entries, or has been given them since. It lasts while any guest has that filter.
+    ShareBegan(SmolStr, Option<u64>),
 }
 
 /// See [`DeviceRecord::Filters`].
@@ -50,6 +52,13 @@ pub struct SavedFilters {
     pub as_of: (u64, u64),
     /// There may be none.
     pub filters: Vec<Filter>,
+}
+
+impl SavedFilters {
+    /// False of an earlier build's session whose topic has answered that it has none.
+    pub fn has_had_any(&self) -> bool {
+        self.as_of > (0, 0) || !self.filters.is_empty()
+    }
 }
 
 /// A change to one guest. A bare `u16` is a packet ID.
@@ -76,6 +85,8 @@ pub enum GuestRecord {
     Restored(u64, bool),
     /// This filter also applies to these earlier entries, whose transactions were open when it was added.
     Undecided(SmolStr, Vec<Range<u64>>),
+    /// A subscription of its has been deleted under its present connection, which is owed the entries from this offset on.
+    Cut(SmolStr, u64),
 }
 
 /// A guest's entry that may never have been acknowledged.

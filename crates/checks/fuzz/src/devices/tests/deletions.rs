@@ -244,3 +244,85 @@ fn an_unsubscribe_that_is_cut_short_brings_no_old_message_back() {
     rig.tick(None);
     assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 0);
 }
+
+fn has_subscription(rig: &mut Rig, name: &str) -> bool {
+    let lane = &mut rig.server.lane;
+    lane.device_store(lane.shard_of(&topic()), &topic()).is_ok_and(|store| store.has_subscription(name))
+}
+
+/// It would begin behind the first orders, or belong to no session.
+#[test]
+fn a_return_during_a_deletion_leaves_no_subscription_in_the_next_topic() {
+    let mut rig = rig_with_an_absent_truck();
+    operate(&mut rig, HOLD);
+    rig.port.is_catalogue_slow = true;
+    let (truck, _) = resumed(&mut rig, "truck");
+    rig.input(Input::ClientClosed(truck));
+    operate(&mut rig, Verb::Delete);
+    rig.port.is_catalogue_slow = false;
+    send_order(&mut rig);
+    assert!(!has_subscription(&mut rig, "mqtt:truck"));
+    let back = resumed(&mut rig, "truck");
+    assert_eq!(orders_behind_releases(&mut rig, back), 1);
+}
+
+#[test]
+fn a_share_gets_its_new_topic_s_first_orders_although_a_newcomer_has_begun_it() {
+    let (mut rig, share) = (Rig::new(Tuning::default()), "$share/billing/orders");
+    let take = |rig: &mut Rig, (worker, packets): (ClientId, Vec<Packet>)| {
+        for packet in &packets {
+            if let Packet::Publish(order) = packet {
+                exchange(rig, worker, encode(v5::Puback::new_success(order.qos_pid.pid().unwrap())));
+            }
+        }
+        rig.input(Input::ClientClosed(worker));
+        rig.tick(None);
+        payloads(&packets).len()
+    };
+    for name in ["first", "second"] {
+        let worker = connected(&mut rig, name, 3600);
+        exchange(&mut rig, worker, subscription(share));
+        take(&mut rig, (worker, Vec::new()));
+    }
+    operate(&mut rig, Verb::Delete);
+    send_order(&mut rig);
+    send_order(&mut rig);
+    let newcomer = connected(&mut rig, "newcomer", 3600);
+    assert_eq!(payloads(&exchange(&mut rig, newcomer, subscription(share))).len(), 0);
+    send_order(&mut rig);
+    let own = exchange(&mut rig, newcomer, Vec::new());
+    assert_eq!(take(&mut rig, (newcomer, own)), 1);
+    // The first return is not acked, and a restart precedes each.
+    for (name, acks, expected) in [("first", false, 2), ("first", true, 2), ("second", true, 0)] {
+        (0..8).for_each(|_| rig.tick(None));
+        rig.restart_broker();
+        (0..40).for_each(|_| rig.tick(None));
+        let (worker, packets) = resumed(&mut rig, name);
+        assert_eq!(payloads(&packets).len(), expected, "{name}");
+        take(&mut rig, (worker, if acks { packets } else { Vec::new() }));
+    }
+}
+
+#[test]
+fn a_connected_device_misses_nothing_if_its_subscription_is_deleted_between_two_runs() {
+    let mut rig = rig_with_an_absent_truck();
+    let (truck, _) = resumed(&mut rig, "truck");
+    let service = connected(&mut rig, "service", 0);
+    exchange(&mut rig, service, encode(message(1, "other", 1)));
+    for verb in [Verb::Unload, Verb::Unsubscribe { name: "mqtt:truck".into(), force: true }] {
+        rig.input(Input::Cluster(lane::Input::Admin(RequestId(0), Request { topic: topic(), verb })));
+        rig.settle(None);
+    }
+    read(&mut rig, service, &mut encode(message(2, "orders", 1)));
+    rig.settle(None);
+    assert!(!has_subscription(&mut rig, "mqtt:truck"));
+    assert_eq!(payloads(&exchange(&mut rig, truck, Vec::new())).len(), 1);
+}
+
+#[test]
+fn an_absent_device_gets_nothing_from_the_time_without_its_subscription() {
+    let mut rig = rig_with_an_absent_truck();
+    operate(&mut rig, Verb::Unsubscribe { name: "mqtt:truck".into(), force: true });
+    send_order(&mut rig);
+    assert_eq!(resumed(&mut rig, "truck").1.len(), 1);
+}

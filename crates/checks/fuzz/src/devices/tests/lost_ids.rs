@@ -109,8 +109,7 @@ fn a_client_that_answers_no_release_gets_its_queue_once_it_asks_for_level_1() {
 }
 
 #[test]
-#[should_panic(expected = "an ID that the device may hold")]
-fn known_issue_an_id_is_released_although_its_filter_was_dropped_before_the_deletion() {
+fn an_id_is_released_although_its_filter_was_dropped_before_the_deletion() {
     let mut rig = rig_with_an_absent_truck();
     send_order(&mut rig);
     let (truck, _) = resumed(&mut rig, "truck");
@@ -126,6 +125,28 @@ fn known_issue_an_id_is_released_although_its_filter_was_dropped_before_the_dele
     send_order(&mut rig);
     first.extend(exchange(&mut rig, truck, Vec::new()));
     expect_order_behind_its_release(&mut rig, (truck, first));
+}
+
+#[test]
+fn a_device_that_has_long_had_no_filter_is_sent_no_release() {
+    for filter in ["orders", "other"] {
+        let mut rig = Rig::new(Tuning::default());
+        let truck = connected(&mut rig, "truck", 3600);
+        if filter == "orders" {
+            exchange(&mut rig, truck, subscription(filter));
+        }
+        exchange(
+            &mut rig,
+            truck,
+            encode(v5::Unsubscribe::new(Pid::default(), vec![filter.try_into().unwrap()])),
+        );
+        rig.input(Input::ClientClosed(truck));
+        (0..8).for_each(|_| rig.tick(None));
+        rig.restart_broker();
+        (0..1_000).for_each(|_| rig.tick(None));
+        let (truck, _) = resumed(&mut rig, "truck");
+        assert!(matches!(exchange(&mut rig, truck, subscription("orders"))[..], [Packet::Suback(_)]));
+    }
 }
 
 /// Writes the truck's guest anew, as an earlier build has left it: without a word about restores.

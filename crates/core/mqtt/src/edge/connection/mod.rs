@@ -244,6 +244,9 @@ impl Connection {
         if keys.is_some() && matches!(self.phase, Phase::Open) {
             self.links.begin_runs(cx);
         }
+        if keys.is_some() && self.links.note_grants() {
+            self.restore_at = now.time;
+        }
         if self.restore_at <= now.time
             && !is_in_doubt
             && matches!((&self.phase, &self.pending), (Phase::Open, None))
@@ -284,7 +287,7 @@ impl Connection {
 
     fn retry_restoration(&mut self, now: Time) {
         self.restore_at = Time::NEVER;
-        if self.links.all.iter().any(|link| !link.expected.is_empty()) {
+        if self.links.all.iter().any(|link| !link.restorable().is_empty()) {
             self.restorations += 1;
             self.restore_at = now + RESTORE_AFTER * self.restorations;
             self.pending = Some(Box::new(Pending::Restoration));

@@ -7,6 +7,7 @@ use topics::devices::{EdgeNews, Filter, Objection, TopicNews};
 
 use super::{Connection, End, Phase};
 use crate::edge::link::Stage;
+use crate::edge::links::may_consume;
 use crate::edge::socket::{Cx, Refusal};
 use crate::edge::subscribing::{self, Pending};
 
@@ -59,15 +60,21 @@ impl Connection {
         Ok(())
     }
 
-    fn resume(&mut self, (birth, epoch): (u64, u64), topics: Vec<(TopicName, Vec<Filter>)>, cx: &mut Cx) {
+    fn resume(
+        &mut self,
+        (birth, epoch): (u64, u64),
+        topics: Vec<(TopicName, Option<Vec<Filter>>)>,
+        cx: &mut Cx,
+    ) {
         self.links.me.birth = birth;
         self.links.me.epoch = epoch;
         self.retry.end();
-        for (topic, mut filters) in topics.into_iter().filter(|_| birth < epoch) {
-            if self.links.pass.as_ref().is_some_and(|pass| !pass.rights.allow_on(&topic, &[Right::Consume])) {
-                filters.clear();
-            }
-            self.links.add(topic, Stage::Resuming, cx).expected = filters;
+        for (topic, copy) in topics.into_iter().filter(|_| birth < epoch) {
+            let awaits_right = !may_consume(self.links.pass.as_deref(), &topic);
+            let link = self.links.add(topic, Stage::Resuming, cx);
+            link.awaits_right = awaits_right;
+            link.has_had_filters = copy.is_some();
+            link.expected = copy.unwrap_or_default();
         }
         self.pending = Some(Box::new(Pending::Restoration));
         self.links.join_common_topic(cx);
