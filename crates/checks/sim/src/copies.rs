@@ -137,8 +137,12 @@ impl World {
         let old: BTreeSet<_> = old.into_iter().chain(forgotten).collect();
         let mut disks: Vec<_> = holders.into_iter().map(|node| self.inspect(node)).collect();
         // A restored record may name holders that have since been released, and a rebuilt one omits the bad disk that had copies.
-        let may_be_short = self.env.checker.has_restored()
-            || (self.env.checker.rebuilds() > 0 && self.nemesis.rebuilding.follows_bad_disk);
+        let is_rebuilt = self.nemesis.rebuilding.follows_bad_disk
+            && self
+                .records()
+                .into_iter()
+                .any(|(shard, it)| shard == key.shard && key.generation < it.given_up_below);
+        let may_be_short = self.env.checker.has_restored() || is_rebuilt;
         let mut disks_before: Vec<_> =
             old.iter().filter(|_| may_be_short).map(|&node| self.inspect(node)).collect();
         for (&ledger, extent) in

@@ -86,7 +86,10 @@ impl Checker {
             // A rebuild that undoes a merge lists the volume's entries under its parts.
             let stands_for = closed.stands_for();
             let in_parts = |ledger: &LedgerId| -> u64 {
-                let parts = rebuilt.values().filter(|part| stands_for.contains(&part.last()));
+                let is_part = |part: &&ledger::ClosedGeneration| {
+                    stands_for.contains(part.stands_for().start()) && stands_for.contains(&part.last())
+                };
+                let parts = rebuilt.values().filter(is_part);
                 parts.filter_map(|part| part.ledgers.get(ledger)).map(|extent| extent.entries).sum()
             };
             closed.ledgers.retain(|ledger, extent| {
