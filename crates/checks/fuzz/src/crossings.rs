@@ -320,6 +320,19 @@ fn an_owner_that_was_paused_does_not_pass_an_old_seek_on() {
     assert_eq!(scene.rig.server.lane.relays().count(), 0);
 }
 
+#[test]
+fn an_owner_that_was_paused_does_not_pass_on_a_seek_that_lay_in_its_socket() {
+    for (seconds, relays) in [(0, 1), (12, 0)] {
+        let mut scene = Scene::new("Pulsar Go v0.17.0");
+        scene.rig.now.time.0 += seconds * 1_000_000;
+        scene.rig.now.wall.0 += seconds * 1000;
+        scene.rig.send(scene.client, seek_to(scene.ids[1]));
+        scene.lose_shard();
+        scene.heard();
+        assert_eq!(scene.rig.server.lane.relays().count(), relays);
+    }
+}
+
 /// Its client drops what the other topics bring until this one has answered, and only an error has it seek again.
 #[test]
 fn a_seek_of_javas_reader_of_several_topics_never_waits_for_a_move() {

@@ -17,6 +17,7 @@ const MOVE_PATIENCE: Duration = Duration::from_secs(5);
 pub fn run(
     shards: &mut Shards,
     cluster: &Cluster,
+    awake_for: Duration,
     relays: &mut Vec<(RequestId, Request)>,
     out: &mut impl Events,
 ) {
@@ -40,7 +41,8 @@ pub fn run(
             // The answer to a seek must not come after its consumer has attached elsewhere.
             let stays = relayed.withholds_eviction
                 || shards.shared.connections.client(address.client).waits_for_its_seek();
-            if relayed.is_seek() && !stays {
+            // One that was read after a pause may have lain in its socket since that began.
+            if relayed.is_seek() && (!stays || awake_for <= PATIENCE) {
                 shards.shared.relayed_requests.finish(id, Outcome::NotNow, out);
             } else {
                 relayed.is_under_way = true;

@@ -229,7 +229,13 @@ impl Lane {
             self.shards.with_topics(shard, self.cluster.env.now, out, |topics, _| topics.wake(ledger));
         }
         loop {
-            relayed_requests::run(&mut self.shards, &self.cluster, &mut self.relays, out);
+            relayed_requests::run(
+                &mut self.shards,
+                &self.cluster,
+                self.clock.awake_for(),
+                &mut self.relays,
+                out,
+            );
             self.sort_letters(out);
             if self.shards.table.touched().is_empty() && self.shards.shared.hang_up.is_empty() {
                 break;
