@@ -8,12 +8,6 @@ The causes come from reading. None has a test that is expected to fail yet.
 | Find | Cause |
 |---|---|
 | Java's peek of an unbatched message lacks its properties, event time and schema version. | Java compares `X-Pulsar-PROPERTY` by case. The other headers are not sent. |
-| A view at the latest gets an open transaction's value, and never the later tombstone. | The tombstone lies in a gap. |
-| After a reset to the latest and an abort, the first view gets half of an earlier commit. | `on_view` takes the reset's skip for a limit's drop. |
-| A prepared view at the latest is refused over a tombstone from before its creation. | `of_joiner` judges by a stale start. |
-
-Giving every compacted reader at the latest its gaps was tried against the half commits. It stops those, but then each such reader can miss a tombstone, which is worse.
-Next, try only the gaps that share no key with an earlier entry that the view gets.
 
 ## Leads
 

@@ -48,6 +48,7 @@ mod ledger_list;
 mod log;
 mod marked_ends;
 mod operations;
+mod overwrites;
 mod participant;
 mod places;
 mod prefetch;

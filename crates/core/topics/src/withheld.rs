@@ -12,7 +12,8 @@ use smallvec::SmallVec;
 
 use crate::api::transactions::Ending;
 use crate::cursor::{Acked, RANGE_BYTES};
-use crate::entries::Offset;
+use crate::entries::{CachedEntry, Offset};
+use crate::overwrites::Overwrites;
 use crate::stored::TransactionRecord;
 
 /// What a transaction costs a topic, beside its ranges.
@@ -31,6 +32,8 @@ pub struct Withheld {
     edges: BTreeMap<Offset, Option<u32>>,
     /// For each edge that early chunks precede, where those begin. The topic's uploads remember only the latest such row.
     early_rows: BTreeMap<Offset, Offset>,
+    /// Only in a topic that keeps its keys.
+    overwrites: Option<Box<Overwrites>>,
     /// What its namespace pays. It has none while the state ledger is being loaded.
     pub charge: Option<Charge>,
 }
@@ -88,6 +91,24 @@ impl Withheld {
         true
     }
 
+    pub fn overwrites(&self) -> Option<&Overwrites> {
+        self.overwrites.as_deref()
+    }
+
+    /// Notes the keys of an entry at or beyond the stable end, as far as its namespace has room.
+    pub fn note_keys(&mut self, offset: Offset, entry: &CachedEntry) {
+        let room = self.charge.as_ref().map_or(0, |charge| charge.account().room());
+        self.overwrites.get_or_insert_default().note(offset, entry, room);
+        self.update_charge();
+    }
+
+    pub fn update_charge(&mut self) {
+        let bytes = self.bytes();
+        if let Some(charge) = &mut self.charge {
+            charge.set(bytes);
+        }
+    }
+
     pub fn note_salvaged(&mut self, id: TransactionId) {
         self.salvaged.insert(id);
     }
@@ -118,6 +139,10 @@ impl Withheld {
         let Some(ranges) = self.undecided.remove(&id) else { return };
         self.firsts.remove(&ranges[0].start);
         self.salvaged.remove(&id);
+        match (self.stable_end(), &mut self.overwrites) {
+            (Some(stable_end), Some(overwrites)) => overwrites.forget_before(stable_end),
+            _ => self.overwrites = None,
+        }
         for range in ranges {
             match ending {
                 Ending::Commit => {
@@ -172,6 +197,7 @@ impl Withheld {
         self.undecided.len() * UNDECIDED_BYTES
             + (self.edges.len() + self.early_rows.len()) * 2 * RANGE_BYTES
             + self.void.footprint()
+            + self.overwrites().map_or(0, Overwrites::bytes)
     }
 
     /// All of it, for a snapshot.

@@ -177,8 +177,7 @@ fn a_bookmark_leaves_out_an_earlier_commit() {
 }
 
 #[test]
-#[should_panic(expected = "it gets half a commit")]
-fn known_issue_a_compacted_reader_at_the_latest_gets_nothing_of_an_earlier_commit() {
+fn a_compacted_reader_at_the_latest_gets_nothing_of_an_earlier_commit() {
     let mut rig = Rig::new();
     let later = interleave(&mut rig);
     rig.end(later, Ending::Abort).unwrap();

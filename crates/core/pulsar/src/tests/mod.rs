@@ -57,3 +57,4 @@ mod transactions;
 mod trims;
 mod unprocessed;
 mod views;
+mod views_at_the_latest;

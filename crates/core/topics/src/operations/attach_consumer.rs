@@ -18,7 +18,7 @@ use crate::quirks::ConsumerQuirks;
 use crate::quirks::{ArrivingReader, EarlierAnswers, GATHERED_ACKS, Joining};
 use crate::settings::{RECONNECTION, STORED_BYTE};
 use crate::shard::Shard;
-use crate::shared::{Context, Demand, Shared, SubscriptionKey};
+use crate::shared::{Context, Demand, Policies, Shared, SubscriptionKey};
 use crate::stored::ReaderKey;
 use crate::stored::View;
 use crate::subscription::{Consumer, KeyRanges, Properties, Search, Subscription};
@@ -239,7 +239,7 @@ fn create_for(
     let view = views::of_founder(topic, request, quirks, start)?;
     let may_have_sought = reader.is_some_and(|reader| reader.may_have_just_sought(topic.known()));
     let doubted = reader.and_then(|reader| reader.doubts_acks_from(topic.known(), start));
-    let gaps = gaps_of(request, reader, topic);
+    let gaps = gaps_of(request, reader, topic, &cx.shared.policies);
     let key = create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
     super::latest::pass(shard, key, &gaps, cx.now);
     let subscription = shard.table.subscription(key).0;
@@ -379,11 +379,21 @@ fn admit(
 }
 
 /// What a new subscription leaves out.
-fn gaps_of(request: &ConsumerOptions, reader: Option<&ArrivingReader>, topic: &Topic) -> Vec<Range<Offset>> {
+fn gaps_of(
+    request: &ConsumerOptions,
+    reader: Option<&ArrivingReader>,
+    topic: &Topic,
+    policies: &Policies,
+) -> Vec<Range<Offset>> {
     match reader {
-        Some(reader) => readers::gaps_of(reader, topic),
+        Some(reader) => readers::gaps_of(reader, topic, policies),
         None if request.durable && request.start == StartAt::Latest => {
-            bookmarks::gaps(topic, &request.subscription)
+            let (start, gaps) = (start_of(request, topic), bookmarks::gaps(topic, &request.subscription));
+            if request.reads_compacted {
+                super::latest::gaps_of_view(topic, start, gaps, policies)
+            } else {
+                gaps
+            }
         }
         None => Vec::new(),
     }

@@ -10,7 +10,7 @@ use ledger::{LedgerId, Now};
 
 use crate::entries::Offset;
 use crate::shard::Shard;
-use crate::shared::SubscriptionKey;
+use crate::shared::{Policies, SubscriptionKey};
 use crate::stored::Record;
 use crate::topic::Topic;
 
@@ -41,9 +41,44 @@ fn gaps_between(open: &[Range<Offset>], end: Offset) -> Vec<Range<Offset>> {
     open.iter().zip(ends).map(|(range, end)| range.end..end).filter(|gap| !gap.is_empty()).collect()
 }
 
-/// What a reader has of these. A table has the rows of all commits alike, so one who may get that has none.
-pub fn gaps_of_reader(topic: &Topic, gaps: Vec<Range<Offset>>, reads_compacted: bool) -> Vec<Range<Offset>> {
-    if reads_compacted && topic.compaction.is_some() { Vec::new() } else { gaps }
+/// An entry has just been confirmed.
+#[inline]
+pub fn on_entry(topic: &mut Topic, offset: Offset, policies: &Policies) {
+    if offset >= topic.entries.chain.readable_end()
+        && topic.keeps_keys_under(policies)
+        && let Some((withheld, entry)) = topic.withheld.as_mut().zip(topic.entries.tail.get(offset))
+    {
+        withheld.note_keys(offset, entry);
+    }
+}
+
+/// What a view from `start` on has of these gaps. It must get all that [overwrites](crate::overwrites) a key that it gets,
+/// so it has none if that is not known.
+pub fn gaps_of_view(
+    topic: &Topic,
+    start: Offset,
+    gaps: Vec<Range<Offset>>,
+    policies: &Policies,
+) -> Vec<Range<Offset>> {
+    if gaps.is_empty() || !topic.keeps_keys_under(policies) {
+        return gaps;
+    }
+    let Some(withheld) = &topic.withheld else { return Vec::new() };
+    let Some(overwriting) = withheld.overwrites().and_then(|all| all.among(start, &gaps)) else {
+        return Vec::new();
+    };
+    let mut overwriting =
+        overwriting.into_iter().filter(|&offset| !withheld.void().contains(offset)).peekable();
+    let mut left = Vec::new();
+    for mut gap in gaps {
+        while let Some(offset) = overwriting.next_if(|&offset| offset < gap.end) {
+            left.push(gap.start..offset);
+            gap.start = offset + 1;
+        }
+        left.push(gap);
+    }
+    left.retain(|gap| !gap.is_empty());
+    left
 }
 
 /// Keeps these entries from a subscription that has just been made or moved.

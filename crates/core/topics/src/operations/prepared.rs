@@ -3,13 +3,18 @@
 //! The cursor must stay in the log, or retention would take what a plain consumer needs, and limits may move it on. So the
 //! place for one who reads compacted is kept beside it, until a consumer gets a view, acks or seeks.
 
-use ledger::Now;
+use std::ops::Range;
 
-use crate::api::MessageId;
+use ledger::Now;
+use ledger::log::Log;
+
+use super::latest;
+use crate::api::{Events, MessageId};
 use crate::entries::Offset;
 use crate::shard::Shard;
-use crate::shared::SubscriptionKey;
-use crate::stored::{CompactionRecord, Record, ViewStart};
+use crate::shared::{Context, SubscriptionKey};
+use crate::state::Writer;
+use crate::stored::{CompactionRecord, Record, SubscriptionId, ViewStart};
 use crate::topic::Topic;
 
 /// Keeps that place, or forgets it.
@@ -20,6 +25,55 @@ pub fn set(shard: &mut Shard, key: SubscriptionKey, start: Option<ViewStart>, no
         subscription.prepare(start);
         shard.writer.record(key.ledger, &Record::Compaction(CompactionRecord::ViewStart(key.id, start)), now);
     }
+}
+
+/// Its cursor has just been put at `start`, with these [gaps](latest). A view may have fewer, and limits may blur them.
+pub fn set_gaps(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    start: Offset,
+    gaps: Vec<Range<Offset>>,
+    cx: &Context<impl Log, impl Events>,
+) {
+    let topic = &shard.table[key.ledger];
+    let gaps = (!gaps.is_empty()).then(|| latest::gaps_of_view(topic, start, gaps, &cx.shared.policies));
+    let subscription = shard.table.subscription(key).0;
+    if subscription.view_start().is_some() && subscription.view_gaps() != gaps.as_deref() {
+        subscription.set_view_gaps(gaps.clone());
+        shard.writer.record(
+            key.ledger,
+            &Record::Compaction(CompactionRecord::ViewGaps(key.id, gaps)),
+            cx.now,
+        );
+    }
+}
+
+/// A transaction has aborted, and the stable end was at `first` until then.
+pub fn on_abort(topic: &mut Topic, first: Offset, writer: &mut Writer, now: Now) {
+    let waiting =
+        topic.subscriptions.iter().filter(|each| each.prepared_start(&topic.entries.chain) == Some(first));
+    for id in waiting.map(|each| each.id).collect::<Vec<_>>() {
+        pass_aborted(topic, id, writer, now);
+    }
+}
+
+/// Moves a start at the latest past the aborted entries and the gaps that it begins with. Its cursor will pass those, and
+/// retention may follow. No limit may have moved that cursor since.
+pub fn pass_aborted(topic: &mut Topic, id: SubscriptionId, writer: &mut Writer, now: Now) {
+    let subscription = topic.subscriptions.with_id(id).expect("nothing refers to a removed subscription");
+    let Some(void) = topic.withheld.as_ref().map(|withheld| withheld.void()) else { return };
+    let start = subscription.prepared_start(&topic.entries.chain);
+    let Some(mut offset) = start.filter(|&start| subscription.view_gaps().is_some() && void.contains(start))
+    else {
+        return;
+    };
+    while void.contains(offset) {
+        offset = subscription.cursor.next_unacked(void.next_absent(offset));
+    }
+    let may_hold_keys = subscription.view_start().is_some_and(ViewStart::may_hold_keys);
+    let start = Some(if may_hold_keys { ViewStart::At(offset) } else { ViewStart::Sought(offset) });
+    subscription.prepare(start);
+    writer.record(topic.ledger, &Record::Compaction(CompactionRecord::ViewStart(id, start)), now);
 }
 
 /// Where an operator's `id` lies for one who sees tables, if it is at `offset` for others. An ID that is no longer known
@@ -48,10 +102,14 @@ pub fn on_view(shard: &mut Shard, key: SubscriptionKey, keeps_keys: bool, now: N
     // A cursor that no limit has moved has passed only what it was never to get.
     let has_drops = subscription.drops().iter().any(|(_, messages)| messages > 0);
     let floor = if has_drops { subscription.cursor.floor() } else { chain.start() };
-    if let Some(start) = subscription.prepared_start(chain).filter(|&start| keeps_keys && start < floor) {
+    let gaps = subscription.view_gaps().map(<[_]>::to_vec);
+    if let Some(start) =
+        subscription.prepared_start(chain).filter(|&start| keeps_keys && (start < floor || gaps.is_some()))
+    {
         subscription.reset(start);
         shard.writer.record(key.ledger, &Record::Rewound(key.id), now);
         shard.writer.touch(key.ledger, now);
+        latest::pass(shard, key, &gaps.unwrap_or_default(), now);
     }
     set(shard, key, None, now);
 }

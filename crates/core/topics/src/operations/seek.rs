@@ -261,10 +261,11 @@ fn move_knowingly(
     let is_at_end = offset >= chain.stored_end()
         && (subscription.durable || is_operators || known.is_some_and(|(id, _)| id == MessageId::LATEST));
     let offset = if is_at_end { chain.readable_end() } else { offset };
-    let is_view_of_reader = !subscription.durable && subscription.view().is_some();
+    let has_view = subscription.view().is_some();
     let topic = &shard.table[key.ledger];
     let gaps = if is_at_end { super::latest::gaps(topic) } else { gaps };
-    let gaps = super::latest::gaps_of_reader(topic, gaps, is_view_of_reader);
+    let gaps =
+        if has_view { super::latest::gaps_of_view(topic, offset, gaps, &cx.shared.policies) } else { gaps };
     let subscription = shard.table.subscription(key).0;
     let seeker = match asker {
         Asker::Client(address, _) => subscription.consumers.at(address).and_then(|it| it.quirks.place()),
@@ -334,5 +335,6 @@ fn move_knowingly(
     let start = if is_earliest { ViewStart::Earliest } else { ViewStart::At(offset) };
     let wants_all = target.map_or(is_earliest && !is_at_end, |id| id == MessageId::EARLIEST);
     super::prepared::set(shard, key, (is_operators || wants_all).then_some(start), cx.now);
+    super::prepared::set_gaps(shard, key, offset, gaps, cx);
     shard.writer.when_durable(asker.success());
 }

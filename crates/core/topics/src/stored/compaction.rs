@@ -1,5 +1,7 @@
 //! What is stored for compaction: records of the state ledger, and the rows of a table's blocks.
 
+use std::ops::Range;
+
 use ledger::{LedgerId, WallTime};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,8 @@ pub enum CompactionRecord {
     FurtherShelf(LedgerId),
     /// Like `Table`, for such a shelf.
     TableOn(LedgerId, SavedTable),
+    /// What that view would leave out, if the subscription was put at the latest with gaps.
+    ViewGaps(SubscriptionId, Option<Vec<Range<u64>>>),
 }
 
 /// The tombstones that compaction has left out. Only the log can still tell a view of them.
@@ -75,7 +79,7 @@ pub enum ViewStart {
     Earliest,
     /// It may hold any up to this offset, which may lie before the log.
     At(u64),
-    /// A seek to a time has led to this offset, which is not beyond the log's start. No earlier deletion is owed.
+    /// A seek to a time has led to this offset, or an abort has moved the earliest there. No earlier deletion is owed.
     Sought(u64),
 }
 

@@ -1,5 +1,7 @@
 //! Which table a subscription reads, if it reads compacted.
 
+use std::ops::Range;
+
 use super::reading::Reading;
 use super::{Preparation, Subscription};
 use crate::entries::{Chain, Offset};
@@ -23,14 +25,27 @@ impl Subscription {
         Some(self.view_start()?.offset().max(chain.start_for(true)))
     }
 
+    /// A start that only moves keeps its gaps.
     pub fn prepare(&mut self, start: Option<ViewStart>) {
-        self.prepared = start.map(|start| Box::new(Preparation { start, plain_floor: None }));
+        let gaps = self.prepared.take().and_then(|prepared| prepared.gaps);
+        self.prepared = start.map(|start| Box::new(Preparation { start, gaps, plain_floor: None }));
+    }
+
+    /// What a view would leave out beyond that start. `None` if the cursor was put there with no gaps.
+    pub fn view_gaps(&self) -> Option<&[Range<Offset>]> {
+        self.prepared.as_ref()?.gaps.as_deref()
+    }
+
+    pub fn set_view_gaps(&mut self, gaps: Option<Vec<Range<Offset>>>) {
+        if let Some(prepared) = &mut self.prepared {
+            prepared.gaps = gaps;
+        }
     }
 
     pub fn load_prepared(&mut self, saved: Option<Prepared>) {
         self.prepared = saved.map(|Prepared { start, plain_floor }| {
             let start = if start == 0 { ViewStart::Earliest } else { ViewStart::At(start) };
-            Box::new(Preparation { start, plain_floor })
+            Box::new(Preparation { start, gaps: None, plain_floor })
         });
     }
 

@@ -214,7 +214,14 @@ impl Topic {
             .subscriptions
             .iter()
             .filter_map(|each| Some(CompactionRecord::ViewStart(each.id, Some(each.view_start()?))));
-        own.chain(views).chain(prepared).chain((self.life == Life::Shelf).then_some(CompactionRecord::Shelf))
+        let gaps = self
+            .subscriptions
+            .iter()
+            .filter_map(|each| Some(CompactionRecord::ViewGaps(each.id, Some(each.view_gaps()?.to_vec()))));
+        own.chain(views)
+            .chain(prepared)
+            .chain(gaps)
+            .chain((self.life == Life::Shelf).then_some(CompactionRecord::Shelf))
     }
 
     /// `None` if the record contradicts those before it.
@@ -243,6 +250,7 @@ impl Topic {
                 self.subscriptions.with_id(id)?.load_prepared(prepared)
             }
             CompactionRecord::ViewStart(id, start) => self.subscriptions.with_id(id)?.prepare(start),
+            CompactionRecord::ViewGaps(id, gaps) => self.subscriptions.with_id(id)?.set_view_gaps(gaps),
             CompactionRecord::ReaderView(reader, view) => {
                 self.places.get_mut(ReaderKey(reader))?.view = Some(view.into())
             }

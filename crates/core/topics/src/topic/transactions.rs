@@ -81,10 +81,7 @@ impl Topic {
         let shown = self.entries.chain.start()..self.whole_end();
         self.withheld.take_if(|withheld| {
             withheld.tidy(shown);
-            let bytes = withheld.bytes();
-            if let Some(charge) = &mut withheld.charge {
-                charge.set(bytes);
-            }
+            withheld.update_charge();
             withheld.is_empty()
         });
     }

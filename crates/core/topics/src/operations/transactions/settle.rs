@@ -8,6 +8,7 @@ use super::{coordinate, queries};
 use crate::api::Events;
 use crate::api::transactions::{Ending, Letter, Note, Status};
 use crate::log::Action;
+use crate::operations::prepared;
 use crate::quirks::ANNOUNCEMENT_LINGERS;
 use crate::shard::Shard;
 use crate::shared::Context;
@@ -29,7 +30,11 @@ pub fn settle(shard: &mut Shard, id: TransactionId, cx: &mut Context<impl Log, i
     };
     for ledger in share.ledgers.drain(..) {
         let topic = &mut shard.table[ledger];
+        let stable_end = topic.entries.chain.readable_end();
         topic.end_transaction(id, ending);
+        if ending == Ending::Abort {
+            prepared::on_abort(topic, stable_end, &mut shard.writer, cx.now);
+        }
         if topic.announcements.as_ref().is_some_and(|announcements| announcements.has(id)) {
             participant.lingering.push_back((cx.now.time + ANNOUNCEMENT_LINGERS, ledger, id));
         }

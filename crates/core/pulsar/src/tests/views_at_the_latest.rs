@@ -1,0 +1,233 @@
+//! A view that starts at the latest, beside open transactions, gets no earlier message but those that overwrite what it gets.
+
+use message::{Body, Metadata, TransactionId};
+use pulsar_wire::{AckId, CloseConsumer, Frame, MessageId, Seek, SendMessage, SubType, Subscribe};
+use records::{Caps, Retention};
+use topics::admin::{Outcome, Verb};
+use topics::transactions::Ending;
+
+use super::compaction::{AT_ONCE, compact, compacted, publish, read, retain, seen, write};
+use super::operator::run;
+use super::rig::*;
+use super::transactions::send_in;
+
+/// The ways to start there.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Start {
+    Reader,
+    ReadersSeek,
+    Consumer,
+    ConsumersSeek,
+    Creation,
+    Reset,
+}
+
+use Start::*;
+
+const STARTS: [Start; 6] = [Reader, ReadersSeek, Consumer, ConsumersSeek, Creation, Reset];
+
+impl Start {
+    fn request(self) -> Subscribe {
+        compacted(match self {
+            Reader | ReadersSeek => Subscribe { request_id: 1 << 60, ..reader(MessageId::LATEST) },
+            _ => Subscribe { initial_position: Default::default(), ..subscribe(SubType::Exclusive) },
+        })
+    }
+
+    fn begin(self, rig: &mut Rig) {
+        let (name, latest) = (|| "billing".into(), topics::MessageId::LATEST);
+        let create = |start| Verb::Subscribe { name: name(), start, properties: Default::default() };
+        match self {
+            Reader | Consumer => rig.consume(B, self.request(), 0),
+            ReadersSeek | ConsumersSeek => {
+                let request = if self == ReadersSeek {
+                    reader(MessageId::EARLIEST)
+                } else {
+                    subscribe(SubType::Exclusive)
+                };
+                rig.consume(B, Subscribe { request_id: 1 << 60, ..compacted(request) }, 0);
+                rig.ask(B, Seek { message_id: Some(AckId::new(i64::MAX, i64::MAX)), ..Seek::default() });
+            }
+            Creation => assert_eq!(run(rig, create(latest)), Outcome::Done),
+            Reset => {
+                run(rig, create(topics::MessageId::EARLIEST));
+                assert_eq!(
+                    run(rig, Verb::SeekId { name: name(), id: latest, unacked: Vec::new() }),
+                    Outcome::Done
+                );
+            }
+        }
+    }
+
+    /// What the view gets from the topic's next owner.
+    fn view(self, rig: &mut Rig) -> Vec<String> {
+        restart(rig);
+        rig.consume(B, self.request(), 100);
+        rig.wait(2_000);
+        seen(rig, B)
+    }
+}
+
+fn restart(rig: &mut Rig) {
+    rig.crash();
+    rig.exchange();
+}
+
+fn with_table() -> Rig {
+    let mut rig = Rig::new();
+    write(&mut rig, "a0 k0");
+    compact(&mut rig);
+    rig
+}
+
+/// As [`write`], for one message.
+fn write_in(rig: &mut Rig, id: TransactionId, message: &str) {
+    rig.tick(1);
+    rig.produce(A, producer("p"));
+    let ((key, value), now) = (message.as_bytes().split_at(1), rig.now.wall.0);
+    let metadata = Metadata {
+        producer_name: "p",
+        sequence_id: now,
+        publish_time: now,
+        partition_key: Some(key),
+        ..Metadata::default()
+    };
+    let command = SendMessage { sequence_id: now, ..SendMessage::default() }.into();
+    rig.ask_all(A, send_in(id, Frame { command, body: Some(Body::compose(&metadata, value)) }));
+}
+
+/// The keys a and b are committed. Returns the open transaction whose k lies between them.
+fn interleave(rig: &mut Rig) -> TransactionId {
+    let (earlier, later) = (rig.begin(), rig.begin());
+    for (id, message) in [(earlier, "a1"), (later, "k1"), (earlier, "b1")] {
+        write_in(rig, id, message);
+    }
+    rig.end(earlier, Ending::Commit).unwrap();
+    later
+}
+
+#[test]
+fn a_view_at_the_latest_meets_the_deletion_of_an_open_transactions_key_and_gets_nothing_of_an_earlier_commit()
+{
+    for start in STARTS {
+        for (has_table, snapshot_gap_bytes) in [(true, 0), (true, 1 << 30), (false, 0)] {
+            let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = snapshot_gap_bytes);
+            let caps = Caps { compaction_threshold: Some(1 << 30), ..Caps::default() };
+            rig.shared
+                .policies
+                .set_retention("public/default".into(), Some(Retention { caps, ..Retention::default() }));
+            if has_table {
+                write(&mut rig, "a0 k0");
+                compact(&mut rig);
+            }
+            let later = interleave(&mut rig);
+            write(&mut rig, "c1 k d1");
+            start.begin(&mut rig);
+            rig.end(later, Ending::Commit).unwrap();
+            write(&mut rig, "e1");
+            assert_eq!(start.view(&mut rig), ["k1", "k", "e1"], "{start:?} {has_table}");
+        }
+    }
+}
+
+#[test]
+fn a_view_also_gets_what_overwrites_the_other_keys_of_a_batch_that_it_must_get() {
+    for start in STARTS {
+        let mut rig = with_table();
+        let later = interleave(&mut rig);
+        write(&mut rig, "c1 c2,d1 c3,k2 d2 c");
+        start.begin(&mut rig);
+        rig.end(later, Ending::Commit).unwrap();
+        assert_eq!(start.view(&mut rig), ["k1", "c3", "k2", "c"], "{start:?}");
+    }
+}
+
+#[test]
+fn a_view_meets_a_deletion_whose_key_its_owner_cannot_know() {
+    for start in STARTS {
+        for is_encrypted in [false, true] {
+            let mut rig = with_table();
+            let later = rig.begin();
+            write_in(&mut rig, later, "k1");
+            if is_encrypted {
+                let mut batch = Vec::new();
+                message::append_keyed_to_batch(b"k", b"", &mut batch);
+                publish(
+                    &mut rig,
+                    Metadata { is_encrypted, batch_size: Some(1), ..Metadata::default() },
+                    &batch,
+                );
+            } else {
+                restart(&mut rig);
+                write(&mut rig, "k");
+            }
+            start.begin(&mut rig);
+            rig.end(later, Ending::Commit).unwrap();
+            assert_eq!(start.view(&mut rig), ["k1", "k"], "{start:?} {is_encrypted}");
+        }
+    }
+}
+
+#[test]
+fn a_plain_consumer_gets_nothing_that_only_a_view_needs() {
+    for start in [Creation, Reset] {
+        let mut rig = with_table();
+        let later = interleave(&mut rig);
+        write(&mut rig, "k");
+        start.begin(&mut rig);
+        rig.end(later, Ending::Commit).unwrap();
+        restart(&mut rig);
+        rig.consume(C, subscribe(SubType::Exclusive), 10);
+        rig.wait(2_000);
+        assert_eq!(seen(&mut rig, C), ["k1"]);
+        rig.ask(C, CloseConsumer::default());
+        assert_eq!(start.view(&mut rig), ["k1", "k"]);
+    }
+}
+
+#[test]
+fn a_prepared_view_keeps_its_gaps_through_an_abort_and_a_time_to_live() {
+    for start in [Creation, Reset] {
+        for (ending, wanted) in [(Ending::Abort, &["e1"][..]), (Ending::Commit, &["k1", "e1"])] {
+            let mut rig = with_table();
+            let later = interleave(&mut rig);
+            start.begin(&mut rig);
+            rig.end(later, ending).unwrap();
+            write(&mut rig, "e1");
+            retain(&mut rig, Retention { ttl_seconds: Some(1), ..Retention::default() });
+            assert_eq!(start.view(&mut rig), wanted, "{start:?} {ending:?}");
+        }
+    }
+}
+
+#[test]
+fn a_prepared_view_is_not_refused_over_a_deletion_from_before_its_start() {
+    for start in [Creation, Reset] {
+        let mut rig = with_table();
+        let (first, second) = (rig.begin(), rig.begin());
+        write_in(&mut rig, first, "k1");
+        write(&mut rig, "a k");
+        write_in(&mut rig, second, "b1");
+        write(&mut rig, "b");
+        start.begin(&mut rig);
+        for id in [first, second] {
+            rig.end(id, Ending::Abort).unwrap();
+            restart(&mut rig);
+        }
+        write(&mut rig, "e1");
+        compact(&mut rig);
+        retain(&mut rig, AT_ONCE);
+        assert_eq!(read(&mut rig, start.request()), ["e1"], "{start:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it gets half a commit")]
+fn known_issue_a_view_at_the_latest_gets_nothing_of_an_earlier_commit_after_a_takeover() {
+    let mut rig = with_table();
+    let later = interleave(&mut rig);
+    restart(&mut rig);
+    Reader.begin(&mut rig);
+    rig.end(later, Ending::Commit).unwrap();
+    assert_eq!(Reader.view(&mut rig), ["k1"], "it gets half a commit");
+}

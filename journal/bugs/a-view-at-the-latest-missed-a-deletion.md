@@ -1,0 +1,25 @@
+# A view at the latest missed a deletion, got half a commit, or was refused
+
+**Found by** independent tests of transactions and views, with Java's stock client and no fault.
+
+**How it showed.** Each view had started at the latest while a transaction was open.
+
+| What it got | Cause |
+|---|---|
+| The open transaction's value, and never the tombstone that followed it | The tombstone lay in one of its [gaps](the-latest-tore-a-commit.md). |
+| As a reader, half of an earlier commit | A reader of a compacted topic had no gaps, so that it would miss no tombstone. |
+| The same, where an operator had prepared it and an abort or a time to live had then moved its cursor | `prepared::on_view` took the cursor back to its start, which erased the gaps. |
+| A refusal, over a tombstone from before its start | After an abort its cursor passed the gaps and retention followed, but its saved start stayed. |
+
+**Fix.** All views follow one rule, `latest::gaps_of_view`: they have the same gaps as anybody else, less the entries that overwrite a key which they get.
+While a topic that keeps its keys has an open transaction, its owner notes which entries those are (`overwrites.rs`).
+A prepared subscription saves a view's gaps beside its start, and an abort moves that start as far as the cursor will go.
+
+**Cost.** A publish behind an open transaction, on such a topic, has its keys hashed and its batch unpacked. The format `state-ledger` has the record `ViewGaps`.
+
+**What no server can mend.** If an earlier commit has overwritten an open transaction's key, the view must get that message or keep a wrong value. It could get the rest of that commit only by starting earlier, perhaps inside yet another.
+
+**What is left.** An owner does not know the keys that came before its takeover, those in an encrypted batch, or over 16,384 of them. A view that starts before those transactions have ended has no gaps.
+It is exact, but can get half of an earlier commit (`known_issue_a_view_at_the_latest_gets_nothing_of_an_earlier_commit_after_a_takeover`). To read those entries back at each start would close it, except for encrypted ones. That was not built.
+
+**Tests.** `pulsar/src/tests/views_at_the_latest.rs`, and `a_compacted_reader_at_the_latest_gets_nothing_of_an_earlier_commit`.
