@@ -1,3 +1,4 @@
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -157,6 +158,23 @@ final class Admin extends Administered {
         }
         Check.equal(range(0, 3), numbers(admin.topics().peekMessages(topic, "billing", 9)));
         expectUnacked(topic, range(0, 3));
+    }
+
+    void aPeekShowsWhatAConsumerSees() throws Exception {
+        String topic = freshTopic();
+        admin.topics().createSubscription(topic, "billing", MessageId.earliest);
+        try (var single = client.newProducer(Schema.STRING).topic(topic).enableBatching(false).create()) {
+            single.newMessage().property("port", "G\u00f6teborg \ud83d\ude9a").eventTime(1234567)
+                .keyBytes(new byte[] {1, 2}).orderingKey(new byte[] {3}).value("scan").send();
+            single.newMessage().key("berth-4").value(null).send();
+        }
+        var peeked = admin.topics().peekMessages(topic, "billing", 2);
+        var first = peeked.get(0);
+        Check.equal("G\u00f6teborg \ud83d\ude9a", first.getProperty("port"));
+        Check.equal(1234567L, first.getEventTime());
+        Check.equal("[1, 2] [3]", Arrays.toString(first.getKeyBytes()) + " " + Arrays.toString(first.getOrderingKey()));
+        Check.equal(8, first.getSchemaVersion().length);
+        Check.equal(true, peeked.get(1).getData() == null);
     }
 
     void aTerminatedTopicEnds() throws Exception {

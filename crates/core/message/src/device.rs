@@ -74,6 +74,15 @@ impl Body {
         self.with_field(|out| put_number(NONCE, nonce, out))
     }
 
+    /// When what it is about has happened, if its application has said so.
+    pub fn event_time(&self) -> Option<u64> {
+        let times = Fields::new(split(&self.bytes).ok()?.0).filter_map(|field| match field {
+            Ok((EVENT_TIME, Value::Number(time))) => Some(time),
+            _ => None,
+        });
+        times.last().filter(|&time| time > 0)
+    }
+
     fn with_field(&self, write: impl FnOnce(&mut Vec<u8>)) -> Self {
         let (metadata, payload) = split(&self.bytes).unwrap_or_default();
         let mut field = Vec::with_capacity(56);

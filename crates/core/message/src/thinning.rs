@@ -60,10 +60,14 @@ pub fn append_keyed_to_batch(key: &[u8], value: &[u8], batch: &mut Vec<u8>) {
 impl Body {
     /// Whether this single message, which has this `metadata`, is known to have an empty or a null value.
     pub fn is_tombstone(&self, metadata: &Metadata) -> bool {
-        let is_null = |field| matches!(field, Ok((NULL_VALUE, Value::Number(1..))));
         let may_be_empty = metadata.compression == 0 || metadata.uncompressed_size == 0;
-        (may_be_empty && self.uncompressed(metadata).is_some_and(|value| value.is_empty()))
-            || Fields::new(split(&self.bytes).unwrap_or_default().0).any(is_null)
+        (may_be_empty && self.uncompressed(metadata).is_some_and(|value| value.is_empty())) || self.is_null()
+    }
+
+    /// Whether this single message has a null value, and not just an empty one.
+    pub fn is_null(&self) -> bool {
+        let is_null = |field| matches!(field, Ok((NULL_VALUE, Value::Number(1..))));
+        Fields::new(split(&self.bytes).unwrap_or_default().0).any(is_null)
     }
 
     /// This batch with only these messages, uncompressed. It does not say how many they are.

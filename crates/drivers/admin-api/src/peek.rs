@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
-use message::Body;
+use axum::http::{Extensions, HeaderMap, HeaderName, HeaderValue, StatusCode};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use message::{Body, Chunk};
 use serde::Deserialize;
 use topics::MessageId;
 use topics::admin::{Outcome, Verb};
@@ -18,7 +19,10 @@ use crate::route::{Routes, get};
 /// The last moment that a date with four digits can name.
 const MILLIS_MAX: u64 = 253_402_300_799_999;
 
-type Entry = Result<(HeaderMap, Vec<u8>), Failure>;
+/// Java's admin library knows it only in this case.
+const PROPERTIES: &str = "X-Pulsar-PROPERTY";
+
+type Entry = Result<(Extensions, HeaderMap, Vec<u8>), Failure>;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -55,7 +59,7 @@ async fn examine(api: Api, names: Names, Query(examined): Query<Examined>) -> En
 
 async fn peek(api: &Api, names: &Names, verb: Verb) -> Entry {
     let (id, body) = read(api, names, verb).await?;
-    show(id, &body)
+    show(id, &body).await
 }
 
 /// The entry that a verb peeks at.
@@ -81,12 +85,16 @@ pub async fn read(api: &Api, names: &Names, verb: Verb) -> Result<(MessageId, Bo
     }
 }
 
-fn show(id: MessageId, body: &Body) -> Entry {
+async fn show(id: MessageId, body: &Body) -> Entry {
     let metadata = body.metadata().map_err(Failure::refused)?;
     let payload =
         body.uncompressed(&metadata).ok_or_else(|| Failure::new(StatusCode::NOT_IMPLEMENTED, sealed(id)))?;
     let properties: BTreeMap<_, _> =
         body.properties().into_iter().map(|pair| (pair.key, pair.value)).collect();
+    let flag = |is_set: bool| is_set.then(|| "true".into());
+    let schema_version = Some(metadata.schema_version).filter(|version| !version.is_empty());
+    let chunk_field =
+        |field: fn(Chunk) -> u32| metadata.chunk.map(|chunk| field(chunk).cast_signed().to_string());
     let fields = [
         ("x-pulsar-message-id", Some(id.to_string())),
         ("x-pulsar-publish-time", Some(date_of(metadata.publish_time))),
@@ -95,15 +103,39 @@ fn show(id: MessageId, body: &Body) -> Entry {
         ("x-pulsar-num-batch-message", metadata.batch_size.map(|size| size.to_string())),
         ("x-pulsar-partition-key", metadata.partition_key.map(|key| String::from_utf8_lossy(key).into())),
         ("x-pulsar-deliver-at-time", metadata.deliver_at.map(|time| date_of(time.max(0).cast_unsigned()))),
-        ("x-pulsar-property", serde_json::to_string(&properties).ok()),
+        ("x-pulsar-event-time", body.event_time().map(date_of)),
+        ("x-pulsar-null-value", flag(body.is_null())),
+        ("x-pulsar-partition-key-b64-encoded", flag(metadata.partition_key_is_base64)),
+        ("x-pulsar-base64-ordering-key", metadata.ordering_key.map(|key| BASE64_STANDARD.encode(key))),
+        (
+            "x-pulsar-base64-schema-version-b64encoded",
+            schema_version.map(|version| BASE64_STANDARD.encode(version)),
+        ),
+        (
+            "x-pulsar-replicated-from",
+            metadata.is_replicated.then(|| String::from_utf8_lossy(metadata.origin).into()),
+        ),
+        ("x-pulsar-uuid", metadata.chunk.map(|chunk| String::from_utf8_lossy(chunk.uuid).into())),
+        ("x-pulsar-chunk-id", chunk_field(|chunk| chunk.index)),
+        ("x-pulsar-num-chunks-from-msg", chunk_field(|chunk| chunk.count)),
+        (PROPERTIES, serde_json::to_string(&properties).ok().map(|json| in_ascii(&json))),
     ];
     let mut headers = HeaderMap::new();
     for (name, text) in fields {
         if let Some(value) = text.and_then(|text| HeaderValue::try_from(text).ok()) {
-            headers.insert(name, value);
+            headers.insert(HeaderName::try_from(name).expect("each is a header's name"), value);
         }
     }
-    Ok((headers, payload.into_owned()))
+    Ok((transport::spell_header(PROPERTIES).await, headers, payload.into_owned()))
+}
+
+/// The same JSON with escapes, since clients do not agree on what a header's other bytes mean.
+fn in_ascii(json: &str) -> String {
+    let escape = |unit: u16| match u8::try_from(unit) {
+        Ok(byte @ b' '..=b'~') => char::from(byte).to_string(),
+        _ => format!("\\u{unit:04x}"),
+    };
+    json.encode_utf16().map(escape).collect()
 }
 
 /// Why an entry's payload cannot be shown.
