@@ -15,11 +15,12 @@
 While a topic that keeps its keys has an open transaction, its owner notes which entries those are (`overwrites.rs`).
 A prepared subscription saves a view's gaps beside its start, and an abort moves that start as far as the cursor will go.
 
-**Cost.** A publish behind an open transaction, on such a topic, has its keys hashed and its batch unpacked. The format `state-ledger` has the record `ViewGaps`.
+**Cost.** A publish behind an open transaction, on such a topic, has its keys hashed and its batch unpacked. The format `state-ledger` has the records `KeysFrom`, `Keys` and `ViewGaps`. Each key that matters takes about 15 bytes there.
 
 **What no server can mend.** If an earlier commit has overwritten an open transaction's key, the view must get that message or keep a wrong value. It could get the rest of that commit only by starting earlier, perhaps inside yet another.
 
-**What is left.** An owner does not know the keys that came before its takeover, those in an encrypted batch, or over 16,384 of them. A view that starts before those transactions have ended has no gaps.
-It is exact, but can get half of an earlier commit (`known_issue_a_view_at_the_latest_gets_nothing_of_an_earlier_commit_after_a_takeover`). To read those entries back at each start would close it, except for encrypted ones. That was not built.
+**What is left.** An owner does not know the keys in an encrypted batch, those that came before the topic was compacted or upgraded, or over 16,384 that matter. A view that starts while such entries lie beyond the stable end has no gaps.
+It is exact, but can get half of an earlier commit (`known_issue_a_view_at_the_latest_gets_nothing_of_an_earlier_commit_beside_an_encrypted_batch`). So can one whose bookmark or reset is older than an ending of those transactions.
+At first the keys were not saved. A model of subscriptions then met that case in one history of fifteen, after unloads.
 
 **Tests.** `pulsar/src/tests/views_at_the_latest.rs`, and `a_compacted_reader_at_the_latest_gets_nothing_of_an_earlier_commit`.

@@ -7,7 +7,6 @@ The causes come from reading. None has a test that is expected to fail yet.
 
 | Find | Cause |
 |---|---|
-| Java's peek of an unbatched message lacks its properties, event time and schema version. | Java compares `X-Pulsar-PROPERTY` by case. The other headers are not sent. |
 
 ## Leads
 

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use budget::Charge;
-use message::TransactionId;
+use message::{Body, TransactionId};
 use smallvec::SmallVec;
 
 use crate::api::transactions::Ending;
 use crate::cursor::{Acked, RANGE_BYTES};
-use crate::entries::{CachedEntry, Offset};
+use crate::entries::Offset;
 use crate::overwrites::Overwrites;
 use crate::stored::TransactionRecord;
 
@@ -95,11 +95,23 @@ impl Withheld {
         self.overwrites.as_deref()
     }
 
-    /// Notes the keys of an entry at or beyond the stable end, as far as its namespace has room.
-    pub fn note_keys(&mut self, offset: Offset, entry: &CachedEntry) {
-        let room = self.charge.as_ref().map_or(0, |charge| charge.account().room());
-        self.overwrites.get_or_insert_default().note(offset, entry, room);
+    pub fn load_keys(&mut self, offset: Offset, keys: &[u64]) {
+        if let Some(overwrites) = &mut self.overwrites {
+            overwrites.add(offset, keys);
+        }
+    }
+
+    /// Knows the keys only from this entry on.
+    pub fn begin_keys(&mut self, start: Offset) {
+        self.overwrites.get_or_insert_default().forget_before(start);
+    }
+
+    /// Notes the keys of the next entry, if it has [begun](Self::begin_keys) to. Returns what must be saved.
+    pub fn note_keys(&mut self, offset: Offset, body: &Body) -> Option<TransactionRecord> {
+        let room = self.charge.as_ref().map_or(usize::MAX, |charge| charge.account().room());
+        let record = self.overwrites.as_mut()?.note(offset, body, room);
         self.update_charge();
+        record
     }
 
     pub fn update_charge(&mut self) {
@@ -210,7 +222,11 @@ impl Withheld {
             self.edges.iter().map(|(&offset, &batch_size)| TransactionRecord::Edge(offset, batch_size));
         let rows = self.early_rows.iter().map(|(&edge, &start)| TransactionRecord::EarlyRow(start..edge));
         let is_saved = self.void.len() > 0 && !probe::planted(probe::Bug::SnapshotForgetsAborts);
-        sent.chain(edges).chain(rows).chain(is_saved.then(|| TransactionRecord::Void(self.void.save())))
+        let keys = self.overwrites.iter().flat_map(|overwrites| overwrites.save());
+        sent.chain(edges)
+            .chain(rows)
+            .chain(keys)
+            .chain(is_saved.then(|| TransactionRecord::Void(self.void.save())))
     }
 
     /// Panics if its indexes disagree.

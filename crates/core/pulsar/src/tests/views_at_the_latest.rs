@@ -143,27 +143,49 @@ fn a_view_also_gets_what_overwrites_the_other_keys_of_a_batch_that_it_must_get()
 }
 
 #[test]
-fn a_view_meets_a_deletion_whose_key_its_owner_cannot_know() {
+fn a_later_owner_knows_what_overwrites_an_open_transactions_keys() {
+    for start in STARTS {
+        for (snapshot_gap_bytes, wait) in [(0, 5_000), (1 << 30, 5_000), (1 << 30, 0)] {
+            let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = snapshot_gap_bytes);
+            write(&mut rig, "a0 k0");
+            compact(&mut rig);
+            let later = interleave(&mut rig);
+            for entries in ["c1 k2", "d1 k"] {
+                write(&mut rig, entries);
+                rig.wait(wait);
+                restart(&mut rig);
+            }
+            start.begin(&mut rig);
+            rig.end(later, Ending::Commit).unwrap();
+            assert_eq!(start.view(&mut rig), ["k1", "k2", "k"], "{start:?} {snapshot_gap_bytes} {wait}");
+        }
+    }
+}
+
+fn delete_k_in_secret(rig: &mut Rig) {
+    let mut batch = Vec::new();
+    message::append_keyed_to_batch(b"k", b"", &mut batch);
+    publish(rig, Metadata { is_encrypted: true, batch_size: Some(1), ..Metadata::default() }, &batch);
+}
+
+#[test]
+fn a_view_meets_a_deletion_whose_key_its_owner_does_not_know() {
     for start in STARTS {
         for is_encrypted in [false, true] {
             let mut rig = with_table();
             let later = rig.begin();
             write_in(&mut rig, later, "k1");
             if is_encrypted {
-                let mut batch = Vec::new();
-                message::append_keyed_to_batch(b"k", b"", &mut batch);
-                publish(
-                    &mut rig,
-                    Metadata { is_encrypted, batch_size: Some(1), ..Metadata::default() },
-                    &batch,
-                );
+                delete_k_in_secret(&mut rig);
             } else {
-                restart(&mut rig);
                 write(&mut rig, "k");
+                // These overwrite too, and the owner forgets the oldest keys.
+                (0..20).for_each(|_| _ = write(&mut rig, &["k"; 1_000].join(",")));
             }
+            restart(&mut rig);
             start.begin(&mut rig);
             rig.end(later, Ending::Commit).unwrap();
-            assert_eq!(start.view(&mut rig), ["k1", "k"], "{start:?} {is_encrypted}");
+            assert_eq!(start.view(&mut rig)[..2], ["k1", "k"], "{start:?} {is_encrypted}");
         }
     }
 }
@@ -223,11 +245,11 @@ fn a_prepared_view_is_not_refused_over_a_deletion_from_before_its_start() {
 
 #[test]
 #[should_panic(expected = "it gets half a commit")]
-fn known_issue_a_view_at_the_latest_gets_nothing_of_an_earlier_commit_after_a_takeover() {
+fn known_issue_a_view_at_the_latest_gets_nothing_of_an_earlier_commit_beside_an_encrypted_batch() {
     let mut rig = with_table();
     let later = interleave(&mut rig);
-    restart(&mut rig);
+    delete_k_in_secret(&mut rig);
     Reader.begin(&mut rig);
     rig.end(later, Ending::Commit).unwrap();
-    assert_eq!(Reader.view(&mut rig), ["k1"], "it gets half a commit");
+    assert_eq!(Reader.view(&mut rig), ["k1", "k"], "it gets half a commit");
 }

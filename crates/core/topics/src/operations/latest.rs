@@ -6,12 +6,15 @@
 
 use std::ops::Range;
 
+use ledger::log::Log;
 use ledger::{LedgerId, Now};
+use message::Body;
 
+use crate::api::Events;
 use crate::entries::Offset;
 use crate::shard::Shard;
-use crate::shared::{Policies, SubscriptionKey};
-use crate::stored::Record;
+use crate::shared::{Context, Policies, SubscriptionKey};
+use crate::stored::{Record, TransactionRecord};
 use crate::topic::Topic;
 
 /// Those of one who starts now, in order.
@@ -43,12 +46,40 @@ fn gaps_between(open: &[Range<Offset>], end: Offset) -> Vec<Range<Offset>> {
 
 /// An entry has just been confirmed.
 #[inline]
-pub fn on_entry(topic: &mut Topic, offset: Offset, policies: &Policies) {
-    if offset >= topic.entries.chain.readable_end()
-        && topic.keeps_keys_under(policies)
-        && let Some((withheld, entry)) = topic.withheld.as_mut().zip(topic.entries.tail.get(offset))
-    {
-        withheld.note_keys(offset, entry);
+pub fn on_confirmed(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    offset: Offset,
+    cx: &Context<impl Log, impl Events>,
+) {
+    let entries = &shard.table[ledger].entries;
+    if offset >= entries.chain.readable_end() {
+        let body = entries.tail.get(offset).expect("it has just been added").body.clone();
+        note_keys(shard, (ledger, offset), &body, cx);
+    }
+}
+
+/// The same, or a takeover has found it beyond the checkpoint. It must have been withheld, if it is a transaction's.
+#[inline(never)]
+pub fn note_keys(
+    shard: &mut Shard,
+    (ledger, offset): (LedgerId, Offset),
+    body: &Body,
+    cx: &Context<impl Log, impl Events>,
+) {
+    let topic = &mut shard.table[ledger];
+    let Some(stable_end) = topic.withheld.as_ref().and_then(|withheld| withheld.stable_end()) else { return };
+    let has_begun = topic.withheld.as_ref().is_some_and(|withheld| withheld.overwrites().is_some());
+    if offset < stable_end || !(has_begun || topic.keeps_keys_under(&cx.shared.policies)) {
+        return;
+    }
+    let withheld = topic.withheld.get_or_insert_default();
+    if !has_begun {
+        withheld.begin_keys(offset);
+        shard.writer.record(ledger, &Record::Transaction(TransactionRecord::KeysFrom(offset)), cx.now);
+    }
+    if let Some(record) = withheld.note_keys(offset, body) {
+        shard.writer.record(ledger, &Record::Transaction(record), cx.now);
     }
 }
 

@@ -86,6 +86,7 @@ impl Tails {
                 {
                     sends::withhold(shard, member.id, (*ledger, offset), batch_size_before, cx);
                 }
+                super::latest::note_keys(shard, (*ledger, offset), &body, cx);
                 if metadata.has_device_stamp {
                     devices::note_entry(shard, (*ledger, offset), &body, true, cx);
                 }

@@ -52,6 +52,8 @@ impl SalvagedTransactions {
             TransactionRecord::Coordinator(_)
             | TransactionRecord::Holds(..)
             | TransactionRecord::Gaps(..)
+            | TransactionRecord::KeysFrom(_)
+            | TransactionRecord::Keys(..)
             | TransactionRecord::EarlyRow(_)
             | TransactionRecord::Salvaged(_)
             | TransactionRecord::Announced(..) => {}

@@ -33,6 +33,10 @@ pub enum TransactionRecord {
     Salvaged(TransactionId),
     /// Follows the `Place` with this key. These entries were decided when it was put at the latest.
     Gaps(#[serde(with = "postcard::fixint::le")] u64, Vec<Range<u64>>),
+    /// Until no entry is undecided, `Keys` follows for each entry from this offset on that needs it. It is void for earlier ones.
+    KeysFrom(u64),
+    /// The hashes of the keys of an entry that is a transaction's, or shares a key with an earlier one of these.
+    Keys(u64, Vec<u64>),
 }
 
 /// How sends have named a transaction that was announced. A later variant replaces an earlier one.

@@ -188,6 +188,10 @@ impl Topic {
             TransactionRecord::Announced(id, None) => _ = self.forget_announcement(id),
             TransactionRecord::Salvaged(id) => self.withheld.as_mut()?.note_salvaged(id),
             TransactionRecord::Gaps(key, gaps) => self.places.get_mut(ReaderKey(key))?.set_gaps(gaps),
+            TransactionRecord::KeysFrom(start) => self.withheld.get_or_insert_default().begin_keys(start),
+            TransactionRecord::Keys(offset, keys) => {
+                self.withheld.get_or_insert_default().load_keys(offset, &keys)
+            }
             TransactionRecord::Void(offsets) => self.load_void(&offsets),
             TransactionRecord::Coordinator(record) => {
                 self.coordinator.get_or_insert_default().apply(&record)?

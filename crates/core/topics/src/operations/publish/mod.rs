@@ -141,7 +141,7 @@ pub fn published(
     if let Some((Some(member), batch_size_before)) = member {
         sends::confirmed(shard, member.id, (publish.ledger, offset), batch_size_before, cx);
     }
-    super::latest::on_entry(&mut shard.table[publish.ledger], offset, &cx.shared.policies);
+    super::latest::on_confirmed(shard, publish.ledger, offset, cx);
     shard.writer.touch(publish.ledger, cx.now);
     shard.agenda.wake(publish.ledger);
     if must_wait {
