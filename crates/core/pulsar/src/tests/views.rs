@@ -469,3 +469,14 @@ fn a_reset_to_the_present_beside_an_open_transaction_gives_the_first_view_no_row
     write(&mut rig, "b1");
     assert_eq!(read(&mut rig, routing()), ["b1"]);
 }
+
+#[test]
+fn a_plain_consumers_seek_to_a_time_before_the_first_row_leaves_the_table_to_a_view() {
+    let mut rig = Rig::new();
+    write(&mut rig, "a1 b1");
+    compact(&mut rig);
+    retain(&mut rig, AT_ONCE);
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    rig.ask(A, Seek { publish_time: Some(1), ..Seek::default() });
+    assert_eq!(read(&mut rig, routing()), ["a1", "b1"]);
+}

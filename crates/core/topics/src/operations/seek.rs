@@ -164,7 +164,7 @@ pub fn finish_search(
             let has_view = subscription.view().is_some();
             // The end lies before the messages of open transactions.
             let sought = if offset >= chain.stored_end() { chain.readable_end() } else { offset };
-            let is_among_rows = !has_view && chain.start_for(true) < sought && sought <= chain.start();
+            let is_among_rows = !has_view && chain.start_for(true) < chain.start() && sought <= chain.start();
             let floor = if has_view { offset } else { offset.max(chain.start()) };
             let landing = Landing { offset: floor, ..Landing::default() };
             if move_cursor(shard, key, landing, asker, step, cx) && is_among_rows {
