@@ -15,7 +15,7 @@
 While a topic that keeps its keys has an open transaction, its owner notes which entries those are (`overwrites.rs`).
 A prepared subscription saves a view's gaps beside its start, and an abort moves that start as far as the cursor will go.
 
-**Cost.** A publish behind an open transaction, on such a topic, has its keys hashed and its batch unpacked. The format `state-ledger` has the records `KeysFrom`, `Keys` and `ViewGaps`. Each key that matters takes about 15 bytes there.
+**Cost.** A publish behind an open transaction, on such a topic, has its keys hashed and its batch unpacked. The format `state-ledger` has the records `KeysFrom`, `Keys` and `ViewAcks`. Each key that matters takes about 15 bytes there.
 
 **What no server can mend.** If an earlier commit has overwritten an open transaction's key, the view must get that message or keep a wrong value. It could get the rest of that commit only by starting earlier, perhaps inside yet another.
 

@@ -177,6 +177,18 @@ final class Admin extends Administered {
         Check.equal(true, peeked.get(1).getData() == null);
     }
 
+    void aTerminationNamesWhatWaitsBehindATransaction() throws Exception {
+        String topic = freshTopic();
+        try (var transactional = PulsarClient.builder().serviceUrl(admin.lookups().lookupTopic(topic)).enableTransaction(true).build()) {
+            var producer = transactional.newProducer().topic(topic).enableBatching(false).sendTimeout(0, TimeUnit.SECONDS).create();
+            var open = transactional.newTransaction().withTransactionTimeout(1, TimeUnit.HOURS).build().get();
+            producer.newMessage(open).value(payload(0)).send();
+            MessageId last = producer.send(payload(1));
+            Check.equal(0, last.compareTo(admin.topics().terminateTopic(topic)));
+            open.commit().get();
+        }
+    }
+
     void aTerminatedTopicEnds() throws Exception {
         String topic = freshTopic();
         List<MessageId> ids = publish(topic, range(0, 3));

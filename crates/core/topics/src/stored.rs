@@ -3,6 +3,7 @@
 //! They are made of numbers, strings and identifiers, and of no type that a topic keeps in memory. So the rest
 //! of this crate can be reshaped freely, while any edit here changes stored bytes. See `crates/core/formats/README.md`.
 
+mod acks;
 mod backlog;
 mod compaction;
 mod devices;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
+pub use self::acks::Acks;
 pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
 pub use self::compaction::{
     CompactionRecord, Deletion, Deletions, Prepared, RowForm, RowHead, SavedBlock, SavedTable, View,
@@ -172,19 +174,6 @@ pub struct SavedStart {
     pub generation: GenerationId,
     /// The offset of that ledger's first entry.
     pub offset: u64,
-}
-
-/// Acks as the state ledger has them. Applying them twice, or with others, loses nothing.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Acks {
-    /// Every entry before this offset is acked.
-    pub floor: u64,
-    /// So is every entry in these.
-    pub ranges: Vec<Range<u64>>,
-    /// Batches that are acked in part, each with one bit for every message that is still unacked.
-    pub partial: Vec<(u64, Vec<i64>)>,
-    /// More acks, where they lie close together: bit `b` of word `w` stands for the offset `64 * w + b`.
-    pub words: Vec<(u64, u64)>,
 }
 
 /// A commit mostly has one.

@@ -83,7 +83,17 @@ fn describe_ledgers(report: &TopicReport) -> Value {
 }
 
 pub async fn last_message_id(api: Api, names: Names) -> Answer {
-    let (id, batch_size) = single(&api, &names, true).await?.last.unwrap_or((MessageId::EARLIEST, None));
+    show_last(&names, single(&api, &names, true).await?.last)
+}
+
+/// The same for a topic that takes no more messages. None will come after it, however its open transactions end.
+pub async fn final_message_id(api: Api, names: Names) -> Answer {
+    let report = single(&api, &names, true).await?;
+    show_last(&names, report.last_waiting.map(|id| (id, None)).or(report.last))
+}
+
+fn show_last(names: &Names, last: Option<(MessageId, Option<u32>)>) -> Answer {
+    let (id, batch_size) = last.unwrap_or((MessageId::EARLIEST, None));
     let mut last = json!({ "ledgerId": id.ledger, "entryId": id.entry, "partitionIndex": names.topic.partition_index().map_or(-1, i64::from) });
     if let Some(size) = batch_size {
         last["batchIndex"] = json!(size - 1);

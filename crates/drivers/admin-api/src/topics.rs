@@ -204,7 +204,7 @@ async fn unload(api: Api, names: Names) -> Done {
 async fn terminate(api: Api, names: Names) -> Answer {
     api.check_single(&names.topic).await?;
     api.change(&names.topic, &Verb::Terminate).await?;
-    stats::last_message_id(api, names).await
+    stats::final_message_id(api, names).await
 }
 
 async fn unacked_max(api: Api, names: Names, Query(View { applied }): Query<View>) -> Reading {

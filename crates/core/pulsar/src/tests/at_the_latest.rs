@@ -162,6 +162,29 @@ fn an_operators_reset_of_a_reader_to_the_latest_tears_no_commit() {
 }
 
 #[test]
+fn a_reset_counts_what_it_drops_behind_an_open_transaction() {
+    for (is_to_the_latest, is_overtaken, dropped) in [(true, false, 4), (true, true, 4), (false, false, 3)] {
+        let mut rig = Rig::new();
+        rig.consume(B, subscribe(SubType::Exclusive), 0);
+        interleave(&mut rig);
+        rig.heard(A);
+        rig.tell(A, send("p", 3));
+        rig.settle();
+        let MessageId { ledger, entry, .. } = rig.receipts(A)[0];
+        rig.ask_all(A, send("p", 4));
+        let id =
+            if is_to_the_latest { topics::MessageId::LATEST } else { topics::MessageId { ledger, entry } };
+        let reset = marked(&mut rig, Verb::SeekId { name: "billing".into(), id, unacked: Vec::new() });
+        if is_overtaken {
+            rig.ask_all(A, send("p", 5));
+        }
+        assert_eq!(run(&mut rig, reset), Outcome::Done);
+        let counted = rig.inspect().subscriptions[0].dropped[topics::DropReason::Skipped];
+        assert_eq!(counted, dropped, "{is_to_the_latest} {is_overtaken}");
+    }
+}
+
+#[test]
 fn a_bookmark_leaves_out_an_earlier_commit() {
     let mut rig = Rig::new();
     let later = interleave(&mut rig);

@@ -480,3 +480,21 @@ fn a_plain_consumers_seek_to_a_time_before_the_first_row_leaves_the_table_to_a_v
     rig.ask(A, Seek { publish_time: Some(1), ..Seek::default() });
     assert_eq!(read(&mut rig, routing()), ["a1", "b1"]);
 }
+
+#[test]
+fn a_view_keeps_its_acks_and_gets_what_has_expired_after_a_plain_visit() {
+    for snapshot_gap_bytes in [0, 1 << 30] {
+        let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = snapshot_gap_bytes);
+        compact(&mut rig);
+        rig.consume(A, routing(), 10);
+        let ids = write(&mut rig, "a1 b1 c1,d1 e1");
+        let mut acks = ack(&ids[1..3]);
+        acks.ids[1].ack_set = vec![0b10];
+        rig.ask(A, acks);
+        visit(&mut rig, subscribe(SubType::Exclusive));
+        retain(&mut rig, Retention { ttl_seconds: Some(1), ..Retention::default() });
+        rig.crash();
+        rig.exchange();
+        assert_eq!(read(&mut rig, routing()), ["a1", "d1", "e1"]);
+    }
+}

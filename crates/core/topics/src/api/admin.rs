@@ -344,6 +344,9 @@ pub struct TopicReport {
     /// If it is a first partition, the durable subscriptions that have been deleted from it.
     #[serde(default)]
     pub unsubscribed: FormerNames,
+    /// The last entry that is not aborted, if that waits for an open transaction.
+    #[serde(default)]
+    pub last_waiting: Option<MessageId>,
 }
 
 /// How far a topic is compacted.

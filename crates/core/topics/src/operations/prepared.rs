@@ -14,7 +14,7 @@ use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::state::Writer;
-use crate::stored::{CompactionRecord, Record, SubscriptionId, ViewStart};
+use crate::stored::{Acks, CompactionRecord, Record, SubscriptionId, ViewStart};
 use crate::topic::Topic;
 
 /// Keeps that place, or forgets it.
@@ -36,15 +36,27 @@ pub fn set_gaps(
     cx: &Context<impl Log, impl Events>,
 ) {
     let topic = &shard.table[key.ledger];
-    let gaps = (!gaps.is_empty()).then(|| latest::gaps_of_view(topic, start, gaps, &cx.shared.policies));
+    let ranges = (!gaps.is_empty()).then(|| latest::gaps_of_view(topic, start, gaps, &cx.shared.policies));
+    set_acks(shard, key, ranges.map(|ranges| Acks { ranges, ..Acks::default() }), cx.now);
+}
+
+/// Its view has ended. A later one goes on with the acks as they are now. If a transaction holds some, there are more to
+/// come, and those would end the preparation like any other.
+pub fn on_view_ended(shard: &mut Shard, key: SubscriptionKey, now: Now) {
     let subscription = shard.table.subscription(key).0;
-    if subscription.view_start().is_some() && subscription.view_gaps() != gaps.as_deref() {
-        subscription.set_view_gaps(gaps.clone());
-        shard.writer.record(
-            key.ledger,
-            &Record::Compaction(CompactionRecord::ViewGaps(key.id, gaps)),
-            cx.now,
-        );
+    if subscription.dispatcher.holds().is_empty() {
+        let cursor = &subscription.cursor;
+        let (floor, acks) = (cursor.floor(), (cursor.acked_end() > cursor.floor()).then(|| cursor.acks()));
+        set(shard, key, Some(ViewStart::At(floor)), now);
+        set_acks(shard, key, acks, now);
+    }
+}
+
+fn set_acks(shard: &mut Shard, key: SubscriptionKey, acks: Option<Acks>, now: Now) {
+    let subscription = shard.table.subscription(key).0;
+    if subscription.view_start().is_some() && subscription.view_acks() != acks.as_ref() {
+        subscription.set_view_acks(acks.clone());
+        shard.writer.record(key.ledger, &Record::Compaction(CompactionRecord::ViewAcks(key.id, acks)), now);
     }
 }
 
@@ -63,7 +75,7 @@ pub fn pass_aborted(topic: &mut Topic, id: SubscriptionId, writer: &mut Writer, 
     let subscription = topic.subscriptions.with_id(id).expect("nothing refers to a removed subscription");
     let Some(void) = topic.withheld.as_ref().map(|withheld| withheld.void()) else { return };
     let start = subscription.prepared_start(&topic.entries.chain);
-    let Some(mut offset) = start.filter(|&start| subscription.view_gaps().is_some() && void.contains(start))
+    let Some(mut offset) = start.filter(|&start| subscription.view_acks().is_some() && void.contains(start))
     else {
         return;
     };
@@ -102,14 +114,18 @@ pub fn on_view(shard: &mut Shard, key: SubscriptionKey, keeps_keys: bool, now: N
     // A cursor that no limit has moved has passed only what it was never to get.
     let has_drops = subscription.drops().iter().any(|(_, messages)| messages > 0);
     let floor = if has_drops { subscription.cursor.floor() } else { chain.start() };
-    let gaps = subscription.view_gaps().map(<[_]>::to_vec);
+    let acks = subscription.view_acks().cloned();
     if let Some(start) =
-        subscription.prepared_start(chain).filter(|&start| keeps_keys && (start < floor || gaps.is_some()))
+        subscription.prepared_start(chain).filter(|&start| keeps_keys && (start < floor || acks.is_some()))
     {
         subscription.reset(start);
         shard.writer.record(key.ledger, &Record::Rewound(key.id), now);
         shard.writer.touch(key.ledger, now);
-        latest::pass(shard, key, &gaps.unwrap_or_default(), now);
+        if let Some(acks) = acks {
+            subscription.cursor.apply(acks);
+            subscription.dispatcher.update_charges(&subscription.cursor);
+            shard.writer.record(key.ledger, &Record::Acked(key.id, subscription.cursor.acks()), now);
+        }
     }
     set(shard, key, None, now);
 }

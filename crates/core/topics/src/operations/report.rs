@@ -43,6 +43,7 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
         rates: topic.meter.rates,
         ledgers: topic.entries.chain.report(),
         last: last.map(|id| (id, topic.last_shown().1)),
+        last_waiting: last_waiting(topic),
         unacked_max: topic.subscriptions.own_unacked_max,
         unsubscribed: topic.unsubscribed.clone(),
         exclusive_epoch: topic.producers.exclusive_epoch,
@@ -69,6 +70,14 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
             uncompacted_bytes: topic.uncompacted().bytes,
         }),
     }
+}
+
+fn last_waiting(topic: &Topic) -> Option<MessageId> {
+    let chain = &topic.entries.chain;
+    let withheld = topic.withheld.as_ref().filter(|withheld| withheld.stable_end().is_some())?;
+    chain
+        .known_id_before(withheld.before_void(chain.stored_end()))
+        .or(chain.known_id_before(chain.stored_end()))
 }
 
 impl Subscription {

@@ -205,6 +205,23 @@ pub fn move_cursor(
     true
 }
 
+/// Counts what an operator's reset to `offset` drops beyond the stable end, where no skip reaches, and in its `gaps`.
+fn count_withheld_drops(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    offset: Offset,
+    gaps: &[Range<Offset>],
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Topic { name, subscriptions, sizes, entries, .. } = &mut shard.table[key.ledger];
+    let subscription = subscriptions.with_id(key.id).expect("it is being moved");
+    let passed = std::iter::once(entries.chain.readable_end()..offset).chain(gaps.iter().cloned());
+    let messages = passed.map(|offsets| sizes.unacked_in(&subscription.cursor, &offsets).messages).sum();
+    if messages > 0 {
+        subscription.note_drop(DropReason::Skipped, messages, name, cx.shared, cx.now.time);
+    }
+}
+
 /// Whether the consumer at `address` will grant permits when all its reader's seeks have ended, if it is attached then.
 fn tells_of_its_end(
     shard: &mut Shard,
@@ -266,6 +283,9 @@ fn move_knowingly(
     let gaps = if is_at_end { super::latest::gaps(topic) } else { gaps };
     let gaps =
         if has_view { super::latest::gaps_of_view(topic, offset, gaps, &cx.shared.policies) } else { gaps };
+    if is_operators {
+        count_withheld_drops(shard, key, offset, &gaps, cx);
+    }
     let subscription = shard.table.subscription(key).0;
     let seeker = match asker {
         Asker::Client(address, _) => subscription.consumers.at(address).and_then(|it| it.quirks.place()),

@@ -180,7 +180,6 @@ fn end(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl 
     let Some(mut reading) = subscription.dispatcher.reading.take() else { return };
     reading.walk.fetcher.cancel(&mut shard.reads, cx);
     subscription.ack_before(chain.start());
-    let start = ViewStart::At(subscription.cursor.floor());
     if subscription.durable {
         shard.writer.record(
             key.ledger,
@@ -188,7 +187,7 @@ fn end(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl 
             cx.now,
         );
         shard.writer.touch(key.ledger, cx.now);
-        super::prepared::set(shard, key, Some(start), cx.now);
+        super::prepared::on_view_ended(shard, key, cx.now);
     }
 }
 

@@ -1,10 +1,9 @@
 //! What is stored for compaction: records of the state ledger, and the rows of a table's blocks.
 
-use std::ops::Range;
-
 use ledger::{LedgerId, WallTime};
 use serde::{Deserialize, Serialize};
 
+use super::acks::Acks;
 use super::entries::SavedLedger;
 use super::subscription_id::SubscriptionId;
 
@@ -40,8 +39,8 @@ pub enum CompactionRecord {
     FurtherShelf(LedgerId),
     /// Like `Table`, for such a shelf.
     TableOn(LedgerId, SavedTable),
-    /// What that view would leave out, if the subscription was put at the latest with gaps.
-    ViewGaps(SubscriptionId, Option<Vec<Range<u64>>>),
+    /// The acks that such a view would begin with, if there are any beyond its start, or the cursor has gaps.
+    ViewAcks(SubscriptionId, Option<Acks>),
 }
 
 /// The tombstones that compaction has left out. Only the log can still tell a view of them.

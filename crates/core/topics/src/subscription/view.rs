@@ -1,11 +1,9 @@
 //! Which table a subscription reads, if it reads compacted.
 
-use std::ops::Range;
-
 use super::reading::Reading;
 use super::{Preparation, Subscription};
 use crate::entries::{Chain, Offset};
-use crate::stored::{Prepared, View, ViewStart};
+use crate::stored::{Acks, Prepared, View, ViewStart};
 
 impl Subscription {
     /// `None` unless it reads compacted. Only with a view may its cursor lie before the chain's start.
@@ -25,27 +23,27 @@ impl Subscription {
         Some(self.view_start()?.offset().max(chain.start_for(true)))
     }
 
-    /// A start that only moves keeps its gaps.
+    /// A start that only moves keeps its acks.
     pub fn prepare(&mut self, start: Option<ViewStart>) {
-        let gaps = self.prepared.take().and_then(|prepared| prepared.gaps);
-        self.prepared = start.map(|start| Box::new(Preparation { start, gaps, plain_floor: None }));
+        let acks = self.prepared.take().and_then(|prepared| prepared.acks);
+        self.prepared = start.map(|start| Box::new(Preparation { start, acks, plain_floor: None }));
     }
 
-    /// What a view would leave out beyond that start. `None` if the cursor was put there with no gaps.
-    pub fn view_gaps(&self) -> Option<&[Range<Offset>]> {
-        self.prepared.as_ref()?.gaps.as_deref()
+    /// What a view would leave out beyond that start. `None` if the cursor had no acks there.
+    pub fn view_acks(&self) -> Option<&Acks> {
+        self.prepared.as_ref()?.acks.as_ref()
     }
 
-    pub fn set_view_gaps(&mut self, gaps: Option<Vec<Range<Offset>>>) {
+    pub fn set_view_acks(&mut self, acks: Option<Acks>) {
         if let Some(prepared) = &mut self.prepared {
-            prepared.gaps = gaps;
+            prepared.acks = acks;
         }
     }
 
     pub fn load_prepared(&mut self, saved: Option<Prepared>) {
         self.prepared = saved.map(|Prepared { start, plain_floor }| {
             let start = if start == 0 { ViewStart::Earliest } else { ViewStart::At(start) };
-            Box::new(Preparation { start, gaps: None, plain_floor })
+            Box::new(Preparation { start, acks: None, plain_floor })
         });
     }
 

@@ -214,13 +214,13 @@ impl Topic {
             .subscriptions
             .iter()
             .filter_map(|each| Some(CompactionRecord::ViewStart(each.id, Some(each.view_start()?))));
-        let gaps = self
+        let acks = self
             .subscriptions
             .iter()
-            .filter_map(|each| Some(CompactionRecord::ViewGaps(each.id, Some(each.view_gaps()?.to_vec()))));
+            .filter_map(|each| Some(CompactionRecord::ViewAcks(each.id, Some(each.view_acks()?.clone()))));
         own.chain(views)
             .chain(prepared)
-            .chain(gaps)
+            .chain(acks)
             .chain((self.life == Life::Shelf).then_some(CompactionRecord::Shelf))
     }
 
@@ -250,7 +250,7 @@ impl Topic {
                 self.subscriptions.with_id(id)?.load_prepared(prepared)
             }
             CompactionRecord::ViewStart(id, start) => self.subscriptions.with_id(id)?.prepare(start),
-            CompactionRecord::ViewGaps(id, gaps) => self.subscriptions.with_id(id)?.set_view_gaps(gaps),
+            CompactionRecord::ViewAcks(id, acks) => self.subscriptions.with_id(id)?.set_view_acks(acks),
             CompactionRecord::ReaderView(reader, view) => {
                 self.places.get_mut(ReaderKey(reader))?.view = Some(view.into())
             }
