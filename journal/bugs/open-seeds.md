@@ -5,6 +5,10 @@ Those that begin with 42 fail at `649cfcc6`, those with 28 at `1620a49e`, those 
 
 The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
 
+## At 980d58b8
+
+In 24604300022326 `--billing`, a generation seemed to open with a seat on a lost disk. It had opened before that loss, and had confirmed nothing. One rebuild gave it up, a second brought it back, and the checker took the next claim for its opening. It now reads that from the swap, and the seed passes.
+
 ## Three of 100,000 at e59ec510
 
 Each passes with its mend. 93981400081643 was [a trim that stopped the uploads](a-trim-stopped-the-uploads.md). 93981400083275 and 93981400095294 were the checker's two faults in the next table.

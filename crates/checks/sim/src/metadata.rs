@@ -224,12 +224,17 @@ impl Metadata {
     }
 
     fn on_swapped(&mut self, env: &mut Env, author: Host, swap: &Swap) {
-        let was_open = env.checker.open_generation(swap.shard);
+        // A second rebuild may have brought back a generation that the first gave up, so the record says what was open.
+        let was_open = swap.replaces.as_ref().and_then(|record| Some(record.open.as_ref()?.key(swap.shard)));
         env.checker.on_swap(swap);
         let open = env.checker.open_generation(swap.shard);
         let is_lost = |seat: &Seat| self.storage(&seat.node).is_some_and(|node| node.has_lost(seat.disk));
         let mut seats = swap.record.open.iter().flat_map(|open| open.seats.iter().flatten());
-        ensure!(open == was_open || !seats.any(is_lost), Durable, "{open} opens with a seat on a lost disk");
+        ensure!(
+            Some(open) == was_open || !seats.any(is_lost),
+            Durable,
+            "{open} opens with a seat on a lost disk"
+        );
         if let Some(closed) = &swap.closed {
             if closed.seats.contains(&None) {
                 probe::reached("generation: closed with an empty seat");
