@@ -9,7 +9,7 @@
 
 Two more changed tests have their old forms back, as known issues: an idle broker behind a translated address, and Python's two delayed messages with one content.
 
-## Two more, from a review
+## Two that directed tests make up for
 
-- Since `ef485a5b`, any unanswered ack of Go's excuses an abort in the simulator. That could hide a broker that aborts at a mere disconnection.
-- The expected failure that `68088ce4` added to Go's suite could hide a failed deletion of a schema.
+- In the simulator, any unanswered ack of Go's excuses an abort. A broker that aborts at a mere disconnection fails `a_transaction_of_gos_outlives_a_connection_that_ends_before_a_held_ack_is_answered`.
+- Go's suite has an expected failure about a deleted schema. A deletion that does nothing fails `a_number_keeps_its_meaning_when_a_plain_topic_or_its_schemas_are_deleted`.

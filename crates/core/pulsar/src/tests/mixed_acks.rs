@@ -206,6 +206,22 @@ fn a_plain_ack_that_is_spared_gets_no_receipt() {
     assert!(error_in(&application.rig.ask(B, second)).is_some());
 }
 
+/// Only a refusal may abort it. The simulator cannot tell the two apart once the connection has gone.
+#[test]
+fn a_transaction_of_gos_outlives_a_connection_that_ends_before_a_held_ack_is_answered() {
+    let mut rig = Rig::new();
+    let (ids, id) = (rig.fill(2), rig.begin());
+    rig.greet(A, &go());
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    rig.ask_all(A, ack_in(id, ack(&ids[..1])));
+    rig.tell(A, ack_in(id, ack(&ids[1..])));
+    assert!(rig.heard(A).is_empty());
+    rig.disconnect(A);
+    rig.pass(1000);
+    rig.end(id, Ending::Commit).unwrap();
+    assert_eq!(rig.inspect().subscriptions[0].backlog, 0);
+}
+
 /// The first message's ack in a transaction is lost with the broker. A worker sits on that delivery, while another goes through
 /// the next out of order: it acks the last message, fails to bill the first, and acks the second.
 #[test]
