@@ -21,3 +21,9 @@ A device's resend did not even give its entry a new life. Its guest now remember
 **What is left.** A reader then sees both copies, as does a subscription that had the first before the outage. The guest's list is a new record, so that it outlives a second takeover (`expiry/device-resends-after-two-takeovers`).
 
 **Tests.** `the_resend_of_a_message_that_has_expired_unseen_fails_and_its_producer_goes_on`, the case `expiry/resend-after-its-message-expired`, `gos_late_resend_after_a_long_outage_gets_no_receipt`, `a_replicators_late_resend_fails_and_its_next_attempt_is_a_new_message`, and the cases `expiry/go-resends-after-its-message-expired`, `expiry/device-resends-after-a-long-outage` and `expiry/device-resends-after-its-message-expired`.
+
+## What no broker can mend
+
+A device's late resend has three possible answers. To acknowledge it alone confirms a message that the subscription will never get. To store it shows readers two copies, and the first cannot be hidden, since one may have read it.
+To refuse it is right, but MQTT 3.1.1 can only hang up, and the device then resends for ever. Version 5 has a code for it, but Paho 2.1 for Python ignores the code of a `PUBREC` and reports success, which would turn the copy into a loss.
+So it is stored, and the case `expiry/reader-gets-a-late-resend-once` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** Until its clock is mended, such a broker deletes nothing, its subscriptions wait at what it takes for expired, and a producer that repeats an ID reconnects.
 
-**What is left.** Delays, and a device's Message Expiry Interval, need no lease, and go by the wrong clock. A slow clock dates messages too early, so they expire early once it is mended. If [most nodes](a-fast-machine-trusted-itself.md) are as fast, nothing tells.
+**What is left.** Delays need no lease, and go by the wrong clock. A slow clock dates messages too early, so they expire early once it is mended (`expiry/slow-clock-is-mended`). If [most nodes](a-fast-machine-trusted-itself.md) are as fast, nothing tells.
 
 **Test.** The case `expiry/one-clock-is-fast`, and `a_clock_is_trusted_unless_half_of_all_are_behind_it`.

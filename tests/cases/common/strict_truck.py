@@ -57,6 +57,15 @@ class StrictTruck:
         send_order()
         self.serve_until(PUBLISH)
 
+    def scan(self, payload: bytes) -> None:
+        """Publishes at QoS 2, always under the same ID."""
+        self.send(PUBLISH << 4 | 4, b"\0\5scans\0\7" + payload)
+        self.serve_until(PUBREC)
+
+    def release_scan(self) -> None:
+        self.send(PUBREL << 4 | 2, b"\0\7")
+        self.serve_until(PUBCOMP)
+
     def lose_a_packet(self) -> None:
         """Connects, and loses its link with all that has followed the CONNACK. Control: it does not connect."""
         if not CONTROL:

@@ -14,6 +14,7 @@ import policies
 import pulsar
 import queues
 import returns
+import rollbacks
 from depot import Service, fleet, owner_of, port_of, restart
 from harness import CONTROL, by_name, require, wait_until
 from trucks import PATIENCE, Truck, properties
@@ -250,4 +251,4 @@ def publish_and_leave(folder):
 
 CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, subscribes_inside_a_transaction,
                 adds_a_filter_inside_a_transaction,
-                retained_overtakes_a_transaction, publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL, *returns.ALL, *due_wills.ALL)
+                retained_overtakes_a_transaction, publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL, *returns.ALL, *rollbacks.ALL, *due_wills.ALL)

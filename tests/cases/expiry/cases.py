@@ -14,7 +14,7 @@ import servers
 import wire
 from harness import CONTROL, PROGRAMS, require
 from subscribers import TOPIC, Cluster, drain, on_a_site
-from trucks import MQTT_PORT, Truck
+from trucks import MQTT_PORT, Truck, properties
 
 SECONDS = 180
 CASES = {}
@@ -157,7 +157,7 @@ def go_resends_after_its_message_expired(site):
     return (result.startswith("failed") or texts != []) and later.startswith("acked"), f"it said {[result, later]}, and the subscription got {texts}"
 
 
-def device_resends_after_an_outage(site, is_late, fails_again=False):
+def device_resends_after_an_outage(site, is_late, fails_again=False, has_reader=False):
     cluster = Cluster(site, "--mqtt-port", MQTT_PORT)
     cluster.admin("POST", TTL, TTL_SECONDS)
     cluster.admin("POST", "namespaces/public/default/mqttLevels", 1)
@@ -184,6 +184,12 @@ def device_resends_after_an_outage(site, is_late, fails_again=False):
     if CONTROL:
         truck.publish(name, "scan", 2)
     truck.settle()
+    if has_reader:
+        reader = cluster.python_client().create_reader(TOPIC, pulsar.MessageId.earliest)
+        copies = 0
+        while reader.has_message_available():
+            copies += reader.read_next().data() == b"scan"
+        return copies == 1, f"a reader gets {copies} copies"
     texts = received(cluster)
     return texts == ["scan"], f"of a message that had just been acknowledged, the subscription got {texts}"
 
@@ -204,6 +210,12 @@ def device_resends_after_its_message_expired(site):
 def device_resends_after_two_takeovers(site):
     """The same, once the successor has died too."""
     return device_resends_after_an_outage(site, True, fails_again=True)
+
+
+@case
+def reader_gets_a_late_resend_once(site):
+    """A device's message has expired unseen before its resend, and retention has kept it."""
+    return device_resends_after_an_outage(site, True, has_reader=True)
 
 
 @case
@@ -298,6 +310,59 @@ def one_clock_is_fast(folder):
 
 
 CASES["one-clock-is-fast"] = one_clock_is_fast
+
+
+@contextlib.contextmanager
+def broker_with_a_clock(folder):
+    """A cluster that takes devices, and a function that sets its broker's clock so many seconds ahead. Control: it stays right."""
+    with members.Cluster(folder, meta=1, storage=3, brokers=1, shards=2, **{"mqtt-port": MQTT_PORT}) as cluster:
+        (fault := folder / "clock").write_bytes(bytes(8))
+        cluster.environment["broker-0"].update(LD_PRELOAD=str(PROGRAMS / "clock.so"), CLOCK_FAULT=str(fault))
+        cluster.up()
+
+        def set_clock(seconds):
+            with open(fault, "r+b") as file:
+                file.write(struct.pack("q", 0 if CONTROL else seconds))
+
+        yield cluster, set_clock
+
+
+def device_meets_a_fast_clock(folder):
+    """A truck returns while its broker's clock is a day ahead. An order that has an hour to live waits until that is mended."""
+    with broker_with_a_clock(folder) as (cluster, set_clock):
+        truck = Truck("truck")
+        truck.subscribe("#")
+        truck.leave()
+        producer = members.stock_client(cluster.url).create_producer("mqtt")
+        producer.send(b"early", partition_key="orders")
+        producer.send(b"young", partition_key="orders", properties={"mqtt-expiry-seconds": "3600"})
+        set_clock(86400)
+        truck = Truck("truck")
+        truck.until(b"early")
+        time.sleep(2)
+        set_clock(0)
+        producer.send(b"last", partition_key="orders")
+        came = [message.payload for message in truck.until(b"last")]
+        return came == [b"young"], f"before the last order came {came}"
+
+
+def slow_clock_is_mended(folder):
+    """A message that has an hour to live is stored while its broker's clock is a day behind."""
+    with broker_with_a_clock(folder) as (cluster, set_clock):
+        truck = Truck("truck")
+        truck.subscribe("orders")
+        truck.leave()
+        set_clock(-86400)
+        office = Truck("office")
+        office.publish("orders", "young", 1, properties=properties("PUBLISH", MessageExpiryInterval=3600))
+        office.settle()
+        set_clock(0)
+        office.publish("orders", "last", 1)
+        came = Truck("truck").until(b"last")
+        return len(came) == 1, f"{len(came)} of 1 young messages came"
+
+
+CASES |= {"device-meets-a-fast-clock": device_meets_a_fast_clock, "slow-clock-is-mended": slow_clock_is_mended}
 
 
 def fast_machine_is_cut_off(folder):

@@ -59,6 +59,8 @@ pub struct Port {
     pub traffic: Option<lane::traffic::Traffic>,
     /// Whether questions to the catalogue are left unanswered.
     pub is_catalogue_slow: bool,
+    /// Whether other nodes' clocks are behind.
+    pub is_clock_doubted: bool,
     clients_opened: u64,
     requests: VecDeque<(LinkId, Request)>,
     meta_requests: VecDeque<(MetaId, MetaRequest)>,
@@ -298,6 +300,10 @@ impl Clients for Port {
 }
 
 impl mqtt::Devices for Port {
+    fn is_clock_trusted(&self) -> bool {
+        !self.is_clock_doubted
+    }
+
     fn send_packet(&mut self, client: ClientId, packet: &[u8]) {
         self.packets.push((client, packet.into()));
     }

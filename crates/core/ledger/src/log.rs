@@ -50,6 +50,11 @@ pub trait Log {
         false
     }
 
+    /// Whether this owner's takeover has given up the end of the shard's history, with an operator's consent.
+    fn follows_loss(&self) -> bool {
+        false
+    }
+
     /// Has the ledger's entries deleted from the generations before `keep_from`, some time later. Asking again is
     /// harmless. The request is kept only in memory, so a new owner must repeat it.
     fn trim(&mut self, ledger: LedgerId, keep_from: GenerationId);

@@ -19,6 +19,11 @@ pub trait Devices {
     /// Closes the connection, after trying to send what is queued.
     fn hang_up(&mut self, client: ClientId);
 
+    /// Whether other nodes bear the wall clock out. One that may be ahead expires no message.
+    fn is_clock_trusted(&self) -> bool {
+        true
+    }
+
     /// Counts a connection as one of its token's subject. The error says why that may have no more.
     fn admit_subject(&mut self, _client: ClientId, _subject: &str) -> Result<(), String> {
         Ok(())

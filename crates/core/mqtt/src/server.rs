@@ -71,6 +71,7 @@ impl Mqtt {
         lent: &mut Lent<impl Speaks<D>, D>,
     ) -> bool {
         self.edges.speak(&mut Cx { lane: lent.lane, driver: lent.driver });
+        owner.note_clock(lent.driver.is_clock_trusted());
         let inbox = mem::take(&mut self.inbox);
         let keys = self.edges.key_source.clone();
         let (lane, wires) = &mut lent.with(self);

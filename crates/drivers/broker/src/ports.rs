@@ -252,6 +252,10 @@ impl Clients for Ports<'_> {
 }
 
 impl mqtt::Devices for Ports<'_> {
+    fn is_clock_trusted(&self) -> bool {
+        self.wiring.metadata.clock_check.is_trusted()
+    }
+
     fn send_packet(&mut self, client: ClientId, packet: &[u8]) {
         self.network.write(ConnectionId(client.0), |output| output.extend_from_slice(packet));
         if self.network.has_output_changes() {

@@ -39,6 +39,8 @@ pub struct ShardLog {
     is_uploading: bool,
     /// No cut names this generation or a later one. An earlier owner's may name any that it had.
     uncut_from: GenerationId,
+    /// See [`Log::follows_loss`].
+    pub(super) follows_loss: bool,
     /// Why the topics have stopped, if they have, and the request for an operator's consent.
     impasse: Option<(Cause, ConsentRequest)>,
     /// Once that consent has come: the generation that must be reached before the topics go on.
@@ -76,6 +78,7 @@ impl ShardLog {
             merger: Merger::new(env),
             archiver,
             is_uploading: false,
+            follows_loss: false,
             impasse: None,
             resumes_at: None,
             closed,
@@ -521,6 +524,10 @@ impl Log for ShardLog {
 
     fn is_merge_held_up(&self) -> bool {
         self.archiver.is_none() && self.merger.policy.is_held_up(&self.closed)
+    }
+
+    fn follows_loss(&self) -> bool {
+        self.follows_loss
     }
 
     fn is_archive_held_up(&self) -> bool {

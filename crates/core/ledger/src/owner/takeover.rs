@@ -178,7 +178,10 @@ impl Takeover {
                     Outcome::Applied { record, closed, roll_call } => {
                         self.report.opened = env.now.time;
                         let closed = earlier.drain(..).chain(closed).collect();
-                        let log = ShardLog::new(self.shard, record, closed, roll_call, env);
+                        let mut log = ShardLog::new(self.shard, record, closed, roll_call, env);
+                        log.follows_loss = recovering
+                            .as_ref()
+                            .is_some_and(|it| it.has_given_up() || it.claim.value.fork.is_some());
                         Ok(Progress::Opened(Box::new(log)))
                     }
                     Outcome::Lost(Loss::Superseded(Some(found)))

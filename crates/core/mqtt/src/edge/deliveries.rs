@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use budget::{Account, Charge};
 use bytes::Bytes;
 use ledger::Time;
-use mqtt_proto::v5::{Publish, Pubrec};
+use mqtt_proto::v5::{Publish, PublishProperties, Pubrec};
 use mqtt_proto::{Pid, QosPid};
 use smol_str::SmolStr;
 use topics::DropReason;
@@ -185,7 +185,7 @@ impl Deliveries {
         }
     }
 
-    /// Sends messages in order, until one has to wait for room or for its packet ID.
+    /// Sends messages in order, until one has to wait for room, for its packet ID or for a clock that can be trusted.
     pub fn send(&mut self, links: &mut Links, cx: &mut Cx) {
         while self.write_on(links, cx)
             && let Some(&(index, ref offer, _)) = self.unsent.front()
@@ -197,9 +197,14 @@ impl Deliveries {
             {
                 return;
             }
+            let contents = contents_of(&offer.entry, cx.lane.now().wall);
+            // It may be neither sent nor dropped.
+            if contents.1.message_expiry_interval == Some(0) && !cx.driver.is_clock_trusted() {
+                return;
+            }
             let (_, offer, slices) = self.unsent.pop_front().expect("it has just been seen");
             let bytes = bytes_of(&offer, &slices);
-            match self.write(index, (&offer, slices), pid, links, cx) {
+            match self.write(index, (&offer, slices), contents, pid, links, cx) {
                 Ok(()) if offer.level > 0 => {
                     _ = self.in_flight.insert(pid.value(), (index, Step::Sent(offer.place)))
                 }
@@ -247,13 +252,13 @@ impl Deliveries {
         &mut self,
         index: usize,
         (offer, slices): (&Offer, Vec<Bytes>),
+        (payload, mut properties): (Bytes, PublishProperties),
         pid: Pid,
         links: &mut Links,
         cx: &mut Cx,
     ) -> Result<(), DropReason> {
         let dup =
             offer.may_repeat && links.all[index].subscriber.as_ref().is_some_and(|own| own.has_earlier_run());
-        let (payload, mut properties) = contents_of(&offer.entry, cx.lane.now().wall);
         let qos_pid = match offer.level {
             0 if dup => return Ok(()),
             _ if properties.message_expiry_interval == Some(0) => return Err(DropReason::Expired),

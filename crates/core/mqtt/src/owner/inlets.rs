@@ -34,6 +34,8 @@ pub struct Inlets {
     by_producer: BTreeMap<Attachment, Inlet>,
     /// Those at which notes wait.
     pub crowded: BTreeSet<Attachment>,
+    /// Whether retained messages may be cleared by the wall clock.
+    pub is_clock_trusted: bool,
 }
 
 struct Inlet {
@@ -73,14 +75,16 @@ pub struct Batch {
 
 impl Inlet {
     /// By how much a message makes the retained ones grow, if it fits. Nobody could be told of a will's refusal, so wills get more room.
-    fn room_to_retain(&self, body: &Body, store: &mut DeviceStore) -> Option<usize> {
+    fn room_to_retain(&self, body: &Body, may_clear: bool, store: &mut DeviceStore) -> Option<usize> {
         let limit = if self.is_for_wills { 2 * RETAINED_BYTES_MAX } else { RETAINED_BYTES_MAX };
         let fitting = |retained: &Retained| {
             Some(growth_by(body, retained))
                 .filter(|&growth| growth == 0 || retained.bytes() + self.growth + growth <= limit)
         };
         fitting(store.retained()).or_else(|| {
-            clear_expired(store);
+            if may_clear {
+                clear_expired(store);
+            }
             fitting(store.retained())
         })
     }
@@ -206,7 +210,7 @@ impl Inlets {
             let plain = body_of(entry);
             let (mut body, mut growth) = (plain.with_device_stamp(stamp), 0);
             if is_retained && let Ok(mut store) = lane.device_store(shard, topic) {
-                match inlet.room_to_retain(&body, &mut store) {
+                match inlet.room_to_retain(&body, self.is_clock_trusted, &mut store) {
                     Some(bytes) => growth = bytes,
                     // Unconfirmed sends may replace each other. If so, this one will fit when it comes again.
                     None if inlet.growth > 0 => return,

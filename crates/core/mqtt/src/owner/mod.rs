@@ -63,6 +63,10 @@ impl Owner {
         }
     }
 
+    pub fn note_clock(&mut self, is_trusted: bool) {
+        self.inlets.is_clock_trusted = is_trusted;
+    }
+
     /// Whether any note waits for an inlet.
     pub fn is_crowded(&self) -> bool {
         !self.inlets.crowded.is_empty()

@@ -286,6 +286,27 @@ pub fn take_over(topic: &mut Topic, budgets: &mut Budgets) {
     }
 }
 
+/// Devices have gone on in the history that a takeover has given up. As after a restore, they may have released the IDs
+/// that their guests hold, and may hold others.
+pub fn doubt_ids_after_loss(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+    if !cx.log.follows_loss() {
+        return;
+    }
+    for ledger in shard.table.ledgers() {
+        let Some(devices) = &shard.table[ledger].devices else { continue };
+        let guests = devices.guest_numbers();
+        let mut store = DeviceStore::new(shard, ledger, cx.shared, cx.now);
+        for number in guests {
+            let held: Vec<_> =
+                store.guest(number).iter().flat_map(|guest| guest.held.keys().copied()).collect();
+            for id in held {
+                store.change_guest(number, GuestRecord::Released(id));
+            }
+            store.change_guest(number, GuestRecord::Restored(store.last_restore(), true));
+        }
+    }
+}
+
 /// Accounts for a device's entry that has been confirmed, or that a takeover has found beyond the checkpoint. The
 /// records go into the same commit as the checkpoint that passes it.
 #[inline(never)]

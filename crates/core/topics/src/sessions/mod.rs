@@ -98,6 +98,10 @@ impl Devices {
         Some(guest)
     }
 
+    pub fn guest_numbers(&self) -> Vec<u64> {
+        self.guests.keys().copied().collect()
+    }
+
     pub fn number_of(&self, name: &str) -> Option<u64> {
         self.numbers.get(name).copied()
     }

@@ -81,7 +81,7 @@ pub enum GuestRecord {
     /// A takeover has found this entry of its. `None` forgets all such.
     Recovered(Option<RecoveredEntry>),
     /// It has joined since the restore that this number stands for. With whether the device may still hold IDs of
-    /// deliveries which a restore or a deletion has cut off.
+    /// deliveries which a restore, a deletion or an accepted loss has cut off.
     Restored(u64, bool),
     /// This filter also applies to these earlier entries, whose transactions were open when it was added.
     Undecided(SmolStr, Vec<Range<u64>>),

@@ -115,6 +115,17 @@ fn expired_retained_messages_make_room() {
 }
 
 #[test]
+fn a_clock_that_is_doubted_clears_no_retained_message() {
+    let mut rig = Rig::new(Tuning::default());
+    rig.port.is_clock_doubted = true;
+    let mut brief = v5::Publish { retain: true, ..message(1, "a", 700_000) };
+    brief.properties.message_expiry_interval = Some(1);
+    assert_eq!(publish(&mut rig, brief), None);
+    let other = v5::Publish { retain: true, ..message(1, "b", 700_000) };
+    assert_eq!(publish(&mut rig, other), Some(Code::QuotaExceeded));
+}
+
+#[test]
 fn one_subscribe_compares_only_so_many_retained_names() {
     let mut rig = Rig::new(Tuning::default());
     let truck = connected(&mut rig, "truck", 0);
