@@ -348,7 +348,7 @@ def device_meets_a_fast_clock(folder):
 
 def slow_clock_is_mended(folder):
     """A message that has an hour to live is stored while its broker's clock is a day behind."""
-    with broker_with_a_clock(folder) as (cluster, set_clock):
+    with broker_with_a_clock(folder) as (_, set_clock):
         truck = Truck("truck")
         truck.subscribe("orders")
         truck.leave()
