@@ -9,6 +9,8 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 
 In 24604300022326 `--billing`, a generation seemed to open with a seat on a lost disk. It had opened before that loss, and had confirmed nothing. One rebuild gave it up, a second brought it back, and the checker took the next claim for its opening. It now reads that from the swap, and the seed passes.
 
+In 75014800023017 `--backups`, a feed's subscription is still owed a message after a rack's loss. [Its settings give too little](#the-settings-give-too-little): deliveries never stop, but the read budget is 114 bytes. Left to run it passes at 162 s, and with the default budget at 26 s. The scenario is unchanged, so such seeds can still fail.
+
 ## Three of 100,000 at e59ec510
 
 Each passes with its mend. 93981400081643 was [a trim that stopped the uploads](a-trim-stopped-the-uploads.md). 93981400083275 and 93981400095294 were the checker's two faults in the next table.
