@@ -498,3 +498,59 @@ fn a_view_keeps_its_acks_and_gets_what_has_expired_after_a_plain_visit() {
         assert_eq!(read(&mut rig, routing()), ["a1", "d1", "e1"]);
     }
 }
+
+/// The table has a1, two messages of a batch and d9, far apart. The log goes on with e1 and f1.
+fn sparse_table(permits: u32) -> Rig {
+    let mut rig = Rig::new();
+    write(&mut rig, "d1 d2 a1 d3 d4 d5 b1,d6,c1 d7 d8 d9");
+    compact(&mut rig);
+    write(&mut rig, "e1 f1");
+    rig.consume(A, routing(), permits);
+    rig.disconnect(A);
+    rig
+}
+
+fn skipped(rig: &Rig) -> u64 {
+    rig.inspect().subscriptions[0].dropped[topics::DropReason::Skipped]
+}
+
+#[test]
+fn a_skip_by_a_count_goes_by_the_rows_of_a_table() {
+    for permits in [0, 1, 10] {
+        for (entries, messages) in [(0, 0), (1, 1), (2, 3), (3, 4), (4, 5), (9, 6)] {
+            let mut rig = sparse_table(permits);
+            assert_eq!(run(&mut rig, Verb::Skip { name: "billing".into(), entries }), Outcome::Done);
+            rig.crash();
+            rig.exchange();
+            assert_eq!(skipped(&rig), messages as u64, "{permits} {entries}");
+            let all = ["a1", "b1", "c1", "d9", "e1", "f1"];
+            assert_eq!(read(&mut rig, routing()), all[messages..], "{permits} {entries}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is an estimate")]
+fn known_issue_clearing_a_backlog_from_the_middle_of_a_table_counts_its_rows() {
+    let mut rig = sparse_table(0);
+    for entries in [2, u64::MAX] {
+        run(&mut rig, Verb::Skip { name: "billing".into(), entries });
+    }
+    assert_eq!(skipped(&rig), 6, "it is an estimate");
+}
+
+#[test]
+fn a_skip_counts_rows_over_many_blocks_while_its_consumer_waits() {
+    let mut rig = Rig::new();
+    for number in 0..600 {
+        let key = (number / 2).to_string();
+        publish(&mut rig, Metadata { partition_key: Some(key.as_bytes()), ..Metadata::default() }, &[b'.'; 30_000]);
+    }
+    compact(&mut rig);
+    rig.consume(A, routing(), 0);
+    assert_eq!(run(&mut rig, Verb::Skip { name: "billing".into(), entries: 298 }), Outcome::Done);
+    rig.flow(A, 10);
+    rig.wait(100);
+    let keys: Vec<_> = seen(&mut rig, A).iter().map(|row| row.replace('.', "")).collect();
+    assert_eq!((keys.join(" "), skipped(&rig)), ("298 299".into(), 298));
+}

@@ -45,6 +45,7 @@ pub mod report;
 pub mod requests;
 pub mod retention;
 pub mod seek;
+mod skip;
 pub mod takeover;
 pub mod transactions;
 pub mod unload;

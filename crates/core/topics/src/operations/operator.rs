@@ -9,7 +9,7 @@ use records::TopicName;
 use super::transactions::{inquiries, queries};
 use super::{
     bookmarks, conditions, create, detach, feed_life, pages, peek, relayed_requests, report, retention, seek,
-    unload,
+    skip, unload,
 };
 use crate::api::admin::{self, Condition, Outcome, RequestId, ResetStep, Verb};
 use crate::api::{DropReason, Events, MessageId, NAME_BYTES_MAX, Refusal};
@@ -192,7 +192,7 @@ fn apply_verb(
         Verb::Expire { name, before } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let end = shard.table[key.ledger].entries.stored_before(before, cx.now.wall);
-            skip_to(shard, key, end.min(asked_end), cx);
+            skip::to(shard, key, end.min(asked_end), cx);
         }
         Verb::ExpireAll { before } => expire_all(shard, ledger?, before, asked_end, cx)?,
         Verb::Skip { name, entries } => {
@@ -204,8 +204,7 @@ fn apply_verb(
                 let reason = "no consumer has shown whether this subscription begins with the compacted table; seek instead";
                 return Err(Outcome::Refused(reason.into()));
             }
-            let end = subscription.cursor.after_unacked(entries).min(chain.readable_end()).min(asked_end);
-            skip_to(shard, key, end, cx);
+            return Ok(skip::by_count(shard, id, key, entries, asked_end, cx).then_some(Outcome::Done));
         }
         Verb::Unsubscribe { name, force } => {
             let ledger = ledger?;
@@ -295,11 +294,6 @@ fn idle_key_of(shard: &mut Shard, ledger: LedgerId, name: &str) -> Result<Subscr
         return Err(Outcome::Refused("a seek is under way".into()));
     }
     Ok(key)
-}
-
-fn skip_to(shard: &mut Shard, key: SubscriptionKey, end: Offset, cx: &mut Context<impl Log, impl Events>) {
-    let end_of = |_: &Topic, each: &Subscription| if each.id == key.id { end } else { 0 };
-    retention::drop_unacked(shard, key.ledger, DropReason::Skipped, end_of, cx);
 }
 
 fn expire_all(

@@ -9,7 +9,7 @@ use std::ops::Range;
 use ledger::log::Log;
 use ledger::{Time, WallTime};
 
-use super::{detach, kept_start, quiet_eviction, readers, retention};
+use super::{detach, kept_start, quiet_eviction, readers};
 use crate::api::admin::{Outcome, RequestId, ResetStep};
 use crate::api::{
     Address, DropReason, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request,
@@ -24,7 +24,7 @@ use crate::shard::Shard;
 use crate::shared::{Context, RelayedRequests, SubscriptionKey};
 use crate::stored::{Record, ViewStart};
 
-use crate::subscription::{Asker, Search, Subscription};
+use crate::subscription::{Asker, Search};
 use crate::topic::Topic;
 
 /// Where a cursor is to go.
@@ -151,6 +151,9 @@ pub fn finish_search(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let search = shard.table.subscription(key).0.seek.end();
+    if let Some((rows, asker)) = search.as_ref().and_then(|search| search.rows.zip(search.asker)) {
+        return super::skip::on_counted(shard, key, rows, asker, cx);
+    }
     let step = search.as_ref().map_or(ResetStep::Both, |search| search.step);
     match search.and_then(|search| search.into_request()) {
         Some((asker, SeekTarget::Entry(part, index))) => seek_entry(shard, key, &part, index, asker, cx),
@@ -197,8 +200,7 @@ pub fn move_cursor(
             return false;
         }
         if !RelayedRequests::is_own(id) {
-            let end_of = |_: &Topic, each: &Subscription| if each.id == key.id { offset } else { 0 };
-            retention::drop_unacked(shard, key.ledger, DropReason::Skipped, end_of, cx);
+            super::skip::to(shard, key, offset, cx);
         }
     }
     move_knowingly(shard, key, landing, asker, None, cx);

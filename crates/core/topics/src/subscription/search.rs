@@ -7,6 +7,7 @@ use ledger::{Time, WallTime};
 
 use super::fetch::Fetcher;
 use super::round::Round;
+use super::row_count::RowCount;
 use crate::api::admin::{Outcome, RequestId, ResetStep};
 use crate::api::{Address, EntryPart, Event, Events, SeekTarget};
 use crate::entries::{CachedEntry, Candidates, Chain, Entries, Offset};
@@ -56,6 +57,8 @@ pub struct Search {
     pub not_before: Time,
     /// Where it ends, if there is nothing to look for.
     entry: Option<EntryPart>,
+    /// Set if it is no seek, but an operator's skip that begins in a table.
+    pub rows: Option<RowCount>,
 }
 
 impl Search {
@@ -71,6 +74,14 @@ impl Search {
     pub fn for_entry(entry: EntryPart, asker: Asker) -> Box<Self> {
         let mut search = Self::among(Candidates { offsets: 0..0, disorder: 0 }, WallTime(0), Some(asker));
         search.entry = Some(entry);
+        search
+    }
+
+    /// A skip, which holds deliveries and other changes up as a seek does.
+    pub fn for_skip(rows: RowCount, id: RequestId) -> Box<Self> {
+        let mut search =
+            Self::among(Candidates { offsets: 0..0, disorder: 0 }, WallTime(0), Some(Asker::Operator(id)));
+        search.rows = Some(rows);
         search
     }
 
@@ -156,6 +167,7 @@ impl Search {
             not_before: Time::default(),
             read_at: WallTime::default(),
             entry: None,
+            rows: None,
         })
     }
 }

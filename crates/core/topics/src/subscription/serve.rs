@@ -9,6 +9,7 @@ use crate::entries::Offset;
 
 /// A subscription further behind than this will not reach the tail cache before its entries expire.
 const CACHE_REACH_ENTRIES: u64 = 100_000;
+use crate::stored::View;
 
 impl Subscription {
     /// Carries its seek on, or else sends what its consumers can take. Returns the offset that the seek has found.
@@ -16,6 +17,20 @@ impl Subscription {
     pub fn serve(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<Offset> {
         round.backlog = self.cursor.backlog(round.chain.stored_end());
         if let Some(search) = self.seek.search() {
+            if let Some(rows) = &mut search.rows {
+                let view = self.dispatcher.reading.as_ref().map(|reading| reading.view);
+                let table = round.shelves.zip(view).and_then(|(shelves, view)| match view {
+                    View::Undecided => shelves.tables.last(),
+                    View::Log | View::Table { .. } => shelves.table_of(view),
+                });
+                let walk = self.dispatcher.seek_walk.get_or_insert_default();
+                if let Some(table) = table {
+                    rows.advance(table, (self.id, &self.cursor), walk, round)?;
+                }
+                walk.fetcher.cancel(round.reads, round.cx);
+                self.dispatcher.seek_walk = None;
+                return Some(rows.end);
+            }
             let in_log = search.advance(self.id, self.dispatcher.fetcher(), round)?;
             // A seek leads to the newest table. A reader that starts in the past has its view already.
             let table = round.shelves.and_then(|shelves| match search.asker {
