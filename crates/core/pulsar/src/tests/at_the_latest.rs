@@ -2,6 +2,7 @@
 
 use message::TransactionId;
 use pulsar_wire::{AckId, MessageId, Seek, SubType, Subscribe};
+use records::{BacklogPolicy, Retention};
 use topics::admin::{Bookmark, Outcome, Verb};
 use topics::transactions::Ending;
 
@@ -181,6 +182,23 @@ fn a_reset_counts_what_it_drops_behind_an_open_transaction() {
         assert_eq!(run(&mut rig, reset), Outcome::Done);
         let counted = rig.inspect().subscriptions[0].dropped[topics::DropReason::Skipped];
         assert_eq!(counted, dropped, "{is_to_the_latest} {is_overtaken}");
+    }
+}
+
+#[test]
+fn no_backlog_limit_takes_a_second_reset_to_the_latest_for_a_rewind() {
+    let mut rig = Rig::new();
+    rig.consume(B, subscribe(SubType::Exclusive), 0);
+    interleave(&mut rig);
+    let evicting =
+        Retention { backlog_bytes: Some(1), backlog_policy: BacklogPolicy::Skip, ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(evicting));
+    for _ in 0..3 {
+        rig.roll();
+        rig.fill(1);
+        let reset = marked(&mut rig, reset_to_the_latest("billing"));
+        rig.fill(1);
+        assert_eq!(run(&mut rig, reset), Outcome::Done);
     }
 }
 

@@ -544,7 +544,11 @@ fn a_skip_counts_rows_over_many_blocks_while_its_consumer_waits() {
     let mut rig = Rig::new();
     for number in 0..600 {
         let key = (number / 2).to_string();
-        publish(&mut rig, Metadata { partition_key: Some(key.as_bytes()), ..Metadata::default() }, &[b'.'; 30_000]);
+        publish(
+            &mut rig,
+            Metadata { partition_key: Some(key.as_bytes()), ..Metadata::default() },
+            &[b'.'; 30_000],
+        );
     }
     compact(&mut rig);
     rig.consume(A, routing(), 0);

@@ -243,7 +243,10 @@ fn reset(
             let offset =
                 place_of(to, chain)?.min(chain.offset_for(sees_tables, to)).min(asked_end.max(chain.start()));
             // The topic has grown since the mark, so its end is no longer the latest that was meant.
-            let (offset, gaps) = if to == MessageId::LATEST && asked_end < chain.stored_end() {
+            let is_overtaken = to == MessageId::LATEST && asked_end < chain.stored_end();
+            // That may lie before some acks, and is still no rewind for the limits to check.
+            let step = if is_overtaken && step == ResetStep::Both { ResetStep::Move } else { step };
+            let (offset, gaps) = if is_overtaken {
                 super::latest::as_of_mark(shard, ledger, asked_end).ok_or(Outcome::Changed)?
             } else {
                 (offset, Vec::new())
