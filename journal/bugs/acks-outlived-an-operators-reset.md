@@ -12,5 +12,6 @@ A group time of a second outlasted that. So the quiet now lasts until each consu
 
 **Why no broker can close it.** No command makes a client send what it has gathered, and it does not say how long it gathers. Until it acks it looks like one that has gathered nothing, which must be served some time. After that, its old ack is the same as one of the replay.
 A later owner waits only the 150 ms, since it cannot tell a recent seek from an old one, and would slow every failover.
+To take each such consumer's first acks for a nack was weighed too, and not built. It would repeat messages, out of order, for every consumer that had gathered nothing, and a client drops all before its last cumulative ack anyway.
 
 **Tests.** `an_operators_reset_voids_the_acks_that_java_has_gathered` and those after it.
