@@ -1,9 +1,13 @@
-# A rebuilt cluster can take itself for a copy
+# A rebuilt cluster passed for a copy
 
-**Open.** Found by an independent test of the operator's tools, within 13 rounds of two quick crashes and a rebuild. The brokers log that a copy has used the bucket, `restore` warns of it, and nothing is deleted there any more. No data is lost.
+**Symptom.** A cluster crashed twice in quick succession, and its etcd was rebuilt. Its brokers then said that a copy had used the bucket, and deleted nothing more from it.
 
-**The cause,** as a trace shows. The newest restore point ended in a generation of the previous owner's. That had since been trimmed, and deleted from every disk. A rebuild knows only the tenures that the newest contents or some disk still name, so `has_other_history` found the generation `GivenUp`.
+**Found by** an independent test of the operator's tools, at `e59ec510`.
 
-**Why it stays.** A true copy looks the same: the original's later generations are on none of its disks. To tell them apart, each generation's contents must list where the earlier tenures ended, which is a new format. To excuse both would let a copy delete the original's history. No fix was tried.
+**Cause.** A rebuild knows only the generations that are still listed or on a disk. The newest restore point named one that had been trimmed since, which so looked like [another history's](a-copy-swept-while-the-original-was-stopped.md).
 
-**The test** is `known_issue_a_rebuilt_store_knows_a_tenure_that_is_wholly_trimmed`. It shows the cause; two scripted cases on real processes did not reach that state.
+**Fix.** Such a generation is no evidence if the store was rebuilt after the point, and that rebuild found a later generation of the shard.
+
+**Cost.** A copy that has run without ever reaching the bucket, and is then rebuilt, is noticed only by its directories and addresses.
+
+**Test.** The case `backup/rebuild-is-no-copy`.

@@ -286,7 +286,31 @@ def moved_site_needs_its_bucket_only_once(folder):
         return is_served, "it serves" if is_served else "it does not serve"
 
 
+def rebuild_is_no_copy(folder):
+    """All that the newest point names has been trimmed since, so the disks no longer know who wrote it."""
+    store = Store(folder)
+    with Site(folder, 0, store.url, "broker:generations_on_disk=0", shards=1, brokers=1) as site:
+        site.up()
+        require(*backs_up(site))
+        store.rule = lambda request: request.command == "PUT" and "/cuts/" in request.key and 403
+        site.must("DELETE", "persistent/public/default/van?force=true")
+        for _ in range(3):
+            time.sleep(6)
+            site.kill()
+            site.up()
+            require(site.publish([("drill", "scan")], 60), "a publish failed")
+        site.kill()
+        store.rule = lambda request: None
+        if not CONTROL:
+            require(*site.rebuild_etcd())
+        site.up()
+        require(*backs_up(site))
+        is_noticed = any(key.endswith("roll-calls/copied") for key in store.objects.copy())
+        return not is_noticed, "it is taken for a copy" if is_noticed else "it is taken for itself"
+
+
 CASES = by_name(
+    rebuild_is_no_copy,
     put_back_site_sees_its_hand_over,
     copied_site_waits_for_its_bucket,
     reverted_site_waits_for_its_bucket,

@@ -204,7 +204,6 @@ impl RebuiltShard {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::lineage::{Provenance, TenureEnd};
     use crate::owner::{Testimony, decide};
     use crate::protocol::{Fence, Fenced};
     use crate::rebuild::Holding;
@@ -240,16 +239,6 @@ mod tests {
     fn a_substitute_does_not_hide_that_one_seat_is_gone_and_another_damaged() {
         assert_eq!(rebuilt(false, 5).doubts, []);
         assert_eq!(rebuilt(true, 5).doubts, [Doubt::MayBeShort(Key::default())]);
-    }
-
-    /// No disk has anything of the tenure before the open one, but a restore point may still name it.
-    #[test]
-    #[should_panic(expected = "it is taken for another history's")]
-    fn known_issue_a_rebuilt_store_knows_a_tenure_that_is_wholly_trimmed() {
-        let (rebuilt, trimmed) = (rebuilt(false, 5), Key { tenure: Tenure(7), ..Key::default() });
-        let end = rebuilt.lineage.get(&trimmed.tenure).map(|&last| TenureEnd { last, is_cut_short: false });
-        let provenance = Provenance::of(trimmed, Some(&rebuilt.record), end);
-        assert_eq!(provenance, Provenance::Own, "it is taken for another history's");
     }
 
     #[test]
