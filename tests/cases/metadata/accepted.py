@@ -92,7 +92,25 @@ def lost_growth_is_mended_after_a_takeover(folder):
         return len(found) == 5 and not copies, f"billing gets {len(found)} of 5 messages, and a topic that never grew has the copies {copies}"
 
 
+def lost_growth_is_mended_under_a_lowered_cap(folder):
+    def subscribe(cluster):
+        cluster.sure("PUT", f"{PATH}/partitions", 1)
+        for name in "audit", "billing":
+            cluster.sure("PUT", f"{PATH}/subscription/{name}")
+
+    def grow(cluster):
+        cluster.sure("POST", f"{PATH}/partitions", 2)
+        cluster.sure("POST", "namespaces/t/n/maxSubscriptionsPerTopic", 1)
+
+    with after_an_accepted_loss(folder, subscribe, grow) as cluster:
+        if not cluster.publish([(f"{TOPIC}-partition-1", "scan")], 60):
+            return False, "its producers are kept out"
+        copies = sorted(cluster.sure("GET", f"{PATH}-partition-1/subscriptions"))
+        return copies == ["audit", "billing"], f"it has the subscriptions {copies}"
+
+
 CASES = (
+    lost_growth_is_mended_under_a_lowered_cap,
     feed_outlives_an_accepted_loss,
     replaced_feed_stays_away_after_an_accepted_loss,
     growth_outlives_an_accepted_loss,
