@@ -6,6 +6,7 @@
 
 **Cause.** The fingerprints go with the rest of the topic's state.
 
-**Nothing has been tried.** The shard could keep them for `deduplication_seconds`. It must not keep the highest sequence IDs, or the next topic of that name would drop new messages.
+**No fix has been built.** The shard could keep them for `deduplication_seconds`. It must not keep the highest sequence IDs, or the next topic of that name would drop new messages.
+Fingerprints are kept by their entries' offsets, so they would have to outlive the deleted topic's chain and ledger number, be saved under its name, and go on being charged to a namespace that may be deleted too.
 
 **Test.** `terms/resend-after-a-deletion` is expected to fail.

@@ -19,6 +19,6 @@ The errors of sums that reads have cut are taken not to add up, which we argued 
 
 ## What is left
 
-A feed's ledgers hold only pointers, so nothing there bounds a last chunk's word. We know of no stock client that overstates it, but a replicated last chunk may lack its others. We tried no fix: a read would have to learn the stored size, which no format has.
+A feed's ledgers hold only pointers, so nothing there bounds a last chunk's word. We know of no stock client that overstates it, but a replicated last chunk may lack its others. Three fixes were weighed, and none built. To refuse a false total does not reach a replicator's chunks, which cannot be refused. To count the chunks as they join is undone when a read learns the claim again, since no format has the stored size. To let each chunk weigh for itself would hide every message that is delivered and not acked.
 
 `backlogSize` still shows the estimate of summed gaps, which can be ten times too much or too little. We tried no fix. To be exact it needs a size for each gap, or a sum for each subscription, in memory and in the state ledger.

@@ -6,6 +6,7 @@
 
 **Cause.** A resend gives [all later recovered entries](../append-time.md#what-is-given-up) the takeover's date, since a cursor's floor moves only over a prefix. In a feed it does that for all recovered pointers.
 
-**Nothing has been tried.** A subscription would have to drop single entries around the resent ones.
+**A fix was designed, and not built.** Each resent entry would be struck off alone, in a new record. The dispatcher and its flat path would wait at each other outlived entry and then ack it singly, and a feed would need a map from its sources' recovered entries to its pointers.
+The entries behind a resend are mostly its own producer's, with their resends on the way. Any that came late would then be dropped and refused, where today they are delivered.
 
 **Test.** `terms/message-behind-a-resend-expires` is expected to fail. It passes if the messages' times were saved before the kill.
