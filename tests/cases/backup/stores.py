@@ -219,7 +219,7 @@ def brokers_die_before_the_hand_overs_marker(folder):
 
 
 @contextlib.contextmanager
-def put_back_after_a_hand_over(folder, put_back):
+def put_back_after_a_hand_over(folder, put_back, rebuilds=False):
     """Its broker has just been started, and the bucket refuses everything. Also yields the store, and the plan of a restore."""
     store = Store(folder)
     with Site(folder, 0, store.url, shards=1, brokers=1) as site:
@@ -238,6 +238,8 @@ def put_back_after_a_hand_over(folder, put_back):
             put_back(site, name, folder / f"earlier-{name}")
         (site.folder / "broker-0.log").write_text("")
         store.rule = lambda request: not CONTROL and 403
+        if rebuilds:
+            require(*site.rebuild_etcd())
         site.up("meta", "storage")
         site.start("broker")
         yield site, store, before
@@ -252,8 +254,8 @@ def put_back_site_sees_its_hand_over(folder):
         return bool(has_stopped) and site.plan() == before, site.plan()
 
 
-def put_back_site_confirms_nothing(folder, put_back):
-    with put_back_after_a_hand_over(folder, put_back) as (site, store, _):
+def put_back_site_confirms_nothing(folder, put_back, rebuilds=False):
+    with put_back_after_a_hand_over(folder, put_back, rebuilds) as (site, store, _):
         require(wait_until(lambda: site.ready("broker") or site.brokers_say("are copies") or CONTROL, 60), "the broker does not start")
         if site.publish([("van", "lost")], 5 + 55 * bool(site.ready("broker"))):
             return False, "a site that was handed over confirms a message"
@@ -264,6 +266,10 @@ def put_back_site_confirms_nothing(folder, put_back):
 
 def copied_site_waits_for_its_bucket(folder):
     return put_back_site_confirms_nothing(folder, Site.replace_disk)
+
+
+def site_that_is_rebuilt_from_copies_waits_for_its_bucket(folder):
+    return put_back_site_confirms_nothing(folder, Site.replace_disk, rebuilds=True)
 
 
 def reverted_site_waits_for_its_bucket(folder):
@@ -313,6 +319,7 @@ CASES = by_name(
     rebuild_is_no_copy,
     put_back_site_sees_its_hand_over,
     copied_site_waits_for_its_bucket,
+    site_that_is_rebuilt_from_copies_waits_for_its_bucket,
     reverted_site_waits_for_its_bucket,
     moved_site_needs_its_bucket_only_once,
     brokers_die_before_the_hand_overs_marker,

@@ -41,6 +41,7 @@ impl Surveyed {
             generations: Vec::new(),
             catalogue: catalogue_file::summary(disk)?,
             mark: crate::mark::read(disk, node.seat().disk),
+            place: None,
         };
         let mut surveyed = Self { node, overview };
         let MaintenanceResult::Listed(generations) = surveyed.run(disk, Maintenance::List)? else {
@@ -48,6 +49,13 @@ impl Surveyed {
         };
         surveyed.overview.generations = generations;
         Ok(surveyed)
+    }
+
+    /// Has its overview say where its directory lies.
+    #[must_use]
+    pub fn at(mut self, place: Option<u64>) -> Self {
+        self.overview.place = place;
+        self
     }
 
     /// Fails only if the disk does.

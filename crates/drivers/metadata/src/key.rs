@@ -151,7 +151,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
 pub(crate) const OWN: &[&str] = &[SITE, BUCKET, ROLES_CHANGED, POLICIES_SET];
 /// What else they copy, for a rebuild to decide by.
 pub(crate) const COPIED_BESIDES: &[&str] =
-    &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, INHERITED_SHARDS, MARKS, PLACES];
+    &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, INHERITED_SHARDS, MARKS, PLACES, PUT_BACK];
 
 /// Whether a list under this prefix can be long. The others are one namespace's usage or watchers, a number for each
 /// storage node or skip, or the checksums that come with a long list.
@@ -342,18 +342,7 @@ mod tests {
     const DISPOSABLE: &[(&[&str], &str)] = &[
         (&[ROOT, LIVE, NODES], "only a prefix of others"),
         (
-            &[
-                FORMATS,
-                CLOCK,
-                BARRIER,
-                TERM,
-                CATALOGUE_ORIGIN,
-                SKIPPED,
-                HANDED_IN,
-                STRANGERS,
-                HALF_REBUILT,
-                PUT_BACK,
-            ],
+            &[FORMATS, CLOCK, BARRIER, TERM, CATALOGUE_ORIGIN, SKIPPED, HANDED_IN, STRANGERS, HALF_REBUILT],
             "it describes the store that holds it",
         ),
         (

@@ -1,6 +1,7 @@
 //! Where each storage disk's files lie. That is in none of their bytes, so it tells a copy of them from the original.
 
 use ledger::catalogue_copy::Catalogue;
+use ledger::rebuild::Overview;
 use ledger::{DiskId, WallTime};
 
 use crate::kv::{Op, Store, Txn};
@@ -19,6 +20,16 @@ pub async fn note(store: &impl Store, disk: DiskId, place: u64) -> Result<(), Er
 /// Whether the cluster may have been put back from a backup, and so have forgotten that it has ended.
 pub async fn is_put_back(store: &impl Store) -> Result<bool, Error> {
     Ok(store.get::<u64>(key::PUT_BACK.into()).await?.is_some())
+}
+
+/// The record that says so in a store which is rebuilt from this catalogue and these nodes, if it is to have one.
+pub(crate) fn put_back_in_rebuild(catalogue: &Catalogue, nodes: &[Overview]) -> Result<Option<Op>, Error> {
+    let mut copy = copy::record::<u64>(catalogue, key::PUT_BACK)?;
+    for node in nodes {
+        let before = copy::record::<u64>(catalogue, &key_of(node.disk))?;
+        copy = copy.or(node.place.filter(|&now| before.is_some_and(|before| before != now)));
+    }
+    Ok(copy.map(|place| Op::put(key::PUT_BACK.into(), &place)))
 }
 
 /// The bucket has said that it has not ended.

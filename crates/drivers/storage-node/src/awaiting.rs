@@ -10,7 +10,7 @@ use metadata::{Endpoints, Location};
 use storage_engine::Surveyed;
 use transport::status::axum::http::StatusCode;
 
-use crate::{Config, Directory, Error};
+use crate::{Config, Directory, Error, place};
 
 /// Where a [`Survey`] is posted, as JSON. The [`Finding`] comes back as [`ledger::contents::encode`] lays it out.
 pub const SURVEY_PATH: &str = "/survey";
@@ -46,8 +46,10 @@ impl Desk {
             Endpoints::new(urls).await.map_err(|source| Error::Metadata { path: path.clone(), source })?;
         self.enter(match belongs_to.map(|cluster| config.setup(cluster)) {
             Some(setup) => {
+                let place = place::of(&path).ok();
                 let open = move || {
-                    Surveyed::open(&*directory, setup).map(|node| Stage::Open(node.into(), directory))
+                    Surveyed::open(&*directory, setup)
+                        .map(|node| Stage::Open(node.at(place).into(), directory))
                 };
                 let opened = tokio::task::spawn_blocking(open).await.expect("a panic ends the process");
                 opened.map_err(|source| Error::Refused { path, source })?

@@ -22,6 +22,7 @@ mod limits_keeper;
 mod maintenance;
 mod marker;
 mod page_cache;
+mod place;
 mod port;
 mod reads;
 mod reconcile;
@@ -33,10 +34,8 @@ mod syncs;
 mod tests;
 
 use std::net::{SocketAddr, TcpListener};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use ledger::{Standing, StorageRecord, StorageState};
 use storage_engine::identity::Identity;
@@ -129,7 +128,7 @@ async fn serve(
         pledge: Default::default(),
         standing: Standing::default(),
     };
-    etcd.note_place(seat.disk, place_of(&config.data_dir)?).await.map_err(metadata_failed)?;
+    etcd.note_place(seat.disk, place::of(&config.data_dir)?).await.map_err(metadata_failed)?;
     let record = etcd.register_storage(&config.name, record).await.map_err(metadata_failed)?;
     server.start(listener)?;
 
@@ -159,13 +158,6 @@ async fn serve(
             outcome => outcome,
         },
     }
-}
-
-/// The directory's time of birth, which no copy keeps, or its inode on a file system that has no such times.
-fn place_of(directory: &Path) -> std::io::Result<u64> {
-    let facts = directory.metadata()?;
-    let birth = facts.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
-    Ok(birth.filter(|birth| !birth.is_zero()).map_or(facts.ino(), |birth| birth.as_nanos() as u64))
 }
 
 fn bind(address: SocketAddr) -> Result<TcpListener, Error> {

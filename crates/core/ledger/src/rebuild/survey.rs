@@ -50,6 +50,8 @@ pub struct Overview {
     pub catalogue: Summary,
     /// The count by which an old copy of a disk is recognised.
     pub mark: u64,
+    /// Where its directory lies, by which any copy of the files is recognised. Only its driver knows that.
+    pub place: Option<u64>,
 }
 
 /// What one node has of one generation.

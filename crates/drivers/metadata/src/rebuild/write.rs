@@ -70,6 +70,9 @@ impl Plan {
         writer
             .write(self.attendance.nodes.iter().map(|(name, node)| vec![Op::put(key::storage(name), node)]))
             .await?;
+        writer
+            .write(crate::place::put_back_in_rebuild(&self.catalogue, &self.overviews)?.map(|op| vec![op]))
+            .await?;
         self.check_still_fenced(surveyor).await?;
         let mut starts: Starts = copy::record(&self.catalogue, key::STARTS)?.unwrap_or_default();
         starts.absorb(
