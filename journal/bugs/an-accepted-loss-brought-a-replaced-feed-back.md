@@ -8,6 +8,6 @@
 
 **Fix.** It first deletes the partition of any feed that overlaps a listed one.
 
-It does not if `cluster skip-absent`, or anything else that makes the whole cluster's numbering skip, has come since the shard's state was written. The catalogue may then be the older of the two, and the deletion would lose the newer feed's backlog. The refusal names both feeds, and the operator chooses.
+It does not if `cluster skip-absent`, or anything else that makes the whole cluster's numbering skip, has come since the shard's state was written. The catalogue may then be the older of the two, and the deletion would lose the newer feed's backlog. The refusal names both feeds, and the operator chooses. The state ledger notes that, or a later accepted loss would delete it after all, as an independent reading found.
 
-**Test.** The case `metadata/replaced-feed-stays-away-after-an-accepted-loss`.
+**Tests.** `a_feed_that_may_be_newer_than_the_catalogue_outlives_a_later_accepted_loss`, and the case `metadata/replaced-feed-stays-away-after-an-accepted-loss`.

@@ -643,3 +643,23 @@ fn known_issue_a_seek_by_time_in_a_feed_passes_what_was_published_earlier() {
     assert_eq!(numbers.last(), Some(&1));
     assert_eq!(numbers, [1], "it lands early");
 }
+
+#[test]
+fn a_feed_that_may_be_newer_than_the_catalogue_outlives_a_later_accepted_loss() {
+    for is_catalogue_behind in [false, true] {
+        let mut rig = fleet();
+        drive(&mut rig, 0..2);
+        rig.shared.sharding = records::Sharding::new(1);
+        rig.shared.sharding.set_partitions(&"public/default/v*".into(), Some(1));
+        if is_catalogue_behind {
+            rig.shared.first_free_number = rig.shared.first_free_number.after_loss();
+        }
+        for _ in 0..2 {
+            rig.wait(1_000);
+            rig.roll();
+            rig.log.skip_ahead();
+            rig.crash();
+        }
+        assert_eq!(rig.topics.has(&TopicName::parse(FEED).unwrap()), is_catalogue_behind);
+    }
+}

@@ -10,6 +10,8 @@ const MEAN_OF: u64 = 64;
 pub struct FeedPartition {
     /// Until its creation is confirmed, nothing may be appended to its ledger, and so it has no sources.
     pub has_begun: bool,
+    /// See [`FeedRecord::Spared`](crate::stored::FeedRecord::Spared).
+    pub is_spared: bool,
     /// The last pointer that this owner has seen at the end, with its offset.
     pub last: Option<(Offset, Pointer)>,
     recent_bytes: u64,
@@ -17,7 +19,7 @@ pub struct FeedPartition {
 
 impl Default for FeedPartition {
     fn default() -> Self {
-        Self { has_begun: false, last: None, recent_bytes: 256 * MEAN_OF }
+        Self { has_begun: false, is_spared: false, last: None, recent_bytes: 256 * MEAN_OF }
     }
 }
 

@@ -16,7 +16,7 @@ use crate::topic::released;
 /// Refuses a new topic if it is a feed's partition, and another feed has some of its sources. The catalogue allows no such
 /// thing, but may have been restored from before the other was declared.
 pub fn check_overlap(shard: &Shard, name: &TopicName) -> Result<(), Refusal> {
-    match overlapping(shard, name) {
+    match overlapping(shard, name).first() {
         Some((_, other)) => Err(RefusalKind::NotAllowed.because(format!(
             "it overlaps the feed {other}; delete this one, and create that one again to delete it"
         ))),
@@ -24,10 +24,10 @@ pub fn check_overlap(shard: &Shard, name: &TopicName) -> Result<(), Refusal> {
     }
 }
 
-/// The partition of another feed that has some of this partition's sources, and that feed's name.
-pub fn overlapping<'a>(shard: &'a Shard, name: &TopicName) -> Option<(LedgerId, &'a str)> {
-    let own = feed::of_partition(name.as_str())?;
-    shard.table.feeds().find(|&(_, other)| other != own && feed::overlap(own, other))
+/// The partitions of other feeds that have some of this partition's sources, with those feeds' names.
+pub fn overlapping<'a>(shard: &'a Shard, name: &TopicName) -> Vec<(LedgerId, &'a str)> {
+    let Some(own) = feed::of_partition(name.as_str()) else { return Vec::new() };
+    shard.table.feeds().filter(|&(_, other)| other != own && feed::overlap(own, other)).collect()
 }
 
 /// Makes a new topic a feed's partition, or else a source if a feed covers it.

@@ -7,11 +7,12 @@ use super::{create, feed_life, operator};
 use crate::api::Events;
 use crate::shard::Shard;
 use crate::shared::Context;
+use crate::stored::{FeedRecord, Record};
 
 /// Makes the partitions of the listed feeds, if the numbering has skipped since the state was last written. The shard may
 /// then have given up the part of its history that had them, while the catalogue has kept them.
 ///
-/// A feed that overlaps a listed one was deleted in that history, and is deleted again. It stays if the whole cluster's
+/// A feed that overlaps a listed one was deleted in that history, and is deleted again. It stays for good if the whole cluster's
 /// numbering has skipped, since the catalogue may then be the one that is behind.
 pub fn restore(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     let with_state =
@@ -22,10 +23,15 @@ pub fn restore(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     }
     let partitions: Vec<_> = cx.shared.sharding.feeds_in(shard.id).collect();
     for partition in partitions {
-        while cx.shared.first_free_number.skips() <= skips
-            && let Some((replaced, _)) = feed_life::overlapping(shard, &partition)
-        {
-            operator::delete(shard, replaced, cx);
+        let others = feed_life::overlapping(shard, &partition).into_iter().map(|(ledger, _)| ledger);
+        for ledger in others.collect::<Vec<_>>() {
+            let other = shard.table[ledger].feed.as_mut().expect("it is a feed's partition");
+            if cx.shared.first_free_number.skips() > skips {
+                other.is_spared = true;
+                shard.writer.record(ledger, &Record::Feed(FeedRecord::Spared), cx.now);
+            } else if !other.is_spared {
+                operator::delete(shard, ledger, cx);
+            }
         }
         if let Err(refusal) = create::topic_for(shard, &partition, cx) {
             tracing::error!(%partition, ?refusal, "a feed has lost this partition; create the feed again");

@@ -10,13 +10,14 @@ impl FeedRecord {
     /// A topic's records for a snapshot.
     pub(super) fn all_of(topic: &Topic) -> impl Iterator<Item = Record> {
         let partition = topic.feed.iter().map(|_| Record::Feed(Self::Partition));
+        let spared = topic.feed.iter().filter(|feed| feed.is_spared).map(|_| Record::Feed(Self::Spared));
         let is_shown = topic.life == Life::Dying
             || (topic.life == Life::Deleted && !topic.entries.chain.links().is_empty());
         let name =
             (topic.source.is_some() && is_shown && !probe::planted(probe::Bug::DeletedSourceLosesName))
                 .then(|| Record::Feed(Self::WasNamed(topic.name.clone())));
         let source = topic.source.as_ref().map(|source| source.save());
-        partition.chain(name).chain(source).chain(topic.translation.save())
+        partition.chain(spared).chain(name).chain(source).chain(topic.translation.save())
     }
 
     /// `None` if it contradicts the records before it.
@@ -25,6 +26,7 @@ impl FeedRecord {
         match self {
             Self::Partition => table.make_feed(ledger),
             Self::Source { feed, fed_end } => topic.source = Some(Source::load(feed, fed_end)),
+            Self::Spared => topic.feed.as_mut()?.is_spared = true,
             Self::NoSource => topic.source = None,
             Self::WasNamed(name) if topic.life != Life::Live => topic.name = name,
             Self::WasNamed(_) => return None,

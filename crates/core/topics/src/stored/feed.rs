@@ -22,6 +22,8 @@ pub enum FeedRecord {
     WasNamed(TopicName),
     /// For each version that the topic's schema had before it shared a feed's, the number that the feed has for it.
     Translation(Vec<u32>),
+    /// The partition overlaps a listed feed, and may be newer than the catalogue. Only an operator deletes it.
+    Spared,
 }
 
 /// Stands for an entry of another topic in the same shard. It follows the byte [`Pointer::KIND`].
