@@ -292,6 +292,35 @@ def moved_site_needs_its_bucket_only_once(folder):
         return is_served, "it serves" if is_served else "it does not serve"
 
 
+def disk_that_moves_beside_a_broker_stops_no_later_start(folder):
+    store = Store(folder)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site:
+        site.up()
+        require(*backs_up(site))
+        site.kill("meta", "storage")
+        site.copy_disk("storage-0", folder / "copy")
+        site.replace_disk("storage-0", folder / "copy")
+        site.up()
+        require(*backs_up(site))
+        # The broker looks at both markers, and at etcd's note, every two seconds.
+        looks = []
+        store.rule = lambda request: looks.append(request.key) if request.key.endswith("promoted") else None
+        require(wait_until(lambda: len(looks) > 4, 60), "the broker does not look")
+        store.rule = lambda request: not CONTROL and 403
+        site.kill("broker")
+        site.start("broker")
+        is_served = bool(wait_until(lambda: site.ready("broker"), 60))
+        return is_served, "it serves" if is_served else "it does not serve"
+
+
+def copied_site_believes_no_empty_bucket(folder):
+    with put_back_after_a_hand_over(folder, Site.replace_disk) as (site, store, _):
+        store.rule = lambda request: not CONTROL and 404
+        wait_until(lambda: site.ready("broker") or site.brokers_say("this is not the bucket") or CONTROL, 60)
+        is_served = bool(site.publish([("van", "lost")], 5))
+        return not is_served, "it confirms a message" if is_served else "it confirms nothing"
+
+
 def rebuild_is_no_copy(folder):
     """All that the newest point names has been trimmed since, so the disks no longer know who wrote it."""
     store = Store(folder)
@@ -317,6 +346,8 @@ def rebuild_is_no_copy(folder):
 
 CASES = by_name(
     rebuild_is_no_copy,
+    disk_that_moves_beside_a_broker_stops_no_later_start,
+    copied_site_believes_no_empty_bucket,
     put_back_site_sees_its_hand_over,
     copied_site_waits_for_its_bucket,
     site_that_is_rebuilt_from_copies_waits_for_its_bucket,

@@ -3,6 +3,7 @@
 //! The marker of a promotion or a hand-over is in the bucket. Whoever sees it notes that in etcd, so the site stays stopped
 //! even if the bucket is later out of reach.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -50,17 +51,47 @@ impl Lookout {
                 found = self.read_site() => found?,
                 ended = self.until_marked() => return Err(ended),
             };
-            let patience = if is_put_back { Duration::MAX } else { BUCKET_PATIENCE };
-            match timeout(patience, self.find_any_marker()).await {
-                Ok(Ok(Some(ended))) => return Err(self.note(ended).await),
-                Ok(Ok(None)) if is_put_back => drop(place::clear_put_back(&self.etcd).await),
-                Ok(Err(_)) if is_put_back => {
+            if !is_put_back {
+                return match timeout(BUCKET_PATIENCE, self.find_any_marker()).await {
+                    Ok(Ok(Some(ended))) => Err(self.note(ended).await),
+                    Ok(_) | Err(_) => self.obey(site).await,
+                };
+            }
+            match self.judge_put_back().await {
+                Ok(Some(ended)) => return Err(self.note(ended).await),
+                Ok(None) => {}
+                Err(cause) => {
                     tracing::error!(
+                        %cause,
                         "the storage disks are copies, so nobody is served until the bucket says that no other site has taken over"
                     );
                     sleep(BUCKET_LOOK_EVERY).await;
                 }
-                Ok(_) | Err(_) => return self.obey(site).await,
+            }
+        }
+    }
+
+    /// Returns the marker, or else has the store forget that it may have been put back. An empty mount point has no marker
+    /// either, so only the cluster's own bucket is believed.
+    async fn judge_put_back(&self) -> Result<Option<Site>, backup::Error> {
+        if let Some((bucket, recorded)) =
+            self.bucket.as_ref().zip(metadata::bucket::identity(&self.etcd).await?)
+        {
+            pack::identity::confirm(bucket, self.etcd.settings().id, recorded).await?;
+        }
+        let marker = self.find_any_marker().await?;
+        if marker.is_none() {
+            place::clear_put_back(&self.etcd).await?;
+        }
+        Ok(marker)
+    }
+
+    /// Otherwise a disk that was moved beside running brokers would keep them from starting in some later outage of the bucket.
+    async fn clear_put_back_for_ever(&self) -> Infallible {
+        loop {
+            sleep(BUCKET_LOOK_EVERY).await;
+            if place::is_put_back(&self.etcd).await == Ok(true) {
+                self.judge_put_back().await.ok();
             }
         }
     }
@@ -101,6 +132,7 @@ impl Lookout {
         };
         tokio::select! {
             ended = in_etcd => ended,
+            never = self.clear_put_back_for_ever() => match never {},
             ended = self.until_marked() => ended,
         }
     }
