@@ -64,8 +64,7 @@ async fn has_other_history(
         let status = metadata::seats::status(store, last.key).await?;
         match status.provenance {
             Provenance::Own | Provenance::CutShort => {}
-            Provenance::GivenUp
-                if metadata::lineage::may_be_forgotten(store, last.key, &catalogue).await? => {}
+            Provenance::GivenUp if metadata::forgotten::may_include(store, last.key, &catalogue).await? => {}
             // The storage nodes have that history, or have yet to say so. A rebuild would bring it back.
             Provenance::Foreign if !has_gone_on(store, last.key).await? => undecided = Some(shard),
             Provenance::Foreign | Provenance::GivenUp => return Ok(true),

@@ -17,6 +17,7 @@ pub mod encoding;
 mod error;
 mod etcd;
 mod feed;
+pub mod forgotten;
 mod founding;
 pub mod impasse;
 pub mod import;

@@ -5,13 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use ledger::catalogue_copy::Catalogue;
 use ledger::lineage::{Fork, Provenance, TenureEnd};
 use ledger::meta::Swap;
-use ledger::{Key, NodeName, RollCallId, ShardId, ShardRecord, Versioned};
+use ledger::{Key, NodeName, ShardId, ShardRecord, Versioned};
 
 use crate::kv::{GETS_MAX, Op, Outcome, Store, Txn, revision_of};
-use crate::{Error, checksum, copy, key, starts};
+use crate::{Error, checksum, key, starts};
 
 /// The write that must go with a swap, if it ends a tenure.
 pub(crate) fn end_tenure(swap: &Swap) -> Option<Op> {
@@ -83,24 +82,6 @@ pub(crate) async fn newest(store: &impl Store) -> Result<Vec<Key>, Error> {
         record.fork.map(|fork| fork.newest).into_iter().chain(record.open.map(|open| open.key(shard)))
     };
     Ok(shard_records(store).await?.into_iter().flat_map(of_shard).collect())
-}
-
-/// Whether a rebuild may have forgotten that this history opened a generation which counts as given up, because all of it
-/// had been trimmed. That is so if the rebuild came after `earlier` was copied from the store, and found a later generation.
-pub async fn may_be_forgotten(
-    store: &impl Store,
-    generation: Key,
-    earlier: &Catalogue,
-) -> Result<bool, Error> {
-    let rebuilt = store.get::<RollCallId>(key::REBUILT.into()).await?.map(|found| found.value);
-    let is_rebuilt_since = rebuilt != copy::record(earlier, key::REBUILT)?;
-    let shard = store.get::<ShardRecord>(key::shard(generation.shard)).await?;
-    let Some(Versioned { value: shard, .. }) = shard.filter(|_| is_rebuilt_since) else { return Ok(false) };
-    let mut ends = Vec::from_iter(shard.open.map(|open| open.id));
-    for item in store.list(key::lineage_of(generation.shard)).await? {
-        ends.push(item.decode::<TenureEnd>()?.last);
-    }
-    Ok(ends.iter().any(|&end| generation.generation < end && end < shard.given_up_below))
 }
 
 /// The evidence against each shard that is stopped.
