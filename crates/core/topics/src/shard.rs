@@ -9,7 +9,8 @@ use ledger::{LedgerId, ShardId, Time};
 
 use crate::agenda::Agenda;
 use crate::api::Address;
-use crate::log::{HeldReceipts, PageWaiters, Pending, Reads, WaitingCharges};
+use crate::entries::Offset;
+use crate::log::{HeldReceipts, PageWaiters, Pending, Publish, Reads, WaitingCharges};
 use crate::marked_ends::MarkedEnds;
 use crate::participant::Participant;
 use crate::settings::TopicTuning;
@@ -45,6 +46,8 @@ pub struct Shard {
     pub postponed_actions: BTreeMap<Address, usize>,
     /// For some producers, the receipts of a message's chunks that wait for its last one.
     pub held_receipts: BTreeMap<Address, HeldReceipts>,
+    /// The receipt of a source's entry whose pointer is the next to be confirmed, with its offset and whether it is an early chunk.
+    pub receipt_before_pointer: Option<(Publish, Offset, bool)>,
     /// Its reads in flight.
     pub reads: Reads,
     /// The requests that wait for pages.
@@ -98,6 +101,7 @@ impl Shard {
             pending: Pending::default(),
             postponed_actions: BTreeMap::new(),
             held_receipts: BTreeMap::new(),
+            receipt_before_pointer: None,
             reads: Reads::default(),
             page_waiters: PageWaiters::default(),
             agenda: Agenda::default(),

@@ -211,8 +211,9 @@ fn a_checkpoint_that_is_ahead_of_its_pointers_says_so() {
         probe::plant(bug);
         let mut rig = fleet();
         rig.tell(A, send("gps", 0));
+        let published = rig.shared.stats().published_messages;
         rig.confirm_one();
-        assert_eq!(rig.receipts(A).len(), 1);
+        assert_eq!(rig.shared.stats().published_messages, published + 1);
         rig.tick(1_000);
         rig.take_over(|ledger| ledger != POINTERS);
         assert_eq!(unacked(&mut rig), expected);
@@ -662,4 +663,16 @@ fn a_feed_that_may_be_newer_than_the_catalogue_outlives_a_later_accepted_loss() 
         }
         assert_eq!(rig.topics.has(&TopicName::parse(FEED).unwrap()), is_catalogue_behind);
     }
+}
+
+#[test]
+fn a_message_is_in_its_feed_once_it_has_its_receipt() {
+    let mut rig = fleet();
+    rig.wait(5_000);
+    rig.heard(A);
+    rig.tell(A, send("gps", 0));
+    assert!(rig.confirm_one());
+    assert_eq!(rig.receipts(A), []);
+    assert!(rig.confirm_one());
+    assert_eq!(rig.receipts(A).len(), 1);
 }

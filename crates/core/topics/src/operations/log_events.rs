@@ -30,7 +30,12 @@ pub fn on_confirmed(
             || entry.take().filter(|_| ticket == confirmed).expect("every append is reported");
         match action {
             Action::Publish(publish) => publish::published(shard, &publish, own_entry(), cx),
-            Action::Index(indexing) => feed::index::join(shard, indexing, own_entry(), cx),
+            Action::Index(indexing) => {
+                feed::index::join(shard, indexing, own_entry(), cx);
+                if let Some((send, offset, is_early_chunk)) = shard.receipt_before_pointer.take() {
+                    publish::answer_new(shard, &send, offset, is_early_chunk, cx)
+                }
+            }
             Action::BeginFeed(ledger, asker) => feed_life::begin(shard, ledger, asker, cx.now),
             Action::Resent(resend) => {
                 shard.table[resend.ledger].producers.names.release_receipt(resend.name);

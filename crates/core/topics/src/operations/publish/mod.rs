@@ -151,9 +151,19 @@ pub fn published(
             publish.address,
             Action::Receipt(*publish, offset, is_early_chunk),
         );
+    } else if is_pointer_next(shard, publish.ledger, offset) {
+        shard.receipt_before_pointer = Some((*publish, offset, is_early_chunk));
     } else {
         answer_new(shard, publish, offset, is_early_chunk, cx);
     }
+}
+
+/// A receipt waits for its entry's pointer, or the feed's end could be taken to lie before an acknowledged message.
+#[inline]
+fn is_pointer_next(shard: &Shard, ledger: LedgerId, offset: Offset) -> bool {
+    shard.table[ledger].source.is_some()
+        && matches!(shard.pending.actions().next(), Some(Action::Index(next))
+            if (next.pointer.source, next.pointer.offset) == (ledger, offset))
 }
 
 /// Adds a confirmed entry to its topic, and returns its offset.
