@@ -676,3 +676,26 @@ fn a_message_is_in_its_feed_once_it_has_its_receipt() {
     assert!(rig.confirm_one());
     assert_eq!(rig.receipts(A).len(), 1);
 }
+
+#[test]
+fn a_seek_to_a_messages_own_time_finds_it_in_a_feed_although_its_producers_clock_is_a_little_fast() {
+    for takes_over in [false, true] {
+        let mut rig = fleet();
+        let mut times = Vec::new();
+        for number in 0..3 {
+            rig.wait(100);
+            times.push(rig.now.wall.0 + 3_000);
+            let metadata = Metadata { publish_time: rig.now.wall.0 + 3_000, ..metadata("gps", number) };
+            rig.ask(A, send_with(&metadata, number));
+        }
+        if takes_over {
+            rig.crash();
+        }
+        skip_all(&mut rig);
+        rig.consume(C, billing(SubType::Failover), 0);
+        rig.ask(C, Seek { publish_time: Some(times[1]), ..Seek::default() });
+        rig.wait(5_000);
+        rig.disconnect(C);
+        assert_eq!(unacked(&mut rig), [1, 2]);
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use ledger::{Payload, WallTime};
+use ledger::{AppendTime, Payload, WallTime};
 
 use super::CachedEntry;
 use super::chain::Offset;
@@ -27,17 +27,17 @@ impl Fetched {
         Self { is_of_feed: true, ..Self::new(first, payloads) }
     }
 
-    /// What counts as the publish time of one of them, unless that is its producer's.
-    pub fn publish_time(&self, payload: &Payload) -> Option<WallTime> {
-        self.is_of_feed.then_some(WallTime(payload.time.0))
+    /// What counts as the publish time of one that was stored then, and to which its producer has given this.
+    pub fn publish_time(&self, stored: AppendTime, given: WallTime) -> WallTime {
+        if self.is_of_feed { time_in_feed(stored, given) } else { given }
     }
 
     /// The next entry, as a window holds it.
     pub fn next_parsed(&mut self) -> Option<(Offset, CachedEntry)> {
         let (offset, payload) = self.next()?;
-        let published = self.publish_time(&payload);
+        let stored = payload.time;
         let mut entry = CachedEntry::parse(payload);
-        entry.summary.published = published.unwrap_or(entry.summary.published);
+        entry.summary.published = self.publish_time(stored, entry.summary.published);
         Some((offset, entry))
     }
 
@@ -63,5 +63,17 @@ impl Iterator for Fetched {
         let payload = self.payloads.pop_front()?;
         self.next += 1;
         Some((self.next - 1, payload))
+    }
+}
+
+/// What counts as a message's publish time in a feed: when it was stored, or the later time that its producer has `given` it.
+/// A clock that is far ahead is not believed, or it would drag back every seek in the feed.
+#[inline]
+pub fn time_in_feed(stored: AppendTime, given: WallTime) -> WallTime {
+    const AHEAD_MILLIS_MAX: u64 = 60_000;
+    if given.0.checked_sub(stored.0).is_some_and(|ahead| ahead <= AHEAD_MILLIS_MAX) {
+        given
+    } else {
+        WallTime(stored.0)
     }
 }

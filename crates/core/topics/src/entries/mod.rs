@@ -21,7 +21,7 @@ use message::Metadata;
 
 pub use self::bygone::Bygone;
 pub use self::chain::{Chain, LedgerStart, Link, Offset};
-pub use self::fetched::Fetched;
+pub use self::fetched::{Fetched, time_in_feed};
 pub use self::growth::reserve_sparingly;
 pub use self::late::Late;
 pub use self::numbering::{Numbering, has_tag, is_stand_in, packed, position_of};

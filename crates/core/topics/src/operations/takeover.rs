@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use ledger::log::Log;
 use ledger::meta::Cause;
 use ledger::protocol::Class;
-use ledger::{LedgerId, Time};
+use ledger::{LedgerId, Time, WallTime};
 
 use super::transactions::{sends, settle};
 use super::{devices, feed};
@@ -75,7 +75,7 @@ impl Tails {
                 }
                 let topic = &mut shard.table[*ledger];
                 let batch_size_before = topic.entries.last_batch_size;
-                let publish_time = fetched.publish_time(payload).map_or(metadata.publish_time, |time| time.0);
+                let publish_time = fetched.publish_time(payload.time, WallTime(metadata.publish_time)).0;
                 topic.entries.replay(offset, appended, &message::Metadata { publish_time, ..metadata });
                 let size = Size::by_metadata(&metadata, body.bytes.len());
                 topic.sizes.push(if is_vacancy(&body) { Size { messages: 0, ..size } } else { size });

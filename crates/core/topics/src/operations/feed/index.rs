@@ -4,13 +4,13 @@
 //! confirmed pointer has a confirmed entry. The message is then delivered from memory, as that of any topic is.
 
 use ledger::log::Log;
-use ledger::{LedgerId, Payload, Position, WallTime};
+use ledger::{LedgerId, Payload, Position};
 use message::{Body, Metadata};
 use probe::Bug;
 
 use crate::api::Events;
 use crate::backlog::Size;
-use crate::entries::{CachedEntry, Summary, metadata_of};
+use crate::entries::{CachedEntry, Summary, metadata_of, time_in_feed};
 use crate::log::{Action, Indexing};
 use crate::operations::transactions::sends;
 use crate::participant::Membership;
@@ -82,8 +82,7 @@ pub fn join(
         feed.note_size(bytes);
         feed.last = Some((partition.entries.chain.stored_end(), pointer));
     }
-    // One producer's fast clock would otherwise drag back every seek in the feed.
-    entry.summary.published = WallTime(stored.time.0);
+    entry.summary.published = time_in_feed(stored.time, entry.summary.published);
     let chunk = entry.summary.is_chunk.then(|| entry.body.clone());
     let batch_size_before = partition.entries.last_batch_size;
     let cached = &mut cx.shared.stats.tail_cache_bytes;
