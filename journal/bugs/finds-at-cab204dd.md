@@ -12,4 +12,4 @@ The causes come from reading. None has a test that is expected to fail yet.
 
 - One publish at QoS 2 of about 7,000 was stored twice in each of two runs of hand-overs. It fits Paho's own fault, but was not traced.
 - In 5 of 322 histories, a batched message came again just after its ack had committed, perhaps through a reconnection.
-- By reading, a clock six hours fast forgets ended transactions, and full disks free nothing while uploads are behind.
+- By reading, full disks free nothing while uploads are behind.

@@ -325,6 +325,17 @@ fn a_timeout_starts_again_at_the_first_takeover_only_and_an_ending_is_kept_for_s
 }
 
 #[test]
+fn a_clock_that_is_fast_for_some_minutes_forgets_no_ending() {
+    let mut rig = Rig::new();
+    let id = rig.begin();
+    assert_eq!(rig.end(id, Ending::Commit), Ok(()));
+    rig.pass(20 * MINUTE);
+    rig.now.wall.0 += 7 * 60 * MINUTE;
+    (0..10).for_each(|_| rig.pass(MINUTE));
+    assert_eq!(rig.end(id, Ending::Commit), Ok(()));
+}
+
+#[test]
 fn one_subject_cannot_open_transactions_without_end() {
     let mut rig = Rig::tuned(|tuning| tuning.budgets.elastic_bytes = 64 << 10);
     let begin =

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use budget::Charge;
-use ledger::WallTime;
+use ledger::{Time, WallTime};
 use smol_str::SmolStr;
 
 use crate::api::transactions::Ending;
@@ -18,6 +18,8 @@ pub struct Block {
     pub stage: Stage,
     /// What its subject pays. It has none while the state ledger is being loaded, or once it is retired.
     pub charge: Option<Charge>,
+    /// When this owner first saw it retired.
+    pub seen_retired_at: Option<Time>,
     committed: Acked,
     aborted: Acked,
 }
@@ -41,6 +43,7 @@ impl Block {
             timeout_seconds,
             stage,
             charge: None,
+            seen_retired_at: None,
             committed: Acked::NONE,
             aborted: Acked::NONE,
         }

@@ -1,6 +1,8 @@
 //! What time does to a coordinator: transactions time out, blocks retire, and old endings are forgotten.
 //!
-//! A wrong clock can make any of these early or late. That costs an abort, or an answer of "unknown", and no more.
+//! A wrong clock can make any of these early or late. That costs an abort, or if it lasts, an answer of "unknown", and no more.
+
+use std::time::Duration;
 
 use budget::Budget;
 use ledger::{Now, ShardId, Time, WallTime};
@@ -14,6 +16,8 @@ use crate::stored::CoordinatorRecord;
 const RETIRED_BYTES_MAX: usize = 4 << 20;
 /// A block that is not used retires after this part of the time for which endings are kept.
 const IDLE_SHARE: u64 = 36;
+/// Whatever the wall clock says, an owner keeps a retired block for this part of that time by its own.
+const HELD_SHARE: u64 = 6;
 
 impl Coordinator {
     /// Aborts all that is undecided from before a restore, and gives none of the original's numbers out again. Its client
@@ -64,7 +68,7 @@ impl Coordinator {
             return reminders;
         }
         self.reviewed_at = Some(now.time);
-        for record in self.aged_blocks(tuning.transaction_memory_seconds * 1000, now.wall) {
+        for record in self.aged_blocks(tuning.transaction_memory_seconds * 1000, now) {
             self.change(record);
         }
         for (&number, (participants, due)) in self.owed.iter_mut().filter(|(_, (_, due))| *due <= now.time) {
@@ -74,10 +78,10 @@ impl Coordinator {
         reminders
     }
 
-    fn aged_blocks(&self, memory_millis: u64, now: WallTime) -> Vec<CoordinatorRecord> {
+    fn aged_blocks(&mut self, memory_millis: u64, Now { time, wall: now }: Now) -> Vec<CoordinatorRecord> {
         let (mut changes, mut retired_bytes) = (Vec::new(), 0);
         let age = |time: WallTime| now.0.saturating_sub(time.0);
-        for (&first, block) in self.blocks.iter().rev() {
+        for (&first, block) in self.blocks.iter_mut().rev() {
             let is_over = match block.stage {
                 Stage::Own { next, used_at } => {
                     next == block.numbers.end || age(used_at) > memory_millis / IDLE_SHARE
@@ -85,7 +89,10 @@ impl Coordinator {
                 Stage::Inherited(until) => until.is_some_and(|until| until <= now),
                 Stage::Retired(since) => {
                     retired_bytes += block.bytes();
-                    if age(since) >= memory_millis || retired_bytes > RETIRED_BYTES_MAX {
+                    let held = time - *block.seen_retired_at.get_or_insert(time);
+                    let is_old = age(since) >= memory_millis
+                        && held >= Duration::from_millis(memory_millis / HELD_SHARE);
+                    if is_old || retired_bytes > RETIRED_BYTES_MAX {
                         probe::reached("transactions: a block is forgotten");
                         changes.push(CoordinatorRecord::Forgotten(first));
                     }
@@ -93,6 +100,7 @@ impl Coordinator {
                 }
             };
             if is_over && self.open.range(block.numbers.clone()).next().is_none() {
+                block.seen_retired_at = Some(time);
                 changes.push(CoordinatorRecord::Retired(first, now));
             }
         }
