@@ -630,3 +630,49 @@ fn a_stored_send_counts_towards_the_traffic_and_a_resend_does_not() {
     assert_eq!((totals.messages_in, totals.bytes_in), (3, bytes));
     assert_eq!(rig.topics.take_load(), 1);
 }
+
+/// A restarted application repeats the numbers below 40, and its next five messages are stored. No receipt reaches it.
+fn with_unanswered_sends_behind_repeats() -> (Rig, Vec<Frame>) {
+    let mut rig = by_number();
+    rig.produce(A, producer("p"));
+    rig.send_all(A, 0..40);
+    rig.ask(A, CloseProducer::default());
+    rig.produce(A, producer("p"));
+    let sends = Vec::from_iter((0..45).map(|number| send_with(&metadata("p", number), 100 + number)));
+    rig.send_frames(A, sends.clone());
+    rig.crash();
+    (rig, sends)
+}
+
+#[test]
+fn resends_behind_many_dropped_repeats_get_their_ids() {
+    let (mut rig, sends) = with_unanswered_sends_behind_repeats();
+    rig.produce(A, again("p"));
+    sends.into_iter().for_each(|send| rig.tell(A, send));
+    rig.settle();
+    let has_id = Vec::from_iter(rig.receipts(A).iter().map(|id| id.entry >= 0));
+    assert_eq!(has_id, [&[false; 40][..], &[true; 5]].concat());
+}
+
+#[test]
+#[should_panic(expected = "a resend is stored once")]
+fn known_issue_resends_behind_a_dropped_repeat_are_stored_once_although_the_policy_is_turned_off() {
+    let (mut rig, sends) = with_unanswered_sends_behind_repeats();
+    rig.shared.policies.set_deduplication("public/default".into(), false);
+    rig.produce(A, again("p"));
+    rig.send_frames(A, sends);
+    assert_eq!(rig.stored().iter().filter(|&&number| number == 144).count(), 1, "a resend is stored once");
+}
+
+#[test]
+#[should_panic(expected = "a repeat is stored")]
+fn known_issue_an_owner_without_etcd_stores_no_repeat_after_the_policy_is_turned_on() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.send_all(A, [5]);
+    // This is all that it learns of the change.
+    rig.shared.policies.lease.revoke();
+    rig.wait(5_000);
+    rig.send_frames(A, [send_with(&metadata("p", 5), 6)]);
+    assert_eq!(rig.stored(), [5], "a repeat is stored");
+}

@@ -15,8 +15,10 @@ use crate::settings::TopicTuning;
 
 /// One producer's unread receipts may take a quarter of the room that its namespace has left.
 const ROOM_PER_UNREAD_RECEIPT: usize = 4 * size_of::<Entry>();
-/// A send that Pulsar's rule drops does not end the comparing, so only this many may search the history in vain.
-const USED_NUMBERS_SOUGHT: u8 = 16;
+/// A send that Pulsar's rule drops does not end the comparing, so only this many may search the history in vain,
+const USED_NUMBERS_SOUGHT: usize = 16;
+/// or as many as pass this many of its entries in all.
+const ENTRIES_PASSED_IN_VAIN: usize = 4 << 20;
 
 impl Names {
     /// The flat path of a send: accepts one that can only be new, by either rule. Any other must be [judged](Self::judge).
@@ -111,8 +113,9 @@ impl Names {
         metadata: &Metadata,
         is_used: bool,
     ) -> Option<Offset> {
+        let sought_max = || (ENTRIES_PASSED_IN_VAIN / name.history.len().max(1)).max(USED_NUMBERS_SOUGHT);
         let from = compared_from(session, metadata)
-            .filter(|_| !is_used || session.used_numbers < USED_NUMBERS_SOUGHT)?;
+            .filter(|_| !is_used || usize::from(session.used_numbers) < sought_max())?;
         let offset = self.original(name, stamp, from)?;
         // In doubt it is stored. A chunk is not, since its message could not be completed twice.
         let may_be_new = metadata.chunk.is_none()

@@ -43,7 +43,7 @@ pub struct Session {
     /// Whether it has stored a message under a sequence ID that it may have used before.
     pub repeats_numbers: bool,
     /// How many of its sends were dropped for their numbers alone.
-    pub used_numbers: u8,
+    pub used_numbers: u16,
     /// The entries for which it was sent receipts. Others' entries lie between these stretches, never in them.
     receipted: Stretches,
     pub receipts: Tally,
