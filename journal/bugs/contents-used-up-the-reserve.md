@@ -8,7 +8,9 @@
 
 **Fix.** A node notes the size of each shard's contents as they arrive. It counts as full while it still has room for eight copies of them beyond its reserve, up to a quarter of its disk (`storage-engine/src/space.rs`). The levels at which it refuses appends have not moved. Having rolls take turns was rejected: takeovers write contents too, and must not wait.
 
-**Cost.** A node is full that much sooner. Each append takes one more comparison for each entry.
+**A bug of that fix.** An independent test found that a restart forgot the sizes, and waiting producers took the room before the shards had rolled. Three restarts stopped a full cluster. A node that may be full now reads each shard's newest contents as it starts, and new contents count at once.
+
+**Cost.** A node is full that much sooner, and a nearly full one starts with one more read for each shard. Each append takes one more comparison for each entry.
 
 **Limit.** A cluster that an earlier build has already filled has only its old reserve, until room is made once.
 

@@ -85,11 +85,12 @@ pub(crate) struct Space {
     reserve: u64,
     /// What is kept for publishes, as of the last measurement.
     headroom: u64,
-    /// The size of the last contents that each shard has sent since the start. A shard that leaves is not forgotten, or a full
+    /// The size of the last contents that each shard has sent, or had here at the start. A shard that leaves is not forgotten, or a full
     /// node would have room again, and call it back.
     contents: BTreeMap<ShardId, u64>,
-    /// What is kept for those, as of the last measurement.
-    for_contents: u64,
+    contents_bytes: u64,
+    /// The most that is kept for those, as of the last measurement.
+    for_contents_max: u64,
     status: Status,
     /// `None` while a measurement is under way.
     next_measurement: Option<Time>,
@@ -107,18 +108,28 @@ impl Space {
     /// What owners are told. They are offered only half of the reserve, so that what they plan still fits once the node is full.
     pub fn status(&self) -> Status {
         let left = self.status.free_bytes.saturating_sub(self.reserve / 2);
-        Status { free_bytes: left - self.for_contents.min(left) / 2, ..self.status }
+        Status { free_bytes: left - self.for_contents().min(left) / 2, ..self.status }
     }
 
     /// A shard has opened a generation here, whose contents are of this size.
     #[cold]
     pub fn note_contents(&mut self, shard: ShardId, bytes: u64) {
-        self.contents.insert(shard, bytes);
+        self.contents_bytes += bytes;
+        self.contents_bytes -= self.contents.insert(shard, bytes).unwrap_or(0);
+    }
+
+    /// Whether any amount of contents could make the node full as it is now.
+    pub fn could_be_full(&self) -> bool {
+        self.status.free_bytes / 2 <= self.reserve.saturating_add(self.for_contents_max)
+    }
+
+    fn for_contents(&self) -> u64 {
+        self.contents_bytes.saturating_mul(CONTENTS_COPIES).min(self.for_contents_max)
     }
 
     /// With less free than this, the node is full.
     fn whole_reserve(&self) -> u64 {
-        self.reserve.saturating_add(self.for_contents)
+        self.reserve.saturating_add(self.for_contents())
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -156,9 +167,7 @@ impl Space {
         // It may show any part of what repair is writing. The last figure has counted all of that.
         let pulled = self.pulled.iter().map(|&(_, bytes)| bytes).sum();
         let free_bytes = self.status.free_bytes.clamp(free_bytes.saturating_sub(pulled), free_bytes);
-        let contents = self.contents.values().copied().fold(0, u64::saturating_add);
-        self.for_contents =
-            contents.saturating_mul(CONTENTS_COPIES).min(free_bytes.saturating_add(used) / CONTENTS_PART);
+        self.for_contents_max = free_bytes.saturating_add(used) / CONTENTS_PART;
         let room = if self.is_exhausted() { Room::None } else { self.room_in(free_bytes) };
         self.status = Status { free_bytes, room };
         self.headroom = free_bytes.saturating_add(used) / PUBLISHES_PART;

@@ -34,7 +34,10 @@ impl Alerts {
         self.awaited = logs.flat_map(|log| log.awaited_holders()).cloned().collect();
         let upload = table.active().find_map(|owned| {
             let obstacle = owned.open()?.log.upload_obstacle(env.now.time, env.timeouts.alert())?;
-            Some(format!("shard {} cannot be archived, and deletes nothing meanwhile: {obstacle}", owned.id))
+            Some(format!(
+                "shard {} cannot be archived, and keeps what its backup needs meanwhile: {obstacle}",
+                owned.id
+            ))
         });
         if let (None, Some(upload)) = (&self.upload, &upload) {
             tracing::error!("{upload}");

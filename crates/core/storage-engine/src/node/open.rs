@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ledger::protocol::Room;
+use ledger::protocol::{Room, Span};
 use ledger::witness::Witness;
-use ledger::{ClusterId, DiskId, Incarnation, NodeName, Seat, Time};
+use ledger::{ClusterId, DiskId, Incarnation, LedgerId, NodeName, Seat, Time, contents};
 
 use super::Node;
 use super::check_format::check_format;
@@ -16,7 +16,10 @@ use crate::journal::{Journal, Replay, SegmentId};
 use crate::space::{Free, Space};
 use crate::store::{Archive, Store};
 use crate::watermarks::Watermarks;
-use crate::{Disk, OpenError, Result, Settings, Stats};
+use crate::{Access, Disk, OpenError, Result, Settings, Stats};
+
+/// Contents are looked for in so many of a shard's newest generations. A volume has none, nor has one that was only just opened.
+const GENERATIONS_WITH_CONTENTS: usize = 3;
 
 /// Who a node is to be, and how it is tuned. The driver supplies the random parts, so that a simulation replays
 /// exactly.
@@ -90,8 +93,33 @@ impl Node {
             node.replica.observe(key);
         }
         node.prepare_spares(disk, segments.unused)?;
-        node.measured(Free::on(disk)?);
+        let free = Free::on(disk)?;
+        node.measured(free);
+        if node.space.could_be_full() {
+            node.recall_contents(disk)?;
+            node.measured(free);
+        }
         Ok(node)
+    }
+
+    /// Reads how large each shard's newest contents are. Waiting producers would take their room before the shards had rolled.
+    fn recall_contents(&mut self, disk: &dyn Disk) -> Result<()> {
+        let archive = &self.store.archive;
+        for keys in archive.keys().chunk_by(|first, second| first.shard == second.shard) {
+            for &key in keys.iter().rev().take(GENERATIONS_WITH_CONTENTS) {
+                let span = Span {
+                    generation: key.generation,
+                    ledger: LedgerId::CONTENTS,
+                    entries: 0..1,
+                    bytes_max: 1,
+                };
+                if let Some(first) = archive.read(disk, key, &span, Access::Prompt)?.first() {
+                    self.space.note_contents(key.shard, contents::whole_bytes(&first.bytes));
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// An unused segment gets a new number all the same, since it may hold pieces of a torn batch.

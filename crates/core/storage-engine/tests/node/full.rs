@@ -73,11 +73,17 @@ fn a_full_node_has_room_for_its_shards_to_roll_although_their_contents_outweigh_
     rig.pass_seconds(1);
     for id in 0.. {
         rig.append(KEY, vec![entry(KEY, 1, id)], vec![]).unwrap();
+        // Until it measures, it overstates what small entries take.
+        if id % 50 == 0 {
+            rig.pass_seconds(1);
+        }
         if announcements(&mut rig).contains(&Room::Reserve) {
             break;
         }
     }
     assert!((2..5).all(|generation| roll_all(&mut rig, generation)));
+    let restarted = Rig::open(rig.disk.after_power_cut(1), Setup { settings, ..setup(2) }).unwrap();
+    assert_eq!(restarted.node.status().room, Room::Reserve, "a restart gives that room to no publish");
 }
 
 #[test]
