@@ -18,4 +18,4 @@
 | Over `maxConsumers`, a device is granted its filter and then sent away. | The code is now 0x97. A clean start, or a higher cap, lets it stay. |
 | A Message Expiry Interval of 0 reaches no subscriber. | It stays: the interval has passed, and the drop is counted. |
 | An alias makes a packet too large; a refused message is released. | [Mended](bugs/an-alias-made-a-packet-too-large.md) |
-| A download that outlasts a keep-alive holds `PINGRESP` back, so a client may start it again for ever. | Only read. MQTT allows no packet inside another. The manual says so; a Maximum Packet Size or a skip lets the device pass. |
+| A download that outlasts a keep-alive holds `PINGRESP` back, so a client may start it again for ever. | `known_issue_a_device_gets_past_a_download_that_outlasts_its_keep_alive` is expected to fail. MQTT allows no packet inside another. The manual says so; a Maximum Packet Size or a skip lets the device pass. |

@@ -16,3 +16,5 @@ A restart of etcd would be a cold start, which waits for the lost member.
 **What is left.** So etcd still takes a revoked certificate with such a number. etcd checks no list when it calls another member, and has no setting for that. Cutting its connections needs `pidfd_getfd`, which some containers forbid. Stock clients trust a revoked broker's certificate until it expires.
 
 **Tests.** The cases `security/revocation` and `security/company-revokes-a-node`.
+
+The case `security/revoked-member-is-not-called` and `known_issue_etcd_is_told_of_another_issuers_short_serial_number` are expected to fail. No test runs in a container that forbids `pidfd_getfd`.

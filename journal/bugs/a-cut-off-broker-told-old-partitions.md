@@ -10,7 +10,7 @@ A growth between a client's count and its subscribe did the same with no fault, 
 The same test met a cut-off broker that held a lookup for 20 s, because the shard had got its first owner since. It now sends the client on a search.
 
 **Cost.** Without etcd, a partitioned topic can be opened only through a broker that has missed nothing.
-A bookmark that nobody comes for holds retention back, as an independent test saw with one worker for each partition.
+A bookmark that nobody comes for holds retention back, as an independent test saw with one worker for each partition. `known_issue_a_bookmark_that_nobody_comes_for_holds_no_retention_back` is expected to fail.
 
 **Test.** `no_client_is_told_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth`, `a_new_subscription_waits_for_bookmarks_on_every_partition_that_growths_have_added`, `a_lookup_finds_the_only_broker_that_knows_of_a_shards_first_owner`.
 

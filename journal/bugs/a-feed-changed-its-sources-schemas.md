@@ -17,3 +17,5 @@ A source that simply follows its feed still has no record in etcd.
 **Cost.** The index in etcd has two more fields. A source writes it once for each version that is not the feed's own.
 
 **Tests.** `a_feed_changes_neither_a_sources_latest_schema_nor_its_rule`, and the cases `feeds/source-keeps-its-latest-schema` and `feeds/source-keeps-its-consumer`.
+
+`known_issue_a_source_of_an_earlier_builds_feed_has_its_own_latest_schema` is expected to fail.

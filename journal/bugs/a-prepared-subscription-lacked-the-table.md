@@ -10,3 +10,8 @@
 A view from the start would not do: retention would then take the log from a plain consumer.
 
 **Tests.** `views::a_subscription_that_an_operator_prepares_has_the_table_and_holds_the_log`, and the two after it.
+
+## What is left
+
+An earlier build saved no such place. Once a time to live has moved the cursor, nothing tells that from a consumer's acks.
+`known_issue_a_subscription_that_an_earlier_build_has_prepared_keeps_expired_rows` is expected to fail.

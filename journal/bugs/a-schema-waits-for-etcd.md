@@ -10,3 +10,5 @@ So does the deletion of its schemas: without that, an independent test had a del
 **Cost.** A hash of the schema at each attach, and about 80 bytes for each topic that has one. The format `metadata` has the new mark `Aside::Deleted`, and `node-api` a new verb.
 
 **Tests.** The cases `feeds/schema-without-etcd` and `feeds/deleted-schema-without-etcd`.
+
+`feeds/seventeenth-schema-without-etcd` is expected to fail.

@@ -17,3 +17,5 @@ A reader whose saved ID is before the last tombstone is refused even if it had r
 **What is left.** Tables of earlier builds recorded no deletion, so only later deletions count. A seek frees a view of the promise, as before.
 
 **Tests.** `views::no_limit_drops_what_a_view_can_still_read` and the five after it, in `pulsar`.
+
+`known_issue_a_view_meets_a_deletion_that_an_earlier_build_has_compacted` takes those records out of the state, and is expected to fail.

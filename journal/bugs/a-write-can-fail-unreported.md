@@ -8,4 +8,4 @@ The node has then lost bytes that it takes to be synced. In a cluster that is on
 
 **Nothing has been tried.** A file would have to stay open from each write until its sync.
 
-**No test shows it.** That takes a device which really loses a page.
+**Test.** `known_issue_a_file_with_unsynced_pages_stays_open` shows the cause, and is expected to fail. The loss itself would take a device which really loses a page.

@@ -17,3 +17,5 @@ A plan that moves over half of the shards now runs in 0.6 s, and not in 2.5. Bef
 The one run since took 18 s, on a machine so crowded that the quiet p99 was 1.2 s. So what the change gains is not known.
 
 Given CPU, one later run moved 740 shards within 1.9 s of the others' start, and no topic's stall outlasted that start. The early broker kept 28% of the shards, where the drill allows 25, since a plan evens out load and not shards.
+
+No test is expected to fail: `hangs/lone-broker` demands the very same claims, so only the speed of the relief is left to judge.

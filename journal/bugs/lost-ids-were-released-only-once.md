@@ -19,3 +19,5 @@ A session seems younger than the restore if the original's clock was ahead by mo
 
 The standard has a client answer every release. rumqttc 0.25 forgets its IDs with each connection, and hangs up at a release that it does not expect. So with any broker it loops after a break between `PUBREC` and `PUBCOMP`.
 A broker cannot tell that from a link that breaks. It must ask again, risk an ID that is held, or send at QoS 1. The second can lose a message and the third can double one, so it asks again. The queue is kept: after a deletion, rumqttc hung up 15 times in 3 s, and got its order once it subscribed at QoS 1.
+
+`known_issue_a_client_that_forgets_its_ids_gets_past_a_break_before_its_completion` plays such a client, and is expected to fail.

@@ -19,3 +19,5 @@ With TLS and behind the shipped proxy, the stalls were 24 to 29 s. One producer 
 
 **Test.** Those in `unreached.rs`, the last in `pulsar/tests/lookups.rs`, and the cases `hangs/mistyped-address`, `hangs/firewalled-broker` and
 `hangs/firewall-before-the-clients`. In the last, default clients stalled for 25 to 29 s. `hangs/every-address-mistyped` shows that no broker stands aside if all are equally badly off.
+
+`known_issue_a_broker_that_only_some_clients_reach_stands_aside` is expected to fail.

@@ -1,5 +1,7 @@
 """Cases about the numbers by which messages name their schemas."""
 
+from pathlib import Path
+
 import pulsar
 from fleet import EARLIEST, FEED, ROUTE, TOPICS, begin, producer, take, verdict
 from harness import CONTROL, require
@@ -120,6 +122,22 @@ def schema_without_etcd(folder):
         return True, "the producer has attached"
 
 
+def seventeenth_schema_without_etcd(folder: Path) -> tuple[bool, str]:
+    """The same, after the owner has admitted 16 others. Control: after 15."""
+    with small_cluster(folder) as cluster:
+        client, schemas = begin(cluster), [scan_schema(f"field{number}") for number in range(16 if CONTROL else 17)]
+        for schema in schemas:
+            producer(client, "vehicle-1", schema=schema).close()
+        cluster.kill("meta")
+        client = stock_client(cluster.url, operation_timeout_seconds=15)
+        producer(client, "vehicle-1", schema=schemas[1]).close()
+        try:
+            producer(client, "vehicle-1", schema=schemas[0])
+        except pulsar.PulsarException as error:
+            return False, f"the oldest schema is not admitted: {error}"
+        return True, "the oldest schema is admitted"
+
+
 def deleted_schema_without_etcd(folder, holder="vehicle-1"):
     """A topic's schema is deleted, and another takes its place. A producer brings the first while etcd is down."""
     with small_cluster(folder) as cluster:
@@ -157,4 +175,5 @@ CASES = [
     source_keeps_its_consumer,
     too_many_schemas,
     schema_without_etcd,
+    seventeenth_schema_without_etcd,
 ]

@@ -330,6 +330,35 @@ def revocation(folder: Path) -> Verdict:
         return verdict(expectations)
 
 
+def revoked_member_is_not_called(_: Path) -> Verdict:
+    """The others have new certificates, and one member's host still shows the revoked one. Control: it is sound, and is called."""
+    with Cluster(meta=3) as cluster:
+        own, context = cluster.vault / f"hosts/{HOST}", ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(own / "node.pem", own / "node.key")
+        if not CONTROL:
+            ledgerline("security", "revoke", "--dir", cluster.vault, own / "node.pem")
+            require(harness.wait_until(lambda: all("new connections use" in cluster.log(name) for name in cluster.nodes), 60), "a node has not reloaded")
+        cluster.kill("meta-2")
+
+        def listen() -> socket.socket | None:
+            with contextlib.suppress(OSError):
+                return socket.create_server((HOST, cluster.nodes["meta-2"]["ports"][2]))
+            return None
+
+        def is_called() -> bool:
+            with contextlib.suppress(OSError), listener.accept()[0] as plain:
+                plain.settimeout(5)
+                with context.wrap_socket(plain, server_side=True) as caller:
+                    return b" /raft" in caller.recv(1000)
+            return False
+
+        listener = harness.wait_until(listen, 30)
+        require(listener, "the member's port stays in use")
+        listener.settimeout(1)
+        was_called = bool(harness.wait_until(is_called, 60))
+        return was_called == bool(CONTROL), f"etcd calls it: {was_called}"
+
+
 def company_revokes_a_node(folder: Path) -> Verdict:
     """OpenSSL's list, of version 1, is appended to an operator's authorities. No command then talks to the nodes that it names."""
     cluster, company, operator = Cluster(), folder / "company.pem", folder / "operator"
@@ -408,6 +437,7 @@ CASES = (
     company_certificate_for_clients,
     company_authority_for_nodes,
     revocation,
+    revoked_member_is_not_called,
     company_revokes_a_node,
     end_of_a_connection,
     odd_names,

@@ -61,6 +61,8 @@ pub struct Port {
     pub is_catalogue_slow: bool,
     /// Whether other nodes' clocks are behind.
     pub is_clock_doubted: bool,
+    /// Whether entries are lost on their way to the storage node.
+    pub loses_entries: bool,
     clients_opened: u64,
     requests: VecDeque<(LinkId, Request)>,
     meta_requests: VecDeque<(MetaId, MetaRequest)>,
@@ -239,6 +241,9 @@ impl Rig {
 
     pub fn answer_storage(&mut self, mut forger: Option<&mut Choices>) {
         while let Some((link, request)) = self.port.requests.pop_front() {
+            if self.port.loses_entries && matches!(request, Request::Append { .. }) {
+                continue;
+            }
             if let Request::Read(reads) = &request {
                 let of_state = reads.iter().filter(|read| read.span.ledger == LedgerId::STATE);
                 self.state_reads.extend(of_state.map(|read| read.id));

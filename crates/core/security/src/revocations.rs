@@ -82,18 +82,26 @@ impl Revocations {
 mod tests {
     use super::*;
 
+    fn certificate(serial: u64) -> Vec<u8> {
+        let mut params = rcgen::CertificateParams::default();
+        params.distinguished_name.push(rcgen::DnType::CommonName, "issuing");
+        params.serial_number = Some(serial.into());
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+        params.self_signed(&key).unwrap().der().to_vec()
+    }
+
+    #[test]
+    #[should_panic(expected = "etcd is not told of it")]
+    fn known_issue_etcd_is_told_of_another_issuers_short_serial_number() {
+        let revoked = Revocations([(vec![4], "CN=root".into())].into());
+        assert!(
+            !revoked.serials_beside(&[certificate(2), certificate(1)]).is_empty(),
+            "etcd is not told of it"
+        );
+    }
+
     #[test]
     fn no_number_is_passed_on_that_a_sound_chain_may_have() {
-        let certificate = |serial: u64| {
-            let mut params = rcgen::CertificateParams::default();
-            params.distinguished_name.push(rcgen::DnType::CommonName, "issuing");
-            params.serial_number = Some(serial.into());
-            params
-                .self_signed(&rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap())
-                .unwrap()
-                .der()
-                .clone()
-        };
         let listed = [
             (vec![1], "CN=issuing"),
             (vec![3], "CN=issuing"),

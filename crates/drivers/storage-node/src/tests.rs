@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledger::protocol::{self, Append, Class, Frame, FrameId, Hello, Read, ReadId, Reply, Request, Span};
 use ledger::{ClusterId, DiskId, Entry, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure};
-use storage_engine::{Maintenance, MaintenanceResult, Settings, Setup};
+use storage_engine::{Access, Disk, Maintenance, MaintenanceResult, Settings, Setup};
 
 use crate::{Directory, Error, Server};
 
@@ -193,6 +193,22 @@ fn a_stranger_is_told_what_is_wrong_and_harms_nobody() {
     }
     owner.send(append(1, 0..1));
     assert_eq!(owner.next_frame(), 1);
+}
+
+/// Only an open file keeps Linux from forgetting that its pages could not be written.
+#[test]
+#[should_panic(expected = "it is closed before its sync")]
+fn known_issue_a_file_with_unsynced_pages_stays_open() {
+    let data = tempfile::tempdir().unwrap();
+    let directory = Directory::lock(data.path()).unwrap();
+    let is_open = |name| {
+        let path = data.path().join(name).canonicalize().unwrap();
+        let mut descriptors = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        descriptors.any(|descriptor| descriptor.path().read_link().is_ok_and(|target| target == path))
+    };
+    assert!(is_open("."));
+    directory.write("chunk", 0, b"less than a block", Access::Prompt).unwrap();
+    assert!(is_open("chunk"), "it is closed before its sync");
 }
 
 #[test]

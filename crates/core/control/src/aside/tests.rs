@@ -155,6 +155,13 @@ fn known_issue_rare_lookups_move_no_idle_broker_behind_a_translated_address() {
     assert!(world.changes().is_empty(), "it stands aside");
 }
 
+/// One client is let through. The others look it up again and again, and the heir serves all of them.
+#[test]
+#[should_panic(expected = "it keeps its shards")]
+fn known_issue_a_broker_that_only_some_clients_reach_stands_aside() {
+    assert!(!World { has_clients: |_| true, ..FIREWALL }.changes().is_empty(), "it keeps its shards");
+}
+
 #[test]
 fn a_broker_stands_aside_however_seldom_its_barred_client_looks_it_up() {
     assert_eq!(World { is_sent_clients: |it| it % 70 > 65, ..FIREWALL }.changes()[..1], [138]);

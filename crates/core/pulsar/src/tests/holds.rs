@@ -6,6 +6,7 @@ use records::intents::IntentId;
 use topics::admin::{Condition, Outcome, Request, RequestId, Verb};
 use topics::{ClientId, MessageId};
 
+use super::compaction::{AT_ONCE, retain};
 use super::operator::{report, run};
 use super::rig::*;
 
@@ -280,6 +281,24 @@ fn a_bookmark_moves_on_once_a_consumer_has_deleted_its_subscription_from_the_fir
         added.fill(1);
     }
     assert_eq!(first_backlog(&mut added), 3);
+}
+
+/// The subscription is made on the first partition alone, and this is an added one.
+#[test]
+#[should_panic(expected = "the bookmark holds them")]
+fn known_issue_a_bookmark_that_nobody_comes_for_holds_no_retention_back() {
+    for (is_bookmarked, failure) in
+        [(false, "retention keeps them anyway"), (true, "the bookmark holds them")]
+    {
+        let mut rig = Rig::new();
+        rig.fill(1);
+        if is_bookmarked {
+            assert_eq!(run(&mut rig, bookmark()), Outcome::Done);
+        }
+        rig.fill(2);
+        retain(&mut rig, AT_ONCE);
+        assert_eq!(rig.stored(), [0; 0], "{failure}");
+    }
 }
 
 #[test]

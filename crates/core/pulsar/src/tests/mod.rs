@@ -18,6 +18,7 @@ mod deaf;
 mod deduplication;
 mod delays;
 mod deletion;
+mod earlier_state;
 mod early_sends;
 mod encryption;
 mod failures;

@@ -278,3 +278,26 @@ fn devices_that_freeze_within_a_download_soon_give_way() {
     }
     assert_eq!(payloads(&exchange(&mut depot.rig, truck, Vec::new())).len(), 1);
 }
+
+/// Its link carries a megabyte in a keep-alive. It hangs up if more than that comes before the answer to its ping.
+#[test]
+#[should_panic(expected = "the download begins again at each return")]
+fn known_issue_a_device_gets_past_a_download_that_outlasts_its_keep_alive() {
+    const LINK_BYTES: usize = 1 << 20;
+    let mut depot = Depot::new(Tuning::default());
+    depot.rig.input(Input::ClientClosed(depot.truck));
+    depot.publish(Metadata::default(), &map(3 * LINK_BYTES), LINK_BYTES);
+    depot.publish(Metadata::default(), b"next", 4);
+    for _ in 0..5 {
+        let (truck, mut packets) = resumed(&mut depot.rig, "truck");
+        depot.truck = truck;
+        packets.extend(depot.received());
+        packets.extend(exchange(&mut depot.rig, truck, encode(Packet::Pingreq)));
+        let pong = packets.iter().position(|packet| *packet == Packet::Pingresp).unwrap();
+        if payloads(&packets[..pong]).concat().len() <= LINK_BYTES {
+            return assert_eq!(payloads(&packets).last().unwrap(), b"next");
+        }
+        depot.rig.input(Input::ClientClosed(truck));
+    }
+    panic!("the download begins again at each return");
+}

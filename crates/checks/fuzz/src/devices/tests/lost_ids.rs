@@ -1,6 +1,9 @@
 //! A packet ID that a restore or a deletion has cut off hides no message, and one that is in use doubles none.
 
-use ledger::WallTime;
+use ledger::lineage::Fork;
+use ledger::meta::MetaRequest;
+use ledger::{GenerationId, Key, ShardId, Tenure, WallTime};
+use metadata::{at_once, impasse};
 use topics::stored::{DeviceRecord, GuestRecord};
 use topics::transactions::{SKEW_MILLIS_MAX, first_number_at};
 
@@ -205,4 +208,64 @@ fn the_upgrade_of_a_restored_site_doubles_no_message_that_is_under_way() {
 #[should_panic(expected = "the scan is stored twice")]
 fn known_issue_a_device_s_message_that_is_under_way_at_a_restore_point_is_stored_once() {
     interrupt_both_ways(|rig, _| restore(rig));
+}
+
+/// Like rumqttc, it forgets its IDs with each connection, and reads nothing behind a release that it does not expect.
+#[test]
+#[should_panic(expected = "it hangs up at each return")]
+fn known_issue_a_client_that_forgets_its_ids_gets_past_a_break_before_its_completion() {
+    let mut rig = rig_with_an_absent_truck();
+    send_order(&mut rig);
+    let (truck, answers) = resumed(&mut rig, "truck");
+    let [_, Packet::Publish(order)] = &answers[..] else { panic!("{answers:?}") };
+    exchange(&mut rig, truck, encode(v5::Pubrec::new_success(order.qos_pid.pid().unwrap())));
+    rig.input(Input::ClientClosed(truck));
+    send_order(&mut rig);
+    for _ in 0..20 {
+        let (truck, answers) = resumed(&mut rig, "truck");
+        if !answers.iter().any(|packet| matches!(packet, Packet::Pubrel(_))) {
+            return assert_eq!(payloads(&answers).len(), 1);
+        }
+        rig.input(Input::ClientClosed(truck));
+    }
+    panic!("it hangs up at each return");
+}
+
+/// The truck has released its scan in the history that an operator gives up, and then sends another under that ID.
+fn scan_after_an_accepted_loss(does_owner_die: bool) {
+    let wait = |rig: &mut Rig| (0..40).for_each(|_| rig.tick(None));
+    let shard = ShardId(0);
+    let mut rig = rig_with_an_absent_truck();
+    let (truck, _) = resumed(&mut rig, "truck");
+    exchange(&mut rig, truck, at_level_2("scans", false));
+    let generation = GenerationId(rig.meta.shard(shard).unwrap().value.open_number().0 + 1);
+    let fork = Fork::new(Key { shard, generation, tenure: Tenure(7) }, "witness".into());
+    rig.meta.request("witness", MetaRequest::ReportFork(fork));
+    rig.restart_broker();
+    wait(&mut rig);
+
+    rig.port.loses_entries = does_owner_die;
+    let pending = at_once(impasse::pending(&rig.meta)).pop().expect("the shard asks for consent");
+    assert!(at_once(impasse::accept(&rig.meta, pending)));
+    wait(&mut rig);
+    assert!(rig.meta.shard(shard).unwrap().value.fork.is_none());
+    rig.restart_broker();
+    wait(&mut rig);
+
+    let watcher = connected(&mut rig, "watcher", 0);
+    exchange(&mut rig, watcher, subscription("scans"));
+    let (truck, _) = resumed(&mut rig, "truck");
+    assert!(matches!(exchange(&mut rig, truck, at_level_2("scans", false))[..], [.., Packet::Pubrec(_)]));
+    assert_eq!(payloads(&exchange(&mut rig, watcher, Vec::new())).len(), 1, "the new scan is lost");
+}
+
+#[test]
+fn the_doubt_after_an_accepted_loss_outlives_an_owner_that_has_committed_it() {
+    scan_after_an_accepted_loss(false);
+}
+
+#[test]
+#[should_panic(expected = "the new scan is lost")]
+fn known_issue_the_doubt_after_an_accepted_loss_outlives_an_owner_that_has_committed_nothing() {
+    scan_after_an_accepted_loss(true);
 }

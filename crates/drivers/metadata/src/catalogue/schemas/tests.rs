@@ -152,17 +152,34 @@ async fn a_feeds_reader_sets_no_rule_against_what_its_guests_write() {
     assert!(bring(&store, TWO, "w", Write, ONE_TOPIC).await.is_some());
 }
 
+/// Leaves these indexes as an earlier build has written them.
+async fn make_old(store: &MemoryStore, names: &[&str]) {
+    for name in names {
+        let versions = Kept::read(store, name).await.unwrap().index.versions;
+        let put = Op::put(key::schema_index(name), &SchemaIndex { versions, ..SchemaIndex::default() });
+        store.transact(Txn::of([put])).await.unwrap();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has its neighbour's")]
+async fn known_issue_a_source_of_an_earlier_builds_feed_has_its_own_latest_schema() {
+    let store = store();
+    write(&store, ONE, "wp").await.unwrap();
+    write(&store, TWO, "pw").await.unwrap();
+    declare(&store).await;
+    assert_eq!(latest(&store, ONE).await, Some(avro("wp")));
+    make_old(&store, &[ONE, TWO, FEED]).await;
+    assert_ne!(latest(&store, ONE).await, Some(avro("pw")), "it has its neighbour's");
+}
+
 #[tokio::test]
 async fn a_source_keeps_the_latest_schema_that_an_earlier_build_gave_it() {
     let store = store();
     write(&store, ONE, "wp").await.unwrap();
     declare(&store).await;
     write(&store, ONE, "pw").await.unwrap();
-    for name in [ONE, FEED] {
-        let versions = Kept::read(&store, name).await.unwrap().index.versions;
-        let put = Op::put(key::schema_index(name), &SchemaIndex { versions, ..SchemaIndex::default() });
-        store.transact(crate::kv::Txn::of([put])).await.unwrap();
-    }
+    make_old(&store, &[ONE, FEED]).await;
     assert_eq!(get(&store, ONE, None).await, Ok((2, avro("pw"))));
 }
 
