@@ -8,6 +8,8 @@
 
 **Fix.** A clock becomes trusted only if it and those that bear it out are most of all that were asked. Too few answers leave the last verdict as it was. For [the lag](a-slow-clock-dated-restore-points-early.md), a silent node counts with the last figure. Drained nodes are not asked, since they may be off.
 
-**Cost.** After its start or a jump of its clock, a broker's limits wait until half of the other nodes have answered on their HTTP ports.
+Another independent test then showed the same for a fast rack among fifteen nodes. Each comparison asked eight at random, and a distrusted broker drew again until it was lucky. All nodes are now asked.
 
-**Tests.** The case `expiry/fast-machine-is-cut-off`, and `a_minority_that_answers_changes_nothing`.
+**Cost.** Each broker sends each node a request every 10 s. After its start or a jump of its clock, a broker's limits wait until half of the other nodes have answered on their HTTP ports.
+
+**Tests.** The cases `expiry/fast-machine-is-cut-off` and `expiry/fast-minority-is-not-borne-out`, and `a_minority_that_answers_changes_nothing`.

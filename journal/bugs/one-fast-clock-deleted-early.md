@@ -4,7 +4,7 @@
 
 **Cause.** Each broker went by its machine's clock alone.
 
-**Fix.** A broker asks up to eight other nodes for their time, every 10 s and after each jump of its own (`broker/src/clock_check.rs`). A jump already ended the lease on the limits. That is now renewed only once some node has answered, and most clocks are not over 10 s behind (`control/src/clocks.rs`).
+**Fix.** A broker asks the other nodes for their time, every 10 s and after each jump of its own (`broker/src/clock_check.rs`). A jump already ended the lease on the limits. That is now renewed only once some node has answered, and most clocks are not over 10 s behind (`control/src/clocks.rs`).
 
 **Tried, and taken back.** At first the broker went by the others' time. An independent test showed three new losses. A right clock followed two fast nodes while the rest were silent. And messages that were dated just before a correction, or just before its end, expired at once.
 

@@ -391,3 +391,27 @@ def fast_machine_is_cut_off(folder):
 
 
 CASES["fast-machine-is-cut-off"] = fast_machine_is_cut_off
+
+
+def fast_minority_is_not_borne_out(folder):
+    """A broker and four of eleven storage nodes are a day ahead."""
+    with members.Cluster(folder, "broker:threads=1", f"storage:journal_bytes={16 << 20}", meta=1, storage=11, brokers=1, shards=1) as cluster:
+        (fault := folder / "clock").write_bytes(bytes(8))
+        for name in "broker-0", *cluster.names("storage")[:4]:
+            cluster.environment[name].update(LD_PRELOAD=str(PROGRAMS / "clock.so"), CLOCK_FAULT=str(fault))
+        cluster.up()
+        cluster.must("POST", TTL, 3600)
+        attach = lambda: members.stock_client(cluster.url).subscribe("scans", "billing", **members.EARLIEST)
+        attach().close()
+        require(cluster.publish([("scans", "young")], 60), "nothing was stored")
+        with open(fault, "r+b") as file:
+            file.write(struct.pack("q", 0 if CONTROL else 86400))
+        time.sleep(10)
+        require(cluster.publish([("scans", "last")], 60), "nothing was stored under the fast clocks")
+        with open(fault, "r+b") as file:
+            file.write(bytes(8))
+        first = members.drain(attach(), 60, most=1)
+        return first == ["young"], f"the first to come was {first}"
+
+
+CASES["fast-minority-is-not-borne-out"] = fast_minority_is_not_borne_out

@@ -8,9 +8,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use control::clocks;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use ledger::{NodeName, StorageState};
-use rand::seq::SliceRandom;
 use records::Change;
 use transport::Clock;
 
@@ -19,7 +18,7 @@ const COMPARE_EVERY: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_secs(2);
 /// An answer is off by half of this at most.
 const PATIENCE: Duration = Duration::from_secs(1);
-const ASKED_MAX: usize = 8;
+const ASKED_AT_ONCE: usize = 8;
 
 pub struct ClockCheck {
     me: NodeName,
@@ -108,9 +107,10 @@ impl ClockCheck {
 
     async fn compare(&self) {
         let setting = self.clock.started_since_1970();
-        let mut asked: Vec<_> = self.state().addresses.values().cloned().collect();
-        asked.shuffle(&mut rand::rng());
-        let answers = join_all(asked.iter().take(ASKED_MAX).map(|address| ahead_by(address))).await;
+        // All are asked, since a fast minority would sooner or later be most of some sample.
+        let addresses: Vec<_> = self.state().addresses.values().cloned().collect();
+        let answers: Vec<_> =
+            stream::iter(addresses).map(ahead_by).buffer_unordered(ASKED_AT_ONCE).collect().await;
         let (mut state, millis) = (self.state(), setting.as_millis() as i64);
         if let Some(is_trusted) = clocks::is_trusted(&answers) {
             state.trusted = is_trusted.then_some(setting);
@@ -128,7 +128,7 @@ impl ClockCheck {
 }
 
 /// How many milliseconds that node's clock is ahead of this machine's. One that will not say, as in an upgrade, objects to nothing.
-async fn ahead_by(address: &str) -> Option<i64> {
+async fn ahead_by(address: String) -> Option<i64> {
     let (began, own) = (Instant::now(), Clock::of_machine());
     let url = format!("http://{address}{}", transport::status::CLOCK_PATH);
     let answer = match transport::call::get(&url, PATIENCE).await {
