@@ -6,6 +6,6 @@
 
 **Cause.** The command starts its own program on each storage directory, and opening one converts it.
 
-**Fix.** Without `--yes` it refuses if the manifest names another program that still exists.
+**Fix.** Without `--yes` it refuses if a directory is in an earlier format. The first fix compared the programs' paths, and another independent test replaced one in place.
 
 **Test.** The case `operator/dry-rebuild-by-another-build`.

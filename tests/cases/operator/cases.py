@@ -418,18 +418,20 @@ def consume_encrypted(folder):
 
 
 def dry_rebuild_by_another_build(folder):
-    """The manifest names another program, whose disks this one might convert by opening them."""
+    """A storage directory says that it is in format 2, and this build would convert it by opening it."""
     with Site(folder) as site:
         site.up()
         site.kill()
-        manifest = json.loads((site.folder / "cluster.json").read_text())
-        for node in manifest["nodes"]:
-            node["command"][0] = shutil.which("true")
-        (site.folder / "cluster.json").write_text(json.dumps(manifest))
+        identity = Path(site.data("storage-0")) / "identity"
+        fields = re.sub(rb"format=\d+", b"format=2", identity.read_bytes().splitlines()[0].split(b" ", 1)[1])
+        crc = 0xFFFFFFFF
+        for bit in (byte >> place & 1 for byte in fields for place in range(8)):
+            crc = crc >> 1 ^ (0x82F63B78 if (crc ^ bit) & 1 else 0)
+        identity.write_bytes(b"%08x %s\n" % (crc ^ 0xFFFFFFFF, fields) * 32)
         written = lambda: {path: path.stat().st_mtime_ns for path in Path(site.data("storage-0")).rglob("*")}
         before = written()
         said = site.command("cluster", "rebuild-metadata")[1]
-        return written() == before and "run that program" in said, said
+        return written() == before and "earlier format" in said, said
 
 
 CASES = by_name(

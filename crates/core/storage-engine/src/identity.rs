@@ -38,6 +38,12 @@ impl Identity {
         Self::find(&contents(disk)?)
     }
 
+    /// Whether opening the directory would convert it, so that the build which wrote it could no longer start on it.
+    pub fn is_of_earlier_format(disk: &dyn Disk) -> Result<bool, OpenError> {
+        let contents = contents(disk)?;
+        Ok(Self::find(&contents)?.is_some_and(|found| !found.is_among(&contents)))
+    }
+
     /// Checks that the directory is this node's, or makes it so if it is nobody's. Returns its disk id.
     pub(crate) fn establish(self, disk: &dyn Disk) -> Result<DiskId, OpenError> {
         let contents = contents(disk)?;

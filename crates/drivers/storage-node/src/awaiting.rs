@@ -1,6 +1,7 @@
 //! Awaiting a [rebuild](ledger::rebuild) of etcd. The node answers surveys over HTTP, and nothing else, until etcd holds
 //! its cluster.
 
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use ledger::rebuild::{Finding, Overview, Survey};
 use ledger::{ClusterId, Incarnation};
 use metadata::{Endpoints, Location};
 use storage_engine::Surveyed;
+use storage_engine::identity::Identity;
 use transport::status::axum::http::StatusCode;
 
 use crate::{Config, Directory, Error, place};
@@ -17,6 +19,12 @@ pub const SURVEY_PATH: &str = "/survey";
 /// The answer to a survey that has come too early.
 pub const REPLAYING: &str = "it is replaying its journal";
 const POLL: Duration = Duration::from_millis(100);
+
+/// Whether a node that awaited a rebuild on this directory would convert it. If that cannot be told, the node will say why.
+pub fn would_convert(data_dir: &Path) -> bool {
+    let is_earlier = |directory: Directory| Identity::is_of_earlier_format(&directory).unwrap_or(false);
+    data_dir.exists() && Directory::lock(data_dir).is_ok_and(is_earlier)
+}
 
 /// What answers surveys.
 #[derive(Clone, Default)]

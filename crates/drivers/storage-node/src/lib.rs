@@ -42,7 +42,7 @@ use storage_engine::identity::Identity;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 
-pub use crate::awaiting::{REPLAYING, SURVEY_PATH};
+pub use crate::awaiting::{REPLAYING, SURVEY_PATH, would_convert};
 pub use crate::config::Config;
 pub use crate::directory::Directory;
 pub use crate::error::Error;

@@ -95,7 +95,7 @@ fn choose_binary(manifest: &mut Manifest, selection: &Selection, choice: Option<
 }
 
 /// Whether the path leads to the very file that this process was started from.
-pub fn is_this_program(path: impl AsRef<Path>) -> bool {
+fn is_this_program(path: impl AsRef<Path>) -> bool {
     let identity = |path: &Path| path.metadata().ok().map(|file| (file.dev(), file.ino()));
     identity(path.as_ref()).is_some_and(|found| Some(found) == identity(Path::new("/proc/self/exe")))
 }

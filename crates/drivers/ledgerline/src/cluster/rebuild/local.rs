@@ -47,10 +47,11 @@ pub fn run(args: &Args, dir: &Path, manifest: &Manifest) -> Result<()> {
         bail!(
             "nothing was changed; run this again with --yes, or stop the cluster first to see what its disks hold"
         );
-    } else if let Some(program) = of_role(Role::Storage).find_map(other_program) {
+    } else if of_role(Role::Storage)
+        .any(|node| node.data_dir.as_deref().is_some_and(storage_node::would_convert))
+    {
         bail!(
-            "nothing was changed. The manifest starts the storage nodes with {program}, and even a look by another build \
-             could convert their disks; run that program instead, or this one with --yes"
+            "nothing was changed. A storage directory is in an earlier format, and even a look would convert it; that takes --yes"
         );
     }
 
@@ -90,10 +91,6 @@ pub fn run(args: &Args, dir: &Path, manifest: &Manifest) -> Result<()> {
     outcome?;
     println!("The metadata is rebuilt.");
     start_the_rest(dir, manifest, &urls)
-}
-
-fn other_program(node: &Node) -> Option<&String> {
-    node.command.first().filter(|program| Path::new(program).exists() && !up::is_this_program(program))
 }
 
 /// If etcd holds a cluster that has been used and has no stopped shard: whether it has ever been rebuilt.
