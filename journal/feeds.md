@@ -41,7 +41,7 @@ The trial chose the size of its requests, and took no publishes meanwhile. A pro
 | Over 40% of the nodes' CPU went on looking through all that the shard had in memory. | It touches only the slots of the ledgers that are wanted. |
 | They read 9.8 GB to deliver 0.4 GB, since each gather wanted a little of the same pieces. | It keeps the pieces that gathers have read, up to twice `buffer_bytes`. |
 
-Run the drill again before trusting either.
+Run the drill again before trusting either. No test is expected to fail, since only a rate would show this.
 
 ## What subscribing costs
 

@@ -65,3 +65,5 @@ With 5% of all packets lost for a minute, no shard moved. Thirty minutes were no
 ## Limits
 
 Most of the disks or brokers being slow counts as load. With three nodes a slow disk has no substitute. Clients that call a silent broker directly still wait for their keep-alive; [the door](door.md) frees them.
+
+No test shows starved brokers deposing each other, since that depends on how a whole machine is scheduled.

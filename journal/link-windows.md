@@ -57,3 +57,5 @@ A seat that lags far behind its quorum holds nobody back, and after more than a 
 
 At first a late link had 64 KiB of slack, whatever its horizon. With syncs of 1.2 s and frequent rolls, the slowest publish of `storage/slow-disks-and-small-generations` then took 32 to 43 s, against 4 without windows.
 With 64 KiB for each 250 ms of the horizon it took 7 s, in one run. The simulated overloads still pass; the drills were not repeated.
+
+No test is expected to fail for the takeover during a roll, or for the slow publishes after a zone falls silent, since both are matters of speed.

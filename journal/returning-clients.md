@@ -57,3 +57,5 @@ One run each on a quiet machine, with 5,900 vehicles moving. Its limit of 20,000
 Loading is what busy topics wait for, and it grows with the rate, since a flush took only 32 topics' tails. It now takes 256 small ones. The others were timed by the threads that also shook hands, whose own lag was 46 ms,
 so the drill now has a second generator. **These figures are from before those changes, the smaller batches and the greeters' last.**
 `bench` shares its sockets for lookups. A vehicle that has to open one too brings two handshakes.
+
+No test is expected to fail for these stalls, since only a timed run with thousands of clients shows them.

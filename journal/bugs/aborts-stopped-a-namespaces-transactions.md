@@ -9,3 +9,5 @@
 **What is left.** Aborts among commits cost 96 bytes for each 64 entries, until retention deletes those. With no retention that reaches the default share after some 200 million entries on one thread. The refusal names the remedy, which is a retention.
 
 **Tests.** `any_number_of_aborts_in_a_row_leave_room_for_the_next_transaction`, and the case `transactions/billing-goes-on-after-many-aborts`.
+
+`known_issue_any_number_of_aborts_among_commits_leave_room_for_the_next_transaction` shows what is left under a small budget, and is expected to fail.

@@ -12,7 +12,7 @@ The simulator passed 2,000 seeds with that memory set to 0 or 800 bytes for the 
 
 **Cost.** Where the lists do not fit, which by default is beyond 800,000 ledgers, a repair takes one more read of etcd for each generation. Damage in such a generation is not mended while etcd is away.
 
-**What is left.** Each generation still takes about a kilobyte, and four bytes for each ledger once it is partly trimmed. Records that wait for a pull or a repair stay whole. No test shows those outgrowing a node.
+**What is left.** Each generation still takes about a kilobyte, and four bytes for each ledger once it is partly trimmed. Records that wait for a pull or a repair stay whole. No test shows those outgrowing a node: that takes a long load, and resident memory varies from run to run.
 With 3,000 topics, 30,000 messages a second and a retention of a second, nodes without the fix reached 79 MiB in eight minutes, ever more slowly, as the cache of indexes filled. The first run, of 12 minutes on a starved machine, has not been repeated.
 
 **Tests.** `a_record_that_did_not_fit_in_memory_is_read_again_and_rewritten_whole` and `damage_is_judged_by_the_whole_record_although_that_did_not_fit_in_memory`.

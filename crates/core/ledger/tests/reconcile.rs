@@ -449,6 +449,15 @@ fn the_first_of_a_rack_to_return_gives_only_its_spare_room() {
     assert_eq!(sorted_racks(with_an_empty_seat(&["a1", "b1"]), &roster), ("abc".into(), 1));
 }
 
+/// The node has only the room that is left to publishes, and is alone in its rack.
+#[test]
+#[should_panic(expected = "repair takes that room")]
+fn known_issue_repair_leaves_the_last_tenth_of_a_racks_only_node_to_publishes() {
+    let mut roster = roster(&["a1", "b1", "c1"]);
+    set_free_bytes(&mut roster, "c1", 1);
+    assert_eq!(plan_by("a1", &with_an_empty_seat(&["a1", "b1"]), &roster, 0), None, "repair takes that room");
+}
+
 #[test]
 fn a_node_that_names_no_rack_is_no_target_and_one_that_is_relabelled_hands_a_seat_on() {
     let mut roster = roster(&["a1", "b1", "b2", "c1", "c2", "u1"]);

@@ -83,6 +83,35 @@ fn any_number_of_aborts_in_a_row_leave_room_for_the_next_transaction() {
     }
 }
 
+/// Two transactions take turns to send. One commits, and the other has this ending. Nothing is ever deleted.
+fn alternate_with(ending: Ending) {
+    let mut rig = Rig::tuned(|tuning| tuning.budgets.elastic_bytes = 32 << 10);
+    rig.produce(A, producer("p"));
+    let mut numbers = 0..;
+    for _ in 0..1_500 {
+        let both = [rig.begin(), rig.begin()];
+        for (id, number) in both.into_iter().cycle().take(20).zip(&mut numbers) {
+            let heard = rig.ask_all(A, send_in(id, send("p", number)));
+            let is_stored = heard.iter().any(|command| matches!(command, Command::SendReceipt(_)));
+            assert!(is_stored, "send {number} is refused: {heard:?}");
+            rig.pong(A);
+        }
+        rig.end(both[0], ending).unwrap();
+        rig.end(both[1], Ending::Commit).unwrap();
+    }
+}
+
+#[test]
+fn any_number_of_commits_leave_room_for_the_next_transaction() {
+    alternate_with(Ending::Commit);
+}
+
+#[test]
+#[should_panic(expected = "is refused")]
+fn known_issue_any_number_of_aborts_among_commits_leave_room_for_the_next_transaction() {
+    alternate_with(Ending::Abort);
+}
+
 #[test]
 fn a_transactions_numbers_stay_free_when_pulsars_deduplication_is_turned_on_later() {
     type Change = fn(&mut Rig);
