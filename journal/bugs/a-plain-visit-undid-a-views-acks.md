@@ -6,6 +6,7 @@
 
 **Cause.** The end of a view saved only its floor. To bring back what a limit had dropped, `prepared::on_view` took the cursor there, which erased the acks beyond it.
 
-**Fix.** The end of a view saves those acks too (`ViewAcks`), and the next begins with them. If a transaction holds an ack at that moment, nothing is saved, as if the plain consumer had acked: what a limit then drops stays dropped.
+**Fix.** The end of a view saves those acks too (`ViewAcks`), and the next begins with them. Acks that transactions hold stay held, and are added when they commit.
+The first fix saved nothing if an ack was held. An independent test of it showed that the next view then lost whatever expired, even a tombstone.
 
-**Test.** `a_view_keeps_its_acks_and_gets_what_has_expired_after_a_plain_visit`.
+**Tests.** `a_view_keeps_its_acks_and_gets_what_has_expired_after_a_plain_visit` and the one after it.

@@ -31,10 +31,19 @@ pub struct Overwrites {
 
 impl Overwrites {
     /// Takes in the next entry, and returns what must be saved. If its keys cannot be known, or take more than `room`, it
-    /// begins anew after that.
-    pub fn note(&mut self, offset: Offset, body: &Body, room: usize) -> Option<TransactionRecord> {
+    /// begins anew after that. So it does if the entry `is_closed` to it.
+    pub fn note(
+        &mut self,
+        offset: Offset,
+        body: &Body,
+        is_closed: bool,
+        room: usize,
+    ) -> Option<TransactionRecord> {
         let is_in_transaction = metadata_of(body).transaction.is_some();
-        match keys_of(body) {
+        if !is_in_transaction && self.keys.is_empty() {
+            return None;
+        }
+        match (!is_closed).then(|| keys_of(body)).flatten() {
             Some(keys) if !keys.iter().any(|key| is_in_transaction || self.last.contains_key(key)) => None,
             Some(keys) if keys.len() <= KEYS_MAX.min(room / KEY_BYTES) => {
                 self.add(offset, &keys);

@@ -32,7 +32,7 @@ pub struct Withheld {
     edges: BTreeMap<Offset, Option<u32>>,
     /// For each edge that early chunks precede, where those begin. The topic's uploads remember only the latest such row.
     early_rows: BTreeMap<Offset, Offset>,
-    /// Only in a topic that keeps its keys.
+    /// Only in a topic that can be compacted.
     overwrites: Option<Box<Overwrites>>,
     /// What its namespace pays. It has none while the state ledger is being loaded.
     pub charge: Option<Charge>,
@@ -107,9 +107,12 @@ impl Withheld {
     }
 
     /// Notes the keys of the next entry, if it has [begun](Self::begin_keys) to. Returns what must be saved.
-    pub fn note_keys(&mut self, offset: Offset, body: &Body) -> Option<TransactionRecord> {
-        let room = self.charge.as_ref().map_or(usize::MAX, |charge| charge.account().room());
-        let record = self.overwrites.as_mut()?.note(offset, body, room);
+    pub fn note_keys(&mut self, offset: Offset, body: &Body, is_closed: bool) -> Option<TransactionRecord> {
+        let room = self
+            .charge
+            .as_ref()
+            .map_or(usize::MAX, |charge| charge.account().part_of_room(0).saturating_sub(charge.amount()));
+        let record = self.overwrites.as_mut()?.note(offset, body, is_closed, room);
         self.update_charge();
         record
     }

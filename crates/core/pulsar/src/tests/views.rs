@@ -9,7 +9,7 @@ use topics::transactions::Ending;
 use super::compaction::{AT_ONCE, compact, compacted, last_id, publish, read, retain, seen, view, write};
 use super::operator::run;
 use super::rig::*;
-use super::transactions::send_in;
+use super::transactions::{ack_in, send_in};
 
 const EXPIRING: Retention = Retention { ttl_seconds: Some(1), ..AT_ONCE };
 const EVICTING: Retention =
@@ -496,6 +496,34 @@ fn a_view_keeps_its_acks_and_gets_what_has_expired_after_a_plain_visit() {
         rig.crash();
         rig.exchange();
         assert_eq!(read(&mut rig, routing()), ["a1", "d1", "e1"]);
+    }
+}
+
+#[test]
+fn a_view_misses_nothing_and_repeats_no_commit_if_an_ack_was_held_at_a_plain_visit() {
+    for (ending, wanted) in [(Ending::Abort, &["a1", "b1", "a"][..]), (Ending::Commit, &["a1", "a"])] {
+        for ends_first in [false, true] {
+            let mut rig = Rig::new();
+            compact(&mut rig);
+            rig.consume(A, routing(), 10);
+            let (ids, open) = (write(&mut rig, "a1 b1"), rig.begin());
+            rig.ask_all(A, ack_in(open, ack(&ids[1..])));
+            visit(&mut rig, subscribe(SubType::Exclusive));
+            write(&mut rig, "a");
+            if ends_first {
+                rig.end(open, ending).unwrap();
+            }
+            retain(&mut rig, Retention { ttl_seconds: Some(1), ..Retention::default() });
+            if !ends_first {
+                visit(&mut rig, routing());
+            }
+            rig.crash();
+            rig.exchange();
+            if !ends_first {
+                rig.end(open, ending).unwrap();
+            }
+            assert_eq!(read(&mut rig, routing()), wanted, "{ending:?} {ends_first}");
+        }
     }
 }
 

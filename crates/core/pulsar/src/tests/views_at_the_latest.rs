@@ -20,11 +20,14 @@ enum Start {
     ConsumersSeek,
     Creation,
     Reset,
+    PlainConsumer,
+    PlainSeek,
 }
 
 use Start::*;
 
-const STARTS: [Start; 6] = [Reader, ReadersSeek, Consumer, ConsumersSeek, Creation, Reset];
+const STARTS: [Start; 8] =
+    [Reader, ReadersSeek, Consumer, ConsumersSeek, Creation, Reset, PlainConsumer, PlainSeek];
 
 impl Start {
     fn request(self) -> Subscribe {
@@ -46,6 +49,11 @@ impl Start {
                     subscribe(SubType::Exclusive)
                 };
                 rig.consume(B, Subscribe { request_id: 1 << 60, ..compacted(request) }, 0);
+                rig.ask(B, Seek { message_id: Some(AckId::new(i64::MAX, i64::MAX)), ..Seek::default() });
+            }
+            PlainConsumer => rig.consume(B, Subscribe { read_compacted: false, ..self.request() }, 0),
+            PlainSeek => {
+                rig.consume(B, subscribe(SubType::Exclusive), 0);
                 rig.ask(B, Seek { message_id: Some(AckId::new(i64::MAX, i64::MAX)), ..Seek::default() });
             }
             Creation => assert_eq!(run(rig, create(latest)), Outcome::Done),
@@ -127,6 +135,18 @@ fn a_view_at_the_latest_meets_the_deletion_of_an_open_transactions_key_and_gets_
             write(&mut rig, "e1");
             assert_eq!(start.view(&mut rig), ["k1", "k", "e1"], "{start:?} {has_table}");
         }
+    }
+}
+
+#[test]
+fn a_view_meets_that_deletion_although_its_topic_is_not_compacted_yet() {
+    for start in STARTS {
+        let mut rig = Rig::new();
+        let later = interleave(&mut rig);
+        write(&mut rig, "c1 k d1");
+        start.begin(&mut rig);
+        rig.end(later, Ending::Commit).unwrap();
+        assert_eq!(start.view(&mut rig), ["k1", "k"], "{start:?}");
     }
 }
 

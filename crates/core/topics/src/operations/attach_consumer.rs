@@ -18,7 +18,7 @@ use crate::quirks::ConsumerQuirks;
 use crate::quirks::{ArrivingReader, EarlierAnswers, GATHERED_ACKS, Joining};
 use crate::settings::{RECONNECTION, STORED_BYTE};
 use crate::shard::Shard;
-use crate::shared::{Context, Demand, Policies, Shared, SubscriptionKey};
+use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::ReaderKey;
 use crate::stored::View;
 use crate::subscription::{Consumer, KeyRanges, Properties, Search, Subscription};
@@ -239,9 +239,12 @@ fn create_for(
     let view = views::of_founder(topic, request, quirks, start)?;
     let may_have_sought = reader.is_some_and(|reader| reader.may_have_just_sought(topic.known()));
     let doubted = reader.and_then(|reader| reader.doubts_acks_from(topic.known(), start));
-    let gaps = gaps_of(request, reader, topic, &cx.shared.policies);
+    let gaps = gaps_of(request, reader, topic);
     let key = create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
     super::latest::pass(shard, key, &gaps, cx.now);
+    if view.is_none() {
+        super::prepared::on_plain_start(shard, key, start, gaps, cx.now);
+    }
     let subscription = shard.table.subscription(key).0;
     if let Some(search) = search.filter(|_| resumed.is_none()) {
         subscription.seek.begin(search);
@@ -379,21 +382,12 @@ fn admit(
 }
 
 /// What a new subscription leaves out.
-fn gaps_of(
-    request: &ConsumerOptions,
-    reader: Option<&ArrivingReader>,
-    topic: &Topic,
-    policies: &Policies,
-) -> Vec<Range<Offset>> {
+fn gaps_of(request: &ConsumerOptions, reader: Option<&ArrivingReader>, topic: &Topic) -> Vec<Range<Offset>> {
     match reader {
-        Some(reader) => readers::gaps_of(reader, topic, policies),
+        Some(reader) => readers::gaps_of(reader, topic),
         None if request.durable && request.start == StartAt::Latest => {
             let (start, gaps) = (start_of(request, topic), bookmarks::gaps(topic, &request.subscription));
-            if request.reads_compacted {
-                super::latest::gaps_of_view(topic, start, gaps, policies)
-            } else {
-                gaps
-            }
+            if request.reads_compacted { super::latest::gaps_of_view(topic, start, gaps) } else { gaps }
         }
         None => Vec::new(),
     }

@@ -11,9 +11,9 @@ use ledger::{LedgerId, Now};
 use message::Body;
 
 use crate::api::Events;
-use crate::entries::Offset;
+use crate::entries::{Offset, metadata_of};
 use crate::shard::Shard;
-use crate::shared::{Context, Policies, SubscriptionKey};
+use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{Record, TransactionRecord};
 use crate::topic::Topic;
 
@@ -70,28 +70,26 @@ pub fn note_keys(
     let topic = &mut shard.table[ledger];
     let Some(stable_end) = topic.withheld.as_ref().and_then(|withheld| withheld.stable_end()) else { return };
     let has_begun = topic.withheld.as_ref().is_some_and(|withheld| withheld.overwrites().is_some());
-    if offset < stable_end || !(has_begun || topic.keeps_keys_under(&cx.shared.policies)) {
+    if offset < stable_end || !topic.can_be_compacted() {
         return;
     }
+    // Any topic may yet be compacted, but only those that are pay for unpacking their batches.
+    let opens_batches = || topic.keeps_keys_under(&cx.shared.policies);
+    let is_closed = metadata_of(body).batch_size.is_some() && !opens_batches();
     let withheld = topic.withheld.get_or_insert_default();
     if !has_begun {
         withheld.begin_keys(offset);
         shard.writer.record(ledger, &Record::Transaction(TransactionRecord::KeysFrom(offset)), cx.now);
     }
-    if let Some(record) = withheld.note_keys(offset, body) {
+    if let Some(record) = withheld.note_keys(offset, body, is_closed) {
         shard.writer.record(ledger, &Record::Transaction(record), cx.now);
     }
 }
 
 /// What a view from `start` on has of these gaps. It must get all that [overwrites](crate::overwrites) a key that it gets,
 /// so it has none if that is not known.
-pub fn gaps_of_view(
-    topic: &Topic,
-    start: Offset,
-    gaps: Vec<Range<Offset>>,
-    policies: &Policies,
-) -> Vec<Range<Offset>> {
-    if gaps.is_empty() || !topic.keeps_keys_under(policies) {
+pub fn gaps_of_view(topic: &Topic, start: Offset, gaps: Vec<Range<Offset>>) -> Vec<Range<Offset>> {
+    if gaps.is_empty() || !topic.can_be_compacted() {
         return gaps;
     }
     let Some(withheld) = &topic.withheld else { return Vec::new() };

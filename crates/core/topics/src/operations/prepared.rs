@@ -6,15 +6,17 @@
 use std::ops::Range;
 
 use ledger::Now;
-use ledger::log::Log;
+use message::TransactionId;
 
 use super::latest;
-use crate::api::{Events, MessageId};
+use crate::api::MessageId;
+use crate::cursor::Cursor;
 use crate::entries::Offset;
 use crate::shard::Shard;
-use crate::shared::{Context, SubscriptionKey};
+use crate::shared::SubscriptionKey;
 use crate::state::Writer;
-use crate::stored::{Acks, CompactionRecord, Record, SubscriptionId, ViewStart};
+use crate::stored::{Acks, CompactionRecord, Record, SubscriptionId, TransactionRecord, ViewStart};
+use crate::subscription::left_by;
 use crate::topic::Topic;
 
 /// Keeps that place, or forgets it.
@@ -28,27 +30,65 @@ pub fn set(shard: &mut Shard, key: SubscriptionKey, start: Option<ViewStart>, no
 }
 
 /// Its cursor has just been put at `start`, with these [gaps](latest). A view may have fewer, and limits may blur them.
-pub fn set_gaps(
+pub fn set_gaps(shard: &mut Shard, key: SubscriptionKey, start: Offset, gaps: Vec<Range<Offset>>, now: Now) {
+    let topic = &shard.table[key.ledger];
+    let ranges = (!gaps.is_empty()).then(|| latest::gaps_of_view(topic, start, gaps));
+    set_acks(shard, key, ranges.map(|ranges| Acks { ranges, ..Acks::default() }), now);
+}
+
+/// A consumer without a view has just put it at the latest. A view may follow, and must not have all its gaps.
+pub fn on_plain_start(
     shard: &mut Shard,
     key: SubscriptionKey,
     start: Offset,
     gaps: Vec<Range<Offset>>,
-    cx: &Context<impl Log, impl Events>,
+    now: Now,
 ) {
-    let topic = &shard.table[key.ledger];
-    let ranges = (!gaps.is_empty()).then(|| latest::gaps_of_view(topic, start, gaps, &cx.shared.policies));
-    set_acks(shard, key, ranges.map(|ranges| Acks { ranges, ..Acks::default() }), cx.now);
+    if !gaps.is_empty() {
+        set(shard, key, Some(ViewStart::At(start)), now);
+        set_gaps(shard, key, start, gaps, now);
+        pass_aborted(&mut shard.table[key.ledger], key.id, &mut shard.writer, now);
+    }
 }
 
-/// Its view has ended. A later one goes on with the acks as they are now. If a transaction holds some, there are more to
-/// come, and those would end the preparation like any other.
+/// Its view has ended. A later one goes on with the acks as they are now, and those that are held and then committed.
 pub fn on_view_ended(shard: &mut Shard, key: SubscriptionKey, now: Now) {
-    let subscription = shard.table.subscription(key).0;
-    if subscription.dispatcher.holds().is_empty() {
-        let cursor = &subscription.cursor;
-        let (floor, acks) = (cursor.floor(), (cursor.acked_end() > cursor.floor()).then(|| cursor.acks()));
-        set(shard, key, Some(ViewStart::At(floor)), now);
-        set_acks(shard, key, acks, now);
+    let cursor = &shard.table.subscription(key).0.cursor;
+    let (start, acks) = (ViewStart::At(cursor.floor()), acks_above_floor(cursor));
+    set(shard, key, Some(start), now);
+    set_acks(shard, key, acks, now);
+}
+
+fn acks_above_floor(cursor: &Cursor) -> Option<Acks> {
+    (cursor.acked_end() > cursor.floor()).then(|| cursor.acks())
+}
+
+/// A transaction is about to commit. What it holds of a view that has ended must not come back.
+pub fn on_commit(topic: &mut Topic, id: TransactionId, writer: &mut Writer, now: Now) {
+    for subscription in topic.subscriptions.iter_mut() {
+        let Some(start) = subscription.view_start() else { continue };
+        let holds = subscription.dispatcher.holds();
+        if !holds.transactions().any(|holder| holder == id) {
+            continue;
+        }
+        let mut cursor = Cursor::default();
+        cursor.ack_before(start.offset());
+        cursor.apply(subscription.view_acks().cloned().unwrap_or_default());
+        for (_, hold) in holds.iter().filter(|(holder, _)| *holder == id) {
+            if hold.is_cumulative {
+                cursor.ack_before(hold.offset);
+            }
+            cursor.ack(hold.offset, &left_by(hold));
+        }
+        let (start, acks) = (Some(ViewStart::At(cursor.floor())), acks_above_floor(&cursor));
+        subscription.prepare(start);
+        subscription.set_view_acks(acks.clone());
+        for record in [
+            CompactionRecord::ViewStart(subscription.id, start),
+            CompactionRecord::ViewAcks(subscription.id, acks),
+        ] {
+            writer.record(topic.ledger, &Record::Compaction(record), now);
+        }
     }
 }
 
@@ -115,17 +155,30 @@ pub fn on_view(shard: &mut Shard, key: SubscriptionKey, keeps_keys: bool, now: N
     let has_drops = subscription.drops().iter().any(|(_, messages)| messages > 0);
     let floor = if has_drops { subscription.cursor.floor() } else { chain.start() };
     let acks = subscription.view_acks().cloned();
-    if let Some(start) =
-        subscription.prepared_start(chain).filter(|&start| keeps_keys && (start < floor || acks.is_some()))
-    {
-        subscription.reset(start);
-        shard.writer.record(key.ledger, &Record::Rewound(key.id), now);
-        shard.writer.touch(key.ledger, now);
-        if let Some(acks) = acks {
-            subscription.cursor.apply(acks);
-            subscription.dispatcher.update_charges(&subscription.cursor);
-            shard.writer.record(key.ledger, &Record::Acked(key.id, subscription.cursor.acks()), now);
-        }
+    let lowest = if keeps_keys { 0 } else { subscription.cursor.floor() };
+    let start = subscription.prepared_start(chain).map(|start| start.max(lowest));
+    if let Some(start) = start.filter(|&start| (keeps_keys && start < floor) || acks.is_some()) {
+        rewind(shard, key, start, acks.unwrap_or_default(), now);
     }
     set(shard, key, None, now);
+}
+
+/// Unlike a seek, this leaves these acks, and those that transactions hold.
+fn rewind(shard: &mut Shard, key: SubscriptionKey, start: Offset, acks: Acks, now: Now) {
+    let subscription = shard.table.subscription(key).0;
+    let has_holds = !subscription.dispatcher.holds().is_empty();
+    let holds = has_holds.then(|| std::mem::take(subscription.dispatcher.holds_mut()));
+    subscription.reset(start);
+    subscription.cursor.apply(acks);
+    shard.writer.record(key.ledger, &Record::Rewound(key.id), now);
+    shard.writer.record(key.ledger, &Record::Acked(key.id, subscription.cursor.acks()), now);
+    if let Some(holds) = holds {
+        for (id, hold) in holds.iter() {
+            let record = TransactionRecord::Holds(*id, key.id, hold.clone());
+            shard.writer.record(key.ledger, &Record::Transaction(record), now);
+        }
+        *subscription.dispatcher.holds_mut() = holds;
+    }
+    subscription.dispatcher.update_charges(&subscription.cursor);
+    shard.writer.touch(key.ledger, now);
 }

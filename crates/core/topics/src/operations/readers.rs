@@ -15,20 +15,16 @@ use crate::places::{PLACE_BYTES, Place};
 use crate::quirks::{ArrivingReader, ConsumerQuirks, Settlement};
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
-use crate::shared::{Context, Policies, SubscriptionKey};
+use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{ReaderKey, StartReason};
 use crate::subscription::Consumer;
 use crate::topic::Topic;
 
 /// What a reader that attaches leaves out.
-pub fn gaps_of(reader: &ArrivingReader, topic: &Topic, policies: &Policies) -> Vec<Range<Offset>> {
+pub fn gaps_of(reader: &ArrivingReader, topic: &Topic) -> Vec<Range<Offset>> {
     if reader.starts_at_end(topic.known()) {
         let (start, gaps) = (topic.entries.chain.readable_end(), latest::gaps(topic));
-        return if reader.reads_compacted() {
-            latest::gaps_of_view(topic, start, gaps, policies)
-        } else {
-            gaps
-        };
+        return if reader.reads_compacted() { latest::gaps_of_view(topic, start, gaps) } else { gaps };
     }
     reader.continued(topic.known()).map(|place| place.gaps().to_vec()).unwrap_or_default()
 }
@@ -42,7 +38,7 @@ pub fn settle(
     quirks: &mut ConsumerQuirks,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let mut gaps = gaps_of(reader, &shard.table[key.ledger], &cx.shared.policies);
+    let mut gaps = gaps_of(reader, &shard.table[key.ledger]);
     let Topic { name, subscriptions, places, entries, .. } = &mut shard.table[key.ledger];
     let subscription = subscriptions.with_id(key.id).expect("it has just been given it");
     let settlement = Settlement {

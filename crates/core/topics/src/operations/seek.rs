@@ -283,8 +283,7 @@ fn move_knowingly(
     let has_view = subscription.view().is_some();
     let topic = &shard.table[key.ledger];
     let gaps = if is_at_end { super::latest::gaps(topic) } else { gaps };
-    let gaps =
-        if has_view { super::latest::gaps_of_view(topic, offset, gaps, &cx.shared.policies) } else { gaps };
+    let gaps = if has_view { super::latest::gaps_of_view(topic, offset, gaps) } else { gaps };
     if is_operators {
         count_withheld_drops(shard, key, offset, &gaps, cx);
     }
@@ -357,6 +356,10 @@ fn move_knowingly(
     let start = if is_earliest { ViewStart::Earliest } else { ViewStart::At(offset) };
     let wants_all = target.map_or(is_earliest && !is_at_end, |id| id == MessageId::EARLIEST);
     super::prepared::set(shard, key, (is_operators || wants_all).then_some(start), cx.now);
-    super::prepared::set_gaps(shard, key, offset, gaps, cx);
+    if is_operators || wants_all {
+        super::prepared::set_gaps(shard, key, offset, gaps, cx.now);
+    } else {
+        super::prepared::on_plain_start(shard, key, offset, gaps, cx.now);
+    }
     shard.writer.when_durable(asker.success());
 }

@@ -34,6 +34,11 @@ pub enum Conflict {
     HeldBy(TransactionId),
 }
 
+/// The messages of its entry that a hold leaves unacked when it commits.
+pub fn left_by(hold: &Hold) -> Vec<i64> {
+    if hold.taken.is_empty() { Vec::new() } else { all_but(&hold.taken, hold.messages) }
+}
+
 fn overlap(first: &[i64], second: &[i64]) -> bool {
     first.iter().zip(second).any(|(first, second)| first & second != 0)
 }

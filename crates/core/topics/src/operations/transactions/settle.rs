@@ -31,6 +31,9 @@ pub fn settle(shard: &mut Shard, id: TransactionId, cx: &mut Context<impl Log, i
     for ledger in share.ledgers.drain(..) {
         let topic = &mut shard.table[ledger];
         let stable_end = topic.entries.chain.readable_end();
+        if ending == Ending::Commit {
+            prepared::on_commit(topic, id, &mut shard.writer, cx.now);
+        }
         topic.end_transaction(id, ending);
         if ending == Ending::Abort {
             prepared::on_abort(topic, stable_end, &mut shard.writer, cx.now);

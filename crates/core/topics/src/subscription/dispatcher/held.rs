@@ -12,10 +12,9 @@ use super::Dispatcher;
 use super::parts::Parts;
 use crate::api::Events;
 use crate::api::transactions::Ending;
-use crate::cursor::all_but;
 use crate::entries::Offset;
 use crate::stored::SavedHold as Hold;
-use crate::subscription::holds::Holds;
+use crate::subscription::holds::{Holds, left_by};
 use crate::subscription::round::Round;
 
 impl Dispatcher {
@@ -68,9 +67,7 @@ impl Dispatcher {
                     if hold.is_cumulative {
                         self.ack_before(parts, hold.offset);
                     }
-                    let unacked =
-                        if hold.taken.is_empty() { Vec::new() } else { all_but(&hold.taken, hold.messages) };
-                    self.ack(parts, hold.offset, &unacked);
+                    self.ack(parts, hold.offset, &left_by(&hold));
                 }
                 Ending::Abort if hold.is_cumulative || parts.cursor.is_acked(hold.offset) => {}
                 Ending::Abort => self.retry(parts, &hold),
