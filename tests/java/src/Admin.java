@@ -166,7 +166,7 @@ final class Admin extends Administered {
         try (var single = client.newProducer(Schema.STRING).topic(topic).enableBatching(false).create()) {
             single.newMessage().property("port", "G\u00f6teborg \ud83d\ude9a").eventTime(1234567)
                 .keyBytes(new byte[] {1, 2}).orderingKey(new byte[] {3}).value("scan").send();
-            single.newMessage().key("berth-4").value(null).send();
+            single.newMessage().key("berth-4").eventTime(1_800_000_000_000_123L).value(null).send();
         }
         var peeked = admin.topics().peekMessages(topic, "billing", 2);
         var first = peeked.get(0);
@@ -174,6 +174,7 @@ final class Admin extends Administered {
         Check.equal(1234567L, first.getEventTime());
         Check.equal("[1, 2] [3]", Arrays.toString(first.getKeyBytes()) + " " + Arrays.toString(first.getOrderingKey()));
         Check.equal(8, first.getSchemaVersion().length);
+        Check.equal(1_800_000_000_000_123L, peeked.get(1).getEventTime());
         Check.equal(true, peeked.get(1).getData() == null);
     }
 

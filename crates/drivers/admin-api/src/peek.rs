@@ -103,7 +103,7 @@ async fn show(id: MessageId, body: &Body) -> Entry {
         ("x-pulsar-num-batch-message", metadata.batch_size.map(|size| size.to_string())),
         ("x-pulsar-partition-key", metadata.partition_key.map(|key| String::from_utf8_lossy(key).into())),
         ("x-pulsar-deliver-at-time", metadata.deliver_at.map(|time| date_of(time.max(0).cast_unsigned()))),
-        ("x-pulsar-event-time", body.event_time().map(date_of)),
+        ("x-pulsar-event-time", body.event_time().map(long_date_of)),
         ("x-pulsar-null-value", flag(body.is_null())),
         ("x-pulsar-partition-key-b64-encoded", flag(metadata.partition_key_is_base64)),
         ("x-pulsar-base64-ordering-key", metadata.ordering_key.map(|key| BASE64_STANDARD.encode(key))),
@@ -141,6 +141,17 @@ fn in_ascii(json: &str) -> String {
 /// Why an entry's payload cannot be shown.
 pub fn sealed(id: MessageId) -> String {
     format!("{id} is encrypted, a chunk of a compressed message, or too large to unpack; use a reader")
+}
+
+/// Like [`date_of`], for any year. Applications also give event times in microseconds.
+fn long_date_of(millis: u64) -> String {
+    /// The calendar repeats after 400 years.
+    const CYCLE_MILLIS: u64 = 146_097 * 86_400_000;
+    let millis = millis.min(i64::MAX.cast_unsigned());
+    let date = date_of(millis % CYCLE_MILLIS);
+    let (year, rest) = date.split_at(4);
+    let year = year.parse::<u64>().expect("a date begins with its year") + millis / CYCLE_MILLIS * 400;
+    format!("{}{year}{rest}", if year > 9999 { "+" } else { "" })
 }
 
 pub fn date_of(millis: u64) -> String {

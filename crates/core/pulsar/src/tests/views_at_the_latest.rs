@@ -205,7 +205,12 @@ fn a_view_meets_a_deletion_whose_key_its_owner_does_not_know() {
             restart(&mut rig);
             start.begin(&mut rig);
             rig.end(later, Ending::Commit).unwrap();
-            assert_eq!(start.view(&mut rig)[..2], ["k1", "k"], "{start:?} {is_encrypted}");
+            let view = start.view(&mut rig);
+            assert_eq!(
+                if is_encrypted { &view[..] } else { &view[..2] },
+                ["k1", "k"],
+                "{start:?} {is_encrypted}"
+            );
         }
     }
 }
