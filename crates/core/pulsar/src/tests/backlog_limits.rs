@@ -160,6 +160,21 @@ fn a_limit_that_is_set_on_a_backlog_counts_what_it_drops_exactly() {
     }
 }
 
+#[test]
+#[should_panic(expected = "it is an estimate")]
+fn known_issue_an_ack_inside_a_sum_blurs_no_count() {
+    let mut books = Books::new(Retention { ttl_seconds: Some(600), ..Retention::default() });
+    let ids = [9, 1, 8].map(|size| books.publish(200, |metadata| metadata.batch_size = Some(size)));
+    books.rig.disconnect(A);
+    books.rig.crash();
+    (0..3).for_each(|_| books.rig.wait(LOOK));
+    books.rig.consume(A, subscribe(SubType::Shared), 0);
+    books.rig.ask(A, ack(&ids[1..2]));
+    books.rig.disconnect(A);
+    (0..80).for_each(|_| books.rig.wait(10_000));
+    assert_eq!(books.dropped(), [(DropReason::Expired, 17)], "it is an estimate");
+}
+
 /// All is acked under `ttl_seconds`, and then sought again under a time to live that takes the first ledger.
 fn expired_after_a_seek_back(ttl_seconds: Option<u64>) -> Vec<(DropReason, u64)> {
     let (mut books, ids) = unlike_batches(Retention { ttl_seconds, ..Retention::default() });
