@@ -10,4 +10,6 @@
 
 **What is left.** If messages were summed with neither a limit nor a subscription that lacked them, and get both later, their drops are counted to within a sixteenth, or 16. To be exact there, every topic would bear that cost.
 
+The same holds where acks end inside a sum whose entries the present owner has not read, as after a takeover (`known_issue_an_ack_inside_a_sum_blurs_no_count`). To be exact, it must read those entries before each drop, or keep every batch's size for a backlog of any length. Neither was tried.
+
 **Tests.** `a_limit_that_is_set_on_a_backlog_counts_what_it_drops_exactly` and `what_expires_after_a_seek_back_is_counted_exactly`.

@@ -10,6 +10,6 @@
 
 **Cost.** A Go program that sends several messages to one topic in a transaction must set `DisableBatching`, as the manual said already. The transaction tests of Go's own suite do not, so their namespace is given `unmixed-batches`.
 
-**What is left.** If the transaction's own send times out without having been stored or refused by the present owner, the next plain batch passes for it. Refusing first batches too would close that, and would stop every batching Go producer's transactions.
+**What is left.** If the transaction's own send times out, or fails at a backlog limit, before the present owner has seen it, the next plain batch passes for it. Refusing first batches too would close that, and would stop every batching Go producer's transactions.
 
 **Tests.** `a_later_batch_that_names_an_open_transaction_may_be_plain_and_waits_for_the_commit` and `a_batch_behind_a_refused_one_of_the_transaction_may_be_plain_too`.

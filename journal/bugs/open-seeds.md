@@ -5,6 +5,10 @@ Those that begin with 42 fail at `649cfcc6`, those with 28 at `1620a49e`, those 
 
 The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
 
+## Three of 100,000 at d3a8b05a
+
+**Open.** 75567700001000, 75567700020769 and 75567700036103 count 411 of 417, 18 of 21 and 37 of 38 drops. A dump of the sizes at each drop shows [sums of unlike batches](a-new-limit-miscounted-its-drops.md) that a cursor or a read had cut by an estimate. No message is dropped wrongly. The checker still demands the exact count.
+
 ## At 980d58b8
 
 In 24604300022326 `--billing`, a generation seemed to open with a seat on a lost disk. It had opened before that loss, and had confirmed nothing. One rebuild gave it up, a second brought it back, and the checker took the next claim for its opening. It now reads that from the swap, and the seed passes.
@@ -21,7 +25,7 @@ Each passes with its mend. 93981400081643 was [a trim that stopped the uploads](
 |---|---|---|
 | 55844700034070 | A shard is stuck, since messages may have been lost with two disks. | The product's: [one bad node counted twice](one-bad-node-counted-twice.md). |
 | 55844700094922 | `diligent` is still owed a message. | A backlog limit had rightly skipped it, but [replayed chunks held its ledger](replayed-chunks-held-their-ledger.md), so no trim showed that. |
-| 55844700004631 | 225 messages are dropped, and 224 counted. | It looks like [a mended miscount](a-new-limit-miscounted-its-drops.md), and passes with that mend. But the run then differs from its fifth second on, so that is no control. |
+| 55844700004631 | 225 messages are dropped, and 224 counted. | It looks like [the other miscounts](a-new-limit-miscounted-its-drops.md). No control replays it, since their mend changes its run from the fifth second on. |
 | 55844700027538 | Repair leaves an entry with one copy. | The checker's. A control counted one copy before the move and one after. The other had gone with a node that was lost along with the store, and that the rebuilt record does not name. Until that disk is made up for, the check now demands that a move keeps as many copies as there were. |
 | 55844700082196 | A generation is trimmed without a retention. | The checker's. A rebuild undid a merge, and all 35 entries were back in the volume's four parts. It now counts the parts. |
 

@@ -1,0 +1,23 @@
+# Leads that nobody has traced
+
+Independent tests saw each of these once or twice, or found it by reading. None has a control or a test.
+
+**Seen**
+
+- One publish at QoS 2 of about 7,000 was stored twice in each of two runs of hand-overs. It fits Paho's own fault.
+- In 5 of 322 histories, a batched message came again just after its ack had committed, perhaps through a reconnection.
+- In one storm, a deleted subscription came back, and one lay before a seek that had succeeded.
+- An operator's rewind of a Java reader that had read to the end succeeded, and the reader got nothing again.
+- After a topic is made again, a share's acked messages can come again.
+- Retained messages that are still owed at an `UNSUBSCRIBE` come at the next `SUBSCRIBE`.
+- A share does not queue a message that was published at QoS 0.
+- A forced deletion of a namespace with one connected device answered 409 in 34 of 48 tries.
+- `ShardStuck` blames storage nodes when the cause is an object in the bucket.
+
+**By reading**
+
+- A cumulative ack in a transaction is not checked against an operator's later rewind.
+- A client's unsubscribe ignores consumers that a takeover has cut off.
+- A broker that was cut off, and not paused, may pass on a seek that its client has given up.
+- A damaged `handed-over` marker would fail every restore.
+- A bucket that is added one broker at a time could let a trim pass a pending restore point.
