@@ -6,10 +6,10 @@
 
 **Cause.** A drain is only a state in its node's record. The storage nodes copy those records, but gave only the catalogue back to a restored store.
 
-**Fix.** To begin or cancel a drain counts as a change of the catalogue. A node that reinstates its copy now also sets each node's state to what that copy has, unless the disk is another or lost. That happens before the roll call ends, and so before any seat is given.
+**Fix.** To begin or cancel a drain counts as a change of the catalogue. A node that reinstates its copy now also sets each node's state to what that copy has, unless the store has another disk or calls it lost. A node that has since been forgotten is set to draining, as a second independent test showed to be needed. That happens before the roll call ends, and so before any seat is given.
 
-**Cost.** Like any change of the catalogue, the command is refused during a roll call.
+**Cost.** After such a restore, a forgotten node that returns needs `storage drain --cancel`. Like any change of the catalogue, the command is refused during a roll call.
 
 **Limit.** A drain by an earlier build's command, or one that only skipped nodes knew of, can still be undone.
 
-**Test.** `a_restored_store_gets_its_later_drains_back_but_for_a_new_disk`.
+**Tests.** `a_restored_store_gets_its_later_drains_back_but_for_a_new_disk` and the next.

@@ -90,19 +90,18 @@ impl DrainTurn {
     }
 }
 
-/// Begins and cancels drains, so that they are as in these `later` records. What is said of a lost disk, or of another, stands.
+/// Begins and cancels drains, so that they are as in these `later` records. What the store says of a lost disk, or of another, stands.
 pub(crate) async fn reinstate_drains(
     store: &impl Store,
     later: &BTreeMap<NodeName, StorageRecord>,
 ) -> Result<(), Error> {
     for (name, found) in storage_nodes(store).await? {
-        let Some(wanted) = later.get(&name).filter(|wanted| wanted.state != StorageState::Lost) else {
-            continue;
-        };
-        let differs = |known: &StorageRecord| !known.has_lost(wanted.disk) && known.state != wanted.state;
+        let Some(wanted) = later.get(&name) else { continue };
+        // A forgotten disk may be wiped at any time, so it gets nothing new. The restored records may still need to read it.
+        let state = if wanted.state == StorageState::Lost { StorageState::Draining } else { wanted.state };
+        let differs = |known: &StorageRecord| !known.has_lost(wanted.disk) && known.state != state;
         if differs(&found) {
-            let update =
-                |known: Option<_>| Some(StorageRecord { state: wanted.state, ..known.filter(differs)? });
+            let update = |known: Option<_>| Some(StorageRecord { state, ..known.filter(differs)? });
             update_storage(store, &name, update).await?;
         }
     }

@@ -43,6 +43,15 @@ fn draining(store: &MemoryStore) -> [bool; 3] {
     NODES.map(|name| nodes[name].state == StorageState::Draining)
 }
 
+/// Node b brings its copy of the `lost` store to the `restored` one.
+fn reinstate(lost: &MemoryStore, restored: &MemoryStore) {
+    let (records, copied_under) = (at_once(copy::read_whole(lost)), at_once(roll_call::read(lost)).call.id);
+    at_once(roll_call::begin(restored, 1, 0, false, Default::default()));
+    let call = at_once(roll_call::read(restored)).call.id;
+    let held = Held { node: &"b".into(), roll_call: copied_under, records: &records, is_contradicted: false };
+    assert!(at_once(reinstate::meet(restored, call, held, 0)));
+}
+
 #[test]
 fn of_two_drains_that_were_checked_together_only_one_begins() {
     let store = store();
@@ -59,12 +68,16 @@ fn a_restored_store_gets_its_later_drains_back_but_for_a_new_disk() {
     let restored = lost.clone();
     set_in_turn(&lost, "a", StorageState::Active);
     ["b", "c"].into_iter().for_each(|name| set_in_turn(&lost, name, StorageState::Draining));
-    let (records, copied_under) = (at_once(copy::read_whole(&lost)), at_once(roll_call::read(&lost)).call.id);
-
     restored.register_storage("c", record(2));
-    at_once(roll_call::begin(&restored, 1, 0, false, Default::default()));
-    let call = at_once(roll_call::read(&restored)).call.id;
-    let held = Held { node: &"b".into(), roll_call: copied_under, records: &records, is_contradicted: false };
-    assert!(at_once(reinstate::meet(&restored, call, held, 0)));
+    reinstate(&lost, &restored);
     assert_eq!(draining(&restored), [false, true, false]);
+}
+
+#[test]
+fn a_node_that_was_forgotten_after_the_backup_takes_nothing_new() {
+    let lost = store();
+    let restored = lost.clone();
+    set_in_turn(&lost, "a", StorageState::Lost);
+    reinstate(&lost, &restored);
+    assert_eq!(draining(&restored), [true, false, false]);
 }
