@@ -106,11 +106,14 @@ impl ClockCheck {
     }
 
     async fn compare(&self) {
-        let setting = self.clock.started_since_1970();
+        let (setting, own) = (self.clock.started_since_1970(), (Instant::now(), Clock::of_machine()));
         // All are asked, since a fast minority would sooner or later be most of some sample.
         let addresses: Vec<_> = self.state().addresses.values().cloned().collect();
-        let answers: Vec<_> =
-            stream::iter(addresses).map(ahead_by).buffer_unordered(ASKED_AT_ONCE).collect().await;
+        let answers: Vec<_> = stream::iter(addresses)
+            .map(|address| ahead_by(address, own))
+            .buffer_unordered(ASKED_AT_ONCE)
+            .collect()
+            .await;
         let (mut state, millis) = (self.state(), setting.as_millis() as i64);
         if let Some(is_trusted) = clocks::is_trusted(&answers) {
             state.trusted = is_trusted.then_some(setting);
@@ -127,9 +130,11 @@ impl ClockCheck {
     }
 }
 
-/// How many milliseconds that node's clock is ahead of this machine's. One that will not say, as in an upgrade, objects to nothing.
-async fn ahead_by(address: String) -> Option<i64> {
-    let (began, own) = (Instant::now(), Clock::of_machine());
+/// How many milliseconds that node's clock is ahead of one that `showed` a time at an instant, and has run on since. The
+/// machine's own may have been set meanwhile. A node that will not say, as in an upgrade, objects to nothing.
+async fn ahead_by(address: String, (at, showed): (Instant, Duration)) -> Option<i64> {
+    let began = Instant::now();
+    let own = showed + (began - at);
     let url = format!("http://{address}{}", transport::status::CLOCK_PATH);
     let answer = match transport::call::get(&url, PATIENCE).await {
         Err(transport::call::Error::Status(_)) => return Some(0),
@@ -138,4 +143,35 @@ async fn ahead_by(address: String) -> Option<i64> {
     let theirs: i64 = transport::json::decode(answer).ok()?;
     let took = Some(began.elapsed()).filter(|&took| took <= PATIENCE)?;
     Some(theirs.saturating_sub((own + took / 2).as_millis() as i64))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// Otherwise answers that come after a correction would bear out the wrong setting.
+    #[tokio::test]
+    async fn an_answer_is_held_against_the_clock_as_it_was_set_when_the_round_began() {
+        const DAY: Duration = Duration::from_secs(86_400);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            while let Ok((mut socket, _)) = listener.accept().await {
+                let now = transport::json::encode(&(Clock::of_machine().as_millis() as u64));
+                let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}", now.len());
+                _ = socket.read(&mut [0; 4096]).await;
+                _ = socket.write_all(format!("{head}\r\n\r\n{now}").as_bytes()).await;
+            }
+        });
+        let fast = (Instant::now(), Clock::of_machine() + 2 * DAY);
+        // An answer that takes over a second counts as none.
+        for _ in 0..100 {
+            if let Some(millis) = ahead_by(address.clone(), fast).await {
+                return assert!(millis < -(DAY.as_millis() as i64), "{millis}");
+            }
+        }
+        panic!("no answer has come");
+    }
 }
