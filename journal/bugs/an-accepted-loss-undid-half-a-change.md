@@ -10,7 +10,8 @@
 To do it at every takeover would bring back those of a feed that is being deleted. That can still happen if such a deletion spans the skip; the stray partition then has no subscription, and holds nothing back.
 
 **Fix, for growths.** A growth makes a partition at its owner before it lists it. So a listed partition that is new to a shard whose numbering has ever skipped is marked, and admits no client (`topics/src/operations/heirs.rs`).
-At the first attach its broker asks the catalogue whether a growth has added it. If so, it copies the subscriptions by the growth's own rule, and tells the first partition again. Then it takes the mark off. The copies are exempt from `maxSubscriptionsPerTopic`: an independent test showed that a lowered one kept every client out.
+At the first attach its broker asks the catalogue whether a growth has added it. If so, it copies the subscriptions by the growth's own rule, and tells the first partition again. Then it takes the mark off.
+If `maxSubscriptionsPerTopic` has since been lowered below their number, the partition admits no client until it is raised (`metadata/lost-growth-is-mended-under-a-lowered-cap`, which is expected to fail). Exempting a marked partition from the cap was tried and undone: an independent test showed that every new partition then ignored the cap after a rebuild. The exemption must travel with the inheritance's own request.
 To have `accept-loss` repeat the growth was rejected: producers could come first, and the command may be interrupted.
 
 **Cost.** After an accepted loss or a restore, the first client of each new partition but a topic's first waits for etcd and for one more commit. If a growth has added it, it also waits for the older partitions' owners.

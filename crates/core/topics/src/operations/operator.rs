@@ -332,9 +332,7 @@ fn subscribe(
     if topic.subscriptions.named(name).is_some() {
         return Err(Outcome::SubscriptionExists);
     }
-    // What a partition inherits again it has had before, whatever the caps are now.
-    let demand = if topic.awaits_inheritance { Demand::Claimed } else { Demand::New };
-    topic.check_room_for_subscription(name, demand, cx.shared)?;
+    topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
     let properties = admit_properties(topic, properties, cx.shared).map_err(Outcome::Refused)?;
     let offset = if start == MessageId::LATEST {
         bookmarks::latest(topic, name)
