@@ -35,7 +35,8 @@ def older_schemas(folder):
                 sender.send(scan)
             read = sorted(tuple(message.value()[name] for name in "abc") for message in take(billing, len(sent)))
             met[f"every scan is read rightly {when}"] = read == sorted(tuple(scan.get(name, 0) for name in "abc") for scan in sent)
-            billing.unsubscribe()
+            billing.close()  # Python can crash when it unsubscribes from several partitions.
+            cluster.must("DELETE", FEED.replace(":/", "") + "/subscription/billing?force=true")
             cluster.kill("broker")
             cluster.up("broker")
             billing = client.subscribe(FEED, "billing", schema=scan_schema(*"abc"))
