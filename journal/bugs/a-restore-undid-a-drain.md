@@ -10,6 +10,6 @@
 
 **Cost.** After such a restore, a forgotten node that returns needs `storage drain --cancel`. Like any change of the catalogue, the command is refused during a roll call.
 
-**Limit.** A drain by an earlier build's command, or one that only skipped nodes knew of, can still be undone.
+**Limit.** A drain by an earlier build's command, or one that only skipped nodes knew of, can still be undone. To forget a node is no change of the catalogue, so one that was never drained is active again unless something else has changed.
 
 **Tests.** `a_restored_store_gets_its_later_drains_back_but_for_a_new_disk` and the next.

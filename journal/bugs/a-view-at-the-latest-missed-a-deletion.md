@@ -16,11 +16,11 @@ While a topic has an open transaction, its owner notes which entries those are (
 A prepared subscription saves a view's gaps beside its start, and an abort moves that start as far as the cursor will go.
 An independent test of this fix found the missed tombstone on two more paths: in a topic that was first compacted after the start, and where a plain consumer had put the subscription at the latest. Both now follow the rule. Once a plain consumer has acked, a view goes on from its cursor, with its gaps.
 
-**Cost.** A publish in or behind an open transaction has its key hashed. In a compacted topic its batch is unpacked too. The format `state-ledger` has the records `KeysFrom`, `Keys` and `ViewAcks`. Each key that matters takes about 15 bytes there.
+**Cost.** A publish in or behind an open transaction has its keys hashed. In a compacted topic its batch is decompressed too. At first no other topic's batch was opened at all, and a further independent test showed half a commit with Java's defaults. The format `state-ledger` has the records `KeysFrom`, `Keys` and `ViewAcks`. Each key that matters takes about 15 bytes there.
 
 **What no server can mend.** If an earlier commit has overwritten an open transaction's key, the view must get that message or keep a wrong value. It could get the rest of that commit only by starting earlier, perhaps inside yet another.
 
-**What is left.** An owner does not know the keys in an encrypted batch, those in any batch of a topic that is not compacted, those from before an upgrade, or over 16,384 that matter. A view that starts while such entries lie beyond the stable end has no gaps.
+**What is left.** An owner does not know the keys in an encrypted batch, those in a compressed batch of a topic that is not compacted, those from before an upgrade, or over 16,384 that matter. A view that starts while such entries lie beyond the stable end has no gaps.
 It is exact, but can get half of an earlier commit (`known_issue_a_view_at_the_latest_gets_nothing_of_an_earlier_commit_beside_an_encrypted_batch`). So can one whose bookmark or reset is older than an ending of those transactions.
 At first the keys were not saved. A model of subscriptions then met that case in one history of fifteen, after unloads.
 

@@ -12,6 +12,7 @@ Independent tests saw each of these once or twice, or found it by reading. None 
 - Retained messages that are still owed at an `UNSUBSCRIBE` come at the next `SUBSCRIBE`.
 - A share does not queue a message that was published at QoS 0.
 - A forced deletion of a namespace with one connected device answered 409 in 34 of 48 tries.
+- A skip of 9,000 rows passed 4,501 when a plain consumer joined meanwhile.
 - `ShardStuck` blames storage nodes when the cause is an object in the bucket.
 
 **By reading**
@@ -19,5 +20,6 @@ Independent tests saw each of these once or twice, or found it by reading. None 
 - A cumulative ack in a transaction is not checked against an operator's later rewind.
 - A client's unsubscribe ignores consumers that a takeover has cut off.
 - A broker that was cut off, and not paused, may pass on a seek that its client has given up.
+- A receipt that waits for its feed's pointer may be taken for sent, so that a twin of Go's is stored twice.
 - A damaged `handed-over` marker would fail every restore.
 - A bucket that is added one broker at a time could let a trim pass a pending restore point.

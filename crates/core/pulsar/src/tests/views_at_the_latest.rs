@@ -140,10 +140,10 @@ fn a_view_at_the_latest_meets_the_deletion_of_an_open_transactions_key_and_gets_
 
 #[test]
 fn a_view_meets_that_deletion_although_its_topic_is_not_compacted_yet() {
-    for start in STARTS {
+    for (start, entries) in STARTS.into_iter().flat_map(|it| [(it, "c1 k d1"), (it, "c1,e1 k d1")]) {
         let mut rig = Rig::new();
         let later = interleave(&mut rig);
-        write(&mut rig, "c1 k d1");
+        write(&mut rig, entries);
         start.begin(&mut rig);
         rig.end(later, Ending::Commit).unwrap();
         assert_eq!(start.view(&mut rig), ["k1", "k"], "{start:?}");

@@ -73,9 +73,10 @@ pub fn note_keys(
     if offset < stable_end || !topic.can_be_compacted() {
         return;
     }
-    // Any topic may yet be compacted, but only those that are pay for unpacking their batches.
+    // Any topic may yet be compacted, but only those that are pay for decompressing their batches.
     let opens_batches = || topic.keeps_keys_under(&cx.shared.policies);
-    let is_closed = metadata_of(body).batch_size.is_some() && !opens_batches();
+    let metadata = metadata_of(body);
+    let is_closed = metadata.batch_size.is_some() && metadata.compression != 0 && !opens_batches();
     let withheld = topic.withheld.get_or_insert_default();
     if !has_begun {
         withheld.begin_keys(offset);
