@@ -7,3 +7,5 @@
 **Fix.** `seek::count_withheld_drops` counts the rest.
 
 **Test.** `a_reset_counts_what_it_drops_behind_an_open_transaction`.
+
+**What is left.** An aborted message behind the open transaction is counted too, as an independent test of this fix showed. No fix was tried.

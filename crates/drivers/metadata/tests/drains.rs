@@ -43,13 +43,13 @@ fn draining(store: &MemoryStore) -> [bool; 3] {
     NODES.map(|name| nodes[name].state == StorageState::Draining)
 }
 
-/// Node b brings its copy of the `lost` store to the `restored` one.
-fn reinstate(lost: &MemoryStore, restored: &MemoryStore) {
+/// Node b brings its copy of the `lost` store to the `restored` one. Returns whether it was the later.
+fn reinstate(lost: &MemoryStore, restored: &MemoryStore) -> bool {
     let (records, copied_under) = (at_once(copy::read_whole(lost)), at_once(roll_call::read(lost)).call.id);
     at_once(roll_call::begin(restored, 1, 0, false, Default::default()));
     let call = at_once(roll_call::read(restored)).call.id;
     let held = Held { node: &"b".into(), roll_call: copied_under, records: &records, is_contradicted: false };
-    assert!(at_once(reinstate::meet(restored, call, held, 0)));
+    at_once(reinstate::meet(restored, call, held, 0))
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn a_restored_store_gets_its_later_drains_back_but_for_a_new_disk() {
     set_in_turn(&lost, "a", StorageState::Active);
     ["b", "c"].into_iter().for_each(|name| set_in_turn(&lost, name, StorageState::Draining));
     restored.register_storage("c", record(2));
-    reinstate(&lost, &restored);
+    assert!(reinstate(&lost, &restored));
     assert_eq!(draining(&restored), [false, true, false]);
 }
 
@@ -78,6 +78,18 @@ fn a_node_that_was_forgotten_after_the_backup_takes_nothing_new() {
     let lost = store();
     let restored = lost.clone();
     set_in_turn(&lost, "a", StorageState::Lost);
-    reinstate(&lost, &restored);
+    assert!(reinstate(&lost, &restored));
     assert_eq!(draining(&restored), [true, false, false]);
+}
+
+/// To forget a node changes nothing in the catalogue, so the copy does not count as later.
+#[test]
+#[should_panic(expected = "it is in service again")]
+fn known_issue_a_node_that_was_forgotten_without_a_drain_takes_nothing_new() {
+    let lost = store();
+    set_in_turn(&lost, "b", StorageState::Active);
+    let restored = lost.clone();
+    at_once(cluster::set_storage_state(&lost, "a", StorageState::Lost));
+    reinstate(&lost, &restored);
+    assert_eq!(draining(&restored), [true, false, false], "it is in service again");
 }

@@ -203,6 +203,24 @@ fn no_backlog_limit_takes_a_second_reset_to_the_latest_for_a_rewind() {
 }
 
 #[test]
+#[should_panic(expected = "it counts the aborted one")]
+fn known_issue_a_reset_counts_no_aborted_message_behind_an_open_transaction() {
+    let mut rig = Rig::new();
+    rig.consume(B, subscribe(SubType::Exclusive), 0);
+    rig.produce(A, producer("p"));
+    let (open, aborted) = (rig.begin(), rig.begin());
+    rig.ask_all(A, send_in(open, send("p", 0)));
+    rig.ask_all(A, send_in(aborted, send("p", 1)));
+    rig.end(aborted, Ending::Abort).unwrap();
+    rig.ask_all(A, send("p", 2));
+    let latest = Verb::SeekId { name: "billing".into(), id: topics::MessageId::LATEST, unacked: Vec::new() };
+    let reset = marked(&mut rig, latest);
+    assert_eq!(run(&mut rig, reset), Outcome::Done);
+    let counted = rig.inspect().subscriptions[0].dropped[topics::DropReason::Skipped];
+    assert_eq!(counted, 1, "it counts the aborted one");
+}
+
+#[test]
 fn a_bookmark_leaves_out_an_earlier_commit() {
     let mut rig = Rig::new();
     let later = interleave(&mut rig);
