@@ -115,10 +115,7 @@ impl Env {
     pub fn receive(&mut self, socket: Socket) -> Option<Packet> {
         let packet = self.network.receive(&mut self.agenda, socket)?;
         let (from, to) = (self.network.address(socket.peer()).host, self.network.address(socket).host);
-        self.trace.stir((self.agenda.now().0, socket));
-        if let Packet::Frame(frame) = &packet {
-            self.trace.stir_contents(frame);
-        }
+        self.trace.stir(self.agenda.now(), socket, &packet);
         note!(self, "{to} hears from {from} {socket:?}: {packet}");
         Some(packet)
     }

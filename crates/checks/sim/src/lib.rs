@@ -54,3 +54,4 @@ pub use overload::Bottleneck;
 pub use run::{Report, Run};
 pub use sickness::Sickness;
 pub use soak::{Soak, Tally};
+pub use trace::Fingerprint;

@@ -19,6 +19,7 @@ use crate::drill::Drill;
 use crate::fault::{Fault, Script};
 use crate::routing::Routing;
 use crate::scenario::Scenario;
+use crate::trace::Fingerprint;
 use crate::world::World;
 
 /// So small that a few entries fill a namespace's share, and a few gaps between acks overdraw it.
@@ -75,10 +76,7 @@ pub struct Run {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     pub violation: Option<Violation>,
-    /// A hash of when each message arrived where.
-    pub fingerprint: u64,
-    /// A hash of the commands that clients and brokers sent each other.
-    pub contents: u64,
+    pub fingerprint: Fingerprint,
     pub trace: String,
     pub events: u64,
     pub entries: usize,
@@ -118,7 +116,7 @@ impl Run {
     pub fn compare_paths(self) -> Report {
         let [off, at_random, on] =
             flat_paths(self.seed).map(|flat_path| Self { flat_path, ..self }.execute());
-        let outcome = |report: &Report| (report.fingerprint, report.contents, report.violation.clone());
+        let outcome = |report: &Report| (report.fingerprint, report.violation.clone());
         let mut others = [("off", off), ("taken at random", at_random)].into_iter();
         let Some((way, other)) = others.find(|(_, other)| outcome(other) != outcome(&on)) else { return on };
         let mut evidence = format!("the run differs with the flat path {way}");
@@ -209,21 +207,11 @@ impl Run {
         });
         probe::plant(None);
         probe::set_flat_path(FlatPath::On);
-        let contents = world.env.trace.contents();
         let (entries, virtual_seconds) =
             (entries.unwrap_or(world.env.checker.entries_logged()), world.env.now().0 / 1_000_000);
         let (fingerprint, trace) = world.env.trace.finish();
         let reached = probe::take_reached();
-        Report {
-            violation,
-            fingerprint,
-            contents,
-            trace,
-            events: world.events,
-            entries,
-            virtual_seconds,
-            reached,
-        }
+        Report { violation, fingerprint, trace, events: world.events, entries, virtual_seconds, reached }
     }
 }
 

@@ -1,15 +1,28 @@
 //! The story of a run. A first run keeps only a fingerprint; a failed seed runs again with words.
+//!
+//! The fingerprint guards refactorings, so it covers all that a node says or stores: a changed message ID or saved record
+//! must change it even if every packet keeps its time.
 
 use std::fmt::{Arguments, Write};
 use std::hash::{Hash, Hasher};
 
 use ledger::Time;
-use pulsar_wire::Frame;
+use ledger::protocol;
 use rustc_hash::FxHasher;
 
+use crate::network::{Packet, Socket};
+
+/// What tells two runs apart. Of two runs that differ, the half that is equal says where not to look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Fingerprint {
+    /// A hash of when each packet arrived where.
+    pub timing: u64,
+    /// A hash of every command, message, stored entry and letter between lanes.
+    pub contents: u64,
+}
+
 pub struct Trace {
-    fingerprint: FxHasher,
-    /// Of what the frames said, and not only when they came.
+    timing: FxHasher,
     contents: FxHasher,
     encoded: Vec<u8>,
     text: Option<String>,
@@ -18,7 +31,7 @@ pub struct Trace {
 impl Trace {
     pub fn new(in_words: bool) -> Self {
         Self {
-            fingerprint: FxHasher::default(),
+            timing: FxHasher::default(),
             contents: FxHasher::default(),
             encoded: Vec::new(),
             text: in_words.then(String::new),
@@ -29,18 +42,22 @@ impl Trace {
         self.text.is_some()
     }
 
-    pub fn stir(&mut self, fact: impl Hash) {
-        fact.hash(&mut self.fingerprint);
-    }
-
-    pub fn stir_contents(&mut self, frame: &Frame) {
-        self.encoded.clear();
-        pulsar_wire::encode(&frame.command, None, &mut self.encoded);
-        self.encoded.hash(&mut self.contents);
-    }
-
-    pub fn contents(&self) -> u64 {
-        self.contents.finish()
+    /// Adds a packet that has arrived to the fingerprint.
+    pub fn stir(&mut self, now: Time, socket: Socket, packet: &Packet) {
+        (now.0, socket).hash(&mut self.timing);
+        let encoded = &mut self.encoded;
+        encoded.clear();
+        match packet {
+            Packet::Frame(frame) => pulsar_wire::encode(&frame.command, frame.body.as_ref(), encoded),
+            Packet::Mqtt(bytes) => encoded.extend_from_slice(bytes),
+            // Appends carry every entry that is stored, and those of the state ledger hold the saved records.
+            Packet::Request(request) => protocol::encode(request, encoded),
+            Packet::Reply(reply) => protocol::encode(reply, encoded),
+            Packet::Mail(mail) => mail.encode(encoded),
+            // A watch's news has no encoding of ours, and the names in its debug form may change in a refactoring.
+            Packet::Open | Packet::Watch | Packet::Changes(_) | Packet::News(_) | Packet::Closed => {}
+        }
+        encoded.hash(&mut self.contents);
     }
 
     pub fn note(&mut self, now: Time, line: Arguments<'_>) {
@@ -50,8 +67,9 @@ impl Trace {
         }
     }
 
-    pub fn finish(self) -> (u64, String) {
-        (self.fingerprint.finish(), self.text.unwrap_or_default())
+    pub fn finish(self) -> (Fingerprint, String) {
+        let fingerprint = Fingerprint { timing: self.timing.finish(), contents: self.contents.finish() };
+        (fingerprint, self.text.unwrap_or_default())
     }
 }
 
@@ -78,3 +96,23 @@ macro_rules! note {
     };
 }
 pub(crate) use note;
+
+#[cfg(test)]
+mod tests {
+    use pulsar_wire::{MessageId, SendReceipt};
+
+    use super::*;
+
+    #[test]
+    fn a_receipt_with_another_message_id_changes_the_fingerprint() {
+        let [right, wrong] = [7, 8].map(|entry| {
+            let message_id = MessageId { entry, ..MessageId::NONE };
+            let receipt = SendReceipt { message_id, ..Default::default() };
+            let mut trace = Trace::new(false);
+            trace.stir(Time(1), Socket(0), &Packet::Frame(receipt.into()));
+            trace.finish().0
+        });
+        assert_eq!(right.timing, wrong.timing);
+        assert_ne!(right, wrong);
+    }
+}

@@ -78,6 +78,17 @@ fn one_seed_gives_one_run() {
     }
 }
 
+#[test]
+fn a_wrong_id_in_a_saved_record_changes_the_digest() {
+    let bugs = [None, Some(Bug::SkipSubscriptionId)];
+    let [right, wrong] = bugs.map(|bug| Run { bug, ..Run::new(1) }.execute());
+    assert_eq!(wrong.violation, None);
+    assert_eq!(right.fingerprint.timing, wrong.fingerprint.timing, "only the stored bytes differ");
+    let [right, wrong] =
+        bugs.map(|bug| Soak { seeds: 1..2, bug, faults: None, threads: 1, failures_max: 1 }.execute());
+    assert_ne!(right.digest, wrong.digest);
+}
+
 /// For most bugs the search ends within the first hundred seeds.
 #[test]
 fn every_planted_bug_is_caught() {

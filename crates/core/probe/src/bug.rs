@@ -23,6 +23,9 @@ pub enum Bug {
     /// The flat path stores a send whose producer may still be resending.
     #[strum(props(caught_by = "a_flat_path_that_differs_is_caught"))]
     FlatPathStoresResends,
+    /// Every subscription is saved under an ID that is one too high. No client can tell, but a refactoring must not do it.
+    #[strum(props(caught_by = "a_wrong_id_in_a_saved_record_changes_the_digest"))]
+    SkipSubscriptionId,
     /// A source's checkpoint passes entries whose pointers are not confirmed, and nothing says so.
     #[strum(props(caught_by = "a_checkpoint_that_is_ahead_of_its_pointers_says_so"))]
     CheckpointAheadOfPointers,

@@ -71,7 +71,10 @@ pub fn create_subscription(
     cx: &mut Context<impl Log, impl Events>,
 ) -> SubscriptionKey {
     let topic = &mut shard.table[ledger];
-    let id = topic.subscriptions.next_id();
+    let mut id = topic.subscriptions.next_id();
+    if probe::planted(probe::Bug::SkipSubscriptionId) {
+        id = id.next();
+    }
     // On a non-persistent topic, a consumer gets only what is published while it is there.
     let (durable, start) =
         if topic.name.is_persistent() { (durable, start) } else { (false, topic.entries.chain.stored_end()) };
