@@ -9,7 +9,7 @@ use std::time::Duration;
 use control::lease::{Poll, Question, Seats, Tally};
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::{Revision, Time};
-use metadata::{at_once, if_known, limits};
+use metadata_core::{at_once, if_known, limits};
 use records::LIMITS_LEASE_AT_MOST;
 
 use crate::check::ensure;

@@ -12,7 +12,7 @@ use ledger::{
     ClosedGeneration, ClusterSettings, Incarnation, Key, NodeName, Revision, Seat, ShardId, ShardRecord,
     StorageRecord, Time,
 };
-use metadata::{MemoryStore, at_once, if_known, roll_call};
+use metadata_core::{MemoryStore, at_once, if_known, roll_call};
 use records::catalogue;
 
 use crate::check::ensure;
@@ -96,7 +96,7 @@ pub struct Metadata {
 }
 
 pub fn catalogue_of(store: &MemoryStore) -> Catalogue {
-    at_once(metadata::copy::read_whole(store))
+    at_once(metadata_core::copy::read_whole(store))
 }
 
 pub fn is_in_touch(env: &Env, host: Host) -> bool {
@@ -183,9 +183,10 @@ impl Metadata {
         let revision = self.store.revision();
         let store = self.copies.get(&caller.incarnation).unwrap_or(&self.store);
         let finding = match &question.inquiry {
-            Inquiry::Catalogue(id, asked) => {
-                Finding::Catalogue(*id, Some(at_once(metadata::catalogue::answer(store, (**asked).clone()))))
-            }
+            Inquiry::Catalogue(id, asked) => Finding::Catalogue(
+                *id,
+                Some(at_once(metadata_core::catalogue::answer(store, (**asked).clone()))),
+            ),
             Inquiry::Broker(id, request) => {
                 Finding::Broker(*id, store.request(&host.name(), (**request).clone()))
             }

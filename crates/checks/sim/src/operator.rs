@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledger::reconcile::{Answer, Question};
 use ledger::{ClosedGeneration, Key, Ranges, ShardId, Versioned};
-use metadata::{at_once, if_known, impasse, limits, seats};
+use metadata_core::{at_once, if_known, impasse, limits, seats};
 use records::TopicName;
 use topics::admin::{Request, Verb};
 

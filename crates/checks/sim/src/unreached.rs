@@ -9,7 +9,7 @@ impl Tally {
     /// Looks for the marks in the source that this program was built from, if it is still there.
     pub fn unreached(&self) -> Vec<String> {
         let mut marks = Vec::new();
-        for simulated in ["core", "drivers/metadata", "checks/sim"] {
+        for simulated in ["core", "checks/sim"] {
             find_marks(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(simulated), &mut marks);
         }
         marks.retain(|mark| !self.reached.contains_key(mark.as_str()));

@@ -70,7 +70,7 @@ impl Embedded {
             cluster::create(&self, settings).await?;
             roll_call::begin(&self, rand::random(), 0, false, transport::Clock::start().now().wall).await
         };
-        match crate::memory::without_waiting(start) {
+        match crate::without_waiting(start) {
             Ok(()) => Ok(self),
             Err(Error::Fatal(fatal)) => Err(fatal),
             Err(Error::Unknown(damage)) => Err(failure(&self.path(), damage)),

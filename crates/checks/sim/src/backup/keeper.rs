@@ -5,8 +5,8 @@ use backup::{Beat, Order, Point, Publisher, Restore, Series, Spoilt};
 use lane::beat::{self, Cuts};
 use ledger::catalogue_copy::Write;
 use ledger::{ClusterId, ClusterSettings, ShardId, WallTime};
-use metadata::backup::Owners;
-use metadata::{MemoryStore, if_known, without_waiting};
+use metadata_core::backup::Owners;
+use metadata_core::{MemoryStore, if_known, without_waiting};
 
 use super::state::{Backup, BeatUnderWay, Keeper, Restored, Step};
 use crate::billing::Audit;

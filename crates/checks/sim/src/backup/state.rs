@@ -6,7 +6,7 @@ use backup::{Publisher, Series};
 use lane::beat::{self, Cuts};
 use ledger::catalogue_copy::Catalogue;
 use ledger::{ClosedGeneration, ClusterSettings, Key, Revision, ShardId, WallTime};
-use metadata::MemoryStore;
+use metadata_core::MemoryStore;
 
 use crate::billing::Audit;
 use crate::dice::Dice;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use control::changes::{Failure, Kind, RETRY};
 use ledger::Time;
-use metadata::catalogue::{self, intents};
+use metadata_core::catalogue::{self, intents};
 use records::intents::Call;
 use topics::admin::{Outcome, Request, RequestId};
 

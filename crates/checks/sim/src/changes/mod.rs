@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use control::changes::unfinished::Janitor;
 use control::changes::{Author, Failure, Kind, deletion, growth};
-use metadata::catalogue::{deletions, topics as catalogue};
+use metadata_core::catalogue::{deletions, topics as catalogue};
 use records::TopicName;
 use topics::MessageId;
 use topics::admin::{Request, RequestId, Verb};

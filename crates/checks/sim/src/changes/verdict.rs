@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use control::changes::{Author, Failure, members_of};
-use metadata::catalogue::{deletions, growths, topics as catalogue};
+use metadata_core::catalogue::{deletions, growths, topics as catalogue};
 use topics::admin::{Outcome, Verb};
 
 use super::calls::run_now;

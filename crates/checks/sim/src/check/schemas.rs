@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use message::Body;
-use metadata::catalogue::{CatalogueStore, schemas};
+use metadata_core::catalogue::{CatalogueStore, schemas};
 use records::TopicName;
 
 use super::{Checker, Label, ensure};

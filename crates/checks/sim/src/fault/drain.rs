@@ -1,7 +1,7 @@
 //! Draining a storage node while the faults go on. Half of the drains are cancelled; the others must end.
 
 use ledger::StorageState;
-use metadata::{at_once, seats};
+use metadata_core::{at_once, seats};
 
 use super::Act;
 use crate::host::Host;

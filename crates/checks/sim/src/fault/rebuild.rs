@@ -9,8 +9,8 @@ use std::time::Duration;
 use ledger::catalogue_copy::{Addition, Catalogue, Saved};
 use ledger::rebuild::{Finding, Overview, Survey};
 use ledger::{ClusterId, ClusterSettings, DiskId, Incarnation, Revision};
-use metadata::rebuild::{self, Failure, Surveyor};
-use metadata::{MemoryStore, at_once, cluster, copy, if_known, limits, roll_call, without_waiting};
+use metadata_core::rebuild::{self, Failure, Surveyor};
+use metadata_core::{MemoryStore, at_once, cluster, copy, if_known, limits, roll_call, without_waiting};
 use storage_engine::identity::Identity;
 use storage_engine::{Settings, Setup, Surveyed};
 
@@ -105,7 +105,7 @@ impl World {
         (is_promised && self.nemesis.rebuilding.saved.is_none()).then_some(())?;
         let mut saved = catalogue_of(store);
         let is_schema = |key: &str| {
-            [metadata::key::SCHEMAS, metadata::key::SCHEMA_INDEXES, metadata::key::FEEDS]
+            [metadata_core::key::SCHEMAS, metadata_core::key::SCHEMA_INDEXES, metadata_core::key::FEEDS]
                 .iter()
                 .any(|it| key.starts_with(it))
         };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledger::meta::MetaRequest;
 use ledger::{ShardId, ShardRecord, StorageState};
-use metadata::{MemoryStore, at_once, cluster, roll_call};
+use metadata_core::{MemoryStore, at_once, cluster, roll_call};
 use strum::EnumIter;
 
 use super::{Act, Fault};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::NodeName;
 use ledger::roll_call::Roll;
-use metadata::{MemoryStore, at_once, if_known, roll_call};
+use metadata_core::{MemoryStore, at_once, if_known, roll_call};
 use probe::Bug;
 
 use super::Act;

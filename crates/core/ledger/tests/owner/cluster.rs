@@ -14,7 +14,7 @@ use ledger::{
     ClosedGeneration, ClusterId, ClusterSettings, DiskId, GenerationId, Incarnation, LedgerId, Now, Owner,
     Payload, Replication, Seat, ShardId, ShardRecord, StorageRecord, StorageState, Versioned,
 };
-use metadata::{MemoryStore, at_once, roll_call};
+use metadata_core::{MemoryStore, at_once, roll_call};
 use storage_engine::{
     ConnectionId, Maintenance, MaintenanceId, MaintenanceResult, MemoryDisk, Output, Settings, Setup,
 };

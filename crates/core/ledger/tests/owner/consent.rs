@@ -3,7 +3,7 @@
 use ledger::GenerationId;
 use ledger::log::{Log, LogEvent};
 use ledger::meta::Cause;
-use metadata::{at_once, impasse};
+use metadata_core::{at_once, impasse};
 use storage_engine::MemoryDisk;
 
 use crate::cluster::{Cluster, META, SWAPS};

@@ -5,7 +5,7 @@ use ledger::meta::Cause;
 use ledger::protocol::{Class, ReadResult, Request, Span};
 use ledger::reconcile::Question;
 use ledger::{ClosedGeneration, GenerationId, LedgerId, Payload, ShardId, StorageState, volume};
-use metadata::{at_once, seats};
+use metadata_core::{at_once, seats};
 use storage_engine::MemoryDisk;
 
 use crate::cluster::{Cluster, META, Message, Name, READS, SWAPS, TOPIC};

@@ -2,7 +2,7 @@
 
 use ledger::StorageState;
 use ledger::owner::Loss;
-use metadata::{MemoryStore, at_once, roll_call};
+use metadata_core::{MemoryStore, at_once, roll_call};
 use probe::Bug;
 use storage_engine::MemoryDisk;
 

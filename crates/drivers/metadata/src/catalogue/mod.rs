@@ -1,34 +1,9 @@
-//! The [catalogue](records::catalogue) in the store.
-//!
-//! Every change reads, decides, and then writes only if what it read still stands; else it starts again.
-//!
-//! Clients decide how much there is and how often it is asked for. So each step here has a bounded size:
-//! one page of names, one version of a schema, one comparison. What a namespace may keep is its
-//! [quota], and the [`Service`] shares its time fairly among the namespaces.
+//! The [catalogue](metadata_core::catalogue), and the [`Service`] that shares a broker's time among its namespaces.
 
-mod answer;
-pub mod deletions;
-mod failure;
-mod feed_record;
-pub mod feeds;
-pub mod grants;
-pub mod growths;
-pub mod intents;
-pub mod listing;
-pub mod namespaces;
-pub mod quota;
-pub mod schemas;
 mod service;
-pub mod settings;
-pub mod skips;
-mod store;
-#[cfg(test)]
-mod tests;
-pub mod topics;
-mod usage;
-pub mod watchers;
 
-pub use self::answer::answer;
-pub use self::failure::Failure;
+pub use metadata_core::catalogue::*;
+
 pub use self::service::{Limits, Pass, Room, Service, Share, Work};
-pub use self::store::CatalogueStore;
+
+impl CatalogueStore for crate::Client {}

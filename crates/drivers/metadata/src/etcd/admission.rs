@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ledger::ClusterId;
+use transport::Host;
 
 use super::client::{Backend, persist, read_settings};
 use super::{Client, Endpoints};
@@ -21,17 +22,18 @@ impl Client {
         let (mut reported, mut since) = (String::new(), Instant::now());
         loop {
             let settings = read_settings(&endpoints, None).await?;
-            let (missing, may_end) = match founding::judge(&endpoints, settings, names_rack).await {
-                // A rebuild may have begun since the settings were read.
-                Ok(Verdict::Founded) if read_settings(&endpoints, None).await? != settings => continue,
-                Ok(Verdict::Founded) => return Ok(Self::start(Backend::Etcd(endpoints), settings)),
-                Ok(Verdict::OneRack) => {
-                    ("a few seconds, in case this new cluster has a second rack".into(), true)
-                }
-                Ok(Verdict::Waiting(missing)) => (missing, false),
-                Err(Error::Unknown(_)) => ("etcd".into(), false),
-                Err(Error::Fatal(fatal)) => return Err(fatal),
-            };
+            let (missing, may_end) =
+                match founding::judge(&endpoints, settings, names_rack, is_loopback).await {
+                    // A rebuild may have begun since the settings were read.
+                    Ok(Verdict::Founded) if read_settings(&endpoints, None).await? != settings => continue,
+                    Ok(Verdict::Founded) => return Ok(Self::start(Backend::Etcd(endpoints), settings)),
+                    Ok(Verdict::OneRack) => {
+                        ("a few seconds, in case this new cluster has a second rack".into(), true)
+                    }
+                    Ok(Verdict::Waiting(missing)) => (missing, false),
+                    Err(Error::Unknown(_)) => ("etcd".into(), false),
+                    Err(Error::Fatal(fatal)) => return Err(fatal),
+                };
             if missing != reported {
                 tracing::info!("waiting for {missing}");
                 waiting_for(&missing);
@@ -57,4 +59,14 @@ impl Client {
         }
         outcome
     }
+}
+
+fn is_loopback(address: &str) -> bool {
+    Host::with_port(address).is_ok_and(|(host, _)| host.is_loopback())
+}
+
+#[test]
+fn only_an_address_on_loopback_counts_as_local() {
+    let addresses = ["127.0.0.1:3181", "store1:3181", "10.0.0.7:3181", "[fd00::7]:3181"];
+    assert_eq!(addresses.map(is_loopback), [true, false, false, false]);
 }

@@ -102,9 +102,9 @@ struct DeletionPace {
 
 impl DeletionPace {
     fn count(&mut self, change: &Change) {
-        if !change.charge.grows() {
+        if !change.charge().grows() {
             // The keys that it names, and the schemas that it refunds.
-            let bytes = change.txn.bytes() as i64 - change.charge.schema_bytes;
+            let bytes = change.bytes() as i64 - change.charge().schema_bytes;
             let seconds = bytes as f64 / f64::from(self.limits.deleted_bytes_per_second.get());
             self.paid_at = self.paid_at.max(Instant::now()) + Duration::from_secs_f64(seconds);
         }

@@ -38,17 +38,17 @@ impl MemoryStore {
         store
     }
 
-    pub(crate) fn restore(revision: Revision, items: Vec<Item>) -> Self {
+    pub fn restore(revision: Revision, items: Vec<Item>) -> Self {
         let items = items.into_iter().map(|item| (item.key.clone(), item)).collect();
         Self(RefCell::new(State { revision, items, ..State::default() }))
     }
 
-    pub(crate) fn apply(&self, txn: Txn) -> Outcome {
+    pub fn apply(&self, txn: Txn) -> Outcome {
         self.0.borrow_mut().apply(txn)
     }
 
     /// Hands over the history, and forgets it.
-    pub(crate) fn take_events(&self) -> Vec<Event> {
+    pub fn take_events(&self) -> Vec<Event> {
         self.0.borrow_mut().log.drain(..).map(|(_, event)| event).collect()
     }
 

@@ -14,10 +14,10 @@ use ledger::{
     ClusterId, ClusterSettings, DiskId, Holder, Incarnation, NodeName, Presence, Revision, Standing,
     StorageRecord, StorageState,
 };
-use metadata::curfew::Curfew;
-use metadata::kv::{Op, Outcome, Store, Txn};
-use metadata::reinstate::{self, Held};
-use metadata::{Error, MemoryStore, at_once, copy, if_known, key, roll_call, seats};
+use metadata_core::curfew::Curfew;
+use metadata_core::kv::{Op, Outcome, Store, Txn};
+use metadata_core::reinstate::{self, Held};
+use metadata_core::{Error, MemoryStore, at_once, copy, if_known, key, roll_call, seats};
 use probe::Bug;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};

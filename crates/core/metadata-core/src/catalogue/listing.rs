@@ -13,7 +13,7 @@ use records::pattern::Pattern;
 
 use super::{CatalogueStore, Failure};
 use crate::key;
-pub(super) use crate::pages::Pages;
+pub use crate::pages::Pages;
 
 /// How much of the names one step tries a pattern on.
 const STEP_BYTES: usize = 4 << 10;
@@ -81,7 +81,7 @@ pub(super) async fn changes(
 }
 
 /// Whether an answer has so many names that it keeps its room until it is taken.
-pub(super) fn is_long(answer: &Answer) -> bool {
+pub fn is_long(answer: &Answer) -> bool {
     let bytes = |names: &[String]| names.iter().map(String::len).sum::<usize>();
     match answer {
         Answer::Topics(list) => bytes(&list.names) > SHORT_NEWS_BYTES,

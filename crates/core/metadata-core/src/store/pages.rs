@@ -12,7 +12,7 @@ const PAGE_RECORDS: usize = 2048;
 const WINDOW_PARTS: usize = 4;
 
 /// The records under a prefix, in the order of their keys.
-pub(crate) struct Pages {
+pub struct Pages {
     limit: usize,
     prefix_bytes: usize,
     window: String,

@@ -28,8 +28,18 @@ pub struct Change {
 pub type Verdict = Result<bool, Refusal>;
 
 impl Change {
+    /// What it adds to its namespace's usage.
+    pub fn charge(&self) -> Amounts {
+        self.charge
+    }
+
+    /// About how large a request it makes.
+    pub fn bytes(&self) -> usize {
+        self.txn.bytes()
+    }
+
     /// Whether this can go in one transaction with `group`. An empty group has room for anything.
-    pub(super) fn fits_with(&self, group: &[Self]) -> bool {
+    pub fn fits_with(&self, group: &[Self]) -> bool {
         let txns = || group.iter().chain([self]).map(|change| &change.txn);
         let ops: usize = txns().map(|txn| txn.guards.len().max(txn.then.len())).sum();
         group.is_empty() || (ops <= GROUP_OPS_MAX && txns().map(Txn::bytes).sum::<usize>() <= GROUP_BYTES_MAX)
@@ -82,7 +92,7 @@ impl Account {
 /// Applies those of a namespace's changes that its quota has room for, in one transaction that charges them to
 /// one `stripe`. They must [fit](Change::fits_with). If the store `is_crowded`, only a namespace that the operator
 /// has given a quota may grow.
-pub(super) async fn commit(
+pub async fn commit(
     store: &impl Store,
     namespace: &str,
     changes: &[Change],

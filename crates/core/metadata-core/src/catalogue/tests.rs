@@ -281,34 +281,6 @@ async fn a_topic_whose_schemas_are_deleted_by_force_does_not_take_its_namesakes(
     assert_eq!(schemas::versions(&store, &dated).await, Ok(Vec::new()));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_lift_is_not_read_back_while_a_broker_that_has_not_heard_of_it_may_hold_a_lease() {
-    let store = store();
-    let cluster = ClusterSettings { id: ClusterId(1), shards: 4, replication: Replication::default() };
-    let broker = ledger::BrokerRecord {
-        incarnation: ledger::Incarnation(1),
-        host: "cut-off".into(),
-        port: 0,
-        lanes: 1,
-        http_port: 0,
-        leaving: false,
-        build: "".into(),
-        rack: None,
-    };
-    store.transact(Txn::of([Op::put(crate::key::broker("cut-off"), &broker)])).await.unwrap();
-    for ttl in [Some(1), None] {
-        settings::change_retention(&store, "harbor/east", |it| it.ttl_seconds = ttl).await.unwrap();
-    }
-    let lift = limits::changed(&store).await.unwrap().0;
-    let waits = async |aged, heard| {
-        let began = tokio::time::Instant::now();
-        limits::await_in_force(&store, "harbor/east", cluster, aged, |_| Some(heard)).await.unwrap();
-        began.elapsed() >= records::LIMITS_LEASE
-    };
-    assert!(waits(lift - 1, lift - 1).await, "it reads as lifted");
-    assert!(!waits(0, lift).await && !waits(lift, 0).await);
-}
-
 #[tokio::test]
 async fn an_attach_makes_no_plain_topic_where_the_namespace_asks_for_partitions() {
     let store = store();

@@ -10,7 +10,7 @@ use crate::{Error, key};
 const EDITION: u32 = 1;
 
 /// The write that goes with each write of a process's `listing`.
-pub(crate) fn declare(listing: &str, lease: Lease) -> Op {
+pub fn declare(listing: &str, lease: Lease) -> Op {
     Op::put_leased(edition_key(listing), &EDITION, Some(lease))
 }
 

@@ -4,8 +4,8 @@ use ledger::catalogue_copy::Catalogue;
 use ledger::{
     ClusterId, ClusterSettings, DiskId, Incarnation, RollCallId, Standing, StorageRecord, StorageState,
 };
-use metadata::kv::{Op, Store, Txn};
-use metadata::{MemoryStore, at_once, copy, key, late_rights, latecomer, roll_call};
+use metadata_core::kv::{Op, Store, Txn};
+use metadata_core::{MemoryStore, at_once, copy, key, late_rights, latecomer, roll_call};
 use records::{Action, Grants, Policies};
 
 const NAMESPACE: &str = "t/n";
@@ -108,8 +108,8 @@ fn a_late_copy_brings_its_policies_back_and_ends_no_devices_session() {
 
 #[test]
 fn a_namespace_that_is_made_after_the_skip_keeps_the_rights_that_it_was_made_with() {
-    use metadata::catalogue::Failure;
-    use metadata::catalogue::settings::{self, Expect};
+    use metadata_core::catalogue::Failure;
+    use metadata_core::catalogue::settings::{self, Expect};
 
     let store = restored_and_skipped();
     let of = |role: &str| Grants {
@@ -120,7 +120,7 @@ fn a_namespace_that_is_made_after_the_skip_keeps_the_rights_that_it_was_made_wit
         settings.grants = of("ann");
         Ok(())
     });
-    metadata::without_waiting(made).unwrap();
+    metadata_core::without_waiting(made).unwrap();
     hand_in(&store, &copy_after(|lost| write(lost, Op::put(key::grants("t/new"), &of("eve")))));
     assert_eq!(at_once(store.get::<Grants>(key::grants("t/new"))).unwrap().value, of("ann"));
 }

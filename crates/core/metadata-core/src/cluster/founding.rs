@@ -9,17 +9,16 @@ use std::time::Duration;
 
 use ledger::racks::Racks;
 use ledger::{ClusterId, ClusterSettings, NodeName, Replication, RollCallId};
-use transport::Host;
 
 use crate::kv::{Op, Store, Txn};
 use crate::{Error, cluster, key, lineage};
 
 /// How long a cluster on loopback that may have only one rack waits for the nodes of others to speak up.
-pub(crate) const ONE_RACK_PATIENCE: Duration = Duration::from_secs(10);
+pub const ONE_RACK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Whether a cluster can be told from a blank one in a lost one's place.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Verdict {
+pub enum Verdict {
     Founded,
     /// All its nodes name one rack, but are on loopback, where no rack can fail without the others.
     OneRack,
@@ -27,11 +26,12 @@ pub(crate) enum Verdict {
     Waiting(String),
 }
 
-/// A broker that `names_rack` was set up for a cluster of several.
-pub(crate) async fn judge(
+/// A broker that `names_rack` was set up for a cluster of several. `is_loopback` judges a storage node's address.
+pub async fn judge(
     store: &impl Store,
     settings: ClusterSettings,
     names_rack: bool,
+    is_loopback: impl Fn(&str) -> bool,
 ) -> Result<Verdict, Error> {
     if is_half_rebuilt(store).await? {
         return Ok(Verdict::Waiting(
@@ -50,13 +50,17 @@ pub(crate) async fn judge(
              begin a new cluster instead, start {name} on an empty directory"
         )));
     }
-    let addresses: Vec<_> = nodes.values().map(|node| node.address.as_str()).collect();
-    Ok(judge_nodes(&addresses, &Racks::of(nodes.values()), settings.replication, names_rack))
+    let is_local = nodes.values().all(|node| is_loopback(&node.address));
+    Ok(judge_nodes(nodes.len(), is_local, &Racks::of(nodes.values()), settings.replication, names_rack))
 }
 
-fn judge_nodes(addresses: &[&str], racks: &Racks, replication: Replication, names_rack: bool) -> Verdict {
-    let nodes = addresses.len();
-    let is_local = addresses.iter().all(|it| Host::with_port(it).is_ok_and(|(host, _)| host.is_loopback()));
+fn judge_nodes(
+    nodes: usize,
+    is_local: bool,
+    racks: &Racks,
+    replication: Replication,
+    names_rack: bool,
+) -> Verdict {
     let is_one_rack = racks.sizes().values().eq([&nodes]) && replication.ack_quorum() > 1;
     if nodes < replication.ack_quorum() {
         Verdict::Waiting(format!("a new cluster's first {} storage nodes", replication.ack_quorum()))
@@ -94,7 +98,7 @@ async fn strangers(store: &impl Store) -> Result<BTreeMap<NodeName, ClusterId>, 
 }
 
 /// Notes in a store that has no shards that a storage node of the cluster `ours` was sent there.
-pub(crate) async fn note_stranger(store: &impl Store, node: &str, ours: ClusterId) -> Result<(), Error> {
+pub async fn note_stranger(store: &impl Store, node: &str, ours: ClusterId) -> Result<(), Error> {
     if lineage::newest(store).await?.is_empty() {
         store.transact(Txn::of([Op::put(format!("{}{node}", key::STRANGERS), &ours)])).await?;
     }
@@ -107,14 +111,14 @@ mod tests {
 
     /// Each letter is a node in that rack, and each dot a node in none.
     fn verdict(nodes: &str, names_rack: bool) -> Verdict {
-        verdict_at("127.0.0.1:3181", nodes, names_rack)
+        verdict_at(true, nodes, names_rack)
     }
 
-    fn verdict_at(address: &str, nodes: &str, names_rack: bool) -> Verdict {
+    fn verdict_at(is_local: bool, nodes: &str, names_rack: bool) -> Verdict {
         let names: Vec<_> =
             nodes.chars().map(|rack| (rack != '.').then(|| rack.to_string().into())).collect();
         let racks = names.iter().map(Option::as_ref).collect();
-        judge_nodes(&vec![address; nodes.len()], &racks, Replication::new(3, 3, 2).unwrap(), names_rack)
+        judge_nodes(nodes.len(), is_local, &racks, Replication::new(3, 3, 2).unwrap(), names_rack)
     }
 
     #[test]
@@ -126,11 +130,9 @@ mod tests {
 
     #[test]
     fn one_rack_of_real_machines_founds_none_whatever_the_broker_names() {
-        for address in ["store1:3181", "10.0.0.7:3181", "[fd00::7]:3181"] {
-            assert!(matches!(verdict_at(address, "aaa", false), Verdict::Waiting(_)), "{address}");
-            assert_eq!(verdict_at(address, "aab", false), Verdict::Founded);
-            assert_eq!(verdict_at(address, "...", false), Verdict::Founded);
-        }
+        assert!(matches!(verdict_at(false, "aaa", false), Verdict::Waiting(_)));
+        assert_eq!(verdict_at(false, "aab", false), Verdict::Founded);
+        assert_eq!(verdict_at(false, "...", false), Verdict::Founded);
     }
 
     #[test]

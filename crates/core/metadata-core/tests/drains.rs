@@ -1,9 +1,9 @@
 //! Drains that are begun together, and drains that a restored store has forgotten.
 
 use ledger::{ClusterId, ClusterSettings, DiskId, Incarnation, StorageRecord, StorageState};
-use metadata::cluster::{self, DrainTurn};
-use metadata::reinstate::{self, Held};
-use metadata::{MemoryStore, at_once, copy, roll_call};
+use metadata_core::cluster::{self, DrainTurn};
+use metadata_core::reinstate::{self, Held};
+use metadata_core::{MemoryStore, at_once, copy, roll_call};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
 

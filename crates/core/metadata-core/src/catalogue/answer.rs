@@ -1,5 +1,6 @@
 //! What each of a lane's questions means in the store.
 
+use futures_util::future::try_join3;
 use records::catalogue::{Admission, Answer, Question};
 
 use super::{CatalogueStore, Failure, listing, schemas, topics, watchers};
@@ -53,6 +54,6 @@ async fn admit(store: &impl CatalogueStore, admission: Admission) -> Result<Answ
             Ok(None)
         }
     };
-    let ((version, is_partition), watchers, translation) = tokio::try_join!(register, count, translate)?;
+    let ((version, is_partition), watchers, translation) = try_join3(register, count, translate).await?;
     Ok(Answer::Admitted { version, watchers, is_partition, translation })
 }

@@ -105,7 +105,7 @@ pub async fn status(store: &impl Store, generation: Key) -> Result<GenerationSta
 }
 
 /// The reads that must come first in a transaction whose outcome goes to [`status_in`].
-pub(crate) fn status_reads(generation: Key) -> Txn {
+pub fn status_reads(generation: Key) -> Txn {
     let closed = key::closed(generation.shard, generation.generation);
     let checksums = [checksum::get(&key::shard(generation.shard)), checksum::get(&closed)];
     Txn::of(
@@ -117,7 +117,7 @@ pub(crate) fn status_reads(generation: Key) -> Txn {
     )
 }
 
-pub(crate) fn status_in(generation: Key, read: &Outcome) -> Result<GenerationStatus, Error> {
+pub fn status_in(generation: Key, read: &Outcome) -> Result<GenerationStatus, Error> {
     checksum::verify(&read.reads[0], &read.reads[3])?;
     checksum::verify(&read.reads[2], &read.reads[4])?;
     let (shard, provenance) = lineage::judge(generation, read)?;

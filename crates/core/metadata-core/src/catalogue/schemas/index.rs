@@ -4,6 +4,7 @@
 //! on from there. Any of those decodes a message. But a topic's latest version, and the rule for its next, go by its
 //! *history*: what it has used itself, or else what the family shares. So no stranger's schema is ever taken for its own.
 
+use futures_util::future::try_join;
 use ledger::Revision;
 use records::versions::{Aside, Summary};
 use records::{Compatibility, Layout, Schema, SchemaVersion, compatibility, namespace_of};
@@ -31,7 +32,7 @@ impl Index {
     pub async fn of_topic(store: &impl CatalogueStore, topic: &str) -> Result<Self, Failure> {
         loop {
             let (own, (feeds, feeds_revision)) =
-                tokio::try_join!(Kept::own_of(store, topic), feed_record::read(store, namespace_of(topic)))?;
+                try_join(Kept::own_of(store, topic), feed_record::read(store, namespace_of(topic))).await?;
             let Some(family) = feeds.family_of(topic).filter(|&family| *family != own.name) else {
                 return Ok(Self { family: own, own: None, feeds_revision, floor_revision: None });
             };

@@ -10,11 +10,11 @@ use ledger::{
     ClusterId, ClusterSettings, DiskId, GenerationId, Incarnation, Key, Revision, ShardId, Standing,
     StorageRecord, StorageState,
 };
-use metadata::backup::site::{self, Site};
-use metadata::kv::{Op, Outcome, Store, Txn};
-use metadata::rebuild::{self, Failure, Plan, Surveyor};
-use metadata::reinstate::{self, Held};
-use metadata::{Error, MemoryStore, at_once, copy, roll_call, without_waiting};
+use metadata_core::backup::site::{self, Site};
+use metadata_core::kv::{Op, Outcome, Store, Txn};
+use metadata_core::rebuild::{self, Failure, Plan, Surveyor};
+use metadata_core::reinstate::{self, Held};
+use metadata_core::{Error, MemoryStore, at_once, copy, roll_call, without_waiting};
 use probe::Bug;
 use records::Retention;
 
@@ -135,7 +135,7 @@ fn a_rebuild_that_is_interrupted_at_any_request_lets_no_node_in_and_can_be_repea
         if requests % 2 == 0 {
             // As a member does when it restarts.
             let blank = ClusterSettings { id: ClusterId(3), shards: 1, replication: Default::default() };
-            at_once(metadata::cluster::create(store, blank));
+            at_once(metadata_core::cluster::create(store, blank));
         }
         assert!(
             !at_once(rebuild::is_over(store, Some(ClusterId(1)))) && !at_once(rebuild::is_over(store, None))
@@ -166,17 +166,17 @@ fn a_rebuilt_store_numbers_above_every_generation_that_a_node_knows() {
 fn a_rebuilt_store_knows_its_site_and_its_bucket() {
     let (nodes, store, ended) = (Nodes::new(), new_store(2), Site::Superseded(ClusterId(9)));
     at_once(site::end(&nodes.lost_store, ended));
-    at_once(metadata::bucket::record_identity(&nodes.lost_store, 7));
+    at_once(metadata_core::bucket::record_identity(&nodes.lost_store, 7));
     without_waiting(nodes.plan().write(&store, &nodes)).unwrap();
     assert_eq!(at_once(site::read(&store)).map(|site| site.value), Some(ended));
-    assert_eq!(at_once(metadata::bucket::identity(&store)), Some(7));
+    assert_eq!(at_once(metadata_core::bucket::identity(&store)), Some(7));
 }
 
 #[test]
 fn a_rebuild_doubts_a_restored_shard_whose_records_no_copy_has_yet() {
     let nodes = Nodes::new();
     assert_eq!(nodes.plan().doubts().count(), 0);
-    let inherited = Op::put(metadata::key::INHERITED_SHARDS.into(), &vec![ShardId(0)]);
+    let inherited = Op::put(metadata_core::key::INHERITED_SHARDS.into(), &vec![ShardId(0)]);
     at_once(nodes.lost_store.transact(Txn::of([inherited])));
     assert_eq!(Vec::from_iter(nodes.plan().doubts()), [&Doubt::Unopened(ShardId(0))]);
 }
@@ -191,7 +191,7 @@ fn no_roll_call_ends_on_half_a_catalogue() {
         at_once(roll_call::begin(&restored, 1, 0, false, Default::default()));
         let roll = at_once(roll_call::read(&restored));
         _ = without_waiting(reinstate::meet(&Failing(&restored, requests.into()), roll.call.id, held, 1));
-        let limits = at_once(restored.list(metadata::key::RETENTION.into())).len();
+        let limits = at_once(restored.list(metadata_core::key::RETENTION.into())).len();
         without_waiting(roll_call::skip_absent(&restored, &roll)).is_err() || limits == 0 || limits == 200
     };
     assert_needs(Bug::EndHalfReinstated, || (0..60).all(is_never_half));

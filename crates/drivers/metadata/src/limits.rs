@@ -3,20 +3,14 @@
 //! A broker may act by the old limits for a lease after etcd or its seats last said that they were current. So a change is
 //! reported as done only once both kinds of lease are over, or known not to be held.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledger::meta::LimitsVersion;
-use ledger::{BrokerRecord, ClusterSettings, Revision, ShardRecord};
+use ledger::{BrokerRecord, ClusterSettings};
+pub use metadata_core::limits::*;
 use records::{LIMITS_LEASE, LIMITS_LEASE_AT_MOST};
 
 use crate::kv::{Op, Store, Txn};
 use crate::{Error, key};
-
-/// When a limit was last written.
-pub async fn changed(store: &impl Store) -> Result<Revision, Error> {
-    Ok(store.transact(Txn::of([Op::Get(key::LIMITS_CHANGED.into())])).await?.revision_at(0))
-}
 
 /// What to tell the caller if [`await_saved`] takes too long.
 pub const NOT_SAVED: &str = "the limits are changed, but too few storage nodes have noted that, so the old ones \
@@ -27,21 +21,6 @@ pub const NOT_SAVED: &str = "the limits are changed, but too few storage nodes h
 pub async fn await_saved(store: &impl Store, settings: ClusterSettings) {
     let quorum = settings.replication.ack_quorum();
     await_notes(store, None, quorum, quorum, Voters::Seats).await;
-}
-
-/// One look of [`await_saved`], for the change at this revision.
-pub async fn is_saved(
-    store: &impl Store,
-    changed: Revision,
-    settings: ClusterSettings,
-) -> Result<bool, Error> {
-    let quorum = settings.replication.ack_quorum();
-    are_noted(store, &mut Some(changed.0), quorum, quorum, Voters::Seats).await
-}
-
-/// A storage node says that it has saved this version, and that its word for any earlier one has run out.
-pub async fn note_saved(store: &impl Store, node: &str, version: LimitsVersion) -> Result<(), Error> {
-    store.transact(Txn::of([Op::put(key::limits_saved(node), &version.changed.0)])).await.map(drop)
 }
 
 /// What to tell the caller if [`await_in_force`] takes too long.
@@ -132,14 +111,6 @@ pub async fn await_brokers(
     let _ = tokio::time::timeout(LIMITS_LEASE_AT_MOST, all_have_heard).await;
 }
 
-/// The nodes of which no quorum may be left that has yet to note a change.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Voters {
-    /// Those of any open generation.
-    Seats,
-    All,
-}
-
 /// Returns the version that it has waited for.
 async fn await_notes(
     store: &impl Store,
@@ -156,39 +127,39 @@ async fn await_notes(
     wanted
 }
 
-/// Unless it is given, `wanted` is the version that the first look has found, since later changes need not be waited for.
-async fn are_noted(
-    store: &impl Store,
-    wanted: &mut Option<u64>,
-    copies: usize,
-    quorum: usize,
-    voters: Voters,
-) -> Result<bool, Error> {
-    let read = store
-        .transact(Txn::of([Op::Get(key::LIMITS_CHANGED.into()), Op::List(key::LIMITS_SAVED.into())]))
-        .await?;
-    let Some(changed) = read.reads[0].first() else { return Ok(true) };
-    let wanted = *wanted.get_or_insert(changed.revision.0);
-    let saved = read.reads[1].iter().filter(|item| item.decode().is_ok_and(|saved: u64| saved >= wanted));
-    let saved: BTreeSet<_> = saved.map(|item| &item.key[key::LIMITS_SAVED.len()..]).collect();
-    if saved.len() < copies {
-        return Ok(false);
-    }
-    let nodes = store.list(key::STORAGE.into()).await?;
-    let are_few =
-        |nodes: &mut dyn Iterator<Item = &str>| nodes.filter(|it| !saved.contains(it)).count() < quorum;
-    if are_few(&mut nodes.iter().map(|item| &item.key[key::STORAGE.len()..])) {
-        return Ok(true);
-    }
-    if voters == Voters::All {
-        return Ok(false);
-    }
-    // A node that has long been down has no seats, and holds nothing up.
-    for item in store.list(key::SHARDS.into()).await? {
-        let seats = item.decode::<ShardRecord>()?.open.map(|open| open.seats).unwrap_or_default();
-        if !are_few(&mut seats.iter().flatten().map(|seat| seat.node.as_str())) {
-            return Ok(false);
+#[cfg(test)]
+mod tests {
+    use ledger::{ClusterId, Replication};
+
+    use super::*;
+    use crate::MemoryStore;
+    use crate::catalogue::settings;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lift_is_not_read_back_while_a_broker_that_has_not_heard_of_it_may_hold_a_lease() {
+        let cluster = ClusterSettings { id: ClusterId(1), shards: 4, replication: Replication::default() };
+        let store = MemoryStore::new(cluster);
+        let broker = ledger::BrokerRecord {
+            incarnation: ledger::Incarnation(1),
+            host: "cut-off".into(),
+            port: 0,
+            lanes: 1,
+            http_port: 0,
+            leaving: false,
+            build: "".into(),
+            rack: None,
+        };
+        store.transact(Txn::of([Op::put(key::broker("cut-off"), &broker)])).await.unwrap();
+        for ttl in [Some(1), None] {
+            settings::change_retention(&store, "harbor/east", |it| it.ttl_seconds = ttl).await.unwrap();
         }
+        let lift = changed(&store).await.unwrap().0;
+        let waits = async |aged, heard| {
+            let began = tokio::time::Instant::now();
+            await_in_force(&store, "harbor/east", cluster, aged, |_| Some(heard)).await.unwrap();
+            began.elapsed() >= records::LIMITS_LEASE
+        };
+        assert!(waits(lift - 1, lift - 1).await, "it reads as lifted");
+        assert!(!waits(0, lift).await && !waits(lift, 0).await);
     }
-    Ok(true)
 }

@@ -6,11 +6,11 @@ use records::listing::Recent;
 
 use super::Failure;
 use super::usage::{self, Change};
+use crate::MemoryStore;
 use crate::kv::{Store, Txn};
-use crate::{Client, MemoryStore};
 
 /// The default methods do everything at once, which suits a store that has a single user. A broker's
-/// [`Share`](super::Share) queues each of them fairly.
+/// `Share` queues each of them fairly.
 pub trait CatalogueStore: Store {
     /// Runs one bounded step of work whose cost a client chose.
     fn compute<T: Send + 'static>(
@@ -45,5 +45,3 @@ pub trait CatalogueStore: Store {
 }
 
 impl CatalogueStore for MemoryStore {}
-
-impl CatalogueStore for Client {}

@@ -20,7 +20,7 @@ pub fn is_kept(key: &str) -> bool {
     is_catalogue(key) || key::OWN.iter().any(|prefix| key.starts_with(prefix))
 }
 
-pub(crate) fn is_copied(key: &str) -> bool {
+pub fn is_copied(key: &str) -> bool {
     is_kept(key) || key::COPIED_BESIDES.iter().any(|prefix| key.starts_with(prefix))
 }
 
@@ -34,7 +34,7 @@ pub fn make_noticeable(txn: &mut Txn) -> bool {
 }
 
 /// Fails for a damaged record, which must not take the place of a sound one.
-pub(crate) fn write_of(item: Item) -> Result<(String, Write), Error> {
+pub fn write_of(item: Item) -> Result<(String, Write), Error> {
     if item.is_damaged() {
         return Err(Error::damaged(&item.key));
     }

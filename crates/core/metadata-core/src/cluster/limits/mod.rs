@@ -1,7 +1,7 @@
 //! The limits that drop messages: which of them hold, and from when.
 
-mod in_force;
+mod saved;
 mod unconfirmed;
 
-pub use self::in_force::*;
+pub use self::saved::*;
 pub use self::unconfirmed::*;

@@ -122,7 +122,7 @@ pub async fn confirm(store: &impl Store, scope: &str, record: &Versioned<Retenti
 }
 
 /// Carries out [`CheckLimits`](ledger::meta::MetaRequest::CheckLimits).
-pub(crate) async fn check(store: &impl Store, seen: &[LimitsVersion]) -> Result<LimitsVersion, Error> {
+pub async fn check(store: &impl Store, seen: &[LimitsVersion]) -> Result<LimitsVersion, Error> {
     let keys = [key::LIMITS_CHANGED, key::STARTS, key::RESTORED];
     let gets = keys[..if seen.is_empty() { 1 } else { keys.len() }].iter().map(|&key| Op::Get(key.into()));
     let reads = Txn::of(roll_call::reads().into_iter().chain(gets));

@@ -97,7 +97,7 @@ impl Txn {
         self
     }
 
-    pub(crate) fn guarded_keys(&self) -> impl Iterator<Item = &String> {
+    pub fn guarded_keys(&self) -> impl Iterator<Item = &String> {
         self.guards.iter().map(|(key, _)| key).chain(self.contents.iter().map(|(key, _)| key))
     }
 
@@ -106,11 +106,11 @@ impl Txn {
         self
     }
 
-    pub(crate) fn ops(&self) -> impl Iterator<Item = &Op> {
+    pub fn ops(&self) -> impl Iterator<Item = &Op> {
         self.then.iter().chain(&self.otherwise)
     }
 
-    pub(crate) fn written_keys(&self) -> impl Iterator<Item = &str> {
+    pub fn written_keys(&self) -> impl Iterator<Item = &str> {
         self.ops().filter_map(|op| match op {
             Op::Put { key, .. } | Op::Delete(key) => Some(key.as_str()),
             Op::Get(_) | Op::List(_) | Op::Page { .. } => None,
@@ -124,18 +124,18 @@ impl Txn {
         guards + contents + self.ops().map(Op::bytes).sum::<usize>()
     }
 
-    pub(crate) fn writes(&self) -> bool {
+    pub fn writes(&self) -> bool {
         self.written_keys().next().is_some()
     }
 }
 
 impl Op {
-    pub(crate) fn is_read(&self) -> bool {
+    pub fn is_read(&self) -> bool {
         matches!(self, Self::Get(_) | Self::List(_) | Self::Page { .. })
     }
 
     /// Its key or prefix.
-    pub(crate) fn key(&self) -> &str {
+    pub fn key(&self) -> &str {
         match self {
             Self::Get(key) | Self::List(key) | Self::Delete(key) => key,
             Self::Put { key, .. } | Self::Page { prefix: key, .. } => key,
@@ -155,7 +155,7 @@ impl Op {
         Self::put_leased(key, record, None)
     }
 
-    pub(crate) fn put_leased(key: String, record: &impl Record, lease: Option<Lease>) -> Self {
+    pub fn put_leased(key: String, record: &impl Record, lease: Option<Lease>) -> Self {
         Self::Put { value: encode(&key, record), key, lease }
     }
 }
@@ -172,7 +172,7 @@ impl Item {
         encoding::unseal(&self.key, &self.value).map_err(|flaw| self.error(flaw))
     }
 
-    pub(crate) fn is_damaged(&self) -> bool {
+    pub fn is_damaged(&self) -> bool {
         encoding::unseal(&self.key, &self.value) == Err(Flaw::Damaged)
     }
 
@@ -190,12 +190,12 @@ impl Item {
 
 impl Outcome {
     /// When the record that the `Get` at this place found was written.
-    pub(crate) fn revision_at(&self, op: usize) -> Revision {
+    pub fn revision_at(&self, op: usize) -> Revision {
         self.reads[op].first().map_or(Revision::ABSENT, |item| item.revision)
     }
 
     /// What the `Get` at this place in the transaction found.
-    pub(crate) fn record<T: Record>(&self, op: usize) -> Result<Option<Versioned<T>>, Error> {
+    pub fn record<T: Record>(&self, op: usize) -> Result<Option<Versioned<T>>, Error> {
         self.reads[op].first().map(Item::versioned).transpose()
     }
 }

@@ -17,7 +17,7 @@ const ZEROS: [usize; 2] = [64, 8 << 20];
 /// A type that is the value of some key. It is part of [`formats::METADATA`], with every type that it contains.
 #[diagnostic::on_unimplemented(
     message = "`{Self}` is not part of the metadata format",
-    note = "to store it, add it to the list in crates/drivers/metadata/src/record.rs and run `make golden`"
+    note = "to store it, add it to the list in crates/core/metadata-core/src/record.rs and run `make golden`"
 )]
 pub trait Record: Serialize + DeserializeOwned {
     /// What is safe to believe in place of a damaged record, if anything is.
