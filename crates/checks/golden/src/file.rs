@@ -1,14 +1,11 @@
-//! Comparing a description with its golden file, and rewriting the file while its version is a draft.
+//! Comparing a description with its golden file, and rewriting the file while its level is a draft.
 
 use std::path::Path;
 
-use formats::Format;
 use similar::TextDiff;
 
-/// The first line of a golden file. A release replaces it with [`FROZEN`].
-const DRAFT: &str =
-    "# Draft: no release has written this version. Only `make golden` may rewrite this file.\n";
-const FROZEN: &str = "# Frozen";
+/// The first line of a file of additions.
+const DRAFT: &str = "# Draft: no release has written this level. Only `make golden` may rewrite this file.\n";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mode {
@@ -16,36 +13,42 @@ pub enum Mode {
     Update,
 }
 
-/// Returns a notice for the developer if the file was rewritten, and an explanation if the test must fail.
-pub fn reconcile(path: &Path, format: Format, actual: &str, mode: Mode) -> Result<Option<String>, String> {
+/// What a golden file says below its first line. One that is absent says nothing.
+pub fn recorded(path: &Path) -> String {
     let file = std::fs::read_to_string(path).unwrap_or_default();
-    let recorded = file.split_once('\n').map_or("", |(_, rest)| rest);
-    if recorded == actual {
-        return Ok(None);
+    file.split_once('\n').map_or("", |(_, rest)| rest).to_owned()
+}
+
+fn difference(path: &Path, actual: &str) -> Option<String> {
+    let recorded = recorded(path);
+    let diff = TextDiff::from_lines(recorded.as_str(), actual);
+    (recorded != actual)
+        .then(|| format!("The format differs from {}:\n\n{}", path.display(), diff.unified_diff()))
+}
+
+/// Returns an explanation if the test must fail.
+pub fn compare_frozen(path: &Path, actual: &str) -> Result<(), String> {
+    let Some(changed) = difference(path, actual) else { return Ok(()) };
+    Err(format!(
+        "{changed}\nLevel 1 has been released, and must never change. Undo the change, or make it an addition, as \
+         crates/core/formats/README.md describes."
+    ))
+}
+
+/// Returns a notice for the developer if the file was rewritten, and an explanation if the test must fail.
+pub fn reconcile_draft(path: &Path, actual: &str, mode: Mode) -> Result<Option<String>, String> {
+    let Some(changed) = difference(path, actual) else { return Ok(None) };
+    let consequence = "What this file lists may be written only once the cluster is at its level. See \
+                       crates/core/formats/README.md.";
+    if mode == Mode::Compare {
+        return Err(format!("{changed}\nIf you meant to change it, run `make golden`. {consequence}"));
     }
-    let Format { name, version, .. } = format;
-    let diff = TextDiff::from_lines(recorded, actual);
-    let changed = format!("The {name} format differs from {}:\n\n{}", path.display(), diff.unified_diff());
-    if file.starts_with(FROZEN) {
-        return Err(format!(
-            "{changed}\nVersion {version} has been released, and must never change. Undo the change, or add \
-             version {} as crates/core/formats/README.md describes.",
-            version + 1
-        ));
-    }
-    let consequence = format!(
-        "Version {version} is still a draft, so it keeps its number, but data that earlier builds wrote under that \
-         number may no longer be readable. See crates/core/formats/README.md."
-    );
-    match mode {
-        Mode::Compare => {
-            Err(format!("{changed}\nIf you meant to change it, run `make golden`. {consequence}"))
-        }
-        Mode::Update => {
-            std::fs::write(path, [DRAFT, actual].concat()).map_err(|error| error.to_string())?;
-            Ok(Some(format!("{changed}\nThe file has been rewritten. {consequence}")))
-        }
-    }
+    let written = match actual {
+        "" => std::fs::remove_file(path),
+        _ => std::fs::write(path, [DRAFT, actual].concat()),
+    };
+    written.map_err(|error| error.to_string())?;
+    Ok(Some(format!("{changed}\nThe file has been rewritten. {consequence}")))
 }
 
 #[cfg(test)]
@@ -56,14 +59,14 @@ mod tests {
     fn a_draft_changes_only_on_request_and_a_frozen_file_never() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("golden.txt");
-        let run = |actual, mode| reconcile(&path, formats::JOURNAL, actual, mode);
+        let run = |actual, mode| reconcile_draft(&path, actual, mode);
         assert!(run("old\n", Mode::Compare).is_err(), "a missing file does not pass");
-        assert!(run("old\n", Mode::Update).unwrap().unwrap().contains("still a draft"));
+        assert!(run("old\n", Mode::Update).unwrap().unwrap().contains("has been rewritten"));
         assert_eq!(run("old\n", Mode::Compare), Ok(None));
         assert!(run("new\n", Mode::Compare).unwrap_err().contains("-old\n+new\n"));
 
         std::fs::write(&path, "# Frozen in release 1.0.\nold\n").unwrap();
-        assert!(run("new\n", Mode::Update).unwrap_err().contains("must never change"));
-        assert_eq!(run("old\n", Mode::Compare), Ok(None));
+        assert!(compare_frozen(&path, "new\n").unwrap_err().contains("must never change"));
+        assert_eq!(compare_frozen(&path, "old\n"), Ok(()));
     }
 }

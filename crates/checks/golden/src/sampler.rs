@@ -2,6 +2,8 @@
 //!
 //! Every option is present, every list has one item, and the numbers within a sample all differ. An enum has
 //! its first variant, except that each of its other variants gets one sample, at the first place where it occurs.
+//!
+//! The samples of the first level leave out the variants that it lacks, and have zeros in the fields that it lacks.
 
 use std::any::type_name;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,25 +14,31 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 
+use crate::Frozen;
+
 /// A longer description is broken into one line for each field.
 const LINE_CHARS_MAX: usize = 90;
+
+static ZEROS: [u8; 1024] = [0; 1024];
 
 /// Which variant each enum of a sample has, by the order in which the enums occur. The default is the first.
 type Choices = BTreeMap<usize, usize>;
 
-/// Each sample of `T`, with a description that reads like a Rust expression.
-pub fn samples<T: DeserializeOwned>() -> Vec<(T, String)> {
+/// Each sample of `T`, with a description that reads like a Rust expression. With `frozen` names they are the
+/// first level's.
+pub fn samples<T: DeserializeOwned>(frozen: Option<&Frozen>) -> Vec<(T, String)> {
     let mut samples = Vec::new();
-    explore(Choices::new(), &mut BTreeSet::new(), &mut samples);
+    explore(frozen, Choices::new(), &mut BTreeSet::new(), &mut samples);
     samples
 }
 
 fn explore<T: DeserializeOwned>(
+    frozen: Option<&Frozen>,
     choices: Choices,
     covered: &mut BTreeSet<&'static str>,
     samples: &mut Vec<(T, String)>,
 ) {
-    let mut sampler = Sampler { choices: choices.clone(), ..Sampler::default() };
+    let mut sampler = Sampler { frozen, choices: choices.clone(), ..Sampler::default() };
     let value = T::deserialize(&mut sampler)
         .unwrap_or_else(|error| panic!("cannot make a sample of {}: {error}", type_name::<T>()));
     samples.push((value, sampler.described.concat()));
@@ -38,21 +46,22 @@ fn explore<T: DeserializeOwned>(
     fresh.retain(|(_, found)| covered.insert(found.type_name));
     // The innermost go first, so that the samples of one outer variant stay together.
     for (place, found) in fresh.into_iter().rev() {
-        for variant in 1..found.variants {
+        for variant in found.other_variants {
             let mut choices = choices.clone();
             choices.insert(place, variant);
-            explore(choices, covered, samples);
+            explore(frozen, choices, covered, samples);
         }
     }
 }
 
 struct FoundEnum {
     type_name: &'static str,
-    variants: usize,
+    other_variants: Vec<usize>,
 }
 
 #[derive(Default)]
-struct Sampler {
+struct Sampler<'f> {
+    frozen: Option<&'f Frozen>,
     choices: Choices,
     enums: Vec<FoundEnum>,
     numbers: u8,
@@ -60,7 +69,7 @@ struct Sampler {
     described: Vec<String>,
 }
 
-impl Sampler {
+impl Sampler<'_> {
     fn number(&mut self) -> u8 {
         self.numbers = self.numbers % 100 + 1;
         self.numbers
@@ -92,11 +101,25 @@ impl Sampler {
     fn sequence<'de, V: Visitor<'de>>(
         &mut self,
         brackets: [&str; 2],
-        fields: &[&str],
         left: usize,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        self.group(brackets, fields, |sampler| visitor.visit_seq(Items { sampler, left }))
+        self.group(brackets, &[], |sampler| visitor.visit_seq(Items { sampler, left, zeros: Vec::new() }))
+    }
+
+    fn fields<'de, V: Visitor<'de>>(
+        &mut self,
+        name: &str,
+        fields: &[&str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        let frozen = self.frozen;
+        let is_later = |field: &&str| frozen.is_some_and(|frozen| frozen.lacks_field(name, field));
+        let shown = Vec::from_iter(fields.iter().copied().filter(|field| !is_later(field)));
+        let zeros = fields.iter().rev().map(is_later).collect();
+        self.group([&format!("{name} {{ "), " }"], &shown, |sampler| {
+            visitor.visit_seq(Items { sampler, left: fields.len(), zeros })
+        })
     }
 }
 
@@ -111,7 +134,7 @@ macro_rules! numbers {
     )*};
 }
 
-impl<'de> Deserializer<'de> for &mut Sampler {
+impl<'de> Deserializer<'de> for &mut Sampler<'_> {
     type Error = Error;
 
     numbers! {
@@ -182,7 +205,7 @@ impl<'de> Deserializer<'de> for &mut Sampler {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        self.sequence(["[", "]"], &[], 1, visitor)
+        self.sequence(["[", "]"], 1, visitor)
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Error> {
@@ -195,12 +218,12 @@ impl<'de> Deserializer<'de> for &mut Sampler {
         length: usize,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        self.sequence([&format!("{name}("), ")"], &[], length, visitor)
+        self.sequence([&format!("{name}("), ")"], length, visitor)
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         self.group(["Map { ", " }"], &["key", "value"], |sampler| {
-            visitor.visit_map(Items { sampler, left: 1 })
+            visitor.visit_map(Items { sampler, left: 1, zeros: Vec::new() })
         })
     }
 
@@ -210,7 +233,7 @@ impl<'de> Deserializer<'de> for &mut Sampler {
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        self.sequence([&format!("{name} {{ "), " }"], fields, fields.len(), visitor)
+        self.fields(name, fields, visitor)
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
@@ -220,7 +243,10 @@ impl<'de> Deserializer<'de> for &mut Sampler {
         visitor: V,
     ) -> Result<V::Value, Error> {
         let index = self.choices.get(&self.enums.len()).copied().unwrap_or(0);
-        self.enums.push(FoundEnum { type_name: type_name::<V::Value>(), variants: variants.len() });
+        let is_sampled =
+            |&index: &usize| self.frozen.is_none_or(|frozen| frozen.has_variant(name, variants[index]));
+        let other_variants = (1..variants.len()).filter(is_sampled).collect();
+        self.enums.push(FoundEnum { type_name: type_name::<V::Value>(), other_variants });
         visitor.visit_enum(Variant { sampler: self, index, name: format!("{name}::{}", variants[index]) })
     }
 
@@ -229,22 +255,29 @@ impl<'de> Deserializer<'de> for &mut Sampler {
     }
 }
 
-struct Items<'a> {
-    sampler: &'a mut Sampler,
+struct Items<'a, 'f> {
+    sampler: &'a mut Sampler<'f>,
     left: usize,
+    /// For each field that is left, the next one last, whether it is to be zero.
+    zeros: Vec<bool>,
 }
 
-impl<'de> SeqAccess<'de> for Items<'_> {
+impl<'de> SeqAccess<'de> for Items<'_, '_> {
     type Error = Error;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Error> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
+        if self.zeros.pop() == Some(true) {
+            // This is how a record that was stored without the field is read.
+            let zero = seed.deserialize(&mut postcard::Deserializer::from_bytes(&ZEROS));
+            return zero.map(Some).map_err(Error::custom);
+        }
         seed.deserialize(&mut *self.sampler).map(Some)
     }
 }
 
-impl<'de> MapAccess<'de> for Items<'_> {
+impl<'de> MapAccess<'de> for Items<'_, '_> {
     type Error = Error;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Error> {
@@ -256,13 +289,13 @@ impl<'de> MapAccess<'de> for Items<'_> {
     }
 }
 
-struct Variant<'a> {
-    sampler: &'a mut Sampler,
+struct Variant<'a, 'f> {
+    sampler: &'a mut Sampler<'f>,
     index: usize,
     name: String,
 }
 
-impl<'de> EnumAccess<'de> for Variant<'_> {
+impl<'de> EnumAccess<'de> for Variant<'_, '_> {
     type Error = Error;
     type Variant = Self;
 
@@ -271,7 +304,7 @@ impl<'de> EnumAccess<'de> for Variant<'_> {
     }
 }
 
-impl<'de> VariantAccess<'de> for Variant<'_> {
+impl<'de> VariantAccess<'de> for Variant<'_, '_> {
     type Error = Error;
 
     fn unit_variant(self) -> Result<(), Error> {
@@ -284,7 +317,7 @@ impl<'de> VariantAccess<'de> for Variant<'_> {
     }
 
     fn tuple_variant<V: Visitor<'de>>(self, length: usize, visitor: V) -> Result<V::Value, Error> {
-        self.sampler.sequence([&format!("{}(", self.name), ")"], &[], length, visitor)
+        self.sampler.sequence([&format!("{}(", self.name), ")"], length, visitor)
     }
 
     fn struct_variant<V: Visitor<'de>>(
@@ -292,6 +325,6 @@ impl<'de> VariantAccess<'de> for Variant<'_> {
         fields: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        self.sampler.sequence([&format!("{} {{ ", self.name), " }"], fields, fields.len(), visitor)
+        self.sampler.fields(&self.name, fields, visitor)
     }
 }

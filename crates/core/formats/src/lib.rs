@@ -9,11 +9,13 @@
 
 #![warn(missing_docs)]
 
+mod level;
 mod stamp;
 mod unreadable;
 
 use serde::de::DeserializeOwned;
 
+pub use level::{Level, NotFinalized};
 pub use unreadable::Unreadable;
 
 /// One layout of bytes that is stored, or sent between processes that may be of different builds.

@@ -1,7 +1,7 @@
 //! A lane's view of the cluster, which most of its parts need.
 
 use ledger::owner::Env;
-use ledger::{Now, ShardId};
+use ledger::{Level, Now, ShardId};
 use records::{Sharding, TopicName};
 
 use crate::config::LaneConfig;
@@ -25,6 +25,7 @@ impl Cluster {
         let LaneConfig { settings, tuning, .. } = config;
         let mut env = Env::new(now, settings.replication, tuning.log, tuning.timeouts, config.seed);
         env.cluster = settings.id;
+        env.level = Level::ONE;
         Self {
             env,
             directory: Directory::new(config.me.clone(), settings.shards, tuning.timeouts.shun()),

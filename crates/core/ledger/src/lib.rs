@@ -37,6 +37,7 @@ pub mod volume;
 pub mod witness;
 
 pub use entry::{AppendTime, Entry, EntryRef, Extent, Payload, Position, Ranges, payload_bytes};
+pub use formats::{Level, NotFinalized};
 pub use id::{
     ClusterId, DiskId, EntryId, Epoch, GenerationId, Incarnation, LedgerId, NodeName, Revision, RollCallId,
     ShardId, SwapId,

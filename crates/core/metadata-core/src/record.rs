@@ -74,4 +74,5 @@ records! {
     "site" => crate::backup::site::Site,
     "inherited-shards" => Vec<ledger::ShardId>,
     "catalogue-origin, skipped" => crate::origin::Origin,
+    "live/storage-level, level-floor" => ledger::Level,
 }

@@ -18,6 +18,8 @@ pub enum Change {
     Storage(NodeName, Option<StorageRecord>),
     /// A roll call has begun, changed or ended.
     RollCall(RollCall),
+    /// The cluster has reached this level.
+    Level(ledger::Level),
     /// The balancer's whole plan.
     Moves(Vec<Move>),
     /// Keyed by `tenant/namespace`, or by the path of a topic that has limits of its own.

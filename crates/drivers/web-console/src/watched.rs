@@ -25,6 +25,7 @@ impl Records {
             Change::Storage(name, record) => set(&mut self.storage, name, record),
             Change::Shard(shard, record) => drop(self.shards.insert(*shard, record.value.clone().into())),
             Change::Moves(_)
+            | Change::Level(_)
             | Change::Retention(..)
             | Change::Unconfirmed(..)
             | Change::Restored(_)

@@ -17,7 +17,7 @@ use std::mem;
 
 use ledger::meta::{MetaId, MetaReply, MetaRequest, Move};
 use ledger::protocol::Reply;
-use ledger::{NodeName, Now, ShardId, Time};
+use ledger::{Level, NodeName, Now, ShardId, Time};
 use records::Change;
 use rustc_hash::FxHashMap;
 use topics::admin::{Request, RequestId, Verb};
@@ -93,6 +93,7 @@ impl Lane {
         let LaneConfig { settings, tuning, .. } = &config;
         let mut shards = Shards::new(&config);
         shards.shared.policies.lease.revoke();
+        shards.shared.level = Level::ONE;
         Self {
             clock: AwakeClock::new(now.time, tuning.timeouts.pause_gap()),
             pulse: Pulse::new(now.time),
@@ -304,6 +305,11 @@ impl Lane {
         let timers = timers.min(self.catalogue.recognitions.deadline());
         let timers = timers.min(self.shards.shared.rests.deadline()).min(self.next_tick).min(self.next_watch);
         self.clock.to_driver(timers).min(self.pulse.due)
+    }
+
+    /// The cluster's level, as far as this lane has heard. Nothing newer may be written or sent.
+    pub fn level(&self) -> Level {
+        self.shards.shared.level
     }
 
     /// How many storage nodes must answer before an entry is confirmed.
@@ -560,6 +566,10 @@ impl Lane {
                 shards.shared.first_free_number = call.first_free_number;
                 cluster.env.roll_call = call;
                 shards.on_health_changed(&cluster.env);
+            }
+            Change::Level(level) => {
+                shards.shared.level.raise_to(level);
+                cluster.env.level.raise_to(level);
             }
             Change::Moves(moves) => cluster.directory.set_moves(moves, now),
             Change::Retention(namespace, retention) => {

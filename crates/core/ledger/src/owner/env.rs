@@ -14,7 +14,7 @@ use crate::archive::ArchiveRequest;
 use crate::meta::{MetaId, MetaRequest};
 use crate::protocol::Appended;
 use crate::roll_call::RollCall;
-use crate::{ClusterId, Key, NodeName, Now, Replication, ShardId, Timeouts, racks};
+use crate::{ClusterId, Key, Level, NodeName, Now, Replication, ShardId, Timeouts, racks};
 
 /// The settings of the writer: when it rolls, and how much it sends at once.
 #[derive(Clone, Copy, Debug)]
@@ -102,6 +102,8 @@ pub struct Env {
     pub nodes: Nodes,
     /// As the watch last showed it. No shard is claimed or rolled until it is over.
     pub roll_call: RollCall,
+    /// The cluster's, or a lower one until this lane hears of it. Nothing newer may be written or sent.
+    pub level: Level,
     /// Decides which nodes this lane prefers for its seats.
     pub rank: Rank,
     /// Its broker's. Reads prefer a holder there.
@@ -130,6 +132,7 @@ impl Env {
             tuning,
             timeouts,
             nodes: Nodes::default(),
+            level: Level::NEWEST,
             roll_call: RollCall::default(),
             rank: Rank::ALONE,
             rack: None,

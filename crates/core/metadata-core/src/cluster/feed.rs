@@ -73,6 +73,8 @@ impl Event {
             Some(Change::Growing(topic.into(), item.map(Item::decode).transpose()?))
         } else if self.key() == key::ROLL_CALL {
             item.map(Item::decode).transpose()?.map(Change::RollCall)
+        } else if self.key() == key::LEVEL {
+            item.map(Item::decode).transpose()?.map(Change::Level)
         } else if let Some(lane) = under(key::BUSY) {
             Some(Change::BusyTopics(lane.into(), item.map(Item::decode).transpose()?.unwrap_or_default()))
         } else if self.key() == key::ABORTED_BELOW {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use formats::{METADATA, Unreadable};
+use formats::{Level, METADATA, Unreadable};
 use serde::{Deserialize, Serialize};
 
 use crate::kv::{Op, Store};
@@ -35,6 +35,11 @@ impl FormatsInForce {
 /// Puts this build's versions in force.
 pub fn raise() -> Op {
     Op::put(key::FORMATS.into(), &FormatsInForce::of_this_build())
+}
+
+/// The cluster's level. It may be raised at any moment, and never falls.
+pub async fn level(store: &impl Store) -> Result<Level, Error> {
+    Ok(store.get(key::LEVEL.into()).await?.map_or(Level::ONE, |level| level.value))
 }
 
 /// Fails unless this build can work with the cluster's other nodes, and with what they have written.

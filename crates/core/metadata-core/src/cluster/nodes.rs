@@ -15,7 +15,8 @@ pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<Clu
     let formats = in_force::raise();
     let never_rebuilt = Op::put(key::REBUILT.into(), &RollCallId::NONE);
     let own = [formats, never_rebuilt, Op::put(key::CLUSTER.into(), &settings), Op::Get(key::CLUSTER.into())];
-    let txn = Txn::of(roll_call::first_records().into_iter().chain(own))
+    let level = Op::put(key::LEVEL.into(), &ledger::Level::NEWEST);
+    let txn = Txn::of(roll_call::first_records().into_iter().chain([level]).chain(own))
         .guarded(key::CLUSTER.into(), Revision::ABSENT)
         .or_else(Op::Get(key::CLUSTER.into()));
     let outcome = store.transact(txn).await?;

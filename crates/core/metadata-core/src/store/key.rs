@@ -26,6 +26,8 @@ pub const NODES: &str = "/ledgerline/live/storage";
 pub const STORAGE: &str = "/ledgerline/live/storage/";
 pub const PRESENCE: &str = "/ledgerline/live/storage-presence/";
 pub const ROLL_CALL: &str = "/ledgerline/live/storage-roll-call";
+/// The level that nodes may write. It lies under [`NODES`] so that storage nodes hear of it too. Absent means 1.
+pub const LEVEL: &str = "/ledgerline/live/storage-level";
 pub const RETENTION: &str = "/ledgerline/live/retention/";
 /// Of a retention that has been written since a restore, the limits that nobody has set since.
 pub const UNCONFIRMED: &str = "/ledgerline/live/unconfirmed/";
@@ -148,7 +150,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
     CATALOGUE_TOUCHED,
 ];
 /// What the cluster knows of itself. It is kept as the catalogue is, but a cluster that is restored from a bucket has its own.
-pub(crate) const OWN: &[&str] = &[SITE, BUCKET, ROLES_CHANGED, POLICIES_SET];
+pub(crate) const OWN: &[&str] = &[SITE, BUCKET, LEVEL, ROLES_CHANGED, POLICIES_SET];
 /// What else they copy, for a rebuild to decide by.
 pub(crate) const COPIED_BESIDES: &[&str] =
     &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, INHERITED_SHARDS, MARKS, PLACES, PUT_BACK];

@@ -115,6 +115,11 @@ impl<'a> DeviceStore<'a> {
         expired
     }
 
+    /// The cluster's level, as far as this lane has heard.
+    pub fn level(&self) -> ledger::Level {
+        self.shared.level
+    }
+
     /// A number that rises with each restore which may have cut anything off. It is zero before the first.
     pub fn last_restore(&self) -> u64 {
         self.shared.aborted_below

@@ -21,7 +21,7 @@ mod top_ten;
 mod waitlist;
 
 use budget::Budget;
-use ledger::{LedgerId, ShardId, Time};
+use ledger::{LedgerId, Level, ShardId, Time};
 use rand::RngExt;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -71,6 +71,8 @@ pub struct Shared {
     pub aborted_below: u64,
     /// The cluster's, which skips ahead whenever the catalogue may have lost changes.
     pub first_free_number: ledger::GenerationId,
+    /// The cluster's, or a lower one until this lane hears of it. Nothing newer may be written or sent.
+    pub level: Level,
     /// What consumers have asked between two attachments.
     pub relayed_requests: RelayedRequests,
     /// How long publishes take.
@@ -128,6 +130,7 @@ impl Shared {
             outcomes: Vec::new(),
             letters: Vec::new(),
             aborted_below: 0,
+            level: Level::NEWEST,
             first_free_number: Default::default(),
             coordinators: (0..)
                 .map_while(records::TopicName::of_coordinator)
