@@ -7,6 +7,9 @@ tests:
     input_series:
       - {series: 'up{job="ledgerline-broker"}', values: 1x70}
       - {series: ledgerline_broker_ready, values: 1x70}
+      - {series: 'ledgerline_storage_quorum_seats{domain="standalone"}', values: 1x70}
+      - {series: ledgerline_storage_ack_quorum, values: 1x70}
+      - {series: 'up{job="ledgerline-meta"}', values: 1x70}
       - {series: ledgerline_broker_shards_stuck, values: 0x70}
       - {series: ledgerline_broker_unarchived_seconds, values: 20x70}
       - {series: ledgerline_broker_restore_point_age_seconds, values: 240x70}
@@ -70,4 +73,107 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{value: 25}]
+        exp_samples: [{value: 27}]
+
+  # Each node dies at a multiple of ten minutes, after which it has no series but `up`.
+  - name: three zones fail piece by piece
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerline-meta", instance="a"}', values: 1x19 0x50}
+      - {series: 'ledgerline_meta_ready{instance="a"}', values: 1x19 stale}
+      - {series: 'up{job="ledgerline-meta", instance="b"}', values: 1x70}
+      - {series: 'ledgerline_meta_ready{instance="b"}', values: 1x70}
+      - {series: 'up{job="ledgerline-meta", instance="c"}', values: 1x70}
+      - {series: 'ledgerline_meta_ready{instance="c"}', values: 1x70}
+      - {series: 'ledgerline_broker_ready{instance="a"}', values: 1x9 stale}
+      - {series: 'ledgerline_broker_ready{instance="b"}', values: 1x29 stale}
+      - {series: 'ledgerline_broker_ready{instance="c"}', values: 1x59 stale}
+      - {series: 'ledgerline_storage_quorum_seats{domain="a", instance="a1"}', values: 1x9 stale}
+      - {series: 'ledgerline_storage_quorum_seats{domain="a", instance="a2"}', values: 1x19 stale}
+      - {series: 'ledgerline_storage_quorum_seats{domain="b", instance="b1"}', values: 1x9 stale}
+      - {series: 'ledgerline_storage_quorum_seats{domain="b", instance="b2"}', values: 1x39 stale}
+      - {series: 'ledgerline_storage_quorum_seats{domain="c", instance="c1"}', values: 1x49 stale}
+      - {series: 'ledgerline_storage_quorum_seats{domain="c", instance="c2"}', values: 1x49 stale}
+      - {series: 'ledgerline_storage_ack_quorum{instance="c1"}', values: 2x49 stale}
+    promql_expr_test:
+      - expr: &pages group by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 19m
+        exp_samples: []
+      - expr: *pages
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="NoSpareMember"}', value: 1}
+          - {labels: '{alertname="NoSpareStorage"}', value: 1}
+      - expr: *pages
+        eval_time: 39m
+        exp_samples:
+          - {labels: '{alertname="NoSpareMember"}', value: 1}
+          - {labels: '{alertname="NoSpareStorage"}', value: 1}
+          - {labels: '{alertname="NoSpareBroker"}', value: 1}
+      - expr: *pages
+        eval_time: 49m
+        exp_samples:
+          - {labels: '{alertname="NoSpareMember"}', value: 1}
+          - {labels: '{alertname="StorageWithoutQuorum"}', value: 1}
+          - {labels: '{alertname="NoSpareBroker"}', value: 1}
+      - expr: *pages
+        eval_time: 69m
+        exp_samples:
+          - {labels: '{alertname="NoSpareMember"}', value: 1}
+          - {labels: '{alertname="StorageWithoutQuorum"}', value: 1}
+          - {labels: '{alertname="NoBrokerReady"}', value: 1}
+
+  - name: an ack quorum of three lets a rack fill two seats, if it has two nodes that take writes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerline-meta", instance="a"}', values: 1x30}
+      - {series: 'ledgerline_meta_ready{instance="a"}', values: 1x30}
+      - {series: 'up{job="ledgerline-meta", instance="b"}', values: 1x30}
+      - {series: 'ledgerline_meta_ready{instance="b"}', values: 1x30}
+      - {series: 'up{job="ledgerline-meta", instance="c"}', values: 1x30}
+      - {series: 'ledgerline_meta_ready{instance="c"}', values: 1x30}
+      - {series: 'ledgerline_broker_ready{instance="a"}', values: 1x30}
+      - {series: 'ledgerline_broker_ready{instance="b"}', values: 1x30}
+      - {series: 'ledgerline_storage_quorum_seats{domain="a", instance="a1"}', values: 2x9 0x20}
+      - {series: 'ledgerline_storage_quorum_seats{domain="a", instance="a2"}', values: 2x9 0x20}
+      - {series: 'ledgerline_storage_quorum_seats{domain="b", instance="b1"}', values: 2x19 0x10}
+      - {series: 'ledgerline_storage_quorum_seats{domain="b", instance="b2"}', values: 2x30}
+      - {series: 'ledgerline_storage_quorum_seats{domain="c", instance="c1"}', values: 2x19 0x10}
+      - {series: 'ledgerline_storage_quorum_seats{domain="c", instance="c2"}', values: 2x30}
+      - {series: 'ledgerline_storage_quorum_seats{domain="c", instance="c3"}', values: 2x9 0x20}
+      - {series: ledgerline_storage_ack_quorum, values: 3x30}
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 9m
+        exp_samples: []
+      - expr: *pages
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="NoSpareStorage"}', value: 1}
+      - expr: *pages
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="StorageWithoutQuorum"}', value: 1}
+
+  - name: the proxy loses its brokers, and then dies
+    interval: 1m
+    input_series:
+      - {series: ledgerline_meta_ready, values: 1x40}
+      - {series: ledgerline_broker_ready, values: 1x40}
+      - {series: ledgerline_storage_ack_quorum, values: 1x40}
+      - {series: 'ledgerline_storage_quorum_seats{domain="a"}', values: 1x40}
+      - {series: 'up{job="ledgerline-proxy"}', values: 1x29 0x10}
+      - {series: 'haproxy_backend_active_servers{job="ledgerline-proxy", proxy="ready"}', values: 3x9 0x19 stale}
+      - {series: 'haproxy_backend_active_servers{job="ledgerline-proxy", proxy="answering"}', values: 3x19 0x9 stale}
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 19m
+        exp_samples: []
+      - expr: *pages
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="ProxyWithoutBrokers"}', value: 1}
+      - expr: *pages
+        eval_time: 39m
+        exp_samples:
+          - {labels: '{alertname="ProxyDown"}', value: 1}

@@ -3,6 +3,68 @@
 groups:
   - name: ledgerline
     rules:
+      # A failure domain is a rack once the storage nodes name three, and until then a single node.
+      - record: domain:quorum_seats
+        expr: >
+          count by (domain) (ledgerline_storage_quorum_seats > 0) < max by (domain) (ledgerline_storage_quorum_seats)
+          or max by (domain) (ledgerline_storage_quorum_seats > 0)
+
+      # A cluster with one etcd member, such as `standalone`, is not built to outlive a failure.
+      - record: cluster:is_redundant
+        expr: count(up{job="ledgerline-meta"}) > 1
+
+      # A dead node exports nothing, so these rules count the living, and none of them needs a broker.
+      - alert: NoBrokerReady
+        expr: absent(ledgerline_broker_ready == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No broker is ready"
+
+      - alert: StorageWithoutQuorum
+        expr: absent(sum(domain:quorum_seats) >= max(ledgerline_storage_ack_quorum))
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Too few storage nodes take writes, so nothing can be published or acked"
+
+      - alert: NoSpareBroker
+        expr: count(ledgerline_broker_ready == 1) == 1 and cluster:is_redundant
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Only one broker is ready, and its failure would stop all traffic"
+
+      - alert: NoSpareStorage
+        expr: >
+          sum(domain:quorum_seats) - max(domain:quorum_seats) < max(ledgerline_storage_ack_quorum)
+          and sum(domain:quorum_seats) >= max(ledgerline_storage_ack_quorum) and cluster:is_redundant
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The loss of one more rack, or of the last storage node in one, would stop all publishing"
+
+      - alert: NoSpareMember
+        expr: count(ledgerline_meta_ready == 1) <= floor(cluster:is_redundant / 2) + 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} of etcd's members are ready, and the loss of one more would end its quorum"
+
+      - alert: ProxyDown
+        expr: up{job="ledgerline-proxy"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The proxy at {{ $labels.instance }} does not answer, so its clients cannot reach the cluster"
+
+      - alert: ProxyWithoutBrokers
+        expr: max by (instance) (haproxy_backend_active_servers{job="ledgerline-proxy"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The proxy at {{ $labels.instance }} reaches no broker"
+
       - alert: ShardStuck
         expr: ledgerline_broker_shards_stuck > 0
         for: 30s
@@ -51,7 +113,7 @@ groups:
           summary: "{{ $labels.instance }} is full"
 
       - alert: NodeDown
-        expr: up{job=~"ledgerline-.+"} == 0
+        expr: up{job=~"ledgerline-(meta|storage|broker)"} == 0
         for: 2m
         labels: {severity: ticket}
         annotations:

@@ -1,11 +1,11 @@
-# The alerts and the dashboard expect these three job names.
+# The alerts and the dashboard expect these job names.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s
 
 rule_files: [alerts.yml]
 
-# With security on, give each job also:
+# With security on, give each of the first three jobs also:
 #   scheme: https
 #   tls_config: {ca_file: authority.pem}
 #   authorization: {credentials_file: observe.token}
@@ -19,3 +19,7 @@ scrape_configs:
   - job_name: ledgerline-broker
     static_configs:
       - targets: ["broker1:7009", "broker2:7009"]
+  # Delete this job if you run no proxy.
+  - job_name: ledgerline-proxy
+    static_configs:
+      - targets: ["proxy:8405"]

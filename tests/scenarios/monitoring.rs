@@ -1,4 +1,4 @@
-//! A real Prometheus, with the shipped rules, watches subscriptions fall behind.
+//! A real Prometheus, with the shipped rules, watches nodes die and subscriptions fall behind.
 
 use std::fs;
 
@@ -16,16 +16,19 @@ impl Prometheus {
     fn watch(cluster: &Cluster) -> Self {
         let port = cluster.spare_port();
         let rules = include_str!("../../deploy/alerts.yml");
-        let hasty =
-            rules.replace("backlog_seconds) > 300\n        for: 2m", "backlog_seconds) > 3\n        for: 1s");
+        let hasty = rules.replace("backlog_seconds) > 300", "backlog_seconds) > 3");
         assert_ne!(hasty, rules);
+        let hasty = hasty.replace("for: 2m", "for: 1s").replace("for: 30s", "for: 1s");
         fs::write(cluster.dir.join("alerts.yml"), hasty).unwrap();
-        let brokers = cluster.nodes("broker").into_iter().map(|node| cluster.http_port(&node.name));
-        let targets: Vec<_> = brokers.map(|port| format!("127.0.0.1:{port}")).collect();
+        let job = |role| {
+            let ports = cluster.nodes(role).into_iter().map(|node| cluster.http_port(&node.name));
+            let targets: Vec<_> = ports.map(|port| format!("127.0.0.1:{port}")).collect();
+            json!({ "job_name": format!("ledgerline-{role}"), "static_configs": [{ "targets": targets }] })
+        };
         let config = json!({
             "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
             "rule_files": ["alerts.yml"],
-            "scrape_configs": [{ "job_name": "ledgerline-broker", "static_configs": [{ "targets": targets }] }],
+            "scrape_configs": [job("meta"), job("storage"), job("broker")],
         });
         fs::write(cluster.dir.join("prometheus.yml"), config.to_string()).unwrap();
         let mut command = prometheus();
@@ -34,6 +37,18 @@ impl Prometheus {
             .args(["--config.file=prometheus.yml", "--storage.tsdb.path=series"]);
         command.arg(format!("--web.listen-address=127.0.0.1:{port}"));
         Self { port, _process: Process::spawn(&mut command, &cluster.dir.join("prometheus.log")) }
+    }
+
+    /// Waits until exactly these alerts page.
+    #[track_caller]
+    fn pages(&self, alerts: &[&str]) {
+        let pages = |names: &str| {
+            format!(
+                r#"(count(ALERTS{{severity="page",alertstate="firing",alertname=~"{names}"}}) or vector(0))"#
+            )
+        };
+        let (wanted, all) = (pages(&alerts.join("|")), pages(".+"));
+        self.sees(&format!("{wanted} == {all}"), alerts.len() as u64);
     }
 
     /// Waits until the query gives exactly one series, with this value.
@@ -59,6 +74,27 @@ fn subscribe(cluster: &Cluster, topic: &str, name: &str) {
 }
 
 #[test]
+fn a_lost_zone_and_each_outage_that_follows_it_page() {
+    let mut cluster = Cluster::up("--racks 3 --meta 3 --storage 6 --brokers 2 --shards 8");
+    let prometheus = Prometheus::watch(&cluster);
+    cluster.kill("storage-0");
+    prometheus.sees("count(ledgerline_storage_quorum_seats > 0)", 5);
+    prometheus.sees("sum(domain:quorum_seats)", 3);
+    prometheus.pages(&[]);
+
+    ["meta-0", "storage-3", "broker-0"].into_iter().for_each(|node| cluster.kill(node));
+    prometheus.pages(&["NoSpareMember", "NoSpareStorage", "NoSpareBroker"]);
+    cluster.kill("broker-1");
+    prometheus.pages(&["NoSpareMember", "NoSpareStorage", "NoBrokerReady"]);
+    // Two nodes are left, but they are in one rack.
+    ["storage-1", "storage-4"].into_iter().for_each(|node| cluster.kill(node));
+    prometheus.pages(&["NoSpareMember", "StorageWithoutQuorum", "NoBrokerReady"]);
+
+    ["meta-0", "storage-0", "storage-1", "broker"].into_iter().for_each(|nodes| cluster.launch(nodes));
+    prometheus.pages(&[]);
+}
+
+#[test]
 fn a_lagging_subscription_pages_through_a_takeover_and_its_drops_are_reported() {
     let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 2 --shards 8");
     let prometheus = Prometheus::watch(&cluster);
@@ -76,7 +112,7 @@ fn a_lagging_subscription_pages_through_a_takeover_and_its_drops_are_reported() 
         prometheus.sees(r#"pulsar_msg_backlog{topic="persistent://public/default/warehouse-3"}"#, 3);
         prometheus.sees(&is_paged.replace('}', r#",subscription="billing"}"#), 1);
         cluster.kill("broker-1");
-        prometheus.sees("sum(up)", 1);
+        prometheus.sees(r#"sum(up{job="ledgerline-broker"})"#, 1);
     }
 
     assert_eq!(cluster.admin("POST namespaces/public/default/messageTTL", "1").status, 204);

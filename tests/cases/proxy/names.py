@@ -77,4 +77,18 @@ def names_that_gain_addresses(folder):
     return is_served, f"the proxy has {'found' if is_served else 'not found'} its brokers"
 
 
-CASES = (names_that_only_the_system_knows, names_that_gain_addresses)
+def metrics_count_the_brokers(folder):
+    """The alert ProxyWithoutBrokers goes by this series. No broker has an address at first."""
+
+    def brokers():
+        counts = re.findall(r"(?m)^haproxy_backend_active_servers\{.*\} (\d+)", str(http("http://127.0.0.1:8405/metrics")[1]))
+        return max(map(int, counts), default=None)
+
+    records = {}
+    start(folder, "", records)("could not resolve address")
+    says_none = wait_until(lambda: brokers() == 0, 60)
+    records.update({A: socket.inet_aton("127.0.0.1")})
+    return says_none and wait_until(brokers, 60), f"the proxy said that it had no broker: {says_none}; it now counts {brokers()}"
+
+
+CASES = (names_that_only_the_system_knows, names_that_gain_addresses, metrics_count_the_brokers)

@@ -27,6 +27,7 @@ impl Proxy {
         let servers: String = cluster.names(Role::Broker).iter().map(server).collect();
         let address = format!("127.0.0.1:{}", stage.args.base_port - 1);
         let adapt = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+            ["bind", ":8405"] => format!("    bind abns@metrics-{}\n", stage.args.base_port),
             ["bind", ..] => format!("    bind {address}\n"),
             ["server", "broker1", ..] => format!("    option allbackups\n{servers}"),
             ["server", ..] | ["default-server", "check-ssl", ..] => String::new(),

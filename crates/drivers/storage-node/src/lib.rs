@@ -65,7 +65,7 @@ pub fn run(config: Config) -> Result<(), Error> {
     let outcome = runtime.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
-        let status = Arc::new(NodeStatus::default());
+        let status = Arc::new(NodeStatus::new(&config));
         let hosts = transport::browser::Hosts::new(
             config.allowed_hosts.iter().map(String::as_str).chain([config.advertise.as_str()]),
         );

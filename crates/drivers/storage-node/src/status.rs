@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use control::lease::{Premise, Question, Seating};
 use ledger::meta::LimitsVersion;
 use ledger::{GenerationId, Incarnation, Key, Revision, RollCallId, ShardId};
+use storage_engine::reconciler::Progress;
 use storage_engine::{Inventory, Maintenance, MaintenanceResult};
 use transport::status::axum::extract::{Path, State};
 use transport::status::axum::http::{StatusCode, Uri};
@@ -16,27 +17,29 @@ use crate::awaiting::{Desk, SURVEY_PATH};
 use crate::hub::Hub;
 use crate::limits_keeper::SharedWord;
 use crate::reconcile::Reconciling;
-use crate::{Directory, Server};
+use crate::{Config, Directory, Server};
 
 pub struct NodeStatus {
     pub word: SharedWord,
     pub desk: Desk,
+    name: String,
+    rack: Option<String>,
     waiting_for: Mutex<&'static str>,
     serving: OnceLock<(Arc<Hub>, Arc<Directory>, Arc<Reconciling>)>,
 }
 
-impl Default for NodeStatus {
-    fn default() -> Self {
+impl NodeStatus {
+    pub fn new(config: &Config) -> Self {
         Self {
             word: SharedWord::default(),
             desk: Desk::default(),
+            name: config.name.to_string(),
+            rack: config.rack.clone(),
             waiting_for: Mutex::new("etcd"),
             serving: OnceLock::new(),
         }
     }
-}
 
-impl NodeStatus {
     pub fn waiting_for(&self, what: &'static str) {
         *self.waiting_for.lock().expect("a panic ends the process") = what;
     }
@@ -58,6 +61,25 @@ impl NodeStatus {
             .route("/holdings/{key}", get(holdings))
             .route("/admits-loss/{key}", get(admits_loss));
         transport::status::router(self.clone()).merge(own.with_state(self.clone()))
+    }
+
+    /// Lets the alerts count the ack quorums that are left, whether or not any broker runs.
+    fn export_quorum(&self, progress: &Progress, is_full: bool, metrics: &mut Metrics) {
+        let takes_writes = self.ready().is_ok() && progress.is_active && !progress.lacks_rack && !is_full;
+        let (domain, seats) = match (&self.rack, progress.rack_limit) {
+            (Some(rack), Some(limit)) => (rack, limit),
+            _ => (&self.name, 1),
+        };
+        metrics.gauge(
+            "storage_ack_quorum",
+            "Nodes that must sync an entry before its receipt",
+            progress.ack_quorum,
+        );
+        metrics.table(
+            "ledgerline_storage_quorum_seats",
+            "Seats of an ack quorum that this node's failure domain may fill, or 0 if this node takes no writes",
+            [(Arc::new(vec![("domain", domain.clone())]), if takes_writes { seats as f64 } else { 0.0 })],
+        );
     }
 }
 
@@ -154,6 +176,7 @@ impl Status for NodeStatus {
         let Some((hub, directory, reconciling)) = self.serving.get() else { return };
         reconciling.metrics(metrics);
         let stats = hub.call(|core, _| core.node.stats());
+        self.export_quorum(&reconciling.progress(), stats.full, metrics);
         let mut counter = |name, help, value| metrics.counter(&format!("storage_{name}"), help, value);
         counter("entries_appended", "Entries taken from owners", stats.entries_appended);
         counter("appended_bytes", "Payload bytes taken from owners", stats.bytes_appended);

@@ -55,6 +55,12 @@ pub struct Progress {
     pub racks: u64,
     /// This node names no rack, and so gets no seats, because the others' racks limit them.
     pub lacks_rack: bool,
+    /// The node is neither draining nor forgotten.
+    pub is_active: bool,
+    /// How many nodes must have synced an entry before its receipt is sent.
+    pub ack_quorum: u64,
+    /// How many of those nodes may be in one rack, if the racks set a limit.
+    pub rack_limit: Option<u64>,
     /// Generations on this disk that belong to a history which the metadata store does not have.
     pub foreign: u64,
     /// Payload bytes fetched from other nodes since the process started.

@@ -153,6 +153,9 @@ impl Reconciler {
             badly_spread: named().filter(|state| state.is_badly_spread).count() as u64,
             racks: racks.count() as u64,
             lacks_rack: own.is_some_and(|own| !racks.admits(self.cx.replication, own.rack.as_ref(), [])),
+            is_active: own.is_some_and(|own| own.state == StorageState::Active),
+            ack_quorum: self.cx.replication.ack_quorum() as u64,
+            rack_limit: racks.limit(self.cx.replication).map(|limit| limit as u64),
             foreign: self.cx.generations.values().filter(|state| state.is_foreign).count() as u64,
             ..self.cx.counts
         }
