@@ -1,6 +1,7 @@
 # The broker's time in each entry
 
-**Verdict: the ledger's writer dates each entry as it first leaves for the seats, and storage keeps that time. A receipt under a time to live waits for nothing, unless it is late. This stands.**
+**Verdict: each entry carries the time of its append, which feeds and searches by time use. An entry that a takeover recovers expires by the time of that takeover, and no receipt waits for a time to be saved.
+The list of recovered entries' own times, which the middle of this entry describes, [is withdrawn](#the-list-was-withdrawn).**
 `cargo test -p pulsar clocks::` and the cases of `expiry` show it. [The timeline](stored-time.md) still answers every question about times without a read.
 
 ## The problem
@@ -55,3 +56,22 @@ as they could when a resend had the whole limit. So some resend comes after a la
 ## A wrong guess
 
 The first version let a recovered entry's time speak for all before it. But an earlier entry may have been confirmed late, and been acknowledged under a newer time. The list now never goes below the last saved time.
+
+## The list was withdrawn
+
+The list tried to give both answers for disks that cannot tell the two cases apart, and chose between them by a timer. Two wrong answers were left: [a device's late resend was stored twice](bugs/a-late-resend-got-a-receipt-for-an-expired-message.md),
+and [a resend prolonged its neighbours](bugs/a-resend-prolongs-its-neighbours.md) although the promise said that they would expire. A message that was safely stored could also be reported as failed.
+
+| Option | Outcome |
+|---|---|
+| Strike entries off the list one by one | Not built. It mends the neighbours, and makes more resends late, so more are refused or doubled. |
+| Every receipt under a limit waits for a commit | Exact, and [measured before](bugs/younger-after-a-takeover.md): the median publish took 7.7 ms instead of 4.2, and sends timed out beside a snapshot on slow disks. |
+| **Date every recovered entry by its takeover** | Chosen. In doubt the message is kept. What a broker confirmed in its last 80 ms may outlive its limit by the outage, and promise 4 says so. |
+
+That deleted the list, its two records, the guests' lists, the refusal of late resends with its two workarounds, and the wait of new messages behind outlived ones. It also showed that a receipt which slow disks have
+delayed need not wait for a commit: whoever lacks the entry's time goes by the closing of its ledger, which is later than any receipt. So a time to live now costs a publish nothing.
+
+Release 0.1.0's records of the list are still read, and ignored.
+
+The simulator holds the new rule from both sides. An entry that was appended after its owner's last write to the state ledger may not expire until a whole limit after the takeover; the planted bug
+`recovered-entry-keeps-its-age` breaks that. An entry whose time is known to be saved must expire by that time. Between the two it accepts either date, where it used to accept the later one only after a resend.

@@ -1,5 +1,9 @@
 # A late resend got a receipt for a message that had expired unseen
 
+**Mended by [dating every recovered entry by its takeover](../append-time.md#the-list-was-withdrawn).** No such entry expires in the outage, so every resend gets its receipt and none is stored again. The tests are
+`a_recovered_message_is_delivered_in_its_turn_and_every_clients_late_resend_gets_its_receipt`, `a_resend_after_a_long_outage_gets_its_receipt_and_reaches_the_feed`, and the cases `expiry/reader-gets-a-late-resend-once`,
+`expiry/python-resends-late`, `expiry/go-resends-late` and `expiry/device-resends-late`. What follows is the first fix, which has been deleted.
+
 **Found by** a review of the promises, and shown with Python's client. A message was on the disks when its broker died, and the outage outlasted its time to live. Another producer came back first, so the subscription dropped
 the message and went on. Then the resend was acknowledged.
 
@@ -9,7 +13,7 @@ the message and went on. Then the resend was acknowledged.
 to deliver the entry breaks the order, and to store it again shows readers two copies. C++'s client fails a send only if it is called damaged, so Python reports `ChecksumError`.
 
 **The same in a feed.** There even a prompt resend was acknowledged and never delivered, since it gave a new life only to its source's entry. It now gives one to the feed's recovered pointers too. Nothing says which is its own,
-so all of them count as stored at the takeover. What a feed has dropped is noted in its sources. The test is `a_resend_after_a_long_outage_reaches_the_feed_or_fails`.
+so all of them count as stored at the takeover. What a feed has dropped is noted in its sources.
 
 **Cost.** The state ledger has a new record. At first the producer had to attach again after each refusal, and an independent test found that 257 of them took 27 s. It now stays, since the refused send leaves no gap. The send also fails if another subscription has had the message.
 
@@ -20,10 +24,8 @@ A device's resend did not even give its entry a new life. Its guest now remember
 
 **What is left.** A reader then sees both copies, as does a subscription that had the first before the outage. The guest's list is a new record, so that it outlives a second takeover (`expiry/device-resends-after-two-takeovers`).
 
-**Tests.** `the_resend_of_a_message_that_has_expired_unseen_fails_and_its_producer_goes_on`, the case `expiry/resend-after-its-message-expired`, `gos_late_resend_after_a_long_outage_gets_no_receipt`, `a_replicators_late_resend_fails_and_its_next_attempt_is_a_new_message`, and the cases `expiry/go-resends-after-its-message-expired`, `expiry/device-resends-after-a-long-outage` and `expiry/device-resends-after-its-message-expired`.
-
-## What no broker can mend
+## Why the first fix could not serve devices
 
 A device's late resend has three possible answers. To acknowledge it alone confirms a message that the subscription will never get. To store it shows readers two copies, and the first cannot be hidden, since one may have read it.
 To refuse it is right, but MQTT 3.1.1 can only hang up, and the device then resends for ever. Version 5 has a code for it, but Paho 2.1 for Python ignores the code of a `PUBREC` and reports success, which would turn the copy into a loss.
-So it is stored, and the case `expiry/reader-gets-a-late-resend-once` is expected to fail.
+So it was stored.

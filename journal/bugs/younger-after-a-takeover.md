@@ -1,6 +1,6 @@
 # A message outlived its time to live after a takeover
 
-**Mended by [the broker's time in each entry](../append-time.md).** What follows is from before that.
+**This is now a term of promise 4.** [An exact date](../append-time.md#the-list-was-withdrawn) cost either every publish or a resend's right answer. What follows is the first fix, which has been deleted.
 
 **How it showed.** Under a limit of 6 s, a message was delivered 47 s after its receipt. Its broker had died just after sending that.
 
@@ -46,5 +46,5 @@ We then let a commit that somebody waits for begin while earlier ones are in fli
 
 We judge the new bug to be the worse one. A send that times out may be stored all the same, so an application that repeats it has it twice, and that would reach users who never set a time to live. The old bug keeps a few messages for too long.
 
-**Test.** `an_acknowledged_entry_is_not_made_younger_by_a_takeover`. The simulator no longer lets a takeover date an acknowledged entry anew.
+**Test.** `an_entry_whose_owner_outlives_it_by_a_tenth_of_a_second_is_not_made_younger_by_a_takeover` and
 `a_time_to_live_that_is_first_set_after_the_owner_died_counts_from_the_receipt`.

@@ -37,6 +37,14 @@ def received(cluster):
     return texts
 
 
+def received_with_a_later_one(cluster):
+    """What the subscription gets ahead of a message that is published now."""
+    cluster.publish(["other"])
+    texts = received(cluster)
+    require(texts[-1:] == ["other"], "the later message was not delivered")
+    return texts[:-1]
+
+
 def outage(cluster, owner):
     """The owner dies, and no other broker runs until the time to live has passed."""
     others = [name for name in cluster.named("broker") if name != owner]
@@ -49,12 +57,12 @@ def outage(cluster, owner):
 
 @case
 def limit_is_set_after_a_crash(site):
-    """A broker dies just after a receipt, and a time to live is first set afterwards. Control: it dies a second later."""
+    """A broker dies once it has saved a message's time, and a time to live is first set afterwards."""
     cluster = Cluster(site)
     subscribe(cluster).close()
     owner = cluster.owner()
     cluster.publish(["scan"])
-    time.sleep(CONTROL)
+    subscribe(cluster).close()  # The answer waits for a commit, which has the time.
     outage(cluster, owner)
     # A broker refuses what may have waited for it while it stood still.
     is_set = lambda: cluster.http("POST", f"/admin/v2/{TTL}", TTL_SECONDS)[0] == 204
@@ -97,8 +105,8 @@ for line in sys.stdin:
 
 
 @case
-def resend_after_its_message_expired(site):
-    """Python resends only once its message has expired unseen, behind another producer's. Control: it resends at once."""
+def python_resends_late(site):
+    """After an outage longer than the time to live, Python resends only once a later message has been delivered. Control: at once."""
     cluster = Cluster(site)
     cluster.admin("POST", TTL, TTL_SECONDS)
     subscribe(cluster).close()
@@ -115,22 +123,19 @@ def resend_after_its_message_expired(site):
             if not CONTROL:
                 sender.send_signal(signal.SIGSTOP)
             outage(cluster, owner)
-            if not CONTROL:
-                cluster.publish(["other"])
-                require(received(cluster) == ["other"], "the later message was not delivered")
+            early = [] if CONTROL else received_with_a_later_one(cluster)
             sender.send_signal(signal.SIGCONT)
-            result, texts = sender.stdout.readline().strip(), received(cluster)
+            result, texts = sender.stdout.readline().strip(), early + received(cluster)
             print("next", file=sender.stdin, flush=True)
             goes_on = "Ok" in sender.stdout.readline() + sender.stdout.readline()
         finally:
             sender.kill()
-    is_honest = result != "Ok" or "scan" in texts
-    return is_honest and goes_on, f"the send ended as {result}, the subscription got {texts}, and the next succeeded: {goes_on}"
+    return (result, texts, goes_on) == ("Ok", ["scan"], True), f"the send ended as {result}, the subscription got {texts}, and the next succeeded: {goes_on}"
 
 
 @case
-def go_resends_after_its_message_expired(site):
-    """The same with Go, which can fail no single send."""
+def go_resends_late(site):
+    """The same with Go."""
     cluster = Cluster(site)
     cluster.admin("POST", TTL, TTL_SECONDS)
     subscribe(cluster).close()
@@ -146,15 +151,13 @@ def go_resends_after_its_message_expired(site):
     if not CONTROL:
         sender.send_signal(signal.SIGSTOP)
     outage(cluster, owner)
-    if not CONTROL:
-        cluster.publish(["other"])
-        require(received(cluster) == ["other"], "the later message was not delivered")
+    early = [] if CONTROL else received_with_a_later_one(cluster)
     sender.send_signal(signal.SIGCONT)
-    result, texts = hear("acked", "failed"), received(cluster)
+    result, texts = hear("acked", "failed"), early + received(cluster)
     print("send p first=2", file=sender.stdin, flush=True)
     later = hear("acked", "failed")
     sender.kill()
-    return (result.startswith("failed") or texts != []) and later.startswith("acked"), f"it said {[result, later]}, and the subscription got {texts}"
+    return result.startswith("acked") and len(texts) == 1 and later.startswith("acked"), f"it said {[result, later]}, and the subscription got {texts}"
 
 
 def device_resends_after_an_outage(site, is_late, fails_again=False, has_reader=False):
@@ -173,12 +176,12 @@ def device_resends_after_an_outage(site, is_late, fails_again=False, has_reader=
     time.sleep(0.3)
     truck.leave()
     outage(cluster, owner)
+    early = []
     if fails_again:
-        require(not received(cluster), "the message has not expired")
+        early += received(cluster)
         cluster.restart(cluster.owner(), signal.SIGKILL)
     if is_late:
-        cluster.publish(["other"])
-        require(received(cluster) == ["other"], "the later message was not delivered")
+        early += received_with_a_later_one(cluster)
     truck.client.connect("127.0.0.1", MQTT_PORT + int(cluster.owner()[-1]))
     truck.client.loop_start()
     if CONTROL:
@@ -190,7 +193,7 @@ def device_resends_after_an_outage(site, is_late, fails_again=False, has_reader=
         while reader.has_message_available():
             copies += reader.read_next().data() == b"scan"
         return copies == 1, f"a reader gets {copies} copies"
-    texts = received(cluster)
+    texts = early + received(cluster)
     return texts == ["scan"], f"of a message that had just been acknowledged, the subscription got {texts}"
 
 
@@ -201,7 +204,7 @@ def device_resends_after_a_long_outage(site):
 
 
 @case
-def device_resends_after_its_message_expired(site):
+def device_resends_late(site):
     """The same, once another's later message has been delivered."""
     return device_resends_after_an_outage(site, True)
 
@@ -214,7 +217,7 @@ def device_resends_after_two_takeovers(site):
 
 @case
 def reader_gets_a_late_resend_once(site):
-    """A device's message has expired unseen before its resend, and retention has kept it."""
+    """The same as `device-resends-late`, as a reader sees it."""
     return device_resends_after_an_outage(site, True, has_reader=True)
 
 

@@ -283,7 +283,7 @@ def resend_after_a_deletion(folder):
 
 
 def message_behind_a_resend_expires(folder):
-    """Another producer's message had its receipt just before an outage that outlasts the time to live. Control: nobody resends."""
+    """Another producer's message had its time saved just before an outage that outlasts the time to live. Control: nobody resends."""
     with serving(folder) as cluster, Script(cluster) as first, Script(cluster) as second:
         cluster.must("POST", "namespaces/public/default/messageTTL", 16)
         cluster.must("PUT", f"{PATH}/subscription/billing")
@@ -292,6 +292,7 @@ def message_behind_a_resend_expires(folder):
         second.name = second.attach(TOPIC)[2]
         first.expect(SEND_RECEIPT, send)
         second.send(b"stale")
+        cluster.must("PUT", f"{PATH}/subscription/audit")  # The answer waits for a commit, which has the time.
         cluster.kill("broker")
         time.sleep(20)
         cluster.up("broker")

@@ -202,6 +202,8 @@ pub enum Bug {
     MisreadsState,
     /// A message counts as stored at the time that its producer's clock shows.
     TrustProducersClock,
+    /// An entry that a takeover recovers expires by the time of its append, so its resend may find it gone.
+    RecoveredEntryKeepsItsAge,
     /// A broker that cannot reach storage stands aside although no other can either.
     #[strum(props(caught_by = "a_broker_that_stands_aside_needlessly_is_caught"))]
     AsideWithoutHeir,

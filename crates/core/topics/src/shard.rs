@@ -42,7 +42,7 @@ pub struct Shard {
     pub writer: Writer,
     /// What waits for its log.
     pub pending: Pending,
-    /// For each producer, how many actions wait for the times of its entries to be saved.
+    /// For each producer, how many actions wait for a commit.
     pub postponed_actions: BTreeMap<Address, usize>,
     /// For some producers, the receipts of a message's chunks that wait for its last one.
     pub held_receipts: BTreeMap<Address, HeldReceipts>,

@@ -67,25 +67,6 @@ impl Checker {
         sender.abandoned_below = sender.abandoned_below.max(serial);
     }
 
-    /// A send is refused as the resend of a message that has expired.
-    pub fn on_expired_resend(&mut self, topic: usize, body: &Bytes) {
-        let has_strayed = self.has_strayed(self.topics[topic].shard);
-        let topic = &mut self.topics[topic];
-        let is_stored =
-            |topic: &super::Topic| topic.log.iter().any(|stored| is_same(&stored.payload.bytes, body));
-        let has_ttl = self.retention.is_some_and(|retention| retention.ttl_seconds.is_some());
-        ensure!(has_ttl, RightAnswer, "{} has no time to live, but a send is refused as expired", topic.name);
-        if !(topic.is_forgotten || has_strayed) {
-            topic.expose_until(self.now, &mut self.ledgers, "a refused producer", is_stored);
-            ensure!(
-                topic.log.iter().any(|stored| stored.expired && is_same(&stored.payload.bytes, body)),
-                RightAnswer,
-                "{}: a send is refused as expired before its time",
-                topic.name
-            );
-        }
-    }
-
     /// An application publishes a new message with the bytes of this one.
     pub fn on_repeat(&mut self, label: &Label) {
         let sender = &mut self.topics[label.topic].senders[usize::from(label.sender)];

@@ -315,7 +315,6 @@ impl Checker {
         (topic.is_forgotten, topic.ledger, topic.log) = (true, None, Vec::new());
         topic.ids = ids::Ids::default();
         topic.receipts_since.clear();
-        topic.closed_unsaved.clear();
         topic.times_forgotten += 1;
         self.subscriptions.retain(|(topic, _), _| *topic != index);
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledger::meta::{Swap, Trim};
-use ledger::{ClosedGeneration, GenerationId, Key, NodeName, Position, Seat, ShardId};
+use ledger::{ClosedGeneration, GenerationId, Key, LedgerId, NodeName, Position, Seat, ShardId};
 use records::Retention;
 use storage_engine::Maintenance;
 
@@ -59,6 +59,20 @@ impl Checker {
         for topic in self.topics.iter_mut().filter(|topic| topic.shard == swap.shard && !topic.is_forgotten) {
             let extent = swap.closed.as_ref().and_then(|closed| closed.ledgers.get(&topic.ledger?));
             topic.close(now, &mut self.ledgers, generation, extent.map_or(0, |extent| extent.entries));
+        }
+        let successor = swap.record.open.as_ref().map(|open| open.tenure);
+        if let Some(closed) = swap.closed.as_ref().filter(|closed| Some(closed.tenure) != successor) {
+            self.note_recovery(swap.shard, closed);
+        }
+    }
+
+    fn note_recovery(&mut self, shard: ShardId, closed: &ClosedGeneration) {
+        let last = closed.ledgers.get(&LedgerId::STATE).and_then(|extent| extent.entries.checked_sub(1));
+        let last = last.map(|entry| Position { generation: closed.id, entry });
+        let written = last.and_then(|position| self.ledgers.written((shard, LedgerId::STATE), position));
+        let state_written_at = written.map_or(0, |written| written.at);
+        for topic in self.topics.iter_mut().filter(|topic| topic.shard == shard) {
+            topic.recover(closed, state_written_at);
         }
     }
 

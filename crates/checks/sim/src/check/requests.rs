@@ -164,7 +164,6 @@ impl Checker {
         let publisher = self.publishers.get_mut(&(socket, send.producer_id)).expect("it has attached");
         publisher.unanswered.push_back((send.sequence_id, body.bytes.clone(), self.now));
         let label = Label::of(&body.bytes).expect("every send has a label");
-        self.topics[publisher.topic].note_send(label);
         let sender = &mut self.topics[publisher.topic].senders[usize::from(label.sender)];
         sender.sent.insert((body.crc, body.bytes.clone()));
     }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{GenerationId, LedgerId, Payload, Position, ShardId, Tenure};
+use ledger::{ClosedGeneration, GenerationId, LedgerId, Payload, Position, ShardId, Tenure};
 use message::Metadata;
 use pulsar_wire::MessageId;
 
@@ -31,8 +31,8 @@ pub struct Stored {
     pub logged_at: Step,
     /// A true time by which it was stored, as far as the present owner can know.
     pub dated_millis: u64,
-    /// When its generation was closed, unless the state ledger was known to hold its time by then.
-    pub closed_millis: Option<u64>,
+    /// The earliest time from which its time to live may count.
+    lives_from_millis: u64,
     pub trimmed: bool,
     /// When it was first seen to be deleted. A subscription that skips it for a backlog limit does not show that.
     pub trimmed_at: Step,
@@ -54,8 +54,6 @@ pub struct Topic {
     pub ids: Ids,
     /// The state ledger is known to hold the times of the entries before this.
     saved: Ordinal,
-    /// The first entry with each label, of those whose generations were closed before their times were known to be saved.
-    pub closed_unsaved: BTreeMap<Label, Ordinal>,
     /// By their ids.
     pub senders: Vec<Sender>,
     /// The last send that each producer has had stored.
@@ -107,7 +105,6 @@ impl Topic {
             log: Vec::new(),
             ids: Ids::default(),
             saved: 0,
-            closed_unsaved: BTreeMap::new(),
             senders: Vec::new(),
             latest_sends: BTreeMap::new(),
             numbers: BTreeMap::new(),
@@ -142,7 +139,7 @@ impl Topic {
 
     pub fn expire_before(&mut self, millis: u64) {
         self.expired_before = millis;
-        self.log.iter_mut().for_each(|stored| stored.expired = stored.written_millis < millis);
+        self.log.iter_mut().for_each(|stored| stored.expired = stored.lives_from_millis < millis);
     }
 
     /// The first entry of the message that ends at `ordinal`.
@@ -204,25 +201,23 @@ impl Topic {
         );
         self.extend(now, ledgers, generation, entries);
         let first = self.log.partition_point(|stored| stored.position.generation < generation);
-        for (ordinal, stored) in self.log.iter_mut().enumerate().skip(first.max(self.saved)) {
-            stored.closed_millis = Some(ledgers.wall_millis);
-            let label = Label::of(&stored.payload.bytes).expect("the tap has read it before");
-            self.closed_unsaved.entry(label).or_insert(ordinal);
+        // Whoever cannot find an entry's time in the state ledger goes by this one.
+        self.log.iter_mut().skip(first.max(self.saved)).for_each(|it| it.dated_millis = ledgers.wall_millis);
+    }
+
+    /// A successor has closed a generation whose owner last wrote to the state ledger at `state_written_at`. No later
+    /// entry can have had its time saved, and each may yet get its first receipt. So its whole life is still ahead.
+    pub fn recover(&mut self, closed: &ClosedGeneration, state_written_at: Step) {
+        let own = self.log.iter_mut().rev().take_while(|stored| stored.position.generation == closed.id);
+        for stored in own.take_while(|stored| stored.written_at > state_written_at) {
+            stored.lives_from_millis = stored.lives_from_millis.max(closed.closed_at.0);
+            stored.expired = stored.lives_from_millis < self.expired_before;
         }
     }
 
     /// A request that came at `step` has been told that it is durable, and so is all that the shard knew by then.
     pub fn note_saved(&mut self, step: Step) {
         self.saved = self.saved.max(self.length_at(step));
-    }
-
-    /// A producer sends this again. If a takeover has recovered it, that may be for its first receipt. So it counts as
-    /// stored at the takeover, and so do the entries that were recovered behind it.
-    pub fn note_send(&mut self, label: Label) {
-        let Some(&first) = self.closed_unsaved.get(&label) else { return };
-        for stored in &mut self.log[first..] {
-            stored.dated_millis = stored.dated_millis.max(stored.closed_millis.unwrap_or(0));
-        }
     }
 
     fn entries_in(&self, generation: GenerationId) -> u64 {
@@ -272,7 +267,7 @@ impl Topic {
                 written_millis: written.millis,
                 logged_at: now,
                 dated_millis,
-                closed_millis: None,
+                lives_from_millis: written.millis,
                 trimmed: false,
                 trimmed_at: Step::MAX,
                 trimmed_by: None,

@@ -204,18 +204,6 @@ impl Producer {
         if refusal.error() == ServerError::ProducerBlockedByQuota {
             probe::reached("client: a producer is held back by a backlog");
         }
-        if refusal.message.contains("time to live") && !self.instance.pending.is_empty() {
-            ensure!(
-                refusal.error() == ServerError::ProducerFailedByQuota,
-                RightAnswer,
-                "{refusal:?} fails no send"
-            );
-            // Otherwise the send that has expired may have timed out since, or be the namesake's.
-            if self.plan.send_timeout.is_none() && self.namesake.is_none() {
-                env.checker.on_expired_resend(self.plan.topic, &self.instance.pending[0].body.bytes);
-            }
-            self.fail_pending(env);
-        }
         if refusal.error() == ServerError::ProducerFenced {
             ensure!(self.has_asked_for_exclusive, RightAnswer, "a producer is refused for good: {refusal:?}");
             if self.instance.topic_epoch.is_some() {
@@ -459,21 +447,6 @@ impl Producer {
                     &sent.body,
                     sent.times_forgotten,
                 );
-            }
-            // Go's client would bring it again for ever, and so must never be told this.
-            Command::SendError(error)
-                if error.message.contains("time to live")
-                    && self.expired == 0
-                    && session.links.kind != Kind::Go =>
-            {
-                let refused = self.instance.pending.pop_front().expect("it is the oldest");
-                ensure!(
-                    error.sequence_id == oldest.sequence_id.max(oldest.highest_sequence_id),
-                    Order,
-                    "{error:?} comes while {} has no answer",
-                    oldest.sequence_id
-                );
-                session.env.checker.on_expired_resend(self.plan.topic, &refused.body.bytes);
             }
             Command::SendError(error) if error.error() == ServerError::Checksum => self.transmit(session, 0),
             // Java's client fails the chunk at once. The others resend it until it times out.

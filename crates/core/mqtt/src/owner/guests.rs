@@ -67,7 +67,6 @@ impl Host<'_> {
                 Err(refusal) => return Err(TopicNews::Refused(Objection::OverLimit(refusal.to_string()))),
             },
         };
-        returns::forget_expired_ids(guest, store);
         returns::forget_restored_ids(guest, store);
         store.change(DeviceRecord::Joined { guest, name, birth, epoch });
         returns::note_restore(guest, store);

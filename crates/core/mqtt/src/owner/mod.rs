@@ -215,11 +215,6 @@ impl Owner {
             }
             GuestAsk::Publish { settled, first, publications } => {
                 let stored = if guest.epoch == epoch { guest.stored } else { 0 };
-                if !(guest.recovered.is_empty() || asker.is_home())
-                    && let Some(news) = returns::answer_after_takeover(number, settled, store)
-                {
-                    return store.post_when_durable(asker.answer(topic, news));
-                }
                 let batch = Batch { guest: number, epoch, stored, settled, first, publications };
                 self.inlets.publish((shard, topic), &asker, batch, lane, out);
             }

@@ -143,11 +143,6 @@ pub fn habits_of(connect: &Connect) -> Habits {
         numbers_before_attaching: is_old_cpp
             || (dialect == Dialect::Cpp && cpp_release(connect).lt(FIRST_CPP_THAT_AWAITS_ITS_COUNT)),
         hides_reconnections,
-        repeats_forbidden_sends: dialect == Dialect::Cpp
-            || is_old_cpp
-            || go_version(connect).is_some()
-            || (is_old && release(&connect.client_version).lt([2, 8])),
-        fails_damaged_sends: dialect == Dialect::Cpp,
         shows_acked_messages: is_old_cpp || dialect.habits().acks_by_index,
         drops_chunks_below_its_ack: may_be_java,
         drops_during_its_seek: may_be_java,

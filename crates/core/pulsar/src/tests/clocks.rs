@@ -1,7 +1,7 @@
 //! Producers whose clocks are wrong.
 
 use ledger::WallTime;
-use pulsar_wire::{AckId, Command, Connect, MessageId, Producer, Seek, ServerError, SubType, Subscribe};
+use pulsar_wire::{AckId, Command, Connect, MessageId, Producer, Seek, SubType, Subscribe};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use records::Retention;
@@ -112,14 +112,14 @@ fn resend(rig: &mut Rig) {
 }
 
 #[test]
-fn an_entry_whose_time_was_not_saved_expires_by_the_time_that_it_carries() {
+fn an_entry_whose_time_was_not_saved_counts_as_stored_at_the_first_takeover() {
     for takeovers in 0..3 {
         let mut rig = after_an_outage(20_000);
         for _ in 0..takeovers {
             rig.wait(100);
             rig.crash();
         }
-        assert_live_for(&mut rig, 40_000 - 100 * takeovers, &[0, 1]);
+        assert_live_for(&mut rig, 60_000 - 100 * takeovers, &[0, 1]);
     }
 }
 
@@ -128,9 +128,6 @@ fn an_entry_that_is_first_acknowledged_after_a_long_outage_counts_as_stored_at_t
     for (outage, crashes) in [(20_000, false), (20_000, true), (HOUR, false), (HOUR, true)] {
         let mut rig = after_an_outage(outage);
         rig.wait(20_000);
-        if outage == HOUR {
-            assert_eq!(rig.unacked(), [0; 0]);
-        }
         if crashes {
             rig.crash();
         }
@@ -146,15 +143,15 @@ fn an_entry_that_is_first_acknowledged_after_a_long_outage_counts_as_stored_at_t
     }
 }
 
-/// A takeover has recovered the message with this id after its time to live, and it is acked.
+/// The message with this id has outlived its time to live in an outage, and is acked.
 fn with_an_outlived_entry() -> (Rig, MessageId) {
     let mut rig = rig();
     limit(&mut rig, 60);
     rig.consume(A, subscribe(SubType::Exclusive), 10);
     let id = rig.fill(1)[0];
-    // The ack is saved, and the time of the next message is not.
     rig.ask(A, ack(&[id]));
     let last = rig.fill(1)[0];
+    rig.wait(100);
     rig.now.wall.0 += HOUR;
     rig.crash();
     rig.consume(A, subscribe(SubType::Exclusive), 0);
@@ -163,7 +160,7 @@ fn with_an_outlived_entry() -> (Rig, MessageId) {
 }
 
 #[test]
-fn a_clients_seek_to_recovered_entries_that_have_outlived_the_limit_brings_only_later_ones() {
+fn a_clients_seek_to_entries_that_have_outlived_the_limit_brings_only_later_ones() {
     let (mut rig, last) = with_an_outlived_entry();
     let seek = Seek { message_id: Some(AckId::new(last.ledger, last.entry)), ..Seek::default() };
     assert!(matches!(rig.ask(A, seek)[..], [Command::CloseConsumer(_), Command::Success(_)]));
@@ -173,11 +170,11 @@ fn a_clients_seek_to_recovered_entries_that_have_outlived_the_limit_brings_only_
     rig.ask(C, send("other", 7));
     rig.wait(8_000);
     assert_eq!(rig.received(A), [7]);
-    assert_eq!(rig.inspect().subscriptions[0].dropped[DropReason::Expired], 1);
+    assert_eq!(rig.inspect().subscriptions[0].dropped[DropReason::Expired], 2);
 }
 
 #[test]
-fn an_operators_rewind_to_recovered_entries_that_have_outlived_the_limit_is_refused() {
+fn an_operators_rewind_to_entries_that_have_outlived_the_limit_is_refused() {
     let (mut rig, last) = with_an_outlived_entry();
     let id = topics::MessageId { ledger: last.ledger, entry: last.entry };
     let rewind = run(&mut rig, Verb::SeekId { name: "billing".into(), id, unacked: Vec::new() });
@@ -185,57 +182,33 @@ fn an_operators_rewind_to_recovered_entries_that_have_outlived_the_limit_is_refu
 }
 
 #[test]
-fn a_resend_after_a_short_outage_makes_nothing_younger() {
-    let mut rig = after_an_outage(7_000);
+fn a_resend_makes_nothing_younger() {
+    let mut rig = after_an_outage(HOUR);
+    rig.wait(7_000);
     resend(&mut rig);
     assert_live_for(&mut rig, 53_000, &[0, 1]);
 }
 
 #[test]
-fn a_new_message_waits_only_briefly_for_the_resend_of_one_that_has_outlived_the_limit() {
-    for is_resent in [false, true] {
-        let mut rig = after_an_outage(HOUR);
-        rig.consume(A, subscribe(SubType::Exclusive), 10);
-        rig.produce(C, producer("other"));
-        rig.ask(C, send("other", 7));
-        rig.wait(7_000);
-        assert_eq!(rig.received(A), [0; 0]);
-        if is_resent {
-            resend(&mut rig);
-        }
-        rig.wait(1_000);
-        assert_eq!(rig.received(A), if is_resent { vec![1, 7] } else { vec![7] });
-    }
-}
-
-/// Message 1 has expired unseen, and a later one has been delivered, when a client of this version resends it.
-fn resend_too_late(version: &str, crashes: bool) -> (Rig, Vec<Command>) {
-    let mut rig = after_an_outage(HOUR);
-    rig.consume(A, subscribe(SubType::Exclusive), 10);
-    rig.produce(C, producer("other"));
-    rig.ask(C, send("other", 7));
-    rig.wait(8_000);
-    assert_eq!(rig.received(A), [7]);
-    if crashes {
-        rig.wait(1_000);
-        rig.crash();
-    }
-    rig.greet(B, &Connect { client_version: version.into(), protocol_version: 21, ..Connect::default() });
-    rig.produce(B, Producer { epoch: 1, ..producer("p") });
-    let heard = rig.ask(B, send("p", 1));
-    (rig, heard)
-}
-
-#[test]
-fn the_resend_of_a_message_that_has_expired_unseen_fails_and_its_producer_goes_on() {
-    let clients =
-        [("Pulsar-Java-v4.0.7", ServerError::NotAllowed), ("Pulsar-CPP-v3.7.1", ServerError::Checksum)];
-    for (version, expected) in clients {
+fn a_recovered_message_is_delivered_in_its_turn_and_every_clients_late_resend_gets_its_receipt() {
+    for version in ["Pulsar-Java-v4.0.7", "Pulsar-CPP-v3.7.1", "Pulsar-Go-v0.21.0", "3.1.2"] {
         for crashes in [false, true] {
-            let (mut rig, heard) = resend_too_late(version, crashes);
-            assert!(matches!(&heard[0], Command::SendError(it) if it.error() == expected), "{heard:?}");
-            rig.ask(B, send("p", 2));
-            assert_eq!(rig.stored(), [0, 1, 7, 2]);
+            let mut rig = after_an_outage(HOUR);
+            rig.consume(A, subscribe(SubType::Exclusive), 10);
+            rig.produce(C, producer("other"));
+            rig.ask(C, send("other", 7));
+            assert_eq!(rig.received(A), [0, 1, 7]);
+            rig.wait(8_000);
+            if crashes {
+                rig.crash();
+            }
+            let connect =
+                Connect { client_version: version.into(), protocol_version: 21, ..Connect::default() };
+            rig.greet(B, &connect);
+            rig.produce(B, Producer { epoch: 1, ..producer("p") });
+            let heard = rig.ask(B, send("p", 1));
+            assert!(matches!(heard[0], Command::SendReceipt(_)), "{version}: {heard:?}");
+            assert_eq!(rig.stored(), [0, 1, 7]);
         }
     }
 }
@@ -251,51 +224,6 @@ fn the_late_resend_of_a_recovered_message_that_was_acked_gets_its_receipt() {
     resend(&mut rig);
 }
 
-/// These clients cannot be told to fail one send, but fail all at this refusal.
-#[test]
-fn gos_late_resend_after_a_long_outage_gets_no_receipt() {
-    for version in ["Pulsar-Go-v0.21.0", "3.1.2"] {
-        let (mut rig, heard) = resend_too_late(version, false);
-        assert!(
-            matches!(heard[..], [Command::CloseProducer(_)] | [Command::Ping, Command::CloseProducer(_)]),
-            "{heard:?}"
-        );
-        rig.disconnect(B);
-        let next = topics::ClientId(9);
-        rig.connect(next, version);
-        let heard = rig.ask(next, Producer { epoch: 2, ..producer("p") });
-        assert!(
-            matches!(&heard[0], Command::Error(it) if it.error() == ServerError::ProducerFailedByQuota),
-            "{heard:?}"
-        );
-        rig.produce(next, Producer { epoch: 3, ..producer("p") });
-        rig.ask(next, send("p", 2));
-        assert_eq!(rig.stored(), [0, 1, 7, 2]);
-    }
-}
-
-#[test]
-fn a_replicators_late_resend_fails_and_its_next_attempt_is_a_new_message() {
-    let mut rig = rig();
-    limit(&mut rig, 60);
-    let replicated =
-        || send_with(&message::Metadata { is_replicated: true, origin: b"east", ..metadata("far", 1) }, 1);
-    rig.produce(B, producer("p"));
-    rig.tell(B, replicated());
-    rig.tick(0);
-    rig.now.wall.0 += HOUR;
-    rig.take_over(|_| true);
-    rig.consume(A, subscribe(SubType::Exclusive), 10);
-    rig.produce(C, producer("other"));
-    rig.ask(C, send("other", 7));
-    rig.wait(8_000);
-    assert_eq!(rig.received(A), [7]);
-    rig.produce(B, Producer { epoch: 1, ..producer("p") });
-    assert!(matches!(rig.ask(B, replicated())[..], [Command::SendError(_)]));
-    rig.ask(B, replicated());
-    assert_eq!(rig.received(A), [1]);
-}
-
 #[test]
 fn a_receipt_that_slow_disks_have_held_up_leaves_the_whole_time_to_live() {
     let mut rig = rig();
@@ -304,14 +232,9 @@ fn a_receipt_that_slow_disks_have_held_up_leaves_the_whole_time_to_live() {
     rig.tell(B, send("p", 0));
     rig.tick(30_000);
     rig.confirm_one();
-    assert_eq!(rig.receipts(B), [], "it waits for a newer time to be saved");
-    rig.settle();
-    assert_eq!(rig.receipts(B).len(), 1);
-    // As if this one had been appended with the first, and confirmed after the commit was made.
-    rig.tell(B, send("p", 1));
-    rig.log.unconfirmed.iter_mut().flat_map(|(_, entry)| entry).for_each(|(_, it)| it.time.0 -= 30_000);
+    assert_eq!(rig.receipts(B).len(), 1, "it waits for no commit");
     rig.take_over(|_| true);
-    assert_live_for(&mut rig, 60_000, &[0, 1]);
+    assert_live_for(&mut rig, 60_000, &[0]);
 }
 
 #[test]
@@ -325,11 +248,12 @@ fn an_entry_of_format_2_whose_time_died_with_its_owner_counts_as_stored_at_the_t
 }
 
 #[test]
-fn an_acknowledged_entry_is_not_made_younger_by_a_takeover() {
+fn an_entry_whose_owner_outlives_it_by_a_tenth_of_a_second_is_not_made_younger_by_a_takeover() {
     let mut rig = rig();
     let retention = Retention { ttl_seconds: Some(6), ..Retention::default() };
     rig.shared.policies.set_retention("public/default".into(), Some(retention));
     publish_at(&mut rig, 0);
+    rig.wait(100);
     rig.now.wall.0 += 47_000;
     rig.crash();
     assert_eq!(rig.unacked(), [0; 0]);
@@ -339,6 +263,7 @@ fn an_acknowledged_entry_is_not_made_younger_by_a_takeover() {
 fn a_time_to_live_that_is_first_set_after_the_owner_died_counts_from_the_receipt() {
     let mut rig = rig();
     publish_at(&mut rig, 0);
+    rig.wait(100);
     rig.now.wall.0 += 47_000;
     let retention = Retention { ttl_seconds: Some(6), ..Retention::default() };
     rig.shared.policies.set_retention("public/default".into(), Some(retention));

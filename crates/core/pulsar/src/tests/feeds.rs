@@ -350,7 +350,7 @@ fn two_topics_chunks_with_one_uuid_are_sent_as_two_messages() {
 }
 
 #[test]
-fn a_resend_after_a_long_outage_reaches_the_feed_or_fails() {
+fn a_resend_after_a_long_outage_gets_its_receipt_and_reaches_the_feed() {
     for (delay, crashes) in [(0, false), (0, true), (9_000, false), (9_000, true)] {
         let mut rig = fleet();
         let minute = Retention { ttl_seconds: Some(60), ..Retention::default() };
@@ -371,8 +371,7 @@ fn a_resend_after_a_long_outage_reaches_the_feed_or_fails() {
             rig.crash();
         }
         rig.wait(9_000);
-        let expected = if delay == 0 { (true, vec![0, 1]) } else { (false, vec![1]) };
-        assert_eq!((has_receipt, unacked(&mut rig)), expected, "{delay} ms, {crashes}");
+        assert_eq!((has_receipt, unacked(&mut rig)), (true, vec![0, 1]), "{delay} ms, {crashes}");
     }
 }
 

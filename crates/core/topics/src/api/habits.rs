@@ -46,10 +46,6 @@ pub struct Habits {
     pub shows_acked_messages: bool,
     /// A producer whose send is refused for good never attaches again, and does not fail that send either.
     pub dies_of_a_refused_send: bool,
-    /// A producer whose send is not allowed reconnects, and brings it again.
-    pub repeats_forbidden_sends: bool,
-    /// A producer fails a send that is called damaged, without looking whether its own copy is.
-    pub fails_damaged_sends: bool,
     /// A reader that reconnects repeats its first subscribe, whatever it has read, and its request ids begin anew.
     pub repeats_first_subscribe: bool,
     /// A consumer that is evicted keeps all that it was sent, and then closes itself before it attaches again.

@@ -117,18 +117,14 @@ impl<'a> Needs<'a> {
     /// Whether a sum of these entries would blur a drop, since a limit may yet put a cursor among them, or has. The messages
     /// that it drops are counted exactly, and so are the bytes of the gaps that it leaves.
     fn blurs_a_drop(&self, offsets: Range<Offset>, miscount: u64, has_gaps: bool) -> bool {
-        let Entries { timeline, recovered, chain, .. } = self.entries;
+        let Entries { timeline, chain, .. } = self.entries;
         let inside = (offsets.start + 1).max(self.droppable_from)..offsets.end;
         if inside.is_empty() || (miscount == 0 && !has_gaps) {
             return false;
         }
         let link = chain.links().get(chain.links().partition_point(|link| link.end < inside.start));
         let frontier = self.frontiers.get(self.frontiers.partition_point(|&it| it < inside.start));
-        let divides = || {
-            frontier.is_some_and(|it| inside.contains(it))
-                || timeline.divides_in(&inside)
-                || recovered.divides_in(&inside)
-        };
+        let divides = || frontier.is_some_and(|it| inside.contains(it)) || timeline.divides_in(&inside);
         link.is_some_and(|link| link.end < inside.end) || (miscount > 0 && divides())
     }
 

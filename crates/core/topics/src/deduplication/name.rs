@@ -67,8 +67,6 @@ pub struct Name {
     pub(super) away_millis: Option<NonZeroU32>,
     /// Whether a producer has asked for it in vain since fingerprints last expired, and since it was last given out.
     pub(super) is_asked_for: bool,
-    /// Whether its producer has been sent away for a resend that has expired, and has yet to be told why.
-    pub(super) has_expired_resend: bool,
     pub(super) parting: Parting,
     /// Whether the history is all of one producer, which then closed itself. Only a producer that says that it is
     /// reconnecting can then have anything to resend.
@@ -114,7 +112,6 @@ impl Name {
             session: None,
             away_millis: None,
             is_asked_for: false,
-            has_expired_resend: false,
             parting: Parting::Plain,
             is_settled: false,
             is_unanswered: false,

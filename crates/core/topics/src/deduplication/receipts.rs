@@ -83,17 +83,6 @@ impl Names {
         self.all.get(&id).map_or_else(|| self.unanswered.contains(&id), |name| name.is_unanswered)
     }
 
-    /// The name's producer has resent an entry that must get no receipt, since it has expired unseen.
-    pub fn note_expired_resend(&mut self, id: NameId) {
-        self.edit(id, |name| name.has_expired_resend = true);
-    }
-
-    /// Whether that has happened since the last call. If the answer is lost, the resend comes again.
-    pub fn take_expired_resend(&mut self, text: &str, subject: &str) -> bool {
-        let name = self.find(text, subject).and_then(|id| self.all.get_mut(&id));
-        name.is_some_and(|name| std::mem::take(&mut name.has_expired_resend))
-    }
-
     /// What is left when the topic is deleted. No receipt may follow one that was withheld, even then.
     pub fn after_deletion(&self) -> Self {
         let unanswered = self.all.iter().filter(|(_, name)| name.is_unanswered).map(|(&id, _)| id);

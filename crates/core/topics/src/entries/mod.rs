@@ -9,7 +9,6 @@ mod late;
 mod numbering;
 mod offset;
 mod page;
-mod recovered;
 mod spacing;
 mod tabled;
 mod timeline;
@@ -26,9 +25,7 @@ pub use self::growth::reserve_sparingly;
 pub use self::late::Late;
 pub use self::numbering::{Numbering, has_tag, is_stand_in, packed, position_of};
 pub use self::page::Spot;
-pub use self::recovered::EXPIRED_UNSEEN;
-pub use self::recovered::Recovered;
-pub use self::timeline::{Candidates, Timeline, tolerance_millis};
+pub use self::timeline::{Candidates, Timeline};
 pub use self::window::{CachedEntry, Summary, Window, body_of, is_vacancy, metadata_of, vacancy};
 
 /// What a topic knows of its entries. An entry that is not confirmed yet is in none of these.
@@ -38,8 +35,6 @@ pub struct Entries {
     pub chain: Chain,
     /// When they were stored.
     pub timeline: Timeline,
-    /// Those that it dates by a takeover, and that may be older.
-    pub recovered: Recovered,
     /// The newest, for consumers that keep up.
     pub tail: Window,
     /// The batch size of the last whole message, which the last message id needs.
@@ -76,22 +71,17 @@ impl Entries {
         offset
     }
 
-    /// Notes an entry that a takeover has found beyond the checkpoint.
+    /// Notes an entry that a takeover has found beyond the checkpoint. It counts as stored when its ledger was closed.
+    ///
+    /// The disks do not say whether it had its receipt. If it had none, its resend gets one after the outage, and by the
+    /// time of its append it could have expired unseen by then. See `journal/append-time.md`.
     pub fn replay(&mut self, offset: Offset, appended: AppendTime, metadata: &Metadata) {
-        // The time of its confirmation died with its owner, but that was by the time that its ledger was closed.
         let closed = self.chain.link_of(offset).newest;
-        // An earlier entry may have been confirmed late, and must not expire with this one.
+        // A search by time still begins at the append, but not before an earlier entry's confirmation.
         let earliest = self.checkpoint.checked_sub(1).and_then(|saved| self.timeline.stored_by(saved));
-        let appended = appended.get().map(|it| it.max(earliest.unwrap_or(it))).filter(|&it| it < closed);
-        self.timeline.record_between(
-            offset + 1,
-            appended.unwrap_or(closed),
-            closed,
-            WallTime(metadata.publish_time),
-        );
-        if let Some(appended) = appended {
-            self.recovered.push(offset, appended);
-        }
+        let from = appended.get().map_or(closed, |it| it.max(earliest.unwrap_or(it)).min(closed));
+        let by = if probe::planted(probe::Bug::RecoveredEntryKeepsItsAge) { from } else { closed };
+        self.timeline.record_between(offset + 1, from, by, WallTime(metadata.publish_time));
         if !is_early_chunk(metadata) {
             self.last_batch_size = metadata.batch_size;
         }
@@ -110,11 +100,6 @@ impl Entries {
     /// Gives back what traffic has left allocated and empty, and thins the timeline.
     pub fn shrink(&mut self, now: WallTime) {
         self.timeline.thin(self.chain.start(), now);
-        self.recovered.retain(|end, earliest| {
-            let stored_by = self.timeline.stored_by(end.saturating_sub(1)).unwrap_or(earliest);
-            let tolerance = tolerance_millis(now.0.saturating_sub(stored_by.0));
-            end > self.chain.start() && stored_by.0.saturating_sub(earliest.0) > tolerance
-        });
         self.tail.shrink();
     }
 
@@ -144,24 +129,5 @@ impl Entries {
             }
         }
         self.timeline.end() > known
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_recovered_entry_keeps_its_time_although_a_later_one_is_close_to_the_takeover() {
-        let (mut entries, takeover) = (Entries::default(), WallTime(10_990));
-        for (offset, appended) in [(0, WallTime(10_510)), (1, WallTime(10_745))] {
-            entries.timeline.record_between(offset + 1, appended, takeover, appended);
-            entries.recovered.push(offset, appended);
-        }
-        entries.shrink(takeover);
-        assert_ne!(entries.recovered.appended_before(WallTime(10_510 + 250)), 0);
-
-        entries.shrink(WallTime(20_000));
-        assert!(entries.recovered.save().is_none());
     }
 }

@@ -17,7 +17,7 @@ use crate::prefetch::{prefetch, prefetch_end};
 use crate::stored::{SavedSpan, SavedSpans};
 
 /// Entries that are stored within this many milliseconds share a span from the start.
-pub(super) const FINEST_MILLIS: u64 = 250;
+const FINEST_MILLIS: u64 = 250;
 /// A span may cover its age divided by this. `docs/concepts/promises.md` states the bound that follows.
 const AGE_DIVISOR: u64 = 8;
 /// A publish time that is further ahead of the broker's clock is a mistake, such as a wrong unit. Were it believed,
@@ -25,7 +25,7 @@ const AGE_DIVISOR: u64 = 8;
 const AHEAD_MILLIS_MAX: u64 = 30 * 24 * 3600 * 1000;
 
 /// By how much the time of an entry that is so old may be off.
-pub fn tolerance_millis(age_millis: u64) -> u64 {
+fn tolerance_millis(age_millis: u64) -> u64 {
     FINEST_MILLIS.max(age_millis / AGE_DIVISOR)
 }
 

@@ -46,7 +46,7 @@ pub enum Action {
     Resent(Resend),
     /// Answers a send whose entry is at this offset, and may be a chunk that others follow.
     Receipt(Publish, Offset, bool),
-    /// An action for this producer that has waited for the times of its entries to be saved.
+    /// An action for this producer that has waited for a commit.
     Postponed(Address, Box<Action>),
     /// Holds back what this producer is told next, until all that the shard knows by then is saved.
     AwaitCommit(Address),

@@ -12,7 +12,6 @@ use crate::api::{
     ProducerOptions, Refusal, RefusalKind, Role,
 };
 use crate::deduplication::{HashKey, Naming};
-use crate::entries::EXPIRED_UNSEEN;
 use crate::log::Action;
 use crate::quirks::{Patience, Presence};
 use crate::settings::CLIENT_POLL;
@@ -133,11 +132,6 @@ pub fn admit_producer(
         }
         detach::hang_up(shard, client, cx);
         return Err(RefusalKind::TryAgain.because("attach this producer on a new connection").into());
-    }
-    if shard.table[ledger].producers.names.take_expired_resend(&text, &subject)
-        && (request.reconnections > 0 || request.may_hide_reconnection || Naming::of(&text).is_generated())
-    {
-        return Err(RefusalKind::BacklogFailsProducers.because(EXPIRED_UNSEEN).into());
     }
     if let Some(announcements) = &mut shard.table[ledger].announcements {
         if request.reconnections == 0 {

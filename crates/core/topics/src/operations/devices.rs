@@ -6,12 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledger::log::Log;
 use ledger::{LedgerId, Now};
-use message::{Body, DeviceStamp};
+use message::Body;
 use probe::Bug;
 use rand::RngExt;
 use records::TopicName;
 
-use super::postponed_receipts;
 use crate::api::devices::SessionName;
 use crate::api::transactions::{Letter, time_of_restore};
 use crate::api::{DropReason, Events, MessageId, Refusal};
@@ -20,7 +19,7 @@ use crate::log::Action;
 use crate::sessions::{Devices, Guest, Retained, Session};
 use crate::shard::Shard;
 use crate::shared::{Budgets, Context, Demand, Shared};
-use crate::stored::{DeviceRecord, GuestRecord, Record, RecoveredEntry};
+use crate::stored::{DeviceRecord, GuestRecord, Record};
 use crate::topic::Topic;
 
 /// A guest that has nothing is removed after it has been quiet for so many of housekeeping's looks, or up to twice as many.
@@ -88,31 +87,6 @@ impl<'a> DeviceStore<'a> {
     /// The number of the guest with this name.
     pub fn number_of(&self, name: &str) -> Option<u64> {
         self.devices().number_of(name)
-    }
-
-    /// A guest is back after a takeover, and may still await the acknowledgements of some of its entries. Those get a new
-    /// life, as at a resend. Returns the ones for which it is too late, since they have expired unseen.
-    pub fn revive(
-        &mut self,
-        guest: u64,
-        is_awaited: impl Fn(&RecoveredEntry) -> bool,
-    ) -> Vec<RecoveredEntry> {
-        let recovered = self.guest(guest).map(|own| own.recovered.clone()).unwrap_or_default();
-        if !recovered.is_empty() {
-            self.change_guest(guest, GuestRecord::Recovered(None));
-        }
-        let mut expired = Vec::new();
-        for entry in recovered.into_iter().filter(is_awaited) {
-            let (ledger, policies) = (self.ledger, &self.shared.policies);
-            if self.shard.table[ledger].entries.recovered.was_dropped(entry.offset) {
-                self.change_guest(guest, GuestRecord::Recovered(Some(entry)));
-                expired.push(entry);
-            } else {
-                postponed_receipts::note_resend_in_feed(self.shard, ledger, entry.offset, policies, self.now);
-                postponed_receipts::note_resend(self.shard, ledger, entry.offset, policies, self.now);
-            }
-        }
-        expired
     }
 
     /// The cluster's level, as far as this lane has heard.
@@ -333,13 +307,6 @@ pub fn note_entry(
         if stamp.packet_id != 0 && !(is_replayed && probe::planted(Bug::ReplayForgetsHeldIds)) {
             store.change_guest(stamp.guest, GuestRecord::Held(stamp.packet_id, stored.unwrap_or(0)));
         }
-    }
-    if is_replayed && stamp.level > 0 && store.guest(stamp.guest).is_some() {
-        let DeviceStamp { guest, epoch, sequence, packet_id, .. } = stamp;
-        store.change_guest(
-            guest,
-            GuestRecord::Recovered(Some(RecoveredEntry { offset, epoch, sequence, packet_id })),
-        );
     }
     if stamp.is_retained {
         let name = String::from_utf8_lossy(metadata_of(body).partition_key.unwrap_or_default());

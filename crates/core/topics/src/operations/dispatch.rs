@@ -33,7 +33,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         retention::apply_ttl(shard, ledger, cx);
     }
     let (topic, others) = shard.table.with_others(ledger);
-    let expiry = topic.expiry(cx.now.wall);
+    let expired_end = topic.expired_end(cx.now.wall);
     let (shelves, mut work) = topic.compaction.as_deref_mut().map(|own| own.split(&others)).unzip();
     let steps_min = STEPS_MIN.min(cx.shared.tuning.budgets.steps_per_turn).max(1);
     let messages_before = cx.shared.stats.delivered_messages;
@@ -49,8 +49,8 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         feed: topic.feed.as_deref(),
         shelves,
         ttl: topic.ttl_seconds.map(Duration::from_secs),
-        expired_end: expiry.outlived_end,
-        may_expire: may_expire && expiry.expired_end == expiry.outlived_end,
+        expired_end,
+        may_expire,
         is_persistent: topic.is_persistent,
         is_moving: shard.is_moving,
         steps_max: cx.shared.budgets.effort.left(|| topic.name.namespace(), cx.now.time).max(steps_min),

@@ -25,7 +25,7 @@ pub fn on_confirmed(
 ) {
     while let Some((ticket, action)) = shard.pending.pop(confirmed) {
         let waiter = if let Action::Postponed(address, _) = action { Some(address) } else { None };
-        let Some(action) = postponed_receipts::admit(shard, action, &cx.shared.policies) else { continue };
+        let Some(action) = postponed_receipts::admit(shard, action) else { continue };
         let mut own_entry =
             || entry.take().filter(|_| ticket == confirmed).expect("every append is reported");
         match action {

@@ -3,8 +3,8 @@
 //! A trim is recorded in the same commit as the cursors and the checkpoint that allow it, and the
 //! ledgers are deleted only once that is confirmed. So no successor can need what is gone.
 
+use ledger::LedgerId;
 use ledger::log::Log;
-use ledger::{LedgerId, Now};
 use records::Retention;
 
 use super::{detach, feed, feed_life, pages, peek, read_entries};
@@ -41,29 +41,8 @@ pub fn may_drop(shard: &Shard, ledger: LedgerId, cx: &Context<impl Log, impl Eve
 /// Acks what has expired, also where no consumer is attached. Readers are spared: they may
 /// see whatever the retention keeps, acked or not.
 pub fn apply_ttl(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
-    let end = shard.table[ledger].expiry(cx.now.wall).expired_end;
-    if !shard.table[ledger].entries.recovered.is_empty() {
-        note_dropped_recoveries(shard, ledger, end, cx.now);
-    }
+    let end = shard.table[ledger].expired_end(cx.now.wall);
     drop_unacked(shard, ledger, DropReason::Expired, |_, each| if each.durable { end } else { 0 }, cx);
-}
-
-/// Remembers which recovered entries expire unacked, since their first receipts may be yet to come.
-#[cold]
-fn note_dropped_recoveries(shard: &mut Shard, ledger: LedgerId, end: Offset, now: Now) {
-    let topic = &mut shard.table[ledger];
-    let durable = topic.subscriptions.iter().filter(|each| each.durable);
-    let floor = durable.map(|each| each.cursor.floor()).min().unwrap_or(end);
-    let Some(record) = topic.entries.recovered.note_drop(floor..end) else { return };
-    let limit = topic.outlived_before(now.wall).unwrap_or_default();
-    shard.writer.record(ledger, &record, now);
-    // A feed's producers resend to its sources.
-    for source in shard.table.sources_of(ledger) {
-        let recovered = &mut shard.table[source].entries.recovered;
-        if let Some(record) = recovered.note_drop(0..recovered.appended_before(limit)) {
-            shard.writer.record(source, &record, now);
-        }
-    }
 }
 
 /// Has each subscription ack everything before the offset that `end_of` gives it, and counts what that drops.

@@ -13,17 +13,6 @@ impl Client {
         self.habits.dies_of_a_refused_send
     }
 
-    /// The refusal at which it reports a send as failed, and goes on with the next.
-    pub fn refusal_that_fails_a_send(&self) -> Option<RefusalKind> {
-        if self.habits.fails_damaged_sends {
-            Some(RefusalKind::Damaged)
-        } else if self.habits.dies_of_a_refused_send || self.habits.repeats_forbidden_sends {
-            None
-        } else {
-            Some(RefusalKind::NotAllowed)
-        }
-    }
-
     /// The refusal of a send, in a form that this client survives.
     pub fn survivable(&self, refusal: Refusal) -> Refusal {
         let is_fatal = self.habits.dies_of_a_refused_send && refusal.kind != RefusalKind::Damaged;

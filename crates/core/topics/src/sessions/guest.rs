@@ -6,7 +6,7 @@ use std::ops::Range;
 use smol_str::SmolStr;
 
 use crate::api::devices::Filter;
-use crate::stored::{GuestRecord, Handing, RecoveredEntry};
+use crate::stored::{GuestRecord, Handing};
 
 const GUEST_BYTES: usize = 320;
 /// What one item of a guest's maps takes, at worst.
@@ -41,8 +41,6 @@ pub struct Guest {
     pub handing: BTreeMap<u16, Handing>,
     /// Those that it has received, in that order. Some devices hand a message on only at its release.
     pub received: VecDeque<u16>,
-    /// Its entries that takeovers have found beyond their checkpoints, until it is back.
-    pub recovered: Vec<RecoveredEntry>,
     /// See [`GuestRecord::Restored`]. An earlier build noted none.
     pub restore: Option<u64>,
     /// The same.
@@ -70,12 +68,7 @@ impl Guest {
     pub(super) fn bytes(&self) -> usize {
         let filters: usize = self.filters.iter().map(|(filter, _)| ITEM_BYTES + filter.text.len()).sum();
         let ranges: usize = self.undecided.values().map(|ranges| ranges.len() + 1).sum();
-        let items = ranges
-            + self.cuts.len()
-            + self.held.len()
-            + self.owed.len()
-            + self.handing.len()
-            + self.recovered.len();
+        let items = ranges + self.cuts.len() + self.held.len() + self.owed.len() + self.handing.len();
         GUEST_BYTES + self.name.len() + filters + items * ITEM_BYTES
     }
 
@@ -105,8 +98,7 @@ impl Guest {
                 self.undecided.retain(|text, _| filters.iter().any(|(filter, _)| filter.text == *text));
                 self.filters = filters;
             }
-            GuestRecord::Recovered(Some(entry)) => self.recovered.push(entry),
-            GuestRecord::Recovered(None) => self.recovered = Vec::new(),
+            GuestRecord::Recovered(_) => {}
             GuestRecord::Restored(restore, has_lost_ids) => {
                 self.restore = Some(restore);
                 self.has_lost_ids = has_lost_ids;
@@ -129,7 +121,6 @@ impl Guest {
 
     /// What follows its `Joined` in a snapshot.
     pub(super) fn save(&self) -> impl Iterator<Item = GuestRecord> {
-        let recovered = self.recovered.iter().map(|&entry| GuestRecord::Recovered(Some(entry)));
         let whole = [
             self.restore.map(|restore| GuestRecord::Restored(restore, self.has_lost_ids)),
             (self.stored > 0).then_some(GuestRecord::Stored(self.stored)),
@@ -144,6 +135,6 @@ impl Guest {
         let undecided =
             self.undecided.iter().map(|(text, ranges)| GuestRecord::Undecided(text.clone(), ranges.clone()));
         let cuts = self.cuts.iter().map(|(name, &offset)| GuestRecord::Cut(name.clone(), offset));
-        whole.into_iter().flatten().chain(undecided).chain(cuts).chain(recovered).chain(held).chain(handing)
+        whole.into_iter().flatten().chain(undecided).chain(cuts).chain(held).chain(handing)
     }
 }

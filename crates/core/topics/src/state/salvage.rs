@@ -12,7 +12,7 @@ use smol_str::SmolStr;
 
 use super::format::StateError;
 use super::salvaged_transactions::SalvagedTransactions;
-use crate::entries::{Offset, Recovered, Timeline};
+use crate::entries::{Offset, Timeline};
 use crate::feed::{Source, Translation};
 use crate::stored::{FeedRecord, Header, Record, SubscriptionId};
 use crate::subscription::Subscription;
@@ -333,7 +333,6 @@ fn rewind(topic: &mut Topic, start: Offset) {
     topic.forget_tables();
     topic.sizes = Default::default();
     topic.entries.timeline = Timeline::default();
-    topic.entries.recovered = Recovered::default();
     topic.producers.names.forget_entries();
     topic.places.rewind(topic.entries.chain.start());
     topic.producers.uploads.get_or_insert_default().forget_progress();

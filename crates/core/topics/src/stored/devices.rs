@@ -78,7 +78,7 @@ pub enum GuestRecord {
     Paid(u64),
     /// How far a delivery at level 2 has come, or that it is complete.
     Handing(u16, Option<Handing>),
-    /// A takeover has found this entry of its. `None` forgets all such.
+    /// An entry of the guest's that a takeover has found. Only release 0.1.0 writes this, and it is ignored.
     Recovered(Option<RecoveredEntry>),
     /// It has joined since the restore that this number stands for. With whether the device may still hold IDs of
     /// deliveries which a restore, a deletion or an accepted loss has cut off.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub enum EntriesRecord {
     /// The deleted ledgers whose entries may yet be resent. It replaces the last such list.
     Bygone(Vec<SavedLedger>),
-    /// The entries that `Stored` dates by a takeover, and that expire by their own times. It replaces the last such list.
+    /// The own times of entries that `Stored` dates by a takeover. Only release 0.1.0 writes this, and it is ignored.
     Recovered {
         /// The offset of the first that the latest such takeover found.
         first: u64,
@@ -23,7 +23,7 @@ pub enum EntriesRecord {
     ChunksFrom(u64),
     /// The topic is deleted, and no generation of the state after this one has its name.
     NamedUntil(GenerationId),
-    /// The entries of `Recovered` that a time to live has dropped. It replaces the last such record.
+    /// The entries of `Recovered` that a time to live has dropped. Only release 0.1.0 writes this, and it is ignored.
     RecoveredDropped(Range<u64>),
     /// No message of `Crossings` that has another's end between its chunks ends beyond this offset.
     StraddlesUntil(u64),

@@ -49,7 +49,7 @@ impl Topic {
         };
         let mut durable = self.subscriptions.iter().filter(|subscription| subscription.durable);
         let backlog = |subscription: &Subscription| {
-            let expired_end = if subscription.view().is_some() { self.expiry(now).expired_end } else { 0 };
+            let expired_end = if subscription.view().is_some() { self.expired_end(now) } else { 0 };
             let start = subscription.cursor.floor().max(expired_end);
             self.surely_unacked(&subscription.cursor, start)
         };
@@ -115,7 +115,7 @@ impl Topic {
             !subscription.durable || (subscription.view().is_some() && self.keeps_keys(retention));
         let why = if is_spared || offset >= subscription.cursor.acked_end() {
             return Ok(());
-        } else if let Some(ttl) = self.ttl_seconds.filter(|_| offset < self.expiry(now).outlived_end) {
+        } else if let Some(ttl) = self.ttl_seconds.filter(|_| offset < self.expired_end(now)) {
             format!("have outlived the time to live of {ttl} s")
         } else if let Some(limit) = skipping_limit(retention).filter(|&it| offset < self.beyond_backlog(it)) {
             format!("lie beyond the backlog quota of {limit} bytes")
@@ -217,7 +217,7 @@ pub fn is_outgrown(open: &Link, retention: Retention) -> bool {
 /// No subscription holds on to anything before this. A reader holds on to no more than a durable one could.
 pub fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
     let beyond_backlog = skipping_limit(retention).map_or(0, |limit| topic.beyond_backlog(limit));
-    let expired_end = topic.expiry(now).expired_end;
+    let expired_end = topic.expired_end(now);
     let floors = topic.subscriptions.iter().map(|each| held_from(topic, each, retention, expired_end));
     let awaited = topic.places.awaited().map(|place| {
         let is_owed = place.view.as_deref().is_some_and(|&view| topic.owes_deletion(view, place.floor));

@@ -5,13 +5,12 @@ use ledger::log::Log;
 use message::Metadata;
 
 use super::incoming::Incoming;
-use super::refusals::{fail_send, report, resume};
+use super::refusals::{fail_send, resume};
 use crate::api::{Address, Event, Events, RefusalKind};
 use crate::deduplication::{NameId, Verdict};
-use crate::entries::{EXPIRED_UNSEEN, Spot};
+use crate::entries::Spot;
 use crate::log::{Action, Resend};
-use crate::operations::{detach, postponed_receipts, retention};
-use crate::settings::RETURN_AFTER_EVICTION;
+use crate::operations::{detach, retention};
 use crate::shard::Shard;
 use crate::shared::Context;
 
@@ -36,19 +35,12 @@ pub fn carry_out(
             probe::reached("publish: a duplicate");
             cx.shared.stats.duplicates += 1;
             let is_early_chunk = metadata.chunk.is_some_and(|chunk| !chunk.is_last());
-            if topic.entries.recovered.was_dropped(offset) && !is_early_chunk {
-                return refuse_expired(shard, incoming, cx);
-            }
             if is_early_chunk {
                 // That tells a detach that receipts may be held.
                 topic.producers.uploads.get_or_insert_default();
             }
             topic.producers.names.postpone_receipt(name);
             let resend = Resend { address, send, ledger, name, offset, is_early_chunk };
-            if postponed_receipts::note_resend_in_feed(shard, ledger, offset, &cx.shared.policies, cx.now) {
-                shard.pending.after_barrier(cx.log, Action::AwaitCommit(address));
-            }
-            postponed_receipts::note_resend(shard, ledger, offset, &cx.shared.policies, cx.now);
             save_revision(shard, address, ledger, name, cx);
             shard.pending.after_barrier(cx.log, Action::Resent(resend));
         }
@@ -93,19 +85,6 @@ pub fn carry_out(
                 "the message carries the name of another subject's producer; send it under your own";
             fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
         }
-    }
-}
-
-/// A client that can fail no single send fails all that are pending, when its next attach is refused as for a full backlog.
-fn refuse_expired(shard: &mut Shard, incoming: Incoming, cx: &mut Context<impl Log, impl Events>) {
-    let Incoming { address, ledger, producer, send, .. } = incoming;
-    if let Some(kind) = cx.shared.connections.client(address.client).refusal_that_fails_a_send() {
-        // It is stored, so the sends behind it follow no gap, and its producer may stay.
-        report(shard, address, send, kind.because(EXPIRED_UNSEEN), cx);
-    } else {
-        shard.table[ledger].producers.names.note_expired_resend(producer.name);
-        shard.table[ledger].producers.keep_place(address, cx.now.time + RETURN_AFTER_EVICTION);
-        detach::evict(shard, address, cx);
     }
 }
 

@@ -125,7 +125,7 @@ pub fn published(
     (position, payload): (Position, Payload),
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let must_wait = postponed_receipts::must_wait(shard, publish, payload.time, cx);
+    let must_wait = shard.postponed_actions.contains_key(&publish.address);
     let entry = CachedEntry { body: body_of(payload), summary: publish.summary };
     let is_early_chunk = entry.is_early_chunk();
     count(shard, publish, &entry, cx);
