@@ -14,4 +14,4 @@ What is still dropped and counted is over MQTT's own limit of 256 MiB, or malfor
 
 **Cost.** The libraries of LZ4 and Snappy cannot pause, so a lane decompresses such a message in one turn, once for each device that wants it. Lanes have one more kind of note.
 
-**Test.** The cases `devices/chunked-and-large` and `devices/encrypted`, and `fuzz/src/devices/tests/large.rs`.
+**Test.** The cases `devices/chunked-and-large` and `devices/encrypted`, and `mqtt/tests/devices/large.rs`.

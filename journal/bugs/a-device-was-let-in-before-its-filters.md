@@ -13,4 +13,4 @@ An independent test then showed that a connected device missed 60 to 100 ms of m
 
 **A lead that did not hold.** A filter that is dropped under a session expiry of 0 does not return: such a session ends with its connection.
 
-**Tests.** `fuzz/src/devices/tests/deletions.rs`, and the case, which checks at once again.
+**Tests.** `mqtt/tests/devices/deletions.rs`, and the case, which checks at once again.

@@ -9,7 +9,7 @@ A restore puts every guest in doubt, and also the later guests of a session that
 
 **Cost.** A round trip before the first message, a record for each guest, and a new parcel between lanes. rumqttc, which used to reconnect once, now stays out while it asks for QoS 2.
 
-**Tests.** `fuzz/src/devices/tests/lost_ids.rs`, and the cases `devices/link-breaks-after-a-deletion` and `backup/device-subscribed-after-the-point`.
+**Tests.** `mqtt/tests/devices/lost_ids.rs`, and the cases `devices/link-breaks-after-a-deletion` and `backup/device-subscribed-after-the-point`.
 
 ## What is left
 

@@ -6,8 +6,7 @@ use pulsar_wire::{
     HashRange, KeySharedMeta, Lookup, MessageId, PartitionedMetadata, Producer, Redeliver, Seek, SendMessage,
     Subscribe, Unsubscribe,
 };
-
-use crate::choices::Choices;
+use rig::Choices;
 
 const NAMES: [&str; 4] = ["p", "q", "p", ""];
 

@@ -6,9 +6,8 @@ use message::{Body, Metadata};
 use pulsar_wire::{
     Ack, AckId, Command, DEFAULT_MAX_FRAME, Flow, Frame, PROTOCOL_VERSION, Producer, SendMessage, Subscribe,
 };
+use rig::Rig;
 use topics::ClientId;
-
-use crate::rig::Rig;
 
 const CLIENTS: usize = 16;
 const TOPICS_PER_CLIENT: u64 = 4;

@@ -7,8 +7,7 @@ use pulsar_wire::{
     SendMessage, SubType, Subscribe,
 };
 use records::{Change, Policies};
-
-use crate::rig::Rig;
+use rig::Rig;
 
 const TOPIC: &str = "persistent://public/default/freight";
 const JAVA: &str = "Pulsar-Java-v4.2.4";

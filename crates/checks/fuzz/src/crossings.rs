@@ -9,10 +9,9 @@ use pulsar_wire::{
     Redeliver, Seek, SendMessage, ServerError, Subscribe,
 };
 use records::{Change, TopicName};
+use rig::Rig;
 use topics::LastId;
 use topics::admin::{Outcome, Relayed, Request, RequestId, Verb};
-
-use crate::rig::Rig;
 
 const TOPIC: &str = "persistent://public/default/freight";
 

@@ -6,11 +6,12 @@ use ledger::protocol::{self, Request};
 use message::BatchEntries;
 use pulsar_wire::{Command, DEFAULT_MAX_FRAME, Frame};
 use records::TopicName;
+use rig::Choices;
+use rig::storage::Storage;
 use serde::Serialize;
 
-use crate::choices::Choices;
 use crate::commands;
-use crate::node::{self, Storage};
+use crate::node;
 
 pub fn client_frames(choices: &mut Choices) {
     while choices.are_left() {

@@ -1,12 +1,11 @@
 //! A lane under devices that send anything, in either version of MQTT.
 
-use lane::turn::{Driver, Step};
-use lane::{ClientId, Decoded, Tuning};
+use lane::{ClientId, Tuning};
 use mqtt_proto::{Pid, QoS, QosPid, v3, v5};
 use pulsar::Input;
-
-use crate::choices::Choices;
-use crate::rig::Rig;
+use rig::Choices;
+use rig::Rig;
+use rig::device::{encode, read};
 
 const NAMES: &[&str] = &["a", "a/b", "a/b/c", "b", "/", "", "$SYS/a", "a.b/ c", "é/*", "x-partition-0"];
 const FILTERS: &[&str] =
@@ -65,24 +64,6 @@ pub fn device_packets(choices: &mut Choices) {
     rig.settle(None);
 }
 
-/// Offers a device's bytes, as a turn does.
-pub fn read(rig: &mut Rig, client: ClientId, unread: &mut Vec<u8>) {
-    let now = rig.now;
-    let traffic = rig.port.traffic();
-    traffic.begin_turn(now.time);
-    let mut slice = traffic.begin_read(client, now.time).expect("the turn has just begun");
-    loop {
-        match rig.server.read(now, &mut slice, unread, &mut rig.port) {
-            _ if !rig.port.open.contains(&client) => return,
-            Decoded::Frame(Step::Throttled, _) | Decoded::Partial(_) => return,
-            Decoded::Frame(_, length) => drop(unread.drain(..length)),
-            Decoded::Malformed(reason) => {
-                return rig.server.dismiss(client, lane::Dismissal::Malformed, &reason, &mut rig.port);
-            }
-        }
-    }
-}
-
 fn level(choices: &mut Choices) -> QoS {
     choices.pick(&[QoS::Level0, QoS::Level1, QoS::Level2])
 }
@@ -122,10 +103,6 @@ fn connect(is_v5: bool, choices: &mut Choices) -> Vec<u8> {
         choices.mangle(&mut bytes);
     }
     bytes
-}
-
-pub fn encode(packet: impl Into<v5::Packet>) -> Vec<u8> {
-    packet.into().encode().expect("it is not too large").as_ref().into()
 }
 
 fn encode_v3(packet: v3::Packet) -> Vec<u8> {
@@ -186,175 +163,5 @@ fn any_packet(rig: &Rig, device: &Device, choices: &mut Choices) -> Vec<u8> {
         (13, _) => encode_v3(v3::Packet::Pubcomp(pid)),
         (14, _) if choices.one_in(4) => encode_v3(v3::Packet::Disconnect),
         _ => encode_v3(v3::Packet::Pingreq),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    mod deletions;
-    mod deliveries;
-    mod large;
-    mod lost_ids;
-    mod sessions;
-
-    use v5::{DisconnectReasonCode as Code, Packet};
-
-    use super::*;
-
-    /// Has the lane take all of these bytes, and returns what it has sent that device since the last call.
-    fn exchange(rig: &mut Rig, client: ClientId, mut bytes: Vec<u8>) -> Vec<Packet> {
-        for _ in 0..4 {
-            read(rig, client, &mut bytes);
-            rig.tick(None);
-        }
-        let own = rig.port.packets.extract_if(.., |(to, _)| *to == client);
-        let bytes = own.map(|(_, part)| part).collect::<Vec<_>>().concat();
-        let (mut packets, mut rest) = (Vec::new(), &bytes[..]);
-        while !rest.is_empty() {
-            let packet = Packet::decode(rest).unwrap().expect("no packet is cut short");
-            rest = &rest[packet.encode_len().unwrap()..];
-            packets.push(packet);
-        }
-        packets
-    }
-
-    fn connected(rig: &mut Rig, id: &str, expiry_seconds: u32) -> ClientId {
-        let mut connect = v5::Connect { clean_start: false, ..v5::Connect::new(id.into(), 0) };
-        connect.properties.session_expiry_interval = Some(expiry_seconds);
-        let client = rig.open_device();
-        let answers = exchange(rig, client, encode(connect));
-        assert!(matches!(&answers[0], Packet::Connack(it) if it.reason_code as u8 == 0), "{answers:?}");
-        client
-    }
-
-    /// Connects to a session that is kept, and returns all that comes at once.
-    fn resumed(rig: &mut Rig, id: &str) -> (ClientId, Vec<Packet>) {
-        let mut connect = v5::Connect { clean_start: false, ..v5::Connect::new(id.into(), 0) };
-        connect.properties.session_expiry_interval = Some(3600);
-        let client = rig.open_device();
-        (client, exchange(rig, client, encode(connect)))
-    }
-
-    fn payloads(packets: &[Packet]) -> Vec<&[u8]> {
-        packets
-            .iter()
-            .filter_map(
-                |packet| if let Packet::Publish(publish) = packet { Some(&*publish.payload) } else { None },
-            )
-            .collect()
-    }
-
-    fn message(id: u16, name: &str, bytes: usize) -> v5::Publish {
-        v5::Publish::new(
-            QosPid::Level1(id.try_into().unwrap()),
-            name.try_into().unwrap(),
-            vec![7; bytes].into(),
-        )
-    }
-
-    fn subscription(filter: &str) -> Vec<u8> {
-        let wish = (filter.try_into().unwrap(), v5::SubscriptionOptions::new(QoS::Level2));
-        encode(v5::Subscribe::new(Pid::default(), vec![wish]))
-    }
-
-    /// A device's answers to the releases among these packets.
-    fn completions(packets: &[Packet]) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        for packet in packets {
-            if let Packet::Pubrel(release) = packet {
-                bytes.extend(encode(v5::Pubcomp::new_success(release.pid)));
-            }
-        }
-        bytes
-    }
-
-    fn farewell(answers: &[Packet]) -> Option<Code> {
-        if let Packet::Disconnect(end) = answers.last()? { Some(end.reason_code) } else { None }
-    }
-
-    #[test]
-    fn bad_packets_get_the_standard_s_refusal_and_cost_a_bystander_nothing() {
-        let mut rig = Rig::new(Tuning::default());
-        let bystander = connected(&mut rig, "bystander", 0);
-        let second_connect = encode(v5::Connect::new("bad".into(), 0));
-        for (bytes, code) in [
-            (vec![0x30, 0xff, 0xff, 0xff, 0x7f], Code::PacketTooLarge),
-            (vec![0x82, 0xff, 0xff, 0x7f], Code::PacketTooLarge),
-            (vec![0x30, 0xff, 0xff, 0xff, 0xff, 1], Code::MalformedPacket),
-            (vec![0x30, 3, 0, 9, b'a'], Code::MalformedPacket),
-            (vec![0x36, 0], Code::MalformedPacket),
-            (second_connect, Code::ProtocolError),
-        ] {
-            let client = connected(&mut rig, "bad", 0);
-            assert_eq!(farewell(&exchange(&mut rig, client, bytes.clone())), Some(code), "{bytes:?}");
-            let answers = exchange(&mut rig, bystander, encode(message(1, "a", 1)));
-            assert!(matches!(answers[..], [Packet::Puback(_)]) && !rig.port.open.contains(&client));
-        }
-    }
-
-    #[test]
-    fn a_flood_is_left_unread_while_nothing_is_stored_and_is_then_acknowledged_in_order() {
-        let mut rig = Rig::new(Tuning::default());
-        let client = connected(&mut rig, "flood", 0);
-        let mut flood: Vec<u8> = (1..=3_000).flat_map(|id| encode(message(id, "a", 1_000))).collect();
-        for _ in 0..10 {
-            read(&mut rig, client, &mut flood);
-            rig.flush();
-        }
-        assert!(flood.len() > 2_400_000, "only {} bytes are left unread", flood.len());
-        while !flood.is_empty() {
-            read(&mut rig, client, &mut flood);
-            rig.tick(None);
-        }
-        let expected: Vec<Packet> =
-            (0..3_000).map(|id| v5::Puback::new_success(Pid::default() + id).into()).collect();
-        assert!(exchange(&mut rig, client, Vec::new()) == expected);
-    }
-
-    #[test]
-    fn retained_messages_are_bounded_and_can_still_be_replaced_and_cleared() {
-        let mut rig = Rig::new(Tuning::default());
-        let retain = |rig: &mut Rig, name: &str, bytes| {
-            let client = connected(rig, "truck", 0);
-            farewell(&exchange(rig, client, encode(v5::Publish { retain: true, ..message(1, name, bytes) })))
-        };
-        assert_eq!(retain(&mut rig, "a", 700_000), None);
-        rig.restart_broker();
-        (0..40).for_each(|_| rig.tick(None));
-        assert_eq!(retain(&mut rig, "b", 700_000), Some(Code::QuotaExceeded));
-        for (name, bytes) in [("a", 800_000), ("a", 0), ("b", 700_000)] {
-            assert_eq!(retain(&mut rig, name, bytes), None);
-        }
-    }
-
-    #[test]
-    fn a_session_is_charged_to_its_namespace_until_it_expires() {
-        let mut rig = Rig::new(Tuning::default());
-        let used = |rig: &Rig| rig.server.lane.stats().budgets.fixed_bytes;
-        let visit = |rig: &mut Rig| {
-            let client = connected(rig, "truck", 5);
-            exchange(
-                rig,
-                client,
-                [subscription("a/#"), subscription("$share/g/a"), encode(message(1, "a", 9))].concat(),
-            );
-            rig.input(Input::ClientClosed(client));
-            rig.tick(None);
-            let while_away = used(rig);
-            (0..600).for_each(|_| rig.tick(None));
-            (while_away, used(rig))
-        };
-        let (first, second) = (visit(&mut rig), visit(&mut rig));
-        assert!(first.0 > first.1 + 1_000, "{first:?}");
-        assert_eq!(first.1, second.1);
-        assert_eq!(rig.server.lane.stats().budgets.elastic_bytes, 0);
-    }
-
-    #[test]
-    fn a_connection_that_was_idle_until_its_topic_forgot_it_publishes_all_the_same() {
-        let mut rig = Rig::new(Tuning::default());
-        let client = connected(&mut rig, "truck", 0);
-        (0..1_000).for_each(|_| rig.tick(None));
-        assert!(matches!(exchange(&mut rig, client, encode(message(1, "a", 1)))[..], [Packet::Puback(_)]));
     }
 }

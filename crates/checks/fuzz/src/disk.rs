@@ -5,10 +5,11 @@
 
 use ledger::protocol::{FIRST_ENTRY, Fence, Reply, Request, TailRead};
 use ledger::{Entry, Epoch, Extent, GenerationId, LedgerId, Payload, ShardId, Tenure};
+use rig::Choices;
+use rig::storage::Storage;
 use storage_engine::{Fatal, Key, Maintenance, MaintenanceId, OpenError};
 
-use crate::choices::Choices;
-use crate::node::Storage;
+use crate::node::stir;
 
 const KEYS: [Key; 2] = [
     Key { shard: ShardId(0), generation: GenerationId(1), tenure: Tenure(1) },
@@ -68,7 +69,7 @@ pub fn replay(choices: &mut Choices) {
             storage.settle();
         }
     }
-    (0..choices.below(32)).for_each(|_| storage.stir(choices));
+    (0..choices.below(32)).for_each(|_| stir(&mut storage, choices));
     restart(storage, forges);
 }
 

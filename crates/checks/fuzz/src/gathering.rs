@@ -7,8 +7,7 @@ use message::{Body, Metadata};
 use pulsar::Input;
 use pulsar_wire::{Command, Frame, PROTOCOL_VERSION, Producer, SendMessage};
 use records::{Caps, RateCap, Retention};
-
-use crate::rig::Rig;
+use rig::Rig;
 
 fn attach(topic: &str) -> Producer {
     let topic = format!("persistent://public/default/{topic}");

@@ -9,9 +9,8 @@ use pulsar_wire::{
 };
 use records::intents::IntentId;
 use records::{Change, Retention, TopicName};
+use rig::Rig;
 use topics::admin::{Outcome, Request, RequestId, Verb};
-
-use crate::rig::Rig;
 
 const TOPIC: &str = "freight/eu/orders";
 

@@ -5,12 +5,12 @@ use message::{Body, Metadata};
 use pulsar::Input;
 use pulsar_wire::{CloseConsumer, Command, Flow, Frame, PROTOCOL_VERSION, Producer, SendMessage, Subscribe};
 use records::Retention;
+use rig::Choices;
+use rig::Rig;
 use topics::BudgetTuning;
 
-use crate::choices::Choices;
 use crate::commands;
 use crate::decoders::over_the_wire;
-use crate::rig::Rig;
 
 const CLIENTS: usize = 2;
 /// Each owner leaves a generation on the disk, which is in memory and so counts towards the cap.

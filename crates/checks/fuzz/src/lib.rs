@@ -5,7 +5,6 @@
 //! afterwards, so that even random bytes get behind the decoders. No run may panic, spin, or hold
 //! more memory than its target's cap.
 
-mod choices;
 mod commands;
 #[cfg(test)]
 mod costs;
@@ -26,7 +25,6 @@ mod moves;
 mod node;
 #[cfg(test)]
 mod returns;
-mod rig;
 #[cfg(test)]
 mod schemas;
 #[cfg(test)]
@@ -36,9 +34,8 @@ mod tenants;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
+use rig::Choices;
 use strum::{Display, EnumIter, EnumString};
-
-use self::choices::Choices;
 
 /// Longer inputs are cut, so that the caps on memory can be constants.
 const INPUT_BYTES_MAX: usize = 4096;

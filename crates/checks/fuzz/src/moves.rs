@@ -6,8 +6,7 @@ use message::{Body, Metadata};
 use pulsar::Input;
 use pulsar_wire::{Ack, AckId, Command, Flow, Frame, PROTOCOL_VERSION, Producer, SendMessage, Subscribe};
 use records::Change;
-
-use crate::rig::Rig;
+use rig::Rig;
 
 const SHARD: ShardId = ShardId(0);
 

@@ -1,134 +1,37 @@
 //! A storage node under hostile requests. It must go on serving a shard that they do not name.
 
-use ledger::protocol::{
-    Append, Class, Copy, Fence, Frame, Hello, Hold, Read, ReadId, Reply, Request, Span, TailRead, VERSION,
-};
-use ledger::{
-    ClusterId, DiskId, Entry, Epoch, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure,
-    Time,
-};
-use storage_engine::{
-    ConnectionId, Fatal, Key, Maintenance, MaintenanceId, MemoryDisk, Node, OpenError, Output, Settings,
-    Setup,
-};
+use ledger::protocol::{Append, Copy, Fence, Frame, Hold, Read, ReadId, Request, Span, TailRead};
+use ledger::{Entry, Epoch, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure};
+use rig::Choices;
+use rig::storage::{CALLER, Storage, hello};
+use storage_engine::{Key, Maintenance, MaintenanceId};
 
-use crate::choices::Choices;
 use crate::decoders::mangled;
 
-pub const CLUSTER: ClusterId = ClusterId(1);
-pub const NAME: &str = "storage";
-const CALLER: ConnectionId = ConnectionId(0);
 const BYSTANDER: ShardId = ShardId(0x5eed_5eed);
 /// The disk is in memory, and so counts towards the cap.
 const DISK_BYTES_MAX: usize = 512 << 10;
-/// More outputs than this after one request mean that the node is spinning.
-const OUTPUTS_MAX: usize = 100_000;
 
-/// A node whose jobs run as soon as it hands them out.
-pub struct Storage {
-    pub disk: MemoryDisk,
-    pub node: Node,
-    pub now: Time,
-    /// Its files have forged checksums, so it may rightly stop at one that it cannot decode.
-    pub is_forged: bool,
-    pub has_stopped: bool,
-}
-
-impl Storage {
-    pub fn open(disk: MemoryDisk, incarnation: Incarnation) -> Result<Self, OpenError> {
-        let settings = Settings::tiny();
-        let setup =
-            Setup { cluster: CLUSTER, name: NAME.into(), incarnation, fresh_disk: DiskId(1), settings };
-        let now = Time::default();
-        let mut storage =
-            Self { node: Node::open(&disk, setup, now)?, disk, now, is_forged: false, has_stopped: false };
-        storage.ask(hello());
-        Ok(storage)
-    }
-
-    pub fn welcoming() -> Self {
-        Self::open(MemoryDisk::default(), Incarnation(1)).expect("an empty disk opens")
-    }
-
-    pub fn incarnation(&self) -> Incarnation {
-        self.node.seat().incarnation
-    }
-
-    pub fn restart(self) -> Result<Self, OpenError> {
-        let next = Incarnation(self.incarnation().0 + 1);
-        Self::open(self.disk, next)
-    }
-
-    pub fn ask(&mut self, request: Request) -> Vec<Reply> {
-        self.node.handle(self.now, CALLER, request);
-        self.settle().into_iter().map(|(_, reply)| reply).collect()
-    }
-
-    pub fn settle(&mut self) -> Vec<(ConnectionId, Reply)> {
-        let mut replies = Vec::new();
-        for _ in 0..OUTPUTS_MAX {
-            match self.node.poll() {
-                None => return replies,
-                Some(Output::Reply(to, reply)) => replies.push((to, reply)),
-                Some(Output::Maintenance(..)) => {}
-                Some(Output::Job(_)) if self.has_stopped => {}
-                Some(Output::Job(job)) => match job.run(&self.disk) {
-                    Err(Fatal::Unreadable { .. }) if self.is_forged => self.has_stopped = true,
-                    done => self.node.complete(self.now, done.expect("the disk never fails")),
-                },
-            }
+/// A request, a task or the passing of time.
+pub fn stir(storage: &mut Storage, choices: &mut Choices) {
+    match choices.below(16) {
+        0 => {
+            storage.now.0 += choices.below(2000) as u64 * 1000;
+            storage.node.tick(storage.now);
         }
-        panic!("the storage node never comes to rest");
-    }
-
-    /// A request, a task or the passing of time.
-    pub fn stir(&mut self, choices: &mut Choices) {
-        match choices.below(16) {
-            0 => {
-                self.now.0 += choices.below(2000) as u64 * 1000;
-                self.node.tick(self.now);
-            }
-            1 | 2 => self.node.maintain(MaintenanceId(0), task(choices)),
-            3 => {
-                self.node.disconnected(self.now, CALLER);
-                self.node.handle(self.now, CALLER, hello());
-            }
-            _ => {
-                let request = request(choices, self.incarnation());
-                let request =
-                    choices.maybe(8, |choices| mangled(&request, choices)).flatten().unwrap_or(request);
-                self.node.handle(self.now, CALLER, request);
-            }
+        1 | 2 => storage.node.maintain(MaintenanceId(0), task(choices)),
+        3 => {
+            storage.node.disconnected(storage.now, CALLER);
+            storage.node.handle(storage.now, CALLER, hello());
         }
-        if !choices.one_in(4) {
-            self.settle();
+        _ => {
+            let request = request(choices, storage.incarnation());
+            let request = choices.maybe(8, |choices| mangled(&request, choices)).flatten().unwrap_or(request);
+            storage.node.handle(storage.now, CALLER, request);
         }
     }
-
-    pub fn append(
-        &mut self,
-        key: Key,
-        entries: Vec<Entry>,
-        confirmed_ends: Vec<(LedgerId, Extent)>,
-    ) -> Vec<Reply> {
-        let Key { shard, generation, tenure } = key;
-        let append = Append { shard, generation, tenure, entries, confirmed_ends };
-        self.ask(Request::Append {
-            incarnation: self.incarnation(),
-            frame: Frame { appends: append.into(), ..Frame::default() },
-        })
-    }
-
-    pub fn read(&mut self, key: Key, ledger: LedgerId, first: u64) -> Vec<Payload> {
-        self.settle();
-        let span = Span { generation: key.generation, ledger, entries: first..u64::MAX, bytes_max: u32::MAX };
-        let replies =
-            self.ask(Request::Read(vec![Read { id: ReadId(0), shard: key.shard, tenure: key.tenure, span }]));
-        let results = replies
-            .into_iter()
-            .find_map(|reply| if let Reply::Read(results) = reply { Some(results) } else { None });
-        assert!(results.is_some() || self.has_stopped, "every read is answered");
-        results.map_or(Vec::new(), |mut results| results.remove(0).payloads)
+    if !choices.one_in(4) {
+        storage.settle();
     }
 }
 
@@ -139,7 +42,7 @@ pub fn storage_requests(choices: &mut Choices) {
     let entry = |id| Entry { ledger, id, payload: Payload::new(format!("bystander {id}")) };
     storage.append(key, vec![entry(0)], Vec::new());
     while choices.are_left() && storage.disk.files().values().map(Vec::len).sum::<usize>() < DISK_BYTES_MAX {
-        storage.stir(choices);
+        stir(&mut storage, choices);
         if choices.one_in(64) {
             storage = storage.restart().expect("a node starts on what it wrote");
         }
@@ -149,10 +52,6 @@ pub fn storage_requests(choices: &mut Choices) {
     for id in [0, 1] {
         assert_eq!(storage.read(key, ledger, id).first(), Some(&entry(id).payload));
     }
-}
-
-fn hello() -> Request {
-    Request::Hello(Hello { version: VERSION, cluster: CLUSTER, node: NAME.into(), class: Class::Write })
 }
 
 pub fn request(choices: &mut Choices, incarnation: Incarnation) -> Request {

@@ -6,8 +6,7 @@ use pulsar_wire::{
     AccessMode, AckId, CloseProducer, Command, Flow, Frame, Lookup, LookupOutcome, PROTOCOL_VERSION,
     Producer, Seek, SendMessage, SubType, Subscribe,
 };
-
-use crate::rig::Rig;
+use rig::Rig;
 
 const GO: &str = "Pulsar-Go-v0.21.0";
 

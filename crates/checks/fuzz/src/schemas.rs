@@ -3,8 +3,7 @@
 use metadata::at_once;
 use metadata::catalogue::schemas;
 use pulsar_wire::{Command, PROTOCOL_VERSION, Producer, Schema};
-
-use crate::rig::Rig;
+use rig::Rig;
 
 fn path(topic: u64) -> String {
     format!("freight/eu/vehicle-{topic}")

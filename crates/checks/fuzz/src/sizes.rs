@@ -4,8 +4,7 @@ use message::{Body, Metadata};
 use pulsar_wire::{
     Command, Flow, Frame, InitialPosition, PROTOCOL_VERSION, Producer, SendMessage, Subscribe,
 };
-
-use crate::rig::Rig;
+use rig::Rig;
 
 /// Returns whether a message with a payload of this size gets a receipt.
 fn publish(rig: &mut Rig, size: usize) -> bool {

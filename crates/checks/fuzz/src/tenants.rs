@@ -9,12 +9,12 @@ use pulsar_wire::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use records::{Change, Policies, Retention, TopicName};
+use rig::Choices;
+use rig::Rig;
 use topics::admin::{self, Outcome, RequestId, Verb};
 use topics::{BudgetTuning, Habits};
 
-use crate::choices::Choices;
 use crate::lane::{serve_a_bystander, tuning};
-use crate::rig::Rig;
 
 const DIALECTS: [(&str, i32); 7] = [
     ("Pulsar-Java-v4.2.4", 21),

@@ -1,4 +1,4 @@
-//! The smallest whole cluster: one lane with one shard, one storage node, and metadata in memory.
+//! One lane, one storage node, and metadata in memory.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -15,8 +15,8 @@ use ledger::{
     StorageRecord, StorageState,
 };
 use message::Body;
-use metadata::MemoryStore;
-use metadata::{at_once, roll_call};
+use metadata_core::MemoryStore;
+use metadata_core::{at_once, roll_call};
 use mqtt::Mqtt;
 use pulsar::{Clients, Input, Pulsar};
 use pulsar_wire::{Command, Connect, Frame};
@@ -25,7 +25,7 @@ use storage_engine::ConnectionId;
 use storage_engine::{Maintenance, MaintenanceId};
 
 use crate::choices::Choices;
-use crate::node::{CLUSTER, NAME, Storage};
+use crate::storage::{CLUSTER, NAME, Storage};
 
 const BROKER: &str = "broker";
 /// More rounds than this without the passing of time mean that the lane is spinning.
@@ -134,7 +134,6 @@ impl Rig {
     }
 
     /// Answers only some of what the lane has asked, so that commands meet work that is half done.
-    #[cfg(test)]
     pub fn answer_some(&mut self, choices: &mut Choices) {
         self.flush();
         if choices.one_in(2)
@@ -145,7 +144,7 @@ impl Rig {
         if choices.one_in(2)
             && let Some((id, question)) = self.port.questions.pop_front()
         {
-            let mut answer = metadata::at_once(metadata::catalogue::answer(&self.meta, question));
+            let mut answer = metadata_core::at_once(metadata_core::catalogue::answer(&self.meta, question));
             if let records::catalogue::Answer::Admitted { watchers, .. } = &mut answer {
                 *watchers = choices.pick(&[0, 0, 1, 2]);
             }
@@ -164,11 +163,10 @@ impl Rig {
     }
 
     /// Has the catalogue answer what it has been asked, for the caller to deliver when it likes.
-    #[cfg(test)]
     pub fn take_answers(&mut self) -> Vec<Input> {
         self.flush();
         let answer = |(id, question)| {
-            let answer = metadata::at_once(metadata::catalogue::answer(&self.meta, question));
+            let answer = metadata_core::at_once(metadata_core::catalogue::answer(&self.meta, question));
             Input::Cluster(lane::Input::Catalogue(id, Some(answer)))
         };
         self.port.questions.drain(..).map(answer).collect()
@@ -231,7 +229,7 @@ impl Rig {
             while let Some((id, question)) =
                 self.port.questions.pop_front_if(|_| !self.port.is_catalogue_slow)
             {
-                let answer = metadata::at_once(metadata::catalogue::answer(&self.meta, question));
+                let answer = metadata_core::at_once(metadata_core::catalogue::answer(&self.meta, question));
                 self.input(Input::Cluster(lane::Input::Catalogue(id, Some(answer))));
             }
             self.answer_storage(forger.as_deref_mut());

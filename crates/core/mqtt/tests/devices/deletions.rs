@@ -193,7 +193,12 @@ fn rig_with_a_waiting_truck() -> (Rig, ClientId) {
     let mut rig = rig_with_an_absent_truck();
     allow_new_topics(&mut rig, false);
     operate(&mut rig, Verb::Delete);
-    metadata::without_waiting(metadata::catalogue::topics::remove(&rig.meta, &topic().path(), None)).unwrap();
+    metadata_core::without_waiting(metadata_core::catalogue::topics::remove(
+        &rig.meta,
+        &topic().path(),
+        None,
+    ))
+    .unwrap();
     let (truck, _) = resumed(&mut rig, "truck");
     (0..90).for_each(|_| rig.tick(None));
     let lane = &mut rig.server.lane;

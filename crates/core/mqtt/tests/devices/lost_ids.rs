@@ -3,7 +3,7 @@
 use ledger::lineage::Fork;
 use ledger::meta::MetaRequest;
 use ledger::{GenerationId, Key, ShardId, Tenure, WallTime};
-use metadata::{at_once, impasse};
+use metadata_core::{at_once, impasse};
 use topics::stored::{DeviceRecord, GuestRecord};
 use topics::transactions::{SKEW_MILLIS_MAX, first_number_at};
 

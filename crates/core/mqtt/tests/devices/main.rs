@@ -1,0 +1,82 @@
+//! Devices that send real packets to one lane, above a storage node and metadata in memory.
+
+mod deletions;
+mod deliveries;
+mod large;
+mod limits;
+mod lost_ids;
+mod sessions;
+
+use lane::{ClientId, Tuning};
+use mqtt_proto::v5::{self, DisconnectReasonCode as Code, Packet};
+use mqtt_proto::{Pid, QoS, QosPid};
+use pulsar::Input;
+use rig::Rig;
+use rig::device::{encode, read};
+
+/// Has the lane take all of these bytes, and returns what it has sent that device since the last call.
+fn exchange(rig: &mut Rig, client: ClientId, mut bytes: Vec<u8>) -> Vec<Packet> {
+    for _ in 0..4 {
+        read(rig, client, &mut bytes);
+        rig.tick(None);
+    }
+    let own = rig.port.packets.extract_if(.., |(to, _)| *to == client);
+    let bytes = own.map(|(_, part)| part).collect::<Vec<_>>().concat();
+    let (mut packets, mut rest) = (Vec::new(), &bytes[..]);
+    while !rest.is_empty() {
+        let packet = Packet::decode(rest).unwrap().expect("no packet is cut short");
+        rest = &rest[packet.encode_len().unwrap()..];
+        packets.push(packet);
+    }
+    packets
+}
+
+fn connected(rig: &mut Rig, id: &str, expiry_seconds: u32) -> ClientId {
+    let mut connect = v5::Connect { clean_start: false, ..v5::Connect::new(id.into(), 0) };
+    connect.properties.session_expiry_interval = Some(expiry_seconds);
+    let client = rig.open_device();
+    let answers = exchange(rig, client, encode(connect));
+    assert!(matches!(&answers[0], Packet::Connack(it) if it.reason_code as u8 == 0), "{answers:?}");
+    client
+}
+
+/// Connects to a session that is kept, and returns all that comes at once.
+fn resumed(rig: &mut Rig, id: &str) -> (ClientId, Vec<Packet>) {
+    let mut connect = v5::Connect { clean_start: false, ..v5::Connect::new(id.into(), 0) };
+    connect.properties.session_expiry_interval = Some(3600);
+    let client = rig.open_device();
+    (client, exchange(rig, client, encode(connect)))
+}
+
+fn payloads(packets: &[Packet]) -> Vec<&[u8]> {
+    packets
+        .iter()
+        .filter_map(
+            |packet| if let Packet::Publish(publish) = packet { Some(&*publish.payload) } else { None },
+        )
+        .collect()
+}
+
+fn message(id: u16, name: &str, bytes: usize) -> v5::Publish {
+    v5::Publish::new(QosPid::Level1(id.try_into().unwrap()), name.try_into().unwrap(), vec![7; bytes].into())
+}
+
+fn subscription(filter: &str) -> Vec<u8> {
+    let wish = (filter.try_into().unwrap(), v5::SubscriptionOptions::new(QoS::Level2));
+    encode(v5::Subscribe::new(Pid::default(), vec![wish]))
+}
+
+/// A device's answers to the releases among these packets.
+fn completions(packets: &[Packet]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for packet in packets {
+        if let Packet::Pubrel(release) = packet {
+            bytes.extend(encode(v5::Pubcomp::new_success(release.pid)));
+        }
+    }
+    bytes
+}
+
+fn farewell(answers: &[Packet]) -> Option<Code> {
+    if let Packet::Disconnect(end) = answers.last()? { Some(end.reason_code) } else { None }
+}
