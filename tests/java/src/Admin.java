@@ -176,6 +176,11 @@ final class Admin extends Administered {
         Check.equal(8, first.getSchemaVersion().length);
         Check.equal(1_800_000_000_000_123L, peeked.get(1).getEventTime());
         Check.equal(true, peeked.get(1).getData() == null);
+        try (var single = client.newProducer(Schema.STRING).topic(topic).enableBatching(false).create()) {
+            // The library would show this key as null.
+            var id = (MessageIdAdv) single.newMessage().key("G\u00f6teborg").value("scan").send();
+            Check.refused(PulsarAdminException.class, () -> admin.topics().getMessageById(topic, id.getLedgerId(), id.getEntryId()));
+        }
     }
 
     void aTerminationNamesWhatWaitsBehindATransaction() throws Exception {

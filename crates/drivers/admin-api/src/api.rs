@@ -19,7 +19,7 @@ use topics::admin::{Outcome, Request};
 
 use crate::caller::{Caller, Pauses};
 use crate::failure::Failure;
-use crate::path::Names;
+use crate::path::{self, Names};
 
 /// The broker that serves the API.
 pub trait Broker: Send + Sync + 'static {
@@ -77,6 +77,8 @@ pub struct Api {
     pub(crate) rights: Option<Arc<security::Holding>>,
     /// Whether the caller is a web browser, which any page can make send a `GET`.
     pub is_browser: bool,
+    /// Whether the caller is Java's admin library.
+    pub(crate) is_java: bool,
     pub(crate) caller: Arc<Caller>,
 }
 
@@ -106,6 +108,7 @@ impl Api {
             authorization: parts.headers.get(header::AUTHORIZATION).cloned(),
             rights: parts.extensions.remove().map(Arc::new),
             is_browser: transport::browser::is_browser(&parts.headers),
+            is_java: path::is_java(path::agent_of(parts)),
             caller,
         })
     }

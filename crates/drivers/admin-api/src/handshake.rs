@@ -22,7 +22,7 @@ const ALLOWANCE: u64 = 4;
 /// Where to send the caller, if the request must not be carried out yet. It takes the time out of the request's query.
 pub fn redirect(parts: &mut Parts, now: WallTime) -> Option<String> {
     let agent = path::agent_of(parts);
-    let follows_redirects = agent == OWN_AGENT || agent.starts_with("Pulsar-Java-v") || path::is_go(agent);
+    let follows_redirects = agent == OWN_AGENT || path::is_java(agent) || path::is_go(agent);
     if !follows_redirects || !destroys(&parts.method, path::route_of(parts)) {
         return None;
     }

@@ -78,6 +78,11 @@ pub fn agent_of(parts: &Parts) -> &str {
     parts.headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok()).unwrap_or_default()
 }
 
+/// Java's admin library, and so `pulsar-admin`, names its release.
+pub fn is_java(agent: &str) -> bool {
+    agent.starts_with("Pulsar-Java-v")
+}
+
 /// Go's admin library has no name unless its program gives it one.
 pub fn is_go(agent: &str) -> bool {
     agent == "None" || agent.starts_with("pulsar-admin-go") || agent.starts_with("pulsarctl")

@@ -22,6 +22,9 @@ const MILLIS_MAX: u64 = 253_402_300_799_999;
 /// Java's admin library knows it only in this case.
 const PROPERTIES: &str = "X-Pulsar-PROPERTY";
 
+/// Java's admin library takes 8 KiB of headers, and the server adds a few of its own.
+const JAVA_HEADER_BYTES_MAX: usize = (8 << 10) - 256;
+
 type Entry = Result<(Extensions, HeaderMap, Vec<u8>), Failure>;
 
 pub fn routes() -> Routes {
@@ -59,7 +62,7 @@ async fn examine(api: Api, names: Names, Query(examined): Query<Examined>) -> En
 
 async fn peek(api: &Api, names: &Names, verb: Verb) -> Entry {
     let (id, body) = read(api, names, verb).await?;
-    show(id, &body).await
+    show(id, &body, api.is_java).await
 }
 
 /// The entry that a verb peeks at.
@@ -85,7 +88,7 @@ pub async fn read(api: &Api, names: &Names, verb: Verb) -> Result<(MessageId, Bo
     }
 }
 
-async fn show(id: MessageId, body: &Body) -> Entry {
+async fn show(id: MessageId, body: &Body, is_for_java: bool) -> Entry {
     let metadata = body.metadata().map_err(Failure::refused)?;
     let payload =
         body.uncompressed(&metadata).ok_or_else(|| Failure::new(StatusCode::NOT_IMPLEMENTED, sealed(id)))?;
@@ -120,13 +123,39 @@ async fn show(id: MessageId, body: &Body) -> Entry {
         ("x-pulsar-num-chunks-from-msg", chunk_field(|chunk| chunk.count)),
         (PROPERTIES, serde_json::to_string(&properties).ok().map(|json| in_ascii(&json))),
     ];
-    let mut headers = HeaderMap::new();
-    for (name, text) in fields {
-        if let Some(value) = text.and_then(|text| HeaderValue::try_from(text).ok()) {
-            headers.insert(HeaderName::try_from(name).expect("each is a header's name"), value);
-        }
-    }
+    let fields = fields.into_iter().filter_map(|(name, text)| Some((name, text?)));
+    let headers = headers_of(fields, is_for_java).map_err(|reason| {
+        Failure::new(
+            StatusCode::NOT_IMPLEMENTED,
+            format!("{id} cannot be shown, since {reason}; use a reader"),
+        )
+    })?;
     Ok((transport::spell_header(PROPERTIES).await, headers, payload.into_owned()))
+}
+
+/// The error says why the caller would not see these fields as they are.
+fn headers_of(
+    fields: impl Iterator<Item = (&'static str, String)>,
+    is_for_java: bool,
+) -> Result<HeaderMap, String> {
+    let (mut headers, mut bytes) = (HeaderMap::new(), 0);
+    for (name, text) in fields {
+        bytes += name.len() + ": \r\n".len() + text.len();
+        if is_for_java && !text.is_ascii() {
+            return Err(format!("Java's admin library cannot read the header {name} unless that is ASCII"));
+        }
+        // HTTP takes blanks off both ends of a value.
+        let is_intact = text.trim_matches([' ', '\t']) == text;
+        let value = HeaderValue::try_from(text).ok().filter(|_| is_intact);
+        let value = value.ok_or_else(|| format!("HTTP cannot carry its characters in the header {name}"))?;
+        headers.insert(HeaderName::try_from(name).expect("each is a header's name"), value);
+    }
+    if is_for_java && bytes > JAVA_HEADER_BYTES_MAX {
+        return Err(
+            "its key and properties exceed the 8 KiB of headers that Java's admin library takes".into()
+        );
+    }
+    Ok(headers)
 }
 
 /// The same JSON with escapes, since clients do not agree on what a header's other bytes mean.
@@ -156,4 +185,25 @@ fn long_date_of(millis: u64) -> String {
 
 pub fn date_of(millis: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(millis.min(MILLIS_MAX))).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_shown_as_it_is_or_the_peek_is_refused() {
+        let long = "k".repeat(8 << 10);
+        for (key, shown_to) in [
+            ("berth 4", [true, true]),
+            ("G\u{f6}teborg", [true, false]),
+            (long.as_str(), [true, false]),
+            ("two\nlines", [false, false]),
+            ("berth 4 ", [false, false]),
+        ] {
+            let show = |is_for_java| headers_of([("key", key.to_owned())].into_iter(), is_for_java).ok();
+            let shown = [false, true].map(|it| show(it).map(|headers| headers["key"].as_bytes().to_vec()));
+            assert_eq!(shown, shown_to.map(|is_shown| is_shown.then(|| key.into())), "{key}");
+        }
+    }
 }
