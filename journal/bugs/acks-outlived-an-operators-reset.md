@@ -14,4 +14,7 @@ A group time of a second outlasted that. So the quiet now lasts until each consu
 A later owner waits only the 150 ms, since it cannot tell a recent seek from an old one, and would slow every failover.
 To take each such consumer's first acks for a nack was weighed too, and not built. It would repeat messages, out of order, for every consumer that had gathered nothing, and a client drops all before its last cumulative ack anyway.
 
-**Tests.** `an_operators_reset_voids_the_acks_that_java_has_gathered` and those after it.
+**The command refuses.** Kafka does not reset a group that has members, and `ledgerline subscriptions seek` now does the same unless it is forced. The owner checks in the same step as it moves the cursor.
+Pulsar's tools have no such flag, so a plain `resetcursor` is still carried out, and promise 4 says what can happen then.
+
+**Tests.** `our_command_resets_a_subscription_that_has_consumers_only_by_force`, `an_operators_reset_voids_the_acks_that_java_has_gathered` and those after it.

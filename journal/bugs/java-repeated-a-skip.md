@@ -9,10 +9,10 @@ thought to be beyond the server's help.
 once the answer has left (`admin-api/src/skip.rs`). It stays if the broker dies or pauses, or the caller hangs up. A skip that meets such a note is
 refused with 409 and removes it, so the application gets an error that tells it to look at the backlog.
 
-One form remains, and has no fix. The answer is written to a connection that seems sound, and is lost on the way. The server then sees exactly what it
-sees when the answer arrives and the caller skips again: a connection that closes, and the same request on a new one. The library adds no number to
-its requests and confirms no answer, so any server that serves the second caller skips twice for the first. A redirect does not help. Whichever
-answer is the last can be lost, and the library then begins again with its first request. Nor do the acks of TCP help, since a proxy acks an answer and can then fail before it has passed it on.
+One form remained at first. The answer is written to a connection that seems sound, and is lost on the way. The server then sees exactly what it
+sees when the answer arrives and the caller skips again: a connection that closes, and the same request on a new one. We took that for a proof that
+nothing could be done, but it only shows that the second caller cannot be *served*. So it is now refused. A skip by Java's library leaves a second note, under its count,
+which stays for ten to twenty minutes. Other callers do not repeat a request by themselves, and need no such note.
 
 A note outlives its subscription, so a caller that kept hanging up could fill etcd with them. A namespace may now have 1,024, and a further skip by a count is
 refused until the brokers have cleared them away, which takes up to twenty minutes. To charge them to its quota would keep a full namespace from skipping.
@@ -20,4 +20,6 @@ refused until the brokers have cleared them away, which takes up to twenty minut
 **Cost.** A skip by a count takes a read and two writes to etcd, and skips of one subscription follow each other by at least 50 ms. After a broker's failure one
 skip that was meant may be refused. The format `metadata` has the new key `skip/`.
 
-**Test.** `a_skip_that_follows_one_without_an_answer_is_refused_once`, `a_namespace_has_only_so_many_notes_and_all_are_found`.
+A Java program that means to skip the same number again gets a 409 that names the other ways.
+
+**Test.** `a_skip_whose_answer_the_network_loses_is_made_once`, `a_skip_that_follows_one_without_an_answer_is_refused_once`, `a_namespace_has_only_so_many_notes_and_all_are_found`.

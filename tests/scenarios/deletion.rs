@@ -328,17 +328,48 @@ fn a_skip_that_follows_one_without_an_answer_is_refused_once() {
     }
 }
 
-/// The network may as well have lost the first answer, and a library have repeated the request.
+/// The network may as well have lost the first answer, and Java's library have repeated the request.
 #[test]
-#[should_panic(expected = "the skip was made twice")]
-fn known_issue_a_skip_whose_answer_the_network_loses_is_made_once() {
+fn a_skip_whose_answer_the_network_loses_is_made_once() {
     let cluster = Cluster::up(SHAPE);
     expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
-    cluster.produce("orders", &["a", "b", "c"]);
-    (0..2).for_each(|_| {
-        drop(cluster.admin("POST persistent/public/default/orders/subscription/billing/skip/1", ""))
-    });
-    assert_eq!(backlog(&cluster, "orders"), 2, "the skip was made twice");
+    cluster.produce("orders", &["a", "b", "c", "d", "e", "f"]);
+    let skip_as_java = |count: u32| {
+        // The library has followed its redirect.
+        let path = format!("/admin/v2/persistent/public/default/orders/subscription/billing/skip/{count}");
+        let line = format!("POST {path}?askedAt=0_{}", u64::MAX);
+        let headers = ["Host: 127.0.0.1", "User-Agent: Pulsar-Java-v4.2.4"];
+        let status = http(cluster.http_port("broker-0"), &line, &headers, "").status;
+        (status, backlog(&cluster, "orders").as_u64().unwrap())
+    };
+    assert_eq!([1, 1, 1, 2].map(skip_as_java), [(204, 5), (409, 5), (409, 5), (204, 3)]);
+    // No other caller repeats a request by itself.
+    for left in [2, 1] {
+        expect(&cluster, "POST N/orders/subscription/billing/skip/1", "", 204);
+        assert_eq!(backlog(&cluster, "orders"), left);
+    }
+}
+
+#[test]
+fn our_command_resets_a_subscription_that_has_consumers_only_by_force() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "2", 204);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    expect(&cluster, "PUT N/orders/subscription/audit", "", 204);
+    let members = ["orders-partition-0", "orders-partition-1"];
+    members.iter().for_each(|topic| cluster.produce(topic, &["a"]));
+    let request =
+        Subscribe { topic: members[1].into(), subscription: "billing".into(), ..Default::default() };
+    let mut consumer = client_of(&cluster, members[1]);
+    assert!(matches!(consumer.ask(request), Command::Success(_)));
+    for (topic, to) in [("orders", "latest"), ("orders", "0s"), (members[1], "latest")] {
+        let (is_done, text) = cluster.operate(&format!("subscriptions seek {topic} billing {to}"));
+        assert!(!is_done && text.contains("it has consumers"), "{text}");
+    }
+    assert_eq!(members.map(|topic| backlog(&cluster, topic)), [1, 1]);
+    assert!(cluster.operate("subscriptions seek orders audit latest").0);
+    assert!(cluster.operate("subscriptions seek orders billing latest --force").0);
+    assert_eq!(members.map(|topic| backlog(&cluster, topic)), [0, 0]);
 }
 
 /// Subscribes at the latest message, as a client does that has been told of this partition alone.

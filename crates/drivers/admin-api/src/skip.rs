@@ -2,6 +2,9 @@
 //!
 //! A repeat looks like a second skip. But a library repeats only what it has had no answer to, so a skip that follows
 //! one whose answer may be lost is refused, once. Its caller can then look at the backlog.
+//!
+//! The network can also lose an answer that has left, and the broker cannot know that. Only Java's admin library then
+//! repeats the request by itself, so it may skip the same number of a subscription's entries only once in a while.
 
 use std::time::Duration;
 
@@ -20,8 +23,35 @@ const TURN_MAX: Duration = Duration::from_secs(3);
 /// No library repeats a request this late.
 const NOTE_AGE_MAX: Duration = Duration::from_secs(600);
 
-/// Runs `skip`, unless this may be a repeat.
+/// Runs `skip`, which passes so many `entries`, unless this may be a repeat.
 pub async fn once(
+    api: &Api,
+    topic: &TopicName,
+    subscription: &str,
+    entries: u64,
+    skip: impl Future<Output = Done>,
+) -> Done {
+    if !api.is_java {
+        return unless_unanswered(api, topic, subscription, skip).await;
+    }
+    // This note stays until `forget_old_notes` removes it.
+    let Ok(note) = skips::note(&api.store, &topic.path(), &format!("{subscription}/{entries}")).await? else {
+        return Err(Failure::conflict(format!(
+            "Java's admin library has recently asked to skip {entries} entries of {subscription}, and it repeats a \
+             request whose answer is lost; nothing more was skipped, so check the backlog, and to skip as many again \
+             use `ledgerline subscriptions skip`, reset the subscription to a message id, or wait twenty minutes"
+        )));
+    };
+    let outcome = unless_unanswered(api, topic, subscription, skip).await;
+    if outcome.as_ref().is_err_and(|failure| failure.status.is_client_error()) {
+        // Nothing was skipped. A note that stays all the same costs only refusals.
+        let _ = skips::remove(&api.to_the_end().store, note).await;
+    }
+    outcome
+}
+
+/// Runs `skip`, unless the answer to the subscription's last skip may not have left its broker.
+async fn unless_unanswered(
     api: &Api,
     topic: &TopicName,
     subscription: &str,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use ::topics::admin::{Outcome, ResetStep, TopicReport, Verb};
+use ::topics::admin::{Condition, Outcome, ResetStep, TopicReport, Verb};
 use ::topics::{MessageId, NAME_BYTES_MAX};
 use axum::Json;
 use axum::http::StatusCode;
@@ -196,8 +196,9 @@ async fn skip(api: Api, names: Names) -> Done {
     if !api.inspect(topic, true).await?.subscriptions.iter().any(|each| each.name == name) {
         return conclude(&names, &[]);
     }
-    let verb = Verb::Skip { name: name.as_str().into(), entries: names.get("count")? };
-    crate::skip::once(&api, topic, &name, apply(&api, &names, verb)).await
+    let entries = names.get("count")?;
+    let verb = Verb::Skip { name: name.as_str().into(), entries };
+    crate::skip::once(&api, topic, &name, entries, apply(&api, &names, verb)).await
 }
 
 async fn expire(api: Api, names: Names) -> Done {
@@ -214,31 +215,49 @@ fn expiry(names: &Names) -> Result<WallTime, Failure> {
     Ok(WallTime(transport::Clock::start().now().wall.0.saturating_sub(age)))
 }
 
-async fn seek_id(api: Api, names: Names, Body(position): Body<Position>) -> Done {
+/// Pulsar's tools reset a subscription whoever consumes it, so only `force=false` prevents that.
+#[derive(Deserialize)]
+struct Resetting {
+    force: Option<bool>,
+}
+
+async fn seek_id(
+    api: Api,
+    names: Names,
+    Query(how): Query<Resetting>,
+    Body(position): Body<Position>,
+) -> Done {
     if let Some(properties) = position.properties.as_ref().filter(|properties| !properties.is_empty()) {
         return Err(Failure::not_honoured("field", "properties", &json!(properties)));
     }
     let Start { id, unacked } = position.resolve(&api, &names).await?;
-    reset(&api, &names, Verb::SeekId { name: names.get("subscription")?, id, unacked }).await
+    reset(&api, &names, Verb::SeekId { name: names.get("subscription")?, id, unacked }, how).await
 }
 
-async fn seek_time(api: Api, names: Names) -> Done {
+async fn seek_time(api: Api, names: Names, Query(how): Query<Resetting>) -> Done {
     reset(
         &api,
         &names,
         Verb::SeekTime { name: names.get("subscription")?, time: WallTime(names.get("time")?) },
+        how,
     )
     .await
 }
 
 /// Moves no partition unless all would let it.
-async fn reset(api: &Api, names: &Names, seek: Verb) -> Done {
+async fn reset(api: &Api, names: &Names, seek: Verb, Resetting { force }: Resetting) -> Done {
     let members = api.members(&names.topic).await?;
+    let spares_consumers = force == Some(false);
+    if spares_consumers {
+        api.ask_all(&members, &Verb::CheckUnused(Some(names.get("subscription")?))).await?;
+    }
+    // The owner looks again as it moves the cursor, since a consumer may have come meanwhile.
+    let guarded = |verb: Verb| if spares_consumers { Verb::If(Condition::Unused, verb.into()) } else { verb };
     if members.len() == 1 {
-        return apply(api, names, seek).await;
+        return apply(api, names, guarded(seek)).await;
     }
     api.ask_all(&members, &Verb::Reset(ResetStep::Check, seek.clone().into())).await?;
-    let outcomes = api.change(&names.topic, &Verb::Reset(ResetStep::Move, seek.into())).await;
+    let outcomes = api.change(&names.topic, &guarded(Verb::Reset(ResetStep::Move, seek.into()))).await;
     let half_done = |failure: Failure| {
         Failure::new(failure.status, format!("{}; other partitions may have moved", failure.reason()))
     };

@@ -249,7 +249,7 @@ pub enum Condition {
     Unchanged(Mark),
     /// This deletion holds it.
     HeldFor(IntentId),
-    /// It has no clients. Otherwise the answer is that of [`Verb::CheckUnused`].
+    /// It has no clients, or only the subscription that the verb names has none. Otherwise the answer is that of [`Verb::CheckUnused`].
     Unused,
 }
 

@@ -66,7 +66,7 @@ pub fn pass(shard: &mut Shard, topic: &TopicName, condition: Condition, verb: &V
 }
 
 /// The subscription that a verb moves, changes or deletes.
-fn subscription_of(verb: &Verb) -> Option<&str> {
+pub fn subscription_of(verb: &Verb) -> Option<&str> {
     if let Verb::Unsubscribe { name, .. }
     | Verb::SeekId { name, .. }
     | Verb::SeekTime { name, .. }

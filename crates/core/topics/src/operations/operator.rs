@@ -78,7 +78,7 @@ fn apply_verb(
         }
         Verb::Mark => return Ok(Some(Outcome::Mark(conditions::mark(shard, topic, cx.log)))),
         Verb::If(Condition::Unused, verb) => {
-            conditions::check_unused(shard, ledger?, None, cx)?;
+            conditions::check_unused(shard, ledger?, conditions::subscription_of(&verb), cx)?;
             return apply_verb(shard, id, topic, *verb, asked_end, cx);
         }
         Verb::If(condition, verb) => {

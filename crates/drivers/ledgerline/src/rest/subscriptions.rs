@@ -53,6 +53,9 @@ pub enum Verb {
         /// `earliest`, `latest`, a message's id as LEDGER:ENTRY, an age such as 2h, or 2027-01-04T09:00:00Z.
         #[arg(value_parser = place)]
         to: Place,
+        /// Even if consumers are attached. Acks that they have yet to send may then count for the replayed messages.
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -136,13 +139,13 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             api.post(&subscription.path(&format!("/expireMessages/{}", whole_seconds(age))), Value::Null)?;
             ("Moved", subscription)
         }
-        Verb::Seek { subscription, to: Place::Id(ledger, entry) } => {
-            api.post(&subscription.path("/resetcursor"), position(ledger, entry))?;
+        Verb::Seek { subscription, to: Place::Id(ledger, entry), force } => {
+            api.post(&subscription.path(&format!("/resetcursor?force={force}")), position(ledger, entry))?;
             ("Moved", subscription)
         }
-        Verb::Seek { subscription, to: Place::Time(time) } => {
+        Verb::Seek { subscription, to: Place::Time(time), force } => {
             let millis = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-            api.post(&subscription.path(&format!("/resetcursor/{millis}")), Value::Null)?;
+            api.post(&subscription.path(&format!("/resetcursor/{millis}?force={force}")), Value::Null)?;
             ("Moved", subscription)
         }
     };
