@@ -6,13 +6,10 @@ Independent tests and checks saw each of these once or twice, or found it by rea
 
 - One publish at QoS 2 of about 7,000 was stored twice in each of two runs of hand-overs. It fits Paho's own fault.
 - In 5 of 322 histories, a batched message came again just after its ack had committed, perhaps through a reconnection.
-- In one storm, a deleted subscription came back, and one lay before a seek that had succeeded.
-- An operator's rewind of a Java reader that had read to the end succeeded, and the reader got nothing again.
 - After a topic is made again, a share's acked messages can come again.
 - Retained messages that are still owed at an `UNSUBSCRIBE` come at the next `SUBSCRIBE`.
 - A share does not queue a message that was published at QoS 0.
 - A forced deletion of a namespace with one connected device answered 409 in 34 of 48 tries.
-- A skip of 9,000 rows passed 4,501 when a plain consumer joined meanwhile.
 - `ShardStuck` blames storage nodes when the cause is an object in the bucket.
 
 **From the promise check,** with seed 752697 at `facb9911`, on a busy machine
@@ -25,8 +22,6 @@ Independent tests and checks saw each of these once or twice, or found it by rea
 **By reading**
 
 - A cumulative ack in a transaction is not checked against an operator's later rewind.
-- A client's unsubscribe ignores consumers that a takeover has cut off.
-- A broker that was cut off, and not paused, may pass on a seek that its client has given up.
 - A receipt that waits for its feed's pointer may be taken for sent, so that a twin of Go's is stored twice.
 - A damaged `handed-over` marker would fail every restore.
 - A bucket that is added one broker at a time could let a trim pass a pending restore point.

@@ -99,6 +99,12 @@ impl Scene {
         });
     }
 
+    /// What the lane passes on to the next owner once the client has answered its pings.
+    fn relays_after_pong(&mut self) -> Vec<(RequestId, Request)> {
+        assert_eq!(self.ask(Command::Pong), []);
+        self.rig.server.lane.relays().collect()
+    }
+
     /// Does what pulsar-rs does once it has read as far as its eviction. Returns all that it hears.
     fn answer_eviction(&mut self) -> Vec<Command> {
         let mut heard = self.ask(Command::Pong);
@@ -289,7 +295,7 @@ fn a_seek_just_before_a_planned_move_goes_to_the_next_owner_before_its_consumer_
     assert_eq!(scene.ask(seek_to(scene.ids[1])), []);
     scene.lose_shard();
     assert_eq!(scene.heard(), []);
-    let (id, _) = scene.rig.server.lane.relays().next().unwrap();
+    let (id, _) = scene.relays_after_pong().remove(0);
     scene.tell(lane::Input::Relayed(id, Outcome::Done));
     assert!(matches!(scene.heard()[..], [Command::CloseConsumer(_), Command::Success(_)]));
 }
@@ -300,9 +306,19 @@ fn a_seek_at_an_owner_that_has_not_heard_of_its_successor_goes_to_that() {
     scene.rig.send(scene.client, seek_to(scene.ids[1]));
     scene.lose_shard();
     assert_eq!(scene.heard(), []);
-    let (id, _) = scene.rig.server.lane.relays().next().unwrap();
+    let (id, _) = scene.relays_after_pong().remove(0);
     scene.tell(lane::Input::Relayed(id, Outcome::Done));
     assert!(matches!(scene.heard()[..], [Command::CloseConsumer(_), Command::Success(_)]));
+}
+
+/// The client has hung up while the owner was cut off, and its subscription may have gone on elsewhere.
+#[test]
+fn an_owner_that_was_cut_off_passes_no_seek_on_for_a_client_that_is_silent() {
+    let mut scene = Scene::new("");
+    scene.rig.send(scene.client, seek_to(scene.ids[1]));
+    scene.lose_shard();
+    assert_eq!(scene.heard(), []);
+    assert_eq!(scene.rig.server.lane.relays().count(), 0);
 }
 
 /// Its client has given up by then, and the subscription may have gone on elsewhere.
@@ -316,7 +332,7 @@ fn an_owner_that_was_paused_does_not_pass_an_old_seek_on() {
     scene.lose_shard();
     let heard = scene.heard();
     assert!(matches!(heard[..], [Command::CloseConsumer(_), Command::Error(_)]), "{heard:?}");
-    assert_eq!(scene.rig.server.lane.relays().count(), 0);
+    assert_eq!(scene.relays_after_pong().len(), 0);
 }
 
 #[test]
@@ -328,7 +344,7 @@ fn an_owner_that_was_paused_does_not_pass_on_a_seek_that_lay_in_its_socket() {
         scene.rig.send(scene.client, seek_to(scene.ids[1]));
         scene.lose_shard();
         scene.heard();
-        assert_eq!(scene.rig.server.lane.relays().count(), relays);
+        assert_eq!(scene.relays_after_pong().len(), relays);
     }
 }
 
@@ -374,7 +390,7 @@ fn a_seek_that_waits_for_java_to_come_to_rest_goes_to_the_next_owner_as_it_was_a
     assert_eq!(scene.ask(seek_to(scene.ids[1])), []);
     scene.lose_shard();
     assert_eq!(scene.heard(), []);
-    let (_, request) = scene.rig.server.lane.relays().next().unwrap();
+    let (_, request) = scene.relays_after_pong().remove(0);
     assert!(
         matches!(request.verb, Verb::Relay { request: Relayed::SeekId { id, .. }, .. } if id.entry == scene.ids[1].entry)
     );
@@ -385,7 +401,7 @@ fn a_seek_of_gos_that_crosses_its_eviction_goes_to_the_next_owner() {
     let mut scene = Scene::new("Pulsar-Go-v0.21.0");
     scene.lose_shard();
     assert!(matches!(scene.ask(seek_to(scene.ids[1]))[..], [Command::CloseConsumer(_)]));
-    let (id, _) = scene.rig.server.lane.relays().next().unwrap();
+    let (id, _) = scene.relays_after_pong().remove(0);
     scene.tell(lane::Input::Relayed(id, Outcome::Done));
     assert!(matches!(scene.heard()[..], [Command::Success(_)]));
 }

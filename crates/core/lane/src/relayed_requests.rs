@@ -44,7 +44,7 @@ pub fn run(
             // One that was read after a pause may have lain in its socket since that began.
             if relayed.is_seek() && (!stays || awake_for <= PATIENCE) {
                 shards.shared.relayed_requests.finish(id, Outcome::NotNow, out);
-            } else {
+            } else if !relayed.is_seek() || relayed.is_client_present(&mut shards.shared.connections, out) {
                 relayed.is_under_way = true;
                 relays.push((id, relayed.to_request()));
             }

@@ -4,9 +4,9 @@ use records::TopicName;
 
 use super::rig::*;
 use topics::MessageId;
-use topics::admin::{Outcome, Request, RequestId, TopicReport, Verb};
+use topics::admin::{Outcome, Relayed, Request, RequestId, TopicReport, Verb};
 
-fn begin(rig: &mut Rig, verb: Verb) {
+pub fn begin(rig: &mut Rig, verb: Verb) {
     let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb };
     rig.with(|topics, cx| topics.administer(RequestId(0), request, cx));
 }
@@ -222,4 +222,64 @@ fn a_peek_counts_no_aborted_message() {
     assert_eq!([1, 2, 3, 4].map(|nth| peek(Verb::PeekUnacked { name: "billing".into(), nth })), shown);
     assert_eq!([0, 1, 2, 3].map(|steps| peek(Verb::PeekFrom { place: earliest, steps })), shown);
     assert_eq!([-3, -2, -1, -4].map(|steps| peek(Verb::PeekFrom { place: latest, steps })), shown);
+}
+
+#[test]
+fn an_operator_moves_a_reader_forwards_but_never_back_over_what_it_has_been_sent() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(4);
+    let request = reader(pulsar_wire::MessageId::EARLIEST);
+    let name = || request.subscription.as_str().into();
+    let seek_to = |index: usize| {
+        let id = MessageId { ledger: ids[index].ledger, entry: ids[index].entry };
+        Verb::SeekId { name: name(), id, unacked: Vec::new() }
+    };
+    rig.consume(A, request.clone(), 2);
+    assert_eq!(rig.received(A), [0, 1]);
+    for verb in [seek_to(1), Verb::SeekTime { name: name(), time: WallTime(0) }] {
+        assert!(matches!(run(&mut rig, verb), Outcome::Refused(reason) if reason.contains("reader itself")));
+    }
+    assert_eq!(run(&mut rig, seek_to(3)), Outcome::Done);
+}
+
+/// The first seek is a consumer's own, which a former owner passes on.
+#[test]
+fn a_seek_from_another_broker_drops_nothing_and_undoes_no_later_seek() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(4);
+    rig.consume(A, subscribe(SubType::Shared), 0);
+    rig.crash();
+    let relay = |index: usize| {
+        let id = MessageId { ledger: ids[index].ledger, entry: ids[index].entry };
+        let request = Relayed::SeekId { id, unacked: Vec::new(), will_name_it: true, index: None };
+        Verb::Relay { subscription: "billing".into(), reader: None, request }
+    };
+    assert_eq!(run(&mut rig, relay(1)), Outcome::Done);
+    assert_eq!(rig.inspect().subscriptions[0].dropped, topics::Drops::default());
+
+    rig.consume(B, subscribe(SubType::Shared), 0);
+    let message_id = Some(pulsar_wire::AckId::new(ids[3].ledger, ids[3].entry));
+    rig.ask(B, pulsar_wire::Seek { message_id, ..Default::default() });
+    assert!(matches!(run(&mut rig, relay(1)), Outcome::Refused(_)));
+    assert_eq!(rig.inspect().subscriptions[0].backlog, 1);
+}
+
+#[test]
+fn a_consumer_does_not_delete_a_subscription_whose_other_consumers_are_awaited() {
+    let mut rig = Rig::new();
+    let named =
+        |name: &str| pulsar_wire::Subscribe { consumer_name: name.into(), ..subscribe(SubType::Shared) };
+    let unsubscribe = || pulsar_wire::Unsubscribe::default();
+    rig.consume(A, named("a"), 0);
+    rig.consume(B, named("b"), 0);
+    rig.fill(1);
+    rig.crash();
+    rig.consume(A, named("a"), 0);
+    assert_eq!(error_in(&rig.ask(A, unsubscribe())), Some(ServerError::ConsumerBusy));
+    assert_eq!(rig.inspect().subscriptions[0].backlog, 1);
+
+    rig.consume(B, named("b"), 0);
+    rig.ask(B, pulsar_wire::CloseConsumer::default());
+    assert!(matches!(rig.ask(A, unsubscribe())[..], [Command::Success(_)]));
+    assert_eq!(rig.inspect().subscriptions, []);
 }

@@ -568,6 +568,17 @@ fn known_issue_clearing_a_backlog_from_the_middle_of_a_table_counts_its_rows() {
 }
 
 #[test]
+fn a_plain_consumer_that_joins_during_a_skip_of_rows_does_not_change_what_is_skipped() {
+    let mut rig = sparse_table(0);
+    super::operator::begin(&mut rig, Verb::Skip { name: "billing".into(), entries: 3 });
+    let heard = rig.ask(B, Subscribe { read_compacted: false, ..routing() });
+    rig.disconnect(B);
+    assert_eq!(rig.shared.outcomes.pop().unwrap().1, Outcome::Done);
+    assert_eq!(read(&mut rig, routing()), ["e1", "f1"]);
+    assert_eq!(error_in(&heard), Some(ServerError::ServiceNotReady));
+}
+
+#[test]
 fn a_skip_counts_rows_over_many_blocks_while_its_consumer_waits() {
     let mut rig = Rig::new();
     for number in 0..600 {

@@ -127,7 +127,9 @@ pub fn remove_subscription(shard: &mut Shard, key: SubscriptionKey, cx: &mut Con
         Some(Asker::Client(address, request_id)) => {
             cx.events.emit(address, Event::Refused(request_id, Refusal::not_attached()))
         }
-        Some(Asker::Operator(id)) => cx.shared.outcomes.push((id, Outcome::NoSubscription)),
+        Some(Asker::Relay(id) | Asker::Operator(id)) => {
+            cx.shared.outcomes.push((id, Outcome::NoSubscription))
+        }
         None => {}
     }
     if subscription.durable {

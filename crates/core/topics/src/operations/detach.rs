@@ -174,8 +174,19 @@ pub fn unsubscribe(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let subscription = shard.table.subscription(key).0;
-    if subscription.consumers.len() > 1 && !force {
-        let message = "other consumers are attached to this subscription; close them first, or force it";
+    // A consumer that its own seek has sent away is the only one that is awaited.
+    let awaits_others = subscription.durable
+        && subscription.expected_clients.is_awaited(cx.now.time)
+        && !subscription.seek.is_lone_seeker(address);
+    let obstacle = if subscription.consumers.len() > 1 {
+        Some("other consumers are attached to this subscription; close them first, or force it")
+    } else {
+        awaits_others.then_some(
+            "this subscription had other consumers when its topic last moved, and they may be on their way back; \
+             try again in two minutes, or force it",
+        )
+    };
+    if let Some(message) = obstacle.filter(|_| !force) {
         cx.events.emit(address, Event::Refused(request_id, RefusalKind::ConsumerBusy.because(message)));
         return;
     }

@@ -9,7 +9,7 @@ use crate::api::{Ack, Address, EntryPart, Events, Request, SubscriptionKind};
 use crate::cursor::ACK_SET_WORDS_MAX;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
-use crate::shared::{Context, Demand, Shared, SubscriptionKey};
+use crate::shared::{Context, Demand, RelayedRequests, Shared, SubscriptionKey};
 use crate::stored::ReaderKey;
 use crate::subscription::{AbsentSeeker, Asker};
 
@@ -54,6 +54,9 @@ pub fn carry_out(
         {
             return Err(Outcome::Refused("another consumer has the subscription".into()));
         }
+        (Some(it), _) if it.seek.may_have_overtaken_relays() && !RelayedRequests::is_own(id) => {
+            return Err(Outcome::Refused("the subscription has been moved since its topic came here".into()));
+        }
         (Some(it), _) => SubscriptionKey { ledger, id: it.id },
         (None, Some(floor)) => {
             topic.check_room_for_subscription(name, Demand::Claimed, cx.shared)?;
@@ -79,14 +82,14 @@ pub fn carry_out(
             subscription
                 .seek
                 .replace_absent_seeker(reader.map(|place| AbsentSeeker { place, will_name_it: false }));
-            seek::search_for(shard, key, time, Asker::Operator(id), ResetStep::Move);
+            seek::search_for(shard, key, time, Asker::Relay(id), ResetStep::Move);
         }
         Relayed::SeekId { id: target, unacked, will_name_it, index }
             if unacked.is_empty()
                 || (unacked.len() <= ACK_SET_WORDS_MAX && !subscription.dispatcher.is_overdrawn()) =>
         {
             subscription.seek.replace_absent_seeker(reader.map(|place| AbsentSeeker { place, will_name_it }));
-            seek::seek_entry(shard, key, &EntryPart { id: target, unacked }, index, Asker::Operator(id), cx);
+            seek::seek_entry(shard, key, &EntryPart { id: target, unacked }, index, Asker::Relay(id), cx);
         }
         Relayed::SeekId { .. } | Relayed::LastId | Relayed::Queued(_) => {
             return Err(Outcome::Refused("there is no room for a place inside that batch".into()));

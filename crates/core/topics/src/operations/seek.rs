@@ -10,7 +10,7 @@ use ledger::log::Log;
 use ledger::{Time, WallTime};
 
 use super::{detach, kept_start, quiet_eviction, readers};
-use crate::api::admin::{Outcome, RequestId, ResetStep};
+use crate::api::admin::{Outcome, ResetStep};
 use crate::api::{
     Address, DropReason, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request,
     SeekTarget,
@@ -21,7 +21,7 @@ use crate::log::Action;
 use crate::quirks::{Departure, OTHER_SEEKS_MAX, PackedStart, QUIET_BEFORE_SEEK};
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
-use crate::shared::{Context, RelayedRequests, SubscriptionKey};
+use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{Record, ViewStart};
 
 use crate::subscription::{Asker, Search};
@@ -191,15 +191,15 @@ pub fn move_cursor(
     step: ResetStep,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
-    if let Asker::Operator(id) = asker {
+    if let Asker::Relay(id) | Asker::Operator(id) = asker {
         let offset = landing.offset;
-        let verdict = check_reset(shard, key, id, offset, step, cx);
+        let verdict = check_reset(shard, key, asker, offset, step, cx);
         if verdict.is_err() || step == ResetStep::Check {
             shard.agenda.wake(key.ledger);
             shard.writer.when_durable(Action::Outcome(id, verdict.err().unwrap_or(Outcome::Done)));
             return false;
         }
-        if !RelayedRequests::is_own(id) {
+        if let Asker::Operator(_) = asker {
             super::skip::to(shard, key, offset, cx);
         }
     }
@@ -249,13 +249,24 @@ fn tells_of_its_end(
 fn check_reset(
     shard: &mut Shard,
     key: SubscriptionKey,
-    id: RequestId,
+    asker: Asker,
     offset: Offset,
     step: ResetStep,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(), Outcome> {
     kept_start::check_rewind(shard, key, offset, cx.now.time).map_err(Outcome::Refused)?;
-    if RelayedRequests::is_own(id) || step == ResetStep::Move {
+    if let Asker::Relay(_) = asker {
+        return Ok(());
+    }
+    let subscription = shard.table.subscription(key).0;
+    if !subscription.durable && offset < subscription.dispatcher.next().max(subscription.cursor.acked_end()) {
+        return Err(Outcome::Refused(
+            "a reader's client remembers what it has been sent, and would discard some of that if it came again; \
+             have the reader itself seek"
+                .into(),
+        ));
+    }
+    if step == ResetStep::Move {
         return Ok(());
     }
     let topic = &mut shard.table[key.ledger];
@@ -275,7 +286,7 @@ fn move_knowingly(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let (subscription, chain) = shard.table.subscription(key);
-    let is_operators = matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
+    let is_operators = matches!(asker, Asker::Operator(_));
     // The end lies before the messages of open transactions, as for a new subscription.
     let is_at_end = offset >= chain.stored_end()
         && (subscription.durable || is_operators || known.is_some_and(|(id, _)| id == MessageId::LATEST));
@@ -290,7 +301,8 @@ fn move_knowingly(
     let subscription = shard.table.subscription(key).0;
     let seeker = match asker {
         Asker::Client(address, _) => subscription.consumers.at(address).and_then(|it| it.quirks.place()),
-        Asker::Operator(_) => subscription.seek.absent_seeker().map(|seeker| seeker.place),
+        Asker::Relay(_) => subscription.seek.absent_seeker().map(|seeker| seeker.place),
+        Asker::Operator(_) => None,
     };
     let places = readers::places_of(shard, key);
     super::views::on_seek(
@@ -303,7 +315,12 @@ fn move_knowingly(
     );
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
-    if let (Asker::Client(address, _), 1) = (&asker, subscription.consumers.len()) {
+    if !matches!(asker, Asker::Relay(_)) {
+        subscription.seek.note_direct_move();
+    }
+    if let (Asker::Client(address, _), 1) = (&asker, subscription.consumers.len())
+        && !(is_durable && subscription.expected_clients.is_awaited(cx.now.time))
+    {
         subscription.seek.set_lone_seeker(Some(*address));
     }
     subscription.kept_until = cx.now.time + RECONNECTION;
@@ -314,9 +331,8 @@ fn move_knowingly(
         Asker::Client(address, _) => {
             subscription.consumers.at(address).is_some_and(|it| it.quirks.seeks_with_siblings())
         }
-        Asker::Operator(id) => {
-            cx.shared.relayed_requests.get_mut(id).is_some_and(|it| it.seeks_with_siblings())
-        }
+        Asker::Relay(id) => cx.shared.relayed_requests.get_mut(id).is_some_and(|it| it.seeks_with_siblings()),
+        Asker::Operator(_) => false,
     };
     if is_one_of_several {
         subscription.quirks.await_other_seeks(cx.now.time);

@@ -68,6 +68,10 @@ pub fn of_joiner(
     quirks: &ConsumerQuirks,
     subscription: &Subscription,
 ) -> Result<Option<View>, Refusal> {
+    if subscription.seek.is_counting_rows() {
+        // The consumer could change the view, and the skip would then go on in other entries than it has begun with.
+        return Err(RefusalKind::TryAgain.because("an operator's skip of this subscription is under way"));
+    }
     let (earlier, floor) = (subscription.view(), subscription.cursor.floor());
     let is_alone = subscription.consumers.is_empty();
     if request.reads_compacted && (is_alone || earlier.is_some()) {

@@ -73,6 +73,8 @@ pub struct RelayedRequest {
     pub is_under_way: bool,
     /// Whether its consumer has yet to hear that it is evicted, and so stays where it is.
     pub withholds_eviction: bool,
+    /// The ping that shows whether its client is still on this connection, if it is a seek for another broker.
+    ping: Option<PingNumber>,
     identity: Identity,
     _charge: Charge,
 }
@@ -228,6 +230,7 @@ impl RelayedRequests {
             read_at: None,
             is_under_way: false,
             withholds_eviction: false,
+            ping: None,
             identity,
             _charge,
         };
@@ -302,6 +305,14 @@ impl RelayedRequest {
     /// Whether its consumer's client may seek on other topics at once.
     pub(crate) fn seeks_with_siblings(&self) -> bool {
         self.identity.seeks_with_siblings
+    }
+
+    /// Whether its client has been heard on this connection since the first call, which pings it. A broker that was cut
+    /// off may have missed that the client has hung up, and has gone on with the next owner.
+    pub fn is_client_present(&mut self, connections: &mut Connections, events: &mut impl Events) -> bool {
+        let client = self.address.client;
+        let ping = *self.ping.get_or_insert_with(|| connections.ping(client, events));
+        connections.is_answered(client, ping)
     }
 
     /// Whether it is the close of an attachment that has ended.

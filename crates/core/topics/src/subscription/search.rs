@@ -21,6 +21,8 @@ const SCAN_ENTRIES_MAX: u64 = 200_000;
 #[derive(Clone, Copy, Debug)]
 pub enum Asker {
     Client(Address, u64),
+    /// A consumer that is not attached here, by way of the lane that has its connection.
+    Relay(RequestId),
     Operator(RequestId),
 }
 
@@ -28,7 +30,7 @@ impl Asker {
     pub fn success(self) -> Action {
         match self {
             Self::Client(address, request_id) => Action::Emit(address, Event::Done(request_id)),
-            Self::Operator(id) => Action::Outcome(id, Outcome::Done),
+            Self::Relay(id) | Self::Operator(id) => Action::Outcome(id, Outcome::Done),
         }
     }
 }

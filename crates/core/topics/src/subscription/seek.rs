@@ -11,6 +11,8 @@ pub struct Seek {
     absent_seeker: Option<AbsentSeeker>,
     /// The only consumer that there was at the last seek, which sent that consumer away, unless any has attached since.
     lone_seeker: Option<Box<Address>>,
+    /// Whether an operator or an attached consumer has moved the subscription since this broker took it over.
+    was_moved_directly: bool,
 }
 
 /// A reader that is seeking without being attached.
@@ -25,6 +27,11 @@ impl Seek {
     #[inline]
     pub fn is_under_way(&self) -> bool {
         self.search.is_some()
+    }
+
+    /// Whether an operator's skip is counting the rows of the subscription's table.
+    pub fn is_counting_rows(&self) -> bool {
+        self.search.as_ref().is_some_and(|search| search.rows.is_some())
     }
 
     /// Who waits for it. Nobody does for a reader that starts in the past.
@@ -52,6 +59,15 @@ impl Seek {
     /// Returns the last.
     pub fn replace_absent_seeker(&mut self, seeker: Option<AbsentSeeker>) -> Option<AbsentSeeker> {
         std::mem::replace(&mut self.absent_seeker, seeker)
+    }
+
+    pub fn note_direct_move(&mut self) {
+        self.was_moved_directly = true;
+    }
+
+    /// Whether a seek that another broker passes on may be older than one which has succeeded here.
+    pub fn may_have_overtaken_relays(&self) -> bool {
+        self.was_moved_directly
     }
 
     pub fn set_lone_seeker(&mut self, seeker: Option<Address>) {
