@@ -28,4 +28,6 @@ closes G after the writer has left it. Then no outcome need be known to go on. B
 roll call would all have to allow for it. That replaces the stored record and the recovery on which every promise rests, and it was not built. With the defaults a shard rolls once an hour or once a gibibyte, so
 at 5 ms for a swap, about one outage of etcd in 700 meets a roll of any of 1,024 quiet shards.
 
+**After a cold start** the wait lasts until the roll call has ended, since no roll can finish before that. [The promise check](../promise-check-loose-spots.md#the-leads) has met this once in 14 cold starts with two nodes absent.
+
 **Test.** The case `hangs/roll-as-etcd-fails`, which is expected to fail. It rolls every shard every second to meet the moment.

@@ -14,6 +14,9 @@ Nothing is lost or held back, because such a consumer has granted no permits. Ca
 **Two more forms** showed in [finding 44](../promise-check.md#the-checks-at-e23c4ba). An eviction starts the same reconnection as a lost connection does. And the client runs the same code in the background for the partitions that
 a growth adds. It then [closes its old partitions](a-new-topics-subscribe-timed-out.md) and hangs at a new one, and the application's `Close` waits for it for ever. No test forces these two forms.
 
+While it closes the old partitions, an `Ack` that waits for its receipt can hang too. The promise check saw that once, after a growth during an outage of etcd. The new partitions' consumers stayed attached,
+and so held 440 messages of a Shared subscription until the process ended. The check has no excuse for this form.
+
 **On feeds** it failed the promise check twice in one seed, 283428, and there the broker had its share. After a failure the client closes up to 1,024 partitions one after another, and hangs if any moves meanwhile.
 Each close waited for a commit, so that took up to 18 s under faults, and both times the next fault came first. One of the two looked like a slow Key_Shared subscription: its other consumer had all the work, at one ack receipt for each 3 ms.
 

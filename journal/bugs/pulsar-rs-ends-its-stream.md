@@ -9,6 +9,8 @@ task that feeds the stream. Its default retries last about 40 s, and [the advise
 **Why no broker can mend it.** The decision is made while no broker has a connection to the client, and the protocol has no command that gives a client
 more hosts or more retries. A name or a load balancer that reaches any live broker makes it rare, but an outage of all brokers still ends every stream.
 
-**Test.** `clients/rust-consumer-outlives-an-outage` is expected to fail.
+A reader acks each message as it gives it out. If it still has a queue, it therefore reports "cannot send message to the consumer engine: the channel is closed" instead.
+
+**Test.** `clients/rust-consumer-outlives-an-outage` is expected to fail. `clients/rust-reader-is-told-of-an-outage` shows the reader's error, and that a new reader misses nothing.
 
 It once also ended the stream in `clients/rust-reader-with-a-queue-through-a-crash`, on a busy machine, and that case crashed. It now reports that it has not reached the state that it judges.

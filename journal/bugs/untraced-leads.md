@@ -12,13 +12,6 @@ Independent tests and checks saw each of these once or twice, or found it by rea
 - A forced deletion of a namespace with one connected device answered 409 in 34 of 48 tries.
 - `ShardStuck` blames storage nodes when the cause is an object in the bucket.
 
-**From the promise check,** with seed 752697 at `facb9911`, on a busy machine
-
-- In `known-network`, a Python reader was once told that there is no more, though a message followed.
-- In `known-restarts`, one publish waited 45 s after a cold start with two storage nodes absent.
-- In `storm`, one consumer of Go's and one reader of Rust's failed for good with their clients' own errors about a closed connection or channel.
-- An earlier version of the check once saw an ack's receipt after a sync on one node. The client had made that ack 5.6 ms before the tap saw it, and two nodes had synced in between, so the tap's time may be wrong. The present version then judged over 190,000 acks, and all were right.
-
 **By reading**
 
 - A cumulative ack in a transaction is not checked against an operator's later rewind.

@@ -1,7 +1,8 @@
-"""The checks of transactions, by the history of `recorders/Biller.java`. Each of its transactions acks a scan and puts an invoice in two books."""
+"""The checks of transactions, by the history of `recorders/Biller.java`. Each of its transactions acks a few scans, and puts an invoice for each in two books."""
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import product
 from typing import Any
 
 Event = dict[str, Any]
@@ -35,11 +36,22 @@ def committed_reads(history: list[Event]) -> Iterator[Case]:
 def whole_commits(history: list[Event]) -> Iterator[Case]:
     """A transaction that has committed, or of which anything was delivered, is in both books at the end."""
     invoices = of_kind(history, "invoice")
-    last = {(got["book"], got["txn"]) for got in invoices if got["by"] == "last"}
+    last = {(got["book"], got["txn"], got["scan"]) for got in invoices if got["by"] == "last"}
+    scans = {event["txn"]: event["scans"] for event in of_kind(history, "ending")}
     committed = {event["txn"]: event["t"] for event in invoices + of_kind(history, "ended") if event.get("commits", True)}
     for transaction, time in committed.items():
-        for book in BOOKS:
-            yield (book, transaction) in last, time, f"{transaction} has committed, and {book} lacks its invoice"
+        for book, scan in product(BOOKS, scans.get(transaction, ["any scan"])):
+            yield (book, transaction, scan) in last, time, f"{transaction} has committed, and {book} lacks its invoice for {scan}"
+
+
+def batch_rule(history: list[Event]) -> Iterator[Case]:
+    """A transaction's batch of several messages is refused, unless its producer has declared `unmixed-batches`. No other send is."""
+    for event in of_kind(history, "invoiced"):
+        is_guarded = event["batches"] == "default"
+        holds = not is_guarded or len(set(event["entries"])) == len(event["entries"])
+        yield holds, event["t"], f"a batch of {event['txn']} was stored as {event['entries']}, though its producer had declared nothing"
+        for error in (error for error in event["errors"] if "unmixed-batches" in error):
+            yield is_guarded and event["count"] > 1, event["t"], f"{event['count']} sends of {event['txn']} ({event['batches']}) met {error}"
 
 
 def billed_once(history: list[Event]) -> Iterator[Case]:

@@ -50,6 +50,16 @@ def shell(*command, **options):
     subprocess.run(list(map(str, command)), check=True, **options)
 
 
+def schedule(process, cores, policy, niceness):
+    """Where the kernel shares a core among sessions, a thread's policy counts only within its own, so that is made nicer too."""
+    with contextlib.suppress(FileNotFoundError):
+        Path(f"/proc/{process}/autogroup").write_text(str(niceness))
+    for thread in (int(path.name) for path in Path(f"/proc/{process}").glob("task/*")):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(thread, cores)
+            os.sched_setscheduler(thread, policy, os.sched_param(0))
+
+
 class Diary:
     """One file of the record, with a JSON object on each line."""
 
@@ -178,6 +188,20 @@ class Cluster:
                         self.kill(name)
                         self.start(name, flags=self.flags[name])
 
+    @contextlib.contextmanager
+    def starving(self, name):
+        """A node's threads share one core with three programs that never rest, and the kernel prefers those."""
+        core, process = {max(os.sched_getaffinity(0))}, self.running[name].pid
+        hogs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(3)]
+        for hog in hogs:
+            os.sched_setaffinity(hog.pid, core)
+        schedule(process, core, os.SCHED_IDLE, 19)
+        yield
+        schedule(process, os.sched_getaffinity(0), os.SCHED_OTHER, 0)
+        for hog in hogs:
+            hog.kill()
+            hog.wait()
+
     def page(self, name, path):
         return http(self.opener, self.nodes[name]["ready_url"].replace("/ready", path))
 
@@ -195,12 +219,12 @@ class Cluster:
         pages = {topic: self.page(self.brokers[0], f"/console/topic?name={topic}") for topic in topics}
         return {topic: json.loads(text).get("shard") if status == 200 else None for topic, (status, text) in pages.items()}
 
-    def command(self, *words, seconds=60, where=None):
-        """Runs an operator's command. Returns whether it succeeded in time, and what it printed."""
+    def command(self, *words, seconds=60, where=None, characters=1500):
+        """Runs an operator's command. Returns whether it succeeded in time, and the end of what it printed."""
         where = where or ["--dir", self.folder]
         try:
             done = subprocess.run([self.binary, *words, *where], timeout=seconds, env=self.operator, text=True, capture_output=True)
-            return done.returncode == 0, (done.stdout + done.stderr).strip()[-1500:]
+            return done.returncode == 0, (done.stdout + done.stderr).strip()[-characters:]
         except subprocess.TimeoutExpired:
             return False, f"no end after {seconds} s"
 
@@ -276,9 +300,11 @@ class Cluster:
             for caller, called, direction in ((source, target, "original"), (target, source, "reply"))
             if called != "clients" and caller != called
         ]
+        began = now()
         self.change_cuts(self.cuts.append, rules)
         yield
         self.change_cuts(self.cuts.remove, rules)
+        self.diary.note("cut", began=began, pairs=pairs)
 
     def change_cuts(self, change, rules):
         with self.lock:

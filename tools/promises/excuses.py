@@ -42,6 +42,7 @@ MADE_UP_ANSWER = Excuse("it made up an answer that it had not heard", "develop/p
 JAVA_SORTS_LATE = Excuse("Java gave out a message of a connection that had ended", "develop/java.md", "java-skipped-messages-at-a-move.md")
 GO_READS_ON = Excuse("Go gave out a message of a connection that had ended", "develop/go.md", "go-read-a-closed-connection.md")
 GO_SEEKS_BACK = Excuse("Go cannot go back by time beyond the ID that it names", "develop/go.md", "go-reader-skipped-after-a-seek-back.md")
+GO_FIRST_ATTACH = Excuse("Go did not repeat a first attach whose connection had ended", "develop/go.md", "Repeat a `Subscribe` or `CreateProducer`")
 GO_HANGS = Excuse("Go's subscribe never returned, as one partition moved and another failed", "develop/go.md", "go-subscribe-never-returned.md")
 RUST_QUEUE = Excuse("pulsar-rs got its queue again after a broken connection", "develop/rust.md", "pulsar-rs-got-its-queue-twice.md")
 RUST_NAMES = Excuse("pulsar-rs began again, as its reader's names look chosen", "develop/rust.md", "although_its_names_look_chosen")
@@ -52,6 +53,7 @@ EXCUSES = [value for value in globals().values() if isinstance(value, Excuse)]
 KEEP_ALIVE_MAX, BACKOFF_MAX = 90, 60
 # Seconds: how long the impatient clients wait for an answer, and how long Go may take to close a feed's partitions.
 OPERATION_TIMEOUT, CLOSING_MAX = 5, 20
+STOCK_TIMEOUT = 30  # Seconds for which a client with default settings waits for an answer.
 RUST_QUEUE_MAX = 1000
 SERVICE_NOT_READY, CONSUMER_NOT_FOUND = 6, 13
 # What a client logs when it gives a call up.
@@ -89,10 +91,20 @@ def is_due_to_faults(r: Record, began: float, ended: float) -> bool:
     return ended - began < OPERATION_TIMEOUT * SECOND
 
 
-def was_dropped(r: Record, began: float, ended: float, port: int | None = None) -> bool:
-    """A fault dropped the clients' packets to the broker with this port, or to any. They may then never get to transmit an end."""
+def dropped_pairs(r: Record, began: float, ended: float, port: int | None) -> list[list[str]]:
+    """The senders and receivers whose packets the firewall dropped, between the clients and the broker with this port, or any."""
     brokers = {name for name, ports in r.ports.items() if port is None or port in ports}
-    return any("clients" in fault.others and brokers & set(fault.nodes) for fault in r.during(began, ended))
+    return [pair for cut in r.stretches("cut", began, ended) for pair in cut["pairs"] if "clients" in pair and brokers & set(pair)]
+
+
+def was_dropped(r: Record, began: float, ended: float, port: int | None = None) -> bool:
+    """Packets were dropped in either direction. A client may then never get to transmit its connection's end."""
+    return bool(dropped_pairs(r, began, ended, port))
+
+
+def was_unheard(r: Record, reply: Event, ended: float) -> bool:
+    """The tap sees a reply as it is sent. Its connection ended, or the firewall was dropping that broker's packets to the clients."""
+    return r.ends[reply["c"]] <= ended or any(to == "clients" for _, to in dropped_pairs(r, reply["t"], reply["t"], reply["port"]))
 
 
 def was_ignored(r: Record, command: Event) -> bool:
@@ -110,18 +122,19 @@ def complaints_of(r: Record, language: str, began: float, ended: float, *words: 
 def was_cut_short(r: Record, asked: Event, answered: Event, kind: str) -> bool:
     """The call's connection ended under it, or it had none."""
     began, ended = asked["t"], answered["t"] + SECOND // 10
+    has_cause = had_a_fault(r, began, ended) or changed_hands(r, r.topic_of(asked), began, ended)
     if r.is_blind:
         # The tap cannot tell whose connection has ended, so something must also have been there to end this one.
-        has_cause = had_a_fault(r, began, ended) or changed_hands(r, r.topic_of(asked), began, ended)
         return (has_cause and any(began - SECOND < end <= ended for end in r.ends.values())) or was_dropped(r, began, ended)
     commands = [command for command in r.on_wire(asked, kind) if began < command["t"] < answered["t"]]
     replies = [command["answer"] for command in commands if "answer" in command and command["answer"]["t"] < answered["t"]]
     if replies:
-        return r.ends[replies[-1]["c"]] <= ended
+        return was_unheard(r, replies[-1], ended)
     # Through a door the tap sees an attach twice. The first is the client's, and the door's own connection may outlast that.
+    # A door may end a connection only for a fault or a move.
     own = next((attach for attach in attaches_of(r, asked) if attach.request["t"] < began < attach.ended), None)
     if own and r.ends[own.request["c"]] <= ended:
-        return True
+        return has_cause
     lasting = [attach for attach in attaches_of(r, asked) if attach.request["answer"]["t"] < began and ended < attach.ended]
     return all(was_dropped(r, began, ended, attach.request["port"]) for attach in lasting)
 
@@ -188,10 +201,10 @@ def long_wait(r: Record, actor: Event, began: float, ended: float, limit: float,
 
 
 def before_confirmation(r: Record, opened: float, got: Event) -> Excuse | None:
-    """The consumer opened during one of these procedures, each of which ends with the operator's confirmation."""
-    attached_by = min(got["t"], opened + OPERATION_TIMEOUT * SECOND)
-    is_restored = any(fault.name.startswith(("restore-etcd", "hand-over")) for fault in r.during(opened - SECOND, attached_by))
-    return UNCONFIRMED_LIMIT if is_restored else None
+    """The consumer opened between a restore and a moment at which the cluster listed its namespace's limits as unconfirmed."""
+    attached_by, namespace = min(got["t"], opened + OPERATION_TIMEOUT * SECOND), r.topic_of(got).partition("://")[2].rpartition("/")[0]
+    is_listed = any(namespace in listing["scopes"] for listing in r.stretches("unconfirmed", opened - SECOND, attached_by))
+    return UNCONFIRMED_LIMIT if is_listed else None
 
 
 def from_an_ended_connection(r: Record, got: Event, skipped: str) -> Excuse | None:
@@ -225,7 +238,7 @@ def made_up_answer(r: Record, asked: Event, answered: Event) -> Excuse | None:
     has_failed = bool(complaints_of(r, language, asked["t"], answered["t"], words, topic))
     if language == "go":
         return MADE_UP_ANSWER if has_failed and go_gave_up_asking(r, asked, answered) else None
-    return MADE_UP_ANSWER if (has_failed or not r.is_blind) and was_cut_short(r, asked, answered, kind) else None
+    return MADE_UP_ANSWER if has_failed and was_cut_short(r, asked, answered, kind) else None
 
 
 def go_sought_back(r: Record, event: Event) -> Excuse | None:
@@ -254,11 +267,22 @@ def changed_hands(r: Record, topic: str, began: float, ended: float) -> bool:
     return was_evicted or not is_served
 
 
+def go_met_a_closed_connection(r: Record, event: Event) -> Excuse | None:
+    """Its first attach failed, and a connection ended during that call, or just before it, for a fault or a move."""
+    last = session_until(r, event, "open", "opened")[-1]
+    began = last["t"] - SECOND // 10
+    has_ended = any(began < end < event["t"] for end in r.ends.values())
+    has_cause = had_a_fault(r, began, event["t"]) or changed_hands(r, r.topic_of(event), began, event["t"])
+    return GO_FIRST_ATTACH if language_of(r, event) == "go" and last["e"] == "open" and has_ended and has_cause else None
+
+
 def final_error(r: Record, event: Event) -> Excuse | None:
     error, calls = event["error"], session_until(r, event, "seek", "sought", "has?", "last?", "has", "last")
     call: Event = calls[-1] if calls else {"e": None}
     if event["e"] == "ack-failed":
         return go_closed_its_partitions(r, event)
+    if "when con closed" in error:
+        return go_met_a_closed_connection(r, event)
     if "once sought to a message id" in error or "consumer closed" in error:
         return go_sought_back(r, event)
     if not any(words in error for words in ("ConsumerNotFound", "not attached")):
@@ -272,9 +296,11 @@ def final_error(r: Record, event: Event) -> Excuse | None:
 
 
 def rust_ended_its_stream(r: Record, event: Event) -> Excuse | None:
+    """Whoever still has a message to ack is told that the stream's engine is gone, and not that the stream has ended."""
+    has_ended = any(words in event["error"] for words in ("stream has ended", "consumer engine: the channel is closed"))
     was_a_broker_away = any(node.startswith("broker") for fault in r.during(event["t"] - 2 * SECOND, event["t"]) for node in fault.nodes)
     is_detached = all(attach.ended < event["t"] for attach in attaches_of(r, event))
-    return RUST_STREAM if "stream has ended" in event["error"] and was_a_broker_away and is_detached else None
+    return RUST_STREAM if has_ended and was_a_broker_away and is_detached else None
 
 
 def looks_chosen(subscription: str) -> bool:
@@ -325,9 +351,16 @@ def go_closed_its_partitions(r: Record, event: Event) -> Excuse | None:
 
 
 def pattern_gave_up(r: Record, name: str, topic: str) -> Excuse | None:
-    """Its client has logged a failed subscribe, and it has neither been attached to that topic nor asked since the faults."""
-    named = (line.partition("Failed to subscribe to topics: ")[2] for line in r.failed_patterns if f"{name}]" in line)
-    if not any(failed in ("", topic) for failed in named):
+    """Its client has logged a subscribe that failed for a fault's sake, and it has neither been attached to that topic nor asked
+    since the faults. Only Java's queue of updates stops for good, so any other failure must be this topic's, once that existed."""
+    opened = min(r.by_actor[sent["a"]][0]["t"] for sent in r.acked_on[topic])
+
+    def is_its_cause(failure: Complaint) -> bool:
+        named = failure.line.partition("Failed to subscribe to topics: ")[2]
+        is_meant = "But it failed" in failure.line or (named in ("", topic) and opened < failure.time)
+        return f"{name}]" in failure.line and is_meant and had_a_fault(r, failure.time - STOCK_TIMEOUT * SECOND, failure.time)
+
+    if not any(map(is_its_cause, r.failed_patterns)):
         return None
     asked = [each for each in r.wire if each["e"] == "subscribe" and (each["topic"], each["subscription"]) == (topic, name)]
     is_live = any(each["t"] > r.phases["calm"] for each in asked if each["t"] < r.phases["closing"])

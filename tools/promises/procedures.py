@@ -6,15 +6,16 @@ Each returns a complaint if a step fails that the manual says succeeds. The chec
 import contextlib
 import os
 import random
+import re
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import UTC, datetime
 from urllib.request import Request
 
 import pulsar
 from billing import BOOKS
-from cluster import Cluster, wait_until
+from cluster import Cluster, now, wait_until
 from members import stock_client
 from sites import Site, point_in, seconds_of
 
@@ -42,10 +43,17 @@ def etcd_of(cluster: Cluster) -> list[str]:
     return ["--etcd", ",".join(f"http://127.0.0.1:{cluster.nodes[name]['ports'][0]}" for name in cluster.meta)]
 
 
-def confirm_limits(cluster: Cluster) -> Complaint:
+def list_limits(cluster: Cluster, restored: int, *flags: str) -> tuple[bool, str]:
+    """Notes which namespaces' limits the cluster itself says have waited for confirmation since the restore."""
+    outcome = cluster.command("retention", "confirm", *flags, characters=10**6)
+    cluster.diary.note("unconfirmed", began=restored, scopes=sorted(set(re.findall(r"(?m)^(\S+): ", outcome[1]))))
+    return outcome
+
+
+def confirm_limits(cluster: Cluster, restored: int) -> Complaint:
     """The errands change limits meanwhile."""
     for _ in range(20):
-        outcome = cluster.command("retention", "confirm", "--yes")
+        outcome = list_limits(cluster, restored, "--yes")
         if "run this again" not in outcome[1]:
             break
     return complaint_of(outcome)
@@ -68,12 +76,19 @@ def back_up_etcd(cluster: Cluster) -> None:
         cluster.copy_disk(name)
 
 
-def put_etcd_back(cluster: Cluster) -> Complaint:
-    """The other nodes run through it."""
+def restore_etcd(cluster: Cluster, wait: Callable[[], None]) -> Complaint:
+    """The other nodes run through it, and on the backup until `wait` returns. Every step is taken, whichever fails."""
     cluster.kill(*cluster.meta)
     for name in cluster.meta:
         cluster.replace_disk(name, old=True)
-    return bring_up(cluster, cluster.meta)
+    restored = now()
+    unready = bring_up(cluster, cluster.meta)
+    wait()
+    list_limits(cluster, restored)
+    cluster.kill(*cluster.nodes)
+    cluster.diary.note("on-backup", began=restored)
+    complaints = unready, rebuild_etcd(cluster), confirm_limits(cluster, restored)
+    return next(filter(None, complaints), None)
 
 
 def rebuild_etcd(cluster: Cluster) -> Complaint:
@@ -109,21 +124,25 @@ def lose_a_pack(cluster: Cluster, dice: random.Random) -> Request:
 
 def hand_over(cluster: Cluster, mending: Request | None) -> Complaint:
     """The new site has the old one's addresses. A pack that the bucket has lost comes back only if the command asks for it."""
+    began = now()
     is_done, said = cluster.command("cluster", "hand-over", "--yes", seconds=SECONDS)
     if not is_done and mending and "is missing" in said:
         cluster.opener.open(mending).close()
+        began = now()
         is_done, said = cluster.command("cluster", "hand-over", "--yes", seconds=SECONDS)
     if not is_done:
         cluster.command("cluster", "hand-over", "--cancel")
         return said
     cluster.kill(*cluster.nodes)
+    cluster.diary.note("handed-over", began=began)
+    restored = now()
     for name in cluster.storage:
         cluster.replace_disk(name, old=False)
     complaint = start_a_blank_etcd(cluster)
     restore = ["cluster", "restore", "--from", cluster.bucket.url, "--promote", "--yes"]
     outcome = cluster.command(*restore, seconds=SECONDS, where=etcd_of(cluster))
     unready, cluster.founded = bring_up(cluster, cluster.storage + cluster.brokers), time.time()
-    return complaint or complaint_of(outcome) or unready or confirm_limits(cluster)
+    return complaint or complaint_of(outcome) or unready or confirm_limits(cluster, restored)
 
 
 def read(client: pulsar.Client, topic: str) -> list[tuple[str, int, int]]:

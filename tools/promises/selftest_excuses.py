@@ -7,7 +7,7 @@ import excuses
 from checks import is_early_chunk
 from excuses import Event, Excuse
 from feeds import first_deliveries
-from plan import FEEDS
+from plan import FEEDS, TTL_SECONDS
 from record import SECOND, Attach, Complaint, Record, entry_of
 from selftest import doctor, gots, hold_up, keep_only, middle, rust_reader, stored
 
@@ -44,6 +44,11 @@ def end_connection(r: Record, attach: Attach, time: int) -> None:
     r.wire.insert(-1, {"e": "end", "c": attach.request["c"], "t": time})
 
 
+def add_cut(r: Record, began: int, ended: int, receiver: str = "clients") -> None:
+    """The firewall drops what every broker sends to the receiver."""
+    r.events.append({"e": "cut", "began": began, "t": ended, "pairs": [[broker, receiver] for broker in r.ports]})
+
+
 def add_fault(r: Record, name: str, began: int, ended: int, **fields: object) -> None:
     r.events.append({"e": "fault", "number": -1, "name": name, "nodes": ["broker-0"], "enough": True, "t": began, **fields})
     r.events.append({"e": "healed", "number": -1, "t": ended})
@@ -60,21 +65,56 @@ def on_a_sound_attach(r: Record, kind: str, language: str, holds: Callable[[Even
     return middle((event, attach) for event in events if (attach := attach_at(r, event)))
 
 
-@both_ways(excuses.MADE_UP_ANSWER, "last-id-as-told")
-def tell_python_that_a_topic_is_empty(r: Record, has_cause: bool) -> None:
+def make_pythons_answer_up(r: Record) -> tuple[Event, Attach, Event]:
+    """Python logs a failed question, and says that the topic is empty. Also returns the broker's reply."""
     answer, attach = on_a_sound_attach(r, "last", "python", lambda event: event["id"][1] > 0)
     answer["id"] = [-1, -1, -1, -1]
+    r.complaints["python"].append(Complaint(answer["t"], f"[{r.topic_of(answer)}, reader, 1] Failed to getLastMessageId: Disconnected"))
+    return answer, attach, [question for question in attach.of("last?") if question["t"] < answer["t"]][-1]["answer"]
+
+
+@both_ways(excuses.MADE_UP_ANSWER, "last-id-as-told")
+def tell_python_that_a_topic_is_empty(r: Record, has_cause: bool) -> None:
+    answer, attach, _ = make_pythons_answer_up(r)
     if has_cause:
         end_connection(r, attach, answer["t"] - 1)
+
+
+@doctor("last-id-as-told")
+def tell_python_so_without_a_logged_failure(r: Record) -> None:
+    answer, attach, _ = make_pythons_answer_up(r)
+    end_connection(r, attach, answer["t"] - 1)
+    r.complaints["python"].clear()
+
+
+@both_ways(excuses.MADE_UP_ANSWER, "last-id-as-told")
+def drop_the_reply_to_python(r: Record, has_cause: bool) -> None:
+    """Without its cause, the firewall begins to drop packets only after the reply."""
+    answer, _, reply = make_pythons_answer_up(r)
+    add_cut(r, reply["t"] + (-1 if has_cause else 1), answer["t"] + SECOND)
+
+
+@both_ways(excuses.MADE_UP_ANSWER, "last-id-as-told")
+def end_pythons_connection_at_a_door(r: Record, has_cause: bool) -> None:
+    """Without its cause, nothing has failed or moved."""
+    keep_only(r, "none")
+    r.live[:] = [
+        event for event in r.live if event["e"] != "last" or not excuses.changed_hands(r, r.topic_of(event), event["t"] - SECOND, event["t"] + SECOND)
+    ]
+    answer, attach, reply = make_pythons_answer_up(r)
+    r.wire.remove(reply)
+    end_connection(r, attach, answer["t"] - 1)
+    if has_cause:
+        add_fault(r, "kill-broker", answer["t"] - SECOND, answer["t"])
 
 
 @both_ways(excuses.MADE_UP_ANSWER, "last-id-as-told")
 def never_answer_python(r: Record, has_cause: bool) -> None:
     """Without its cause, the fault drops no packet of the client's."""
-    answer, attach = on_a_sound_attach(r, "last", "python", lambda event: event["id"][1] > 0)
-    answer["id"] = [-1, -1, -1, -1]
-    r.wire.remove([question for question in attach.of("last?") if question["t"] < answer["t"]][-1]["answer"])
-    add_fault(r, "cut-broker", answer["t"] - SECOND, answer["t"], nodes=list(r.ports), others=["clients" if has_cause else "storage-0"])
+    answer, _, reply = make_pythons_answer_up(r)
+    r.wire.remove(reply)
+    add_fault(r, "cut-broker", answer["t"] - SECOND, answer["t"], nodes=list(r.ports))
+    add_cut(r, answer["t"] - SECOND, answer["t"], "clients" if has_cause else "storage-0")
 
 
 def make_go_say_no(r: Record, reply: Event | None) -> None:
@@ -202,10 +242,29 @@ def let_go_drop_a_message(r: Record, has_cause: bool) -> None:
     drop_a_message(r, "go", has_cause)
 
 
+@both_ways(excuses.GO_FIRST_ATTACH, "no-fatal-error")
+def fail_gos_first_subscribe(r: Record, has_cause: bool) -> None:
+    """Without its cause, no connection has ended."""
+    got, _ = on_a_sound_attach(r, "got", "go", lambda event: r.kind(r.topic_of(event)) == "plain")
+    add(r, got | {"s": 999}, "open", got["t"])
+    add(r, got | {"s": 999}, "failed", got["t"] + 2, error="unable add consumer handler when con closed")
+    add_fault(r, "kill-broker", got["t"], got["t"] + SECOND)
+    r.wire[:] = [event for event in r.wire if event["e"] != "end"] + [{"e": "end", "c": -1, "t": got["t"] + 1}] * has_cause
+
+
 @both_ways(excuses.RUST_STREAM, "rust-client")
 def end_rusts_stream(r: Record, has_cause: bool) -> None:
+    fail_rust(r, has_cause, "the stream has ended")
+
+
+@both_ways(excuses.RUST_STREAM, "rust-client")
+def end_rusts_stream_before_an_ack(r: Record, has_cause: bool) -> None:
+    fail_rust(r, has_cause, "cannot send message to the consumer engine: the channel is closed")
+
+
+def fail_rust(r: Record, has_cause: bool, error: str) -> None:
     got, attach = on_a_sound_attach(r, "got", "rust")
-    add(r, got, "failed", got["t"] + 2, error="the stream has ended")
+    add(r, got, "failed", got["t"] + 2, error=error)
     add_fault(r, "kill-broker", got["t"], got["t"] + SECOND)
     if has_cause:
         end_connection(r, attach, got["t"] + 1)
@@ -294,6 +353,11 @@ def stall_go_at_a_silent_broker(r: Record, has_cause: bool) -> None:
     first["t"] -= 45 * SECOND
 
 
+def list_as_unconfirmed(r: Record, began: int, ended: int, namespace: str = "check/ttl") -> None:
+    add_fault(r, "restore-etcd", began, ended)
+    r.events.append({"e": "unconfirmed", "began": began, "t": ended, "scopes": [namespace]})
+
+
 def deliver_an_expired_message(r: Record) -> tuple[Event, int]:
     """Returns the delivery, and when its consumer opened."""
     got = [event for event in gots(r.live) if r.kind(r.topic_of(event)) == "ttl"][-1]
@@ -305,14 +369,44 @@ def deliver_an_expired_message(r: Record) -> tuple[Event, int]:
 def deliver_an_expired_message_after_a_restore(r: Record, has_cause: bool) -> None:
     """Without its cause, the limit had been confirmed by the time that the consumer came."""
     _, opened = deliver_an_expired_message(r)
-    add_fault(r, "restore-etcd", opened - 9 * SECOND, opened + (2 if has_cause else -2) * SECOND)
+    list_as_unconfirmed(r, opened - 9 * SECOND, opened + (2 if has_cause else -2) * SECOND)
+
+
+@doctor("ttl-not-late")
+def deliver_an_expired_message_after_a_restore_that_suspended_other_limits(r: Record) -> None:
+    _, opened = deliver_an_expired_message(r)
+    list_as_unconfirmed(r, opened - 9 * SECOND, opened + 2 * SECOND, "check/retention")
 
 
 @doctor("ttl-not-late")
 def deliver_an_expired_message_to_a_consumer_from_before_a_restore(r: Record) -> None:
     got, opened = deliver_an_expired_message(r)
     got["t"] = opened + (excuses.OPERATION_TIMEOUT + 5) * SECOND
-    add_fault(r, "restore-etcd", got["t"] - 2 * SECOND, got["t"] + SECOND)
+    list_as_unconfirmed(r, got["t"] - 2 * SECOND, got["t"] + SECOND)
+
+
+def recover_an_expired_message(r: Record, failed_after: float, taken_over_before: float) -> None:
+    """Its broker fails some seconds after the receipt, and the takeover comes some seconds before the consumer opens."""
+    got, opened = deliver_an_expired_message(r)
+    keep_only(r, "none")
+    r.live[:] = [event for event in r.live if event is got or event["e"] != "got"]
+    add_fault(r, "kill-broker", r.receipts[got["m"]]["t"] + int(failed_after * SECOND), opened)
+    r.takeovers[r.plan["shards"][r.topic_of(got)]] = [opened - int(taken_over_before * SECOND)]
+
+
+@doctor("ttl-not-late", excuse=None)
+def date_a_recovered_message_by_its_takeover(r: Record) -> None:
+    recover_an_expired_message(r, 0.05, 1)
+
+
+@doctor("ttl-not-late")
+def date_a_saved_message_by_its_takeover(r: Record) -> None:
+    recover_an_expired_message(r, 1.5, 1)
+
+
+@doctor("ttl-not-late")
+def keep_a_recovered_message_too_long_after_its_takeover(r: Record) -> None:
+    recover_an_expired_message(r, 0.05, TTL_SECONDS * 1.5)
 
 
 def starve(r: Record, name: str, topic: str) -> list[str]:
@@ -328,7 +422,9 @@ def starve_a_pattern(r: Record, logged: str, was_attached: bool) -> Event:
     request = next(attach.request for attach in r.consumers if attach.cursor[1] == name and attach.cursor[0] in topics and attach.of("ack"))
     topic = request["topic"]
     starve(r, name, topic)
-    r.failed_patterns.append(f"[{name}] {logged.format(topic=topic)}")
+    r.failed_patterns[:] = [Complaint(request["t"], f"[{name}] {logged.format(topic=topic)}")]
+    keep_only(r, "none")
+    add_fault(r, "kill-broker", request["t"] - SECOND, request["t"])
     if not was_attached:
         r.wire[:] = [event for event in r.wire if (event.get("topic"), event.get("subscription")) != (topic, name)]
     return request
@@ -340,10 +436,23 @@ def keep_a_topic_from_a_pattern(r: Record, has_cause: bool) -> None:
 
 
 @doctor("recovers")
+def fail_the_subscribe_of_a_pattern_in_a_sound_cluster(r: Record) -> None:
+    starve_a_pattern(r, "Failed to subscribe to topics: {topic}", was_attached=False)
+    keep_only(r, "none")
+
+
+@doctor("recovers")
+def fail_the_subscribe_of_a_pattern_before_the_topic_exists(r: Record) -> None:
+    starve_a_pattern(r, "Unable to create Consumer", was_attached=False)
+    keep_only(r, "none")
+    add_fault(r, "kill-broker", r.phases["load"] - SECOND, r.phases["load"])
+    r.failed_patterns[0] = r.failed_patterns[0]._replace(time=r.phases["load"])
+
+
+@doctor("recovers")
 def ignore_the_subscribe_of_a_pattern(r: Record) -> None:
     request = starve_a_pattern(r, "Unable to create Consumer", was_attached=False)
     r.wire.insert(-1, {key: value for key, value in request.items() if key != "answer"} | {"c": -1})
-    keep_only(r, "none")
 
 
 @both_ways(excuses.FIRST_SUBSCRIBE, "recovers")

@@ -124,7 +124,7 @@ def restore(r: Record) -> tuple[list[list[object]], list[list[object]]]:
     point, topic = (r.phases["load"] + r.phases["calm"]) // 2, next(iter(r.logs))
     found = [[got["m"], *entry_of(got["id"])] for got in r.logs[topic] if r.sends[got["m"]]["t"] < point] + [["rehearsed", 1 << 62, 0]]
     commits = [event for event in of_kind(r.billing, "ended") if event["commits"] and event["t"] < point]
-    books = {book: [[f"{event['scan']} {event['txn']}", 0, 0] for event in commits] for book in BOOKS}
+    books = {book: [[f"{event['scans'][0]} {event['txn']}", 0, 0] for event in commits] for book in BOOKS}
     r.events.append({"t": r.phases["end"], "e": "rehearsal", "point": point, "found": {topic: found, **books}})
     return found, books[BOOKS[0]]
 

@@ -248,12 +248,21 @@ def rust_reader_with_a_queue(site):
     return rust(cluster, "reader-with-a-queue", publish=lambda: cluster.publish(numbers(100)), unload=cluster.unload)
 
 
-@case
-def rust_consumer_outlives_an_outage(site):
+def rust_through_an_outage(site, name, count):
     cluster = Cluster(site)
     brokers = cluster.named("broker")
     kill, start = lambda: [*map(cluster.end, brokers)], lambda: [*map(cluster.start, brokers), *map(cluster.await_ready, brokers)]
-    return rust(cluster, "outage", kill=kill, start=start, publish=lambda: cluster.publish(numbers(1)))
+    return rust(cluster, name, kill=kill, start=start, publish=lambda: cluster.publish(numbers(count)))
+
+
+@case
+def rust_consumer_outlives_an_outage(site):
+    return rust_through_an_outage(site, "outage", 1)
+
+
+@case
+def rust_reader_is_told_of_an_outage(site):
+    return rust_through_an_outage(site, "reader-through-an-outage", 100)
 
 
 @case

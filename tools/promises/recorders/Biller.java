@@ -29,8 +29,8 @@ public class Biller {
         var office = persist(Biller::connect);
         threads.submit(() -> scan(office));
         BOOKS.forEach(book -> threads.submit(() -> read(office, book, "accounts")));
-        for (int worker = 0; worker < 3; worker++) {
-            threads.submit(Biller::work);
+        for (String batches : List.of("default", "unmixed", "off")) {
+            threads.submit(() -> work(batches));
         }
         input.readLine();
         isCalm = true;
@@ -64,7 +64,7 @@ public class Biller {
     }
 
     static Producer<byte[]> producer(PulsarClient client, String topic) throws Exception {
-        return persist(() -> client.newProducer().topic(topic).property("unmixed-batches", "true").sendTimeout(0, SECONDS).create());
+        return persist(() -> client.newProducer().topic(topic).sendTimeout(0, SECONDS).create());
     }
 
     static Consumer<byte[]> consumer(PulsarClient client, String topic, String name, SubscriptionType type) throws Exception {
@@ -121,26 +121,53 @@ public class Biller {
         }
     }
 
-    static Void work() throws Exception {
+    /** Bills up to three scans at a time. After a failure it bills one, as a worker must whose batches are refused. */
+    static Void work(String batches) throws Exception {
         var client = (PulsarClientImpl) persist(Biller::connect);
         var consumer = consumer(client, SCANS, "billing", SubscriptionType.Shared);
-        var producers = List.of(producer(client, BOOKS.get(0)), producer(client, BOOKS.get(1)));
-        while (true) {
-            Message<byte[]> scan = consumer.receive();
+        var producers = new ArrayList<Producer<byte[]>>();
+        for (String book : BOOKS) {
+            var builder = client.newProducer().topic(book).sendTimeout(0, SECONDS).enableBatching(!batches.equals("off"));
+            producers.add(persist((batches.equals("unmixed") ? builder.property("unmixed-batches", "true") : builder)::create));
+        }
+        for (boolean hasFailed = false; ; ) {
+            var taken = new ArrayList<>(List.of(consumer.receive()));
+            for (int more = hasFailed ? 0 : ThreadLocalRandom.current().nextInt(3); more > 0; more--) {
+                Optional.ofNullable(consumer.receive(20, MILLISECONDS)).ifPresent(taken::add);
+            }
             Transaction transaction = begin(client);
-            String id = transaction.getTxnID().toString(), name = new String(scan.getData());
-            var steps = new ArrayList<CompletableFuture<?>>(List.of(consumer.acknowledgeAsync(scan.getMessageId(), transaction)));
-            producers.forEach(producer -> steps.add(producer.newMessage(transaction).value((name + " " + id).getBytes()).sendAsync()));
-            boolean commits = isCalm || ThreadLocalRandom.current().nextInt(10) > 0;
+            String id = transaction.getTxnID().toString();
+            var names = taken.stream().map(scan -> new String(scan.getData())).toList();
+            var steps = new ArrayList<CompletableFuture<?>>();
+            taken.forEach(scan -> steps.add(consumer.acknowledgeAsync(scan.getMessageId(), transaction)));
+            producers.forEach(producer -> steps.add(invoice(producer, transaction, names, batches)));
             try {
                 CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new)).get(6, SECONDS);
+                hasFailed = false;
             } catch (ExecutionException | TimeoutException failure) {
-                commits = false;
-                consumer.negativeAcknowledge(scan);
+                hasFailed = true;
+                taken.forEach(consumer::negativeAcknowledge);
             }
-            note("ending", Map.of("txn", id, "scan", name, "commits", commits));
-            note("ended", Map.of("txn", id, "scan", name, "commits", end(client, transaction, commits)));
+            boolean commits = !hasFailed && (isCalm || ThreadLocalRandom.current().nextInt(10) > 0);
+            note("ending", Map.of("txn", id, "scans", names, "commits", commits));
+            note("ended", Map.of("txn", id, "scans", names, "commits", end(client, transaction, commits)));
         }
+    }
+
+    /** Sends an invoice for each scan, and notes the entries that they were given and the errors that they met. */
+    static CompletableFuture<?> invoice(Producer<byte[]> producer, Transaction transaction, List<String> names, String batches) {
+        String id = transaction.getTxnID().toString();
+        var sends = names.stream().map(name -> producer.newMessage(transaction).value((name + " " + id).getBytes()).sendAsync()).toList();
+        return CompletableFuture.allOf(sends.toArray(CompletableFuture[]::new)).whenComplete((nothing, anyFailure) -> {
+            List<String> entries = new ArrayList<>(), errors = new ArrayList<>();
+            sends.forEach(send -> send.handle((stored, failure) -> failure != null ? errors.add(failure.toString())
+                    : entries.add(((MessageIdAdv) stored).getLedgerId() + ":" + ((MessageIdAdv) stored).getEntryId())));
+            try {
+                note("invoiced", Map.of("txn", id, "batches", batches, "count", names.size(), "entries", entries, "errors", errors));
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        });
     }
 
     /** Asks until the coordinator has answered. Returns whether the transaction has committed. */

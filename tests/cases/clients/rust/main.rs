@@ -133,6 +133,41 @@ async fn outage(url: &str) -> (bool, String) {
     (has_come, format!("the consumer got {} after the outage", if has_come { "a message" } else { "nothing" }))
 }
 
+/// A reader that still has a queue is told of its stream's end by an error, and a new one gets everything. Control: there is no outage.
+async fn reader_through_an_outage(url: &str) -> (bool, String) {
+    let retries = ConnectionRetryOptions { max_retries: 3, ..Default::default() };
+    let open = async || {
+        let builder = Pulsar::builder(url, TokioExecutor).with_connection_retry_options(retries.clone());
+        let options = ConsumerOptions::default().with_initial_position(InitialPosition::Earliest);
+        let client = builder.build().await.unwrap();
+        client.reader().with_topic(TOPIC).with_options(options).into_reader::<String>().await.unwrap()
+    };
+    cause("publish");
+    let mut reader = open().await;
+    next(&mut reader).await.unwrap();
+    let mut told = String::from("nothing");
+    if !is_control() {
+        cause("kill");
+        told = loop {
+            // Only an ack makes the client notice a broken connection, so the queue must outlast its retries.
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            match reader.next().await {
+                Some(Ok(_)) => {}
+                Some(Err(error)) => break error.to_string(),
+                None => break "that its stream has ended".into(),
+            }
+        };
+        cause("start");
+    }
+    let (mut reader, mut read) = (open().await, Vec::new());
+    while read.len() < 100 {
+        let Some((number, _)) = next(&mut reader).await else { break };
+        read.push(number);
+    }
+    let is_told = is_control() || told.contains("the channel is closed") || told.contains("has ended");
+    (is_told && read.iter().copied().eq(0..100), format!("the reader was told {told}; a new one read {} of 100 messages", read.len()))
+}
+
 #[tokio::main(worker_threads = 2)]
 async fn main() {
     let arguments: Vec<String> = std::env::args().collect();
@@ -143,6 +178,7 @@ async fn main() {
         "reader-at-latest" => reader(&client, InitialPosition::Latest).await,
         "reader-that-keeps-up" => reader_that_keeps_up(&client).await,
         "outage" => outage(&arguments[2]).await,
+        "reader-through-an-outage" => reader_through_an_outage(&arguments[2]).await,
         "reader-with-a-queue" => reader_with_a_queue(&client).await,
         _ => reader(&client, InitialPosition::Earliest).await,
     };
