@@ -3,7 +3,7 @@
 **Symptom.** A replicator begins in the middle of a chunked message, so only its last chunks are stored. Each subscription that comes to the last one reads the topic backwards to its
 start, and the consumer that was to get it gets nothing else meanwhile. The search takes its turns like any other read, so nobody else waits, and nothing is lost.
 
-**Cause.** A message's chunks may lie any distance apart, and only the start of the topic proves that one is missing. Any other producer's orphan is refused.
+**Cause.** A message's chunks may lie any distance apart, and only the start of the topic proves that one is missing. Any other producer's orphan is refused, and now [every replicated chunk is](a-replicators-outage-lost-a-chunked-message.md#the-fix-that-stands), so only release 0.1.0's are left.
 
 **Tried first.** Each bound that we found turned this wait into a loss.
 

@@ -407,7 +407,6 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
             probe_millis: tiny_or(50..=1_000, usual.probe_millis as usize) as u64,
             retention_interval_millis: tiny_or(100..=1_000, usual.retention_interval_millis as usize) as u64,
             chunk_pause_seconds: 3,
-            replicator_pause_seconds: 3,
             backlog_bytes_per_second: tiny_or(5_000..=100_000, usual.backlog_bytes_per_second as usize)
                 as u64,
             delayed_entries_max: tiny_or(1..=10, usual.delayed_entries_max),

@@ -71,8 +71,6 @@ pub struct TopicTuning {
     pub producer_memory_seconds: u64,
     /// How long the retention waits for the next chunk of a message before it takes the earlier ones. The send then fails.
     pub chunk_pause_seconds: u64,
-    /// The same for a replicated message, while its replicator is silent. Its last chunk cannot be refused.
-    pub replicator_pause_seconds: u64,
     /// How often retention is applied.
     pub retention_interval_millis: u64,
     /// A shard rolls this often, beyond the first few times, in order to delete less than a megabyte.
@@ -109,7 +107,6 @@ impl Default for TopicTuning {
             unread_receipts_max: 1 << 22,
             receipts_per_ping: 32,
             chunk_pause_seconds: 600,
-            replicator_pause_seconds: 7 * 24 * 3600,
             producer_memory_seconds: 6 * 3600,
             retention_interval_millis: 5_000,
             small_roll_seconds: 1800,

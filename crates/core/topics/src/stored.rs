@@ -159,7 +159,7 @@ pub struct SavedUpload {
     pub bytes: u32,
     /// That of its latest chunk.
     pub publish_time: u64,
-    /// The fingerprint of the cluster from which it is replicated, if it is, under a key of zeros.
+    /// The fingerprint of the cluster from which it is replicated. Only release 0.1.0 writes one, and it is ignored.
     pub origin: Option<u64>,
     /// The offset of its first chunk.
     pub first: u64,

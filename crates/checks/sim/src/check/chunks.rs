@@ -84,17 +84,6 @@ impl Checker {
         );
     }
 
-    /// Whether this is a replicator's last chunk, and came so late that its message may have been given up.
-    pub(super) fn is_replicated_too_late(&self, topic: &Topic, ordinal: Ordinal) -> bool {
-        let last = &topic.log[ordinal];
-        last.chunks.first().is_some_and(|&first| {
-            let (since, until) = (topic.log[first].written_millis, last.written_millis);
-            parsed(&last.payload.bytes).is_replicated
-                && (topic.patience.runs_out(since, until)
-                    || self.chunk_pause.is_some_and(|pause| topic.patience.has_lasted(pause, since, until)))
-        })
-    }
-
     /// Only the first chunk of a message needs a permit, but each costs one.
     pub(super) fn on_early_chunk(&mut self, line: Line, message: &Message, body: &Body) {
         let Some(attachment) = self.attachments.get_mut(&(line.socket, message.consumer_id)) else {

@@ -361,9 +361,7 @@ impl Checker {
             topic.name,
             body.metadata()
         );
-        // A replicator's last chunk is stored whatever precedes it.
-        let is_message = |it: Metadata| !is_early_chunk(&it) && (it.chunk.is_none() || !it.is_replicated);
-        if must_stay && body.metadata().is_ok_and(is_message) {
+        if must_stay && body.metadata().is_ok_and(|it| !is_early_chunk(&it)) {
             topic.receipts_since.extend(position_of(id.ledger, id.entry));
         }
     }

@@ -132,13 +132,9 @@ impl Checker {
         if retention.bytes.or(retention.backlog_bytes).is_some_and(|limit| left < limit) {
             return Err(format!("that would leave only {left} bytes"));
         }
-        // A known issue: where another producer's last chunk would be refused as too late, a replicator's is stored.
-        let overdue: Vec<_> = (0..topic.log.len())
-            .filter(|&it| !topic.log[it].trimmed && self.is_replicated_too_late(topic, it))
-            .collect();
         let is_touched = |ordinal, stored: &Stored| stored.chunks.first().copied().unwrap_or(ordinal) < end;
         for (ordinal, stored) in topic.log.iter().enumerate() {
-            if stored.trimmed || !is_touched(ordinal, stored) || overdue.contains(&ordinal) {
+            if stored.trimmed || !is_touched(ordinal, stored) {
                 continue;
             }
             let begun_in = topic.log[topic.beginning_of(ordinal)].position.generation;

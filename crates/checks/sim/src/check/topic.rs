@@ -240,16 +240,21 @@ impl Topic {
             );
             let metadata = Metadata::of_body(&written.payload.bytes).expect("the tap has read it before");
             self.check_sender(&metadata, &written.payload, position, written.millis);
+            ensure!(
+                !(metadata.is_replicated && metadata.chunk.is_some()),
+                NeverLost,
+                "{}: {position:?} is a replicator's chunk, whose message could not be refused later",
+                self.name
+            );
             let chunks = if is_early_chunk(&metadata) { None } else { self.chunks_before(&metadata) };
             // An owner that takes the last chunk says that it has the others, and owes the message, whatever an earlier
             // owner has shown.
             let kept = || {
                 let all = chunks.iter().flatten().map(|&chunk| &self.log[chunk]);
-                all.filter(|chunk| metadata.is_replicated || chunk.trimmed_by.is_none_or(|by| by == owner))
+                all.filter(|chunk| chunk.trimmed_by.is_none_or(|by| by == owner))
             };
             ensure!(
                 is_early_chunk(&metadata)
-                    || metadata.is_replicated
                     || (chunks.is_some() && kept().all(|chunk| written.at < chunk.trimmed_at)),
                 NeverLost,
                 "{}: {position:?} is a last chunk, and is stored without the others",

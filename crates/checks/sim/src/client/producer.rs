@@ -315,12 +315,16 @@ impl Producer {
             ..Default::default()
         };
         let (dice, millis, origins) = (&mut session.dice, wall_millis(session.env), self.plan.origins.len());
+        // A replicated chunk is never answered, so only a producer whose sends time out gets past one.
+        let may_be_replicated = chunks == 1 || self.plan.send_timeout.is_some();
         let draft = Draft {
             send,
             chunks,
             serial: self.instance.next_serial,
             key: dice.within(0..=KEYS - 1),
-            origin: (origins > 0 && !is_pulsar_rs).then(|| dice.index(origins)),
+            origin: (origins > 0 && !is_pulsar_rs)
+                .then(|| dice.index(origins))
+                .filter(|&origin| may_be_replicated || !self.plan.origins[origin].1),
             millis,
             deliver_at: dice.chance(self.plan.delay).then(|| (millis + dice.scale(1..=2_000)) as i64),
         };

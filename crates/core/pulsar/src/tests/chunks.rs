@@ -851,107 +851,42 @@ fn a_receipt_that_has_waited_names_its_entry_although_that_is_gone() {
     assert_eq!(rig.receipts(CAMERA)[..2], [id_of(1, 0), id_of(1, 1)]);
 }
 
-/// Between two chunks from the east lie so many minutes, in each of which `meanwhile` may replicate a message.
-/// Returns whether the chunked message is delivered.
-fn survives_a_replicators_pause(
-    minutes: u64,
-    meanwhile: Option<&'static [u8]>,
-    interrupt: fn(&mut Rig),
-) -> bool {
-    let mut rig = keeping_nothing();
-    rig.disconnect(A);
-    rig.produce(CAMERA, producer("replicator"));
-    let replicated = |origin, chunk: Option<u32>, number| {
-        let chunk = chunk.map(|index| Chunk { uuid: b"u", index, count: 2 });
-        send_with(&Metadata { is_replicated: true, origin, chunk, ..metadata("far", number) }, number)
-    };
-    rig.ask(CAMERA, replicated(b"east", Some(0), 0));
-    rig.roll();
-    interrupt(&mut rig);
-    rig.consume(A, subscribe(SubType::Exclusive), 10_000);
-    rig.produce(CAMERA, producer("replicator"));
-    for minute in 0..minutes {
-        meanwhile.into_iter().for_each(|origin| _ = rig.ask(CAMERA, replicated(origin, None, 2 + minute)));
-        rig.wait(60_000);
-    }
-    rig.ask(CAMERA, replicated(b"east", Some(1), 1));
-    rig.received(A).ends_with(&[0, 1])
-}
-
+/// A receipt would have the replicator ack the chunk at its origin, and an error would have it go on behind the gap.
 #[test]
-fn a_replicator_may_pause_for_days_between_two_chunks() {
-    for (interrupt, meanwhile) in
-        interruptions().into_iter().flat_map(|it| [(it, None), (it, Some(&b"west"[..]))])
-    {
-        assert!(survives_a_replicators_pause(2 * 24 * 60, meanwhile, interrupt));
-    }
-}
-
-#[test]
-fn a_message_that_its_replicator_has_passed_over_for_hours_holds_up_the_retention_no_longer() {
-    assert!(survives_a_replicators_pause(5 * 60, Some(b"east"), |_| {}));
-    assert!(!survives_a_replicators_pause(7 * 60, Some(b"east"), |_| {}));
-}
-
-#[test]
-fn a_replicator_may_pause_for_weeks_between_two_chunks_if_the_topic_takes_nothing_else() {
-    for interrupt in interruptions() {
-        assert!(survives_a_replicators_pause(15 * 24 * 60, None, interrupt));
-    }
-}
-
-#[test]
-fn a_replicated_chunk_that_nothing_follows_is_not_kept_for_ever() {
-    assert!(!survives_a_replicators_pause(57 * 24 * 60, None, |_| {}));
-}
-
-#[test]
-fn the_unfinished_messages_of_producers_and_of_replicators_do_not_crowd_each_other_out() {
-    for is_replicated in [true, false] {
-        let mut rig = keeping_nothing();
-        rig.disconnect(A);
-        rig.produce(CAMERA, producer("far"));
-        let part = |uuid: &[u8], is_replicated, index: u32, number| {
-            let chunk = Some(Chunk { uuid, index, count: 2 });
-            let origin: &[u8] = if is_replicated { b"east" } else { b"" };
-            send_with(&Metadata { is_replicated, origin, chunk, ..metadata("far", number) }, number)
+fn a_replicator_gets_no_answer_to_a_chunk_and_nothing_of_its_is_stored_from_there_on() {
+    for index in 0..2 {
+        let mut rig = Rig::new();
+        let replicated = |chunk, number| {
+            send_with(
+                &Metadata { is_replicated: true, origin: b"east", chunk, ..metadata("far", number) },
+                number,
+            )
         };
-        rig.ask(CAMERA, part(b"u", is_replicated, 0, 0));
-        rig.roll();
-        for number in 2..1_200_u64 {
-            rig.ask(CAMERA, part(number.to_string().as_bytes(), !is_replicated, 0, number));
+        rig.produce(CAMERA, producer("replicator"));
+        rig.ask(CAMERA, replicated(None, 0));
+        for epoch in 1..4 {
+            let heard = rig.ask(CAMERA, replicated(Some(Chunk { uuid: b"u", index, count: 2 }), 1));
+            assert!(
+                matches!(heard[..], [Command::CloseProducer(_)] | [Command::Ping, Command::CloseProducer(_)]),
+                "{heard:?}"
+            );
+            rig.ask(CAMERA, replicated(None, 2));
+            rig.produce(CAMERA, pulsar_wire::Producer { epoch, ..producer("replicator") });
         }
-        rig.consume(A, subscribe(SubType::Exclusive), 10_000);
-        (0..3).for_each(|_| rig.wait(10_000));
-        rig.ask(CAMERA, part(b"u", is_replicated, 1, 1));
-        assert_eq!(rig.received(A), [0, 1], "replicated: {is_replicated}");
+        assert_eq!(rig.stored(), [0]);
     }
 }
 
-#[test]
-#[should_panic(expected = "it is acknowledged, and never delivered")]
-fn known_issue_a_replicator_may_pause_for_over_a_week_between_two_chunks() {
-    assert!(
-        survives_a_replicators_pause(8 * 24 * 60, Some(b"west"), |_| {}),
-        "it is acknowledged, and never delivered"
-    );
-}
-
-/// The broker cannot tell it from the replicator of the test above.
-#[test]
-fn a_replicator_that_is_removed_between_two_chunks_does_not_hold_up_the_retention_for_ever() {
-    let mut rig = keeping_nothing();
-    rig.produce(CAMERA, producer("replicator"));
-    let chunk = Some(Chunk { uuid: b"u", index: 0, count: 2 });
-    let first = Metadata { is_replicated: true, origin: b"east", chunk, ..metadata("far", 0) };
-    rig.ask(CAMERA, send_with(&first, 0));
-    let later = rig.fill(3);
-    rig.ask(A, cumulative(later[2]));
-    rig.roll();
-    (0..6 * 24).for_each(|_| rig.wait(3_600_000));
-    assert_eq!(rig.stored().len(), 4);
-    (0..2 * 24).for_each(|_| rig.wait(3_600_000));
-    assert_eq!(rig.stored(), [0; 0]);
+/// Stores a replicator's last chunk without its others, as release 0.1.0 did, and lets a new owner find it.
+fn store_an_orphan(rig: &mut Rig) -> MessageId {
+    let id = rig.fill(1)[0];
+    let entry =
+        rig.log.ledgers.iter_mut().rfind(|((_, ledger), _)| ledger.is_topic()).unwrap().1.last_mut().unwrap();
+    let chunk = Some(Chunk { uuid: b"u", index: 1, count: 2 });
+    let body = send_with(&Metadata { chunk, is_replicated: true, ..metadata("far", 0) }, 0).body.unwrap();
+    *entry = ledger::Payload { time: entry.time, ..ledger::Payload::with_crc(body.crc, body.bytes) };
+    rig.crash();
+    id
 }
 
 #[test]
@@ -969,8 +904,7 @@ fn known_issue_a_last_chunk_without_its_others_is_passed_over_at_once_after_othe
 
 fn pass_over_an_orphan(mut rig: Rig) {
     rig.fill(3_000);
-    let chunk = Some(Chunk { uuid: b"u", index: 1, count: 2 });
-    let orphan = rig.fill_with(1, |_, it| (it.chunk, it.is_replicated) = (chunk, true))[0];
+    let orphan = store_an_orphan(&mut rig);
     rig.fill(1);
     rig.crash_after_checkpoint();
     rig.ask(A, reader(orphan));
@@ -1139,9 +1073,8 @@ fn the_last_message_stays_whole_although_an_aborted_one_follows_it() {
 #[test]
 fn a_message_that_is_passed_over_for_want_of_its_first_chunks_is_counted() {
     let mut rig = Rig::new();
+    store_an_orphan(&mut rig);
     rig.consume(A, subscribe(SubType::Exclusive), 10);
-    let chunk = Some(Chunk { uuid: b"u", index: 1, count: 2 });
-    rig.fill_with(1, |_, it| (it.chunk, it.is_replicated) = (chunk, true));
     rig.wait(10_000);
     rig.crash();
     assert_eq!(rig.inspect().subscriptions[0].dropped[topics::DropReason::Retention], 1);

@@ -14,8 +14,6 @@ pub struct Piece {
     /// The size of the whole message.
     pub bytes: u32,
     pub publish_time: u64,
-    /// What [`Self::origin_of`] says of it.
-    pub origin: Option<u64>,
 }
 
 impl Piece {
@@ -29,13 +27,7 @@ impl Piece {
             count: chunk.count,
             bytes: metadata.chunked_bytes,
             publish_time: metadata.publish_time,
-            origin: Self::origin_of(metadata),
         })
-    }
-
-    /// The hash of the cluster from which an entry was replicated, if it was. It is a stored format.
-    pub fn origin_of(metadata: &Metadata) -> Option<u64> {
-        metadata.is_replicated.then(|| HashKey([0; 16]).fingerprint(&[metadata.origin]).0)
     }
 
     /// Whether it completes its message.

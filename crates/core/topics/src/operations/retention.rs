@@ -190,10 +190,7 @@ fn tidy_uploads(
     }
     let unwanted_end = unwanted_end(topic, retention, cx.now.wall);
     let uploads = topic.producers.uploads.get_or_insert_default();
-    // In a feed, other topics' messages follow.
-    let end = topic.entries.chain.stored_end();
-    let unfollowed_from = if topic.source.is_none() { uploads.whole_end(end) } else { end };
-    if uploads.tidy(&topic.entries.chain, unwanted_end, unfollowed_from, &cx.shared.tuning, cx.now.time) {
+    if uploads.tidy(&topic.entries.chain, unwanted_end, &cx.shared.tuning, cx.now.time) {
         shard.writer.touch(ledger, cx.now);
     }
     topic.settle_uploads(&mut cx.shared.budgets);

@@ -23,10 +23,8 @@ use crate::stored::{EntriesRecord, Record, SavedUpload};
 /// Beyond this many, the upload that has waited longest is given up, and its last chunk will be refused. A feed can refuse
 /// none, so it keeps that upload's entries by a crossing whose end is [`UNKNOWN`].
 const UPLOADS_MAX: usize = 1024;
-/// The same in a namespace that has overdrawn its memory, for replicators and again for other producers.
+/// The same in a namespace that has overdrawn its memory.
 const UPLOADS_MAX_OVERDRAWN: usize = 32;
-/// A replicator may pause this many times as long if its upload holds up only its own ledgers. Those too must go in the end.
-const UNFOLLOWED_PAUSES: u64 = 8;
 /// The end of a crossing that stands for uploads which a feed no longer follows one by one. There is at most one such.
 const UNKNOWN: Offset = Offset::MAX;
 
@@ -40,37 +38,8 @@ struct Upload {
     is_contested: bool,
     /// The attachment that sent its latest chunk, if that was to this owner.
     sender: Option<Handle>,
-    idle: Idle,
-}
-
-impl Upload {
-    fn is_replicated(&self) -> bool {
-        self.next.origin.is_some()
-    }
-}
-
-/// For how long an upload has waited for its next chunk, under this owner.
-#[derive(Clone, Copy, Debug, Default)]
-struct Idle {
-    /// When housekeeping first saw it at this chunk, and when it last did.
-    seen: Option<(Time, Time)>,
-    /// For how much of that time its replicator has sent other things, and whether it has since.
-    passed_over: Duration,
-    is_passed_over: bool,
-    /// Whether no message had followed it by the end of a replicator's usual pause.
-    has_waited_alone: bool,
-}
-
-impl Idle {
-    /// Brings it up to `now`, and returns the whole wait.
-    fn count(&mut self, now: Time) -> Duration {
-        let (first, last) = self.seen.unwrap_or((now, now));
-        self.seen = Some((first, now));
-        if std::mem::take(&mut self.is_passed_over) {
-            self.passed_over += now - last;
-        }
-        now - first
-    }
+    /// When this owner's housekeeping first saw it at this chunk.
+    idle_since: Option<Time>,
 }
 
 /// Uploads as of some entry. The one that has waited longest is first.
@@ -103,29 +72,13 @@ impl Series {
         if piece.is_last() {
             return Some(first);
         }
-        self.0.push(Upload {
-            next: Piece { index, ..piece },
-            first,
-            is_contested,
-            sender,
-            idle: Idle::default(),
-        });
+        self.0.push(Upload { next: Piece { index, ..piece }, first, is_contested, sender, idle_since: None });
         None
     }
 
     /// Call it after each [`Self::advance`]. Returns the upload for which there is no room.
-    /// Replicators and other producers are each sure of half, since only the others can be told that a message has failed.
     fn shed(&mut self) -> Option<Upload> {
-        if self.0.len() <= UPLOADS_MAX {
-            return None;
-        }
-        let are_most_replicated = self.count(true) > UPLOADS_MAX / 2;
-        let oldest = self.0.iter().position(|upload| upload.is_replicated() == are_most_replicated)?;
-        Some(self.0.remove(oldest))
-    }
-
-    fn count(&self, is_replicated: bool) -> usize {
-        self.0.iter().filter(|upload| upload.is_replicated() == is_replicated).count()
+        (self.0.len() > UPLOADS_MAX).then(|| self.0.remove(0))
     }
 }
 
@@ -239,12 +192,6 @@ impl Uploads {
         self.chunks_from.filter(|_| !chain.has_format_2()).unwrap_or(0)
     }
 
-    /// Notes that the replicator of this `origin` is at work.
-    pub fn hear_from(&mut self, origin: u64) {
-        let own = self.confirmed.0.iter_mut().filter(|upload| upload.next.origin == Some(origin));
-        own.for_each(|upload| upload.idle.is_passed_over = true);
-    }
-
     /// Says that every message that begins at `offset` or later is seen from its first chunk on.
     pub fn track_from(&mut self, offset: Offset) -> Offset {
         self.is_changed[2] |= self.tracked_from.is_none();
@@ -307,33 +254,15 @@ impl Uploads {
 
     /// Gives up the uploads that have been idle under this owner for as long as a producer is remembered, or for less if
     /// they begin before `unwanted_end`. Forgets what the chain has let go. Returns whether there is anything to save.
-    ///
-    /// A replicator's last chunk cannot be refused, so to give up its upload may lose a message. Its outages count for little,
-    /// and less still if it begins at `unfollowed_from` or later, where it holds up no other message.
-    pub fn tidy(
-        &mut self,
-        chain: &Chain,
-        unwanted_end: Offset,
-        unfollowed_from: Offset,
-        tuning: &TopicTuning,
-        now: Time,
-    ) -> bool {
+    pub fn tidy(&mut self, chain: &Chain, unwanted_end: Offset, tuning: &TopicTuning, now: Time) -> bool {
         let counts = [self.confirmed.0.len(), self.crossings.len()];
         self.forget_crossings(chain);
         self.confirmed.0.retain_mut(|upload| {
-            let idle = upload.idle.count(now);
-            let memory = Duration::from_secs(tuning.producer_memory_seconds);
-            let is_awaited = if upload.is_replicated() {
-                upload.idle.has_waited_alone |= upload.first >= unfollowed_from
-                    && idle >= Duration::from_secs(tuning.replicator_pause_seconds);
-                let pauses = if upload.idle.has_waited_alone { UNFOLLOWED_PAUSES } else { 1 };
-                upload.idle.passed_over < memory
-                    && idle < Duration::from_secs(tuning.replicator_pause_seconds.saturating_mul(pauses))
-            } else if upload.first < unwanted_end {
-                idle < Duration::from_secs(tuning.chunk_pause_seconds)
-            } else {
-                idle < memory
-            };
+            let idle = now - *upload.idle_since.get_or_insert(now);
+            let is_in_the_way = upload.first < unwanted_end;
+            let pause =
+                if is_in_the_way { tuning.chunk_pause_seconds } else { tuning.producer_memory_seconds };
+            let is_awaited = idle < Duration::from_secs(pause);
             is_awaited || self.appended.as_mut().is_some_and(|appended| !appended.give_up(&upload.next))
         });
         self.note_changes_since(counts)
@@ -406,8 +335,7 @@ impl Uploads {
     pub fn settle(&mut self, is_of_feed: bool, account: impl FnOnce() -> Account) {
         let mut charge = self.charge.take().unwrap_or_else(|| account().charge(0));
         if charge.account().is_overdrawn() && !is_of_feed {
-            self.give_up_excess(false);
-            self.give_up_excess(true);
+            self.give_up_excess();
         }
         for series in std::iter::once(&mut self.confirmed).chain(&mut self.appended) {
             if series.0.capacity() > 4 * series.0.len().max(1) {
@@ -418,10 +346,10 @@ impl Uploads {
         self.charge = Some(charge);
     }
 
-    fn give_up_excess(&mut self, is_replicated: bool) {
-        let mut excess = self.confirmed.count(is_replicated).saturating_sub(UPLOADS_MAX_OVERDRAWN);
+    fn give_up_excess(&mut self) {
+        let mut excess = self.confirmed.0.len().saturating_sub(UPLOADS_MAX_OVERDRAWN);
         let gives_up = |upload: &mut Upload| {
-            if excess == 0 || upload.is_replicated() != is_replicated {
+            if excess == 0 {
                 return false;
             }
             excess -= 1;
@@ -448,12 +376,12 @@ impl Uploads {
     /// Replaces the uploads.
     pub fn load(&mut self, saved: Vec<SavedUpload>) {
         let upload =
-            |SavedUpload { uuid, index, count, bytes, publish_time, origin, first, is_contested }| Upload {
-                next: Piece { uuid, index, count, bytes, publish_time, origin },
+            |SavedUpload { uuid, index, count, bytes, publish_time, first, is_contested, .. }| Upload {
+                next: Piece { uuid, index, count, bytes, publish_time },
                 first,
                 is_contested,
                 sender: None,
-                idle: Idle::default(),
+                idle_since: None,
             };
         self.confirmed = Series(saved.into_iter().map(upload).collect());
     }
@@ -481,8 +409,8 @@ impl Uploads {
 
     fn records(&self, [uploads, crossings, tracking]: [bool; 3]) -> impl Iterator<Item = Record> + use<> {
         let saved = |&Upload { next, first, is_contested, .. }: &Upload| {
-            let Piece { uuid, index, count, bytes, publish_time, origin } = next;
-            SavedUpload { uuid, index, count, bytes, publish_time, origin, first, is_contested }
+            let Piece { uuid, index, count, bytes, publish_time } = next;
+            SavedUpload { uuid, index, count, bytes, publish_time, origin: None, first, is_contested }
         };
         let early = uploads.then(|| Record::EarlyChunks(self.early.clone()));
         let uploads = uploads.then(|| Record::Uploads(self.confirmed.0.iter().map(saved).collect()));

@@ -194,7 +194,7 @@ impl Checker {
             return item.written_at > step;
         }
         let topic = &self.topics[Label::of(&item.payload.bytes).expect("the tap has read it before").topic];
-        let is_whole = |&it: &usize| topic.log[it].is_message && !self.is_replicated_too_late(topic, it);
+        let is_whole = |&it: &usize| topic.log[it].is_message;
         let ordinal = topic.find(item.source_position).filter(is_whole);
         // Until the declaration has succeeded, a first chunk may have been on its way without a pointer.
         let since = self.feed.declared_at.map(|declared_at| declared_at.max(step));

@@ -1,4 +1,4 @@
-//! The checks of a send that is a chunk, or whose topic has chunked messages under way.
+//! The checks of a send that is a chunk.
 
 use ledger::log::Log;
 use message::Metadata;
@@ -7,6 +7,7 @@ use super::incoming::Incoming;
 use super::refusals::fail_send;
 use crate::api::{Events, RefusalKind};
 use crate::deduplication::Piece;
+use crate::operations::detach;
 use crate::quirks::HELD_RECEIPTS_ASSURED;
 use crate::shard::Shard;
 use crate::shared::{Context, Shared};
@@ -19,7 +20,24 @@ pub fn lacks_room(shard: &Shard, incoming: Incoming, metadata: &Metadata, shared
         && !shard.table[incoming.ledger].producers.names.has_room(held as u64, &shared.tuning)
 }
 
-/// Follows a new send in its topic's uploads. Returns false if it is refused, because an earlier chunk is missing.
+/// Sends away a replicator that brings a chunk, before any chunk of that message has had a receipt.
+///
+/// A replicator acks each chunk at its origin and never brings it again, so it could not repeat a message whose first chunks
+/// the retention has taken. It gets no error, since it would then go on with later messages and store those out of order.
+#[cold]
+pub fn refuse_replicated(shard: &mut Shard, incoming: Incoming, cx: &mut Context<impl Log, impl Events>) {
+    probe::reached("publish: a replicated chunk is refused");
+    if cx.shared.budgets.log_rate.allows(cx.now.time) {
+        tracing::warn!(
+            topic = %shard.table[incoming.ledger].name,
+            "replication into this topic has stopped at a chunked message, which cannot be replicated safely; \
+             copy the topic with a consumer and a producer, or skip that message at its origin"
+        );
+    }
+    detach::evict(shard, incoming.address, cx);
+}
+
+/// Follows a new chunk in its topic's uploads. Returns false if it is refused, because an earlier one is missing.
 #[inline(never)]
 pub fn admit(
     shard: &mut Shard,
@@ -28,27 +46,20 @@ pub fn admit(
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
     let Incoming { address, ledger, producer, send, .. } = incoming;
-    let (topic, name) = (&mut shard.table[ledger], producer.name);
-    if let Some(piece) = Piece::of(metadata) {
-        let uploads = topic.producers.uploads.get_or_insert_default();
-        let is_dated_alike = cx.shared.connections.client(address.client).dates_chunks_alike(metadata);
-        let sender = shard.roster.get(address);
-        // A replicator may start again in the middle of a message, and would never get past a refusal.
-        if !metadata.is_replicated && uploads.would_break(piece, sender, is_dated_alike) {
-            probe::reached("publish: a chunk is refused for want of an earlier one");
-            topic.producers.names.retract(name);
-            let message = "an earlier chunk of this message is missing, perhaps because it timed out; \
-                                   send the whole message again";
-            fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
-            return false;
-        }
-        uploads.track_from(topic.entries.chain.stored_end());
-        uploads.append(piece, sender);
+    let piece = Piece::of(metadata).expect("only chunks come here");
+    let topic = &mut shard.table[ledger];
+    let uploads = topic.producers.uploads.get_or_insert_default();
+    let is_dated_alike = cx.shared.connections.client(address.client).dates_chunks_alike(metadata);
+    let sender = shard.roster.get(address);
+    if uploads.would_break(piece, sender, is_dated_alike) {
+        probe::reached("publish: a chunk is refused for want of an earlier one");
+        topic.producers.names.retract(producer.name);
+        let message = "an earlier chunk of this message is missing, perhaps because it timed out; \
+                       send the whole message again";
+        fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
+        return false;
     }
-    if let Some(uploads) = &mut topic.producers.uploads
-        && let Some(origin) = Piece::origin_of(metadata)
-    {
-        uploads.hear_from(origin);
-    }
+    uploads.track_from(topic.entries.chain.stored_end());
+    uploads.append(piece, sender);
     true
 }

@@ -63,6 +63,9 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     if summary.has_transaction && !admit_to_transaction(shard, incoming, &metadata, &body, cx) {
         return;
     }
+    if summary.is_chunk && metadata.is_replicated {
+        return chunks::refuse_replicated(shard, incoming, cx);
+    }
     if summary.is_chunk && chunks::lacks_room(shard, incoming, &metadata, cx.shared) {
         return refuse_send(shard, address, cx);
     }
@@ -82,11 +85,10 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
         Verdict::New(stamp) => stamp,
         verdict => return duplicates::carry_out(shard, incoming, verdict, &metadata, cx),
     };
-    let has_uploads = topic.producers.uploads.is_some();
     if summary.has_transaction && !is_surely_member(shard, incoming, &metadata, cx) {
         return;
     }
-    if (summary.is_chunk || has_uploads) && !chunks::admit(shard, incoming, &metadata, cx) {
+    if summary.is_chunk && !chunks::admit(shard, incoming, &metadata, cx) {
         return;
     }
     if let Some(throttles) = &mut shard.table[ledger].subscriptions.throttles
