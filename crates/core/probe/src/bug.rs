@@ -204,6 +204,8 @@ pub enum Bug {
     TrustProducersClock,
     /// An entry that a takeover recovers expires by the time of its append, so its resend may find it gone.
     RecoveredEntryKeepsItsAge,
+    /// A last chunk is stored although its message claims more bytes than its chunks have.
+    BelieveChunkedSize,
     /// A broker that cannot reach storage stands aside although no other can either.
     #[strum(props(caught_by = "a_broker_that_stands_aside_needlessly_is_caught"))]
     AsideWithoutHeir,

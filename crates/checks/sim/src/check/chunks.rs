@@ -1,8 +1,8 @@
 //! A chunked message is one message, and has its place at its last chunk.
 //!
 //! A last chunk may be stored only behind all the others, and delivered only right behind all the others. Everything
-//! else that is checked of a message is checked of its last chunk. Simulated producers give each message a size of its
-//! own, by which the checker knows it.
+//! else that is checked of a message is checked of its last chunk. Simulated producers give each message an uncompressed size
+//! of its own, which brokers ignore and by which the checker knows it.
 
 use bytes::Bytes;
 use message::{Body, Metadata};
@@ -39,7 +39,8 @@ impl Topic {
                 break;
             }
             let other = parsed(&stored.payload.bytes);
-            let Some(chunk) = other.chunk.filter(|_| other.chunked_bytes == metadata.chunked_bytes) else {
+            let Some(chunk) = other.chunk.filter(|_| other.uncompressed_size == metadata.uncompressed_size)
+            else {
                 continue;
             };
             if chunk.is_last() || (chunk.index == 0 && wanted > 1) {
@@ -55,13 +56,13 @@ impl Topic {
 }
 
 impl Checker {
-    /// A producer hears that this chunk is refused, because an earlier one is missing.
+    /// A producer hears that this chunk is refused, because an earlier one is missing or its message overstates its size.
     pub fn on_chunk_refused(&self, index: usize, body: &Body) {
         let (topic, metadata) = (&self.topics[index], parsed(&body.bytes));
         let own: Vec<_> = topic
             .log
             .iter()
-            .filter(|it| parsed(&it.payload.bytes).chunked_bytes == metadata.chunked_bytes)
+            .filter(|it| parsed(&it.payload.bytes).uncompressed_size == metadata.uncompressed_size)
             .collect();
         let index_of = |bytes| parsed(bytes).chunk.map_or(0, |chunk| chunk.index);
         let is_stored = |index| own.iter().any(|stored| index_of(&stored.payload.bytes) == index);
@@ -73,8 +74,10 @@ impl Checker {
                     .as_ref()
                     .is_some_and(|pause| topic.patience.has_lasted(*pause, since, self.wall_millis)))
         });
+        let bytes = own.iter().map(|stored| stored.payload.bytes.len()).sum::<usize>() + body.bytes.len();
         ensure!(
             topic.is_forgotten
+                || (!is_early_chunk(&metadata) && bytes < metadata.chunked_bytes as usize)
                 || self.has_strayed(topic.shard)
                 || is_late
                 || !(0..index_of(&body.bytes)).all(is_stored),

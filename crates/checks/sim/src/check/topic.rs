@@ -260,6 +260,15 @@ impl Topic {
                 "{}: {position:?} is a last chunk, and is stored without the others",
                 self.name
             );
+            let earlier_bytes = chunks.iter().flatten().map(|&chunk| self.log[chunk].payload.bytes.len());
+            ensure!(
+                is_early_chunk(&metadata)
+                    || metadata.chunked_bytes as usize
+                        <= earlier_bytes.sum::<usize>() + written.payload.bytes.len(),
+                RightAnswer,
+                "{}: {position:?} ends a message that overstates its size",
+                self.name
+            );
             let is_message = chunks.is_some() && kept().all(|chunk| !chunk.trimmed);
             self.log.push(Stored {
                 position,

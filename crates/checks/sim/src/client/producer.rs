@@ -87,6 +87,8 @@ struct Draft {
     /// That of its first chunk.
     serial: Serial,
     key: u8,
+    /// Whether it claims to be larger than its chunks.
+    overstates: bool,
     /// An index into the plan's origins.
     origin: Option<usize>,
     millis: u64,
@@ -325,6 +327,7 @@ impl Producer {
             origin: (origins > 0 && !is_pulsar_rs)
                 .then(|| dice.index(origins))
                 .filter(|&origin| may_be_replicated || !self.plan.origins[origin].1),
+            overstates: chunks > 1 && dice.chance(0.03),
             millis,
             deliver_at: dice.chance(self.plan.delay).then(|| (millis + dice.scale(1..=2_000)) as i64),
         };
@@ -372,7 +375,8 @@ impl Producer {
             partition_key: Some(&key),
             schema_version: &instance.schema_version,
             chunk: (count > 1).then_some(Chunk { uuid: uuid.as_bytes(), index, count }),
-            chunked_bytes: if count > 1 {
+            chunked_bytes: if count > 1 { draft.claimed_bytes(sender) } else { 0 },
+            uncompressed_size: if count > 1 {
                 (u32::from(sender) + 1) << 16 | u32::from(draft.serial)
             } else {
                 0
@@ -472,6 +476,14 @@ impl Producer {
             _ => {}
         }
         Wish::Stay
+    }
+}
+
+impl Draft {
+    /// An honest size is below that of any two chunks, and differs from that of most namesakes.
+    fn claimed_bytes(&self, sender: SenderId) -> u32 {
+        let size = 1 + (u32::from(sender) * 17 + u32::from(self.serial)) % 61;
+        if self.overstates { size + (1 << 20) } else { size }
     }
 }
 

@@ -10,6 +10,7 @@ use topics::DropReason;
 use super::backlogs::{Books, LOOK, limited};
 use super::rig::*;
 
+/// Only an owner at level 1 stores such a message, if it has taken over between the chunks.
 #[test]
 fn a_chunked_message_that_overstates_its_size_makes_no_acked_one_count() {
     let mut books = Books::new(limited(10_000, BacklogPolicy::Skip));
@@ -17,7 +18,11 @@ fn a_chunked_message_that_overstates_its_size_makes_no_acked_one_count() {
     books.rig.roll();
     let acked = books.plain(20_000);
     books.ack(&[acked]);
+    books.rig.shared.level = ledger::Level::ONE;
     for index in 0..2 {
+        books.rig.wait(100);
+        books.rig.crash();
+        books.rig.produce(B, producer("p"));
         let chunk = Some(Chunk { uuid: b"p-2", index, count: 2 });
         books.rig.ask(B, send_with(&Metadata { chunk, chunked_bytes: 65_536, ..metadata("p", 2) }, 2));
     }

@@ -877,6 +877,39 @@ fn a_replicator_gets_no_answer_to_a_chunk_and_nothing_of_its_is_stored_from_ther
     }
 }
 
+/// Whether the last of three chunks is stored, if their message claims so much more than they have.
+fn is_excess_believed(mut rig: Rig, excess: u32, interrupt: fn(&mut Rig)) -> bool {
+    let part = |index, chunked_bytes| {
+        let chunk = Some(Chunk { uuid: b"u", index, count: 3 });
+        send_with(&Metadata { chunk, chunked_bytes, ..metadata("camera", 0) }, index.into())
+    };
+    let size = |index| part(index, 100).body.unwrap().bytes.len() as u32;
+    let claim = (0..3).map(size).sum::<u32>() + excess;
+    for index in 0..3 {
+        rig.produce(CAMERA, producer("camera"));
+        rig.ask(CAMERA, part(index, claim));
+        interrupt(&mut rig);
+    }
+    rig.stored().contains(&2)
+}
+
+#[test]
+fn a_last_chunk_is_refused_if_its_message_claims_more_than_its_chunks_have() {
+    for interrupt in interruptions() {
+        assert!(is_excess_believed(Rig::new(), 0, interrupt));
+        assert!(!is_excess_believed(Rig::new(), 1_000, interrupt));
+    }
+}
+
+#[test]
+fn before_an_upgrade_is_finalized_an_honest_chunked_message_still_crosses_a_takeover() {
+    for interrupt in interruptions() {
+        let mut rig = Rig::new();
+        rig.shared.level = ledger::Level::ONE;
+        assert!(is_excess_believed(rig, 0, interrupt));
+    }
+}
+
 /// Stores a replicator's last chunk without its others, as release 0.1.0 did, and lets a new owner find it.
 fn store_an_orphan(rig: &mut Rig) -> MessageId {
     let id = rig.fill(1)[0];

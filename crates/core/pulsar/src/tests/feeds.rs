@@ -579,8 +579,7 @@ fn a_feeds_backlog_limit_does_not_take_small_messages_for_their_large_neighbours
 }
 
 #[test]
-#[should_panic(expected = "it is evicted")]
-fn known_issue_a_chunked_message_that_overstates_its_size_evicts_nothing_from_a_feed() {
+fn a_chunked_message_that_overstates_its_size_evicts_nothing_from_a_feed() {
     let mut rig = fleet();
     drive(&mut rig, [0]);
     for index in 0..2 {
@@ -590,7 +589,7 @@ fn known_issue_a_chunked_message_that_overstates_its_size_evicts_nothing_from_a_
     let retention = super::backlogs::limited(5_000, BacklogPolicy::Skip);
     rig.shared.policies.set_retention("public/default".into(), Some(retention));
     rig.wait(5_000);
-    assert!(unacked(&mut rig).contains(&0), "it is evicted");
+    assert_eq!(unacked(&mut rig), [0]);
 }
 
 #[test]

@@ -80,7 +80,9 @@ impl Tails {
                 let size = Size::by_metadata(&metadata, body.bytes.len());
                 topic.sizes.push(if is_vacancy(&body) { Size { messages: 0, ..size } } else { size });
                 topic.producers.names.replay(offset, &metadata, &body);
-                topic.note_chunk(offset, &metadata);
+                if metadata.chunk.is_some() {
+                    topic.note_chunk(offset, &body, cx.shared.level);
+                }
                 if let Some(member) = Membership::of(&metadata)
                     .filter(|_| !probe::planted(probe::Bug::ReplayIgnoresTransactions))
                 {

@@ -34,6 +34,8 @@ pub enum EntriesRecord {
         /// Whether any has asked since fingerprints last expired.
         is_contested: bool,
     },
+    /// For each message of the `Uploads` just before this, the stored size of its chunks so far.
+    UploadedBytes(Vec<u32>),
 }
 
 /// All that the ids of one ledger's entries are made from.

@@ -20,8 +20,8 @@ use std::sync::LazyLock;
 
 use budget::Limit;
 use ledger::meta::LimitsVersion;
-use ledger::{GenerationId, LedgerId, Time};
-use message::Metadata;
+use ledger::{GenerationId, LedgerId, Level, Time};
+use message::Body;
 use records::intents::IntentId;
 use records::{Retention, TopicName};
 
@@ -44,7 +44,7 @@ use crate::backlog::Sizes;
 use crate::compaction::Compaction;
 use crate::coordinator::Coordinator;
 use crate::deduplication::Piece;
-use crate::entries::{Entries, Offset};
+use crate::entries::{Entries, Offset, metadata_of};
 use crate::expected_clients::ExpectedClients;
 use crate::feed::{FeedPartition, Source, Translation};
 use crate::places::Places;
@@ -215,14 +215,16 @@ impl Topic {
     }
 
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
-    pub fn note_chunk(&mut self, offset: Offset, metadata: &Metadata) {
-        if let Some(piece) = Piece::of(metadata).filter(|_| self.life == Life::Live) {
+    pub fn note_chunk(&mut self, offset: Offset, chunk: &Body, level: Level) {
+        if let Some(piece) = Piece::of(&metadata_of(chunk)).filter(|_| self.life == Life::Live) {
             let role = match (&self.feed, &self.source) {
                 (Some(_), _) => FeedRole::Partition,
                 (None, Some(_)) => FeedRole::Source,
                 (None, None) => FeedRole::None,
             };
-            self.producers.uploads.get_or_insert_default().confirm(piece, offset, &self.entries.chain, role);
+            let uploads = self.producers.uploads.get_or_insert_default();
+            uploads.note_level(level);
+            uploads.confirm(piece, chunk.bytes.len(), offset, &self.entries.chain, role);
         }
     }
 

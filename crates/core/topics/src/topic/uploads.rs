@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use budget::{Account, Charge};
-use ledger::Time;
+use ledger::{Level, Time};
 
 use crate::api::Handle;
 use crate::deduplication::Piece;
@@ -25,6 +25,8 @@ use crate::stored::{EntriesRecord, Record, SavedUpload};
 const UPLOADS_MAX: usize = 1024;
 /// The same in a namespace that has overdrawn its memory.
 const UPLOADS_MAX_OVERDRAWN: usize = 32;
+/// What an upload has received if an owner at level 1 has saved it, which could not save the sum.
+const UNSUMMED: u32 = u32::MAX;
 /// The end of a crossing that stands for uploads which a feed no longer follows one by one. There is at most one such.
 const UNKNOWN: Offset = Offset::MAX;
 
@@ -34,6 +36,8 @@ struct Upload {
     next: Piece,
     /// Where its first chunk is, once that is confirmed.
     first: Offset,
+    /// The stored size of its chunks so far, each counted once.
+    received_bytes: u32,
     /// Whether it took the place of a namesake's, whose other chunks may yet come.
     is_contested: bool,
     /// The attachment that sent its latest chunk, if that was to this owner.
@@ -57,22 +61,38 @@ impl Series {
         index.map(|index| self.0.remove(index)).is_some()
     }
 
-    /// Counts the chunk at `offset`. If it completes a message, returns where that begins.
-    fn advance(&mut self, piece: Piece, offset: Offset, sender: Option<Handle>) -> Option<Offset> {
+    /// Counts the chunk at `offset`, which has so many `bytes`. If it completes a message, returns where that begins.
+    fn advance(
+        &mut self,
+        piece: Piece,
+        bytes: usize,
+        offset: Offset,
+        sender: Option<Handle>,
+    ) -> Option<Offset> {
         let before = self.find(&piece).map(|index| self.0.remove(index));
         let is_contested = before.is_some_and(|it| it.is_contested || piece.index == 0);
-        let (first, index) = match before {
-            _ if piece.index == 0 => (offset, 1),
+        let (first, index, received_bytes) = match before {
+            _ if piece.index == 0 => (offset, 1, plus(0, bytes)),
+            Some(upload) if piece.index == upload.next.index => {
+                (upload.first, piece.index + 1, plus(upload.received_bytes, bytes))
+            }
             // A chunk that is stored twice does no harm.
-            Some(upload) if piece.index <= upload.next.index => {
-                (upload.first, upload.next.index.max(piece.index + 1))
+            Some(upload) if piece.index < upload.next.index => {
+                (upload.first, upload.next.index, upload.received_bytes)
             }
             Some(_) | None => return None,
         };
         if piece.is_last() {
             return Some(first);
         }
-        self.0.push(Upload { next: Piece { index, ..piece }, first, is_contested, sender, idle_since: None });
+        self.0.push(Upload {
+            next: Piece { index, ..piece },
+            first,
+            received_bytes,
+            is_contested,
+            sender,
+            idle_since: None,
+        });
         None
     }
 
@@ -80,6 +100,10 @@ impl Series {
     fn shed(&mut self) -> Option<Upload> {
         (self.0.len() > UPLOADS_MAX).then(|| self.0.remove(0))
     }
+}
+
+fn plus(sum: u32, bytes: usize) -> u32 {
+    sum.saturating_add(bytes.try_into().unwrap_or(u32::MAX))
 }
 
 /// What a topic has to do with a feed.
@@ -109,6 +133,8 @@ pub struct Uploads {
     early: Range<Offset>,
     /// Whether the state ledger must be told of `confirmed` and `early`, of `crossings`, and of the two offsets.
     is_changed: [bool; 3],
+    /// Whether the state ledger can hold what each upload has received.
+    saves_sums: bool,
     charge: Option<Charge>,
 }
 
@@ -129,15 +155,31 @@ impl Uploads {
         }
     }
 
+    /// Whether this chunk of so many `bytes` ends a message that claims more than its chunks have. Backlogs weigh a message
+    /// by its claim, so a limit would drop others for it.
+    pub fn overstates(&self, piece: Piece, bytes: usize) -> bool {
+        let series = self.appended.as_ref().unwrap_or(&self.confirmed);
+        let upload = series.find(&piece).filter(|_| piece.index > 0);
+        let received = upload.map_or(0, |index| series.0[index].received_bytes);
+        piece.is_last()
+            && plus(received, bytes) < piece.bytes
+            && !probe::planted(probe::Bug::BelieveChunkedSize)
+    }
+
+    /// Has the sums saved from now on, if the cluster's `level` allows that.
+    pub fn note_level(&mut self, level: Level) {
+        self.saves_sums |= level >= Level::TWO;
+    }
+
     /// Counts a chunk that is being appended.
-    pub fn append(&mut self, piece: Piece, sender: Option<Handle>) {
+    pub fn append(&mut self, piece: Piece, bytes: usize, sender: Option<Handle>) {
         let appended = self.appended.get_or_insert_with(|| self.confirmed.clone());
-        appended.advance(piece, Offset::MAX, sender);
+        appended.advance(piece, bytes, Offset::MAX, sender);
         appended.shed();
     }
 
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
-    pub fn confirm(&mut self, piece: Piece, offset: Offset, chain: &Chain, role: FeedRole) {
+    pub fn confirm(&mut self, piece: Piece, bytes: usize, offset: Offset, chain: &Chain, role: FeedRole) {
         self.is_changed[0] = true;
         if self.chunks_from.is_none() {
             (self.chunks_from, self.is_changed[2]) = (Some(offset), true);
@@ -150,7 +192,7 @@ impl Uploads {
             self.early = if self.early.end == offset { self.early.start } else { offset }..offset + 1;
         }
         let held = chain.start()..offset;
-        let completed = self.confirmed.advance(piece, offset, None);
+        let completed = self.confirmed.advance(piece, bytes, offset, None);
         if let Some(oldest) = self.confirmed.shed().filter(|_| role == FeedRole::Partition) {
             self.keep_from(oldest.first.max(chain.start()));
         }
@@ -379,11 +421,18 @@ impl Uploads {
             |SavedUpload { uuid, index, count, bytes, publish_time, first, is_contested, .. }| Upload {
                 next: Piece { uuid, index, count, bytes, publish_time },
                 first,
+                received_bytes: UNSUMMED,
                 is_contested,
                 sender: None,
                 idle_since: None,
             };
         self.confirmed = Series(saved.into_iter().map(upload).collect());
+    }
+
+    /// Takes what each of the uploads that were just loaded has received.
+    pub fn load_sums(&mut self, sums: &[u32]) {
+        self.saves_sums = true;
+        self.confirmed.0.iter_mut().zip(sums).for_each(|(upload, &sum)| upload.received_bytes = sum);
     }
 
     /// Replaces the crossings.
@@ -413,13 +462,17 @@ impl Uploads {
             SavedUpload { uuid, index, count, bytes, publish_time, origin: None, first, is_contested }
         };
         let early = uploads.then(|| Record::EarlyChunks(self.early.clone()));
+        let sums = (uploads && self.saves_sums && !self.confirmed.0.is_empty()).then(|| {
+            let sums = self.confirmed.0.iter().map(|upload| upload.received_bytes);
+            Record::Entries(EntriesRecord::UploadedBytes(sums.collect()))
+        });
         let uploads = uploads.then(|| Record::Uploads(self.confirmed.0.iter().map(saved).collect()));
         let straddles = (crossings && self.straddles_until > 0)
             .then_some(Record::Entries(EntriesRecord::StraddlesUntil(self.straddles_until)));
         let crossings = crossings.then(|| Record::Crossings(self.crossings.clone()));
         let tracked_from = self.tracked_from.filter(|_| tracking).map(Record::TrackedFrom);
         let chunks_from = self.chunks_from.filter(|_| tracking).map(EntriesRecord::ChunksFrom);
-        [uploads, early, crossings, straddles, tracked_from, chunks_from.map(Record::Entries)]
+        [uploads, sums, early, crossings, straddles, tracked_from, chunks_from.map(Record::Entries)]
             .into_iter()
             .flatten()
     }

@@ -10,7 +10,7 @@ use probe::Bug;
 
 use crate::api::Events;
 use crate::backlog::Size;
-use crate::entries::{CachedEntry, Summary, metadata_of, time_in_feed};
+use crate::entries::{CachedEntry, Summary, time_in_feed};
 use crate::log::{Action, Indexing};
 use crate::operations::transactions::sends;
 use crate::participant::Membership;
@@ -89,7 +89,7 @@ pub fn join(
     let offset = partition.entries.push(position, stored.bytes.len(), entry, cx.now.wall, cached);
     if let Some(chunk) = chunk {
         partition.producers.uploads.get_or_insert_default().track_from(offset);
-        partition.note_chunk(offset, &metadata_of(&chunk));
+        partition.note_chunk(offset, &chunk, cx.shared.level);
         partition.settle_uploads(&mut cx.shared.budgets);
     }
     if let Some(id) = transaction {

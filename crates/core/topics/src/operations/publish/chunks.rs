@@ -37,12 +37,13 @@ pub fn refuse_replicated(shard: &mut Shard, incoming: Incoming, cx: &mut Context
     detach::evict(shard, incoming.address, cx);
 }
 
-/// Follows a new chunk in its topic's uploads. Returns false if it is refused, because an earlier one is missing.
+/// Follows a new chunk of so many `bytes` in its topic's uploads. Returns false if it is refused.
 #[inline(never)]
 pub fn admit(
     shard: &mut Shard,
     incoming: Incoming,
     metadata: &Metadata,
+    bytes: usize,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
     let Incoming { address, ledger, producer, send, .. } = incoming;
@@ -51,15 +52,17 @@ pub fn admit(
     let uploads = topic.producers.uploads.get_or_insert_default();
     let is_dated_alike = cx.shared.connections.client(address.client).dates_chunks_alike(metadata);
     let sender = shard.roster.get(address);
-    if uploads.would_break(piece, sender, is_dated_alike) {
+    let reason = if uploads.would_break(piece, sender, is_dated_alike) {
         probe::reached("publish: a chunk is refused for want of an earlier one");
-        topic.producers.names.retract(producer.name);
-        let message = "an earlier chunk of this message is missing, perhaps because it timed out; \
-                       send the whole message again";
-        fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
-        return false;
-    }
-    uploads.track_from(topic.entries.chain.stored_end());
-    uploads.append(piece, sender);
-    true
+        "an earlier chunk of this message is missing, perhaps because it timed out; send the whole message again"
+    } else if uploads.overstates(piece, bytes) {
+        "total_chunk_msg_size is more than the chunks of this message have together"
+    } else {
+        uploads.track_from(topic.entries.chain.stored_end());
+        uploads.append(piece, bytes, sender);
+        return true;
+    };
+    topic.producers.names.retract(producer.name);
+    fail_send(shard, address, send, RefusalKind::NotAllowed.because(reason), cx);
+    false
 }

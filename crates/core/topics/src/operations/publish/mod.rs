@@ -88,7 +88,7 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     if summary.has_transaction && !is_surely_member(shard, incoming, &metadata, cx) {
         return;
     }
-    if summary.is_chunk && !chunks::admit(shard, incoming, &metadata, cx) {
+    if summary.is_chunk && !chunks::admit(shard, incoming, &metadata, body.bytes.len(), cx) {
         return;
     }
     if let Some(throttles) = &mut shard.table[ledger].subscriptions.throttles
@@ -196,7 +196,7 @@ fn store(
         &mut cx.shared.stats.tail_cache_bytes,
     );
     if let Some(chunk) = chunk {
-        topic.note_chunk(offset, &metadata_of(&chunk));
+        topic.note_chunk(offset, &chunk, cx.shared.level);
         topic.settle_uploads(&mut cx.shared.budgets);
     }
     offset
