@@ -37,7 +37,7 @@ use ledger::protocol::Append;
 use ledger::{
     ClosedGeneration, EntryId, Epoch, GenerationId, Incarnation, Key, LedgerId, Payload, Position, ShardId,
 };
-use message::{Body, Metadata};
+use message::Body;
 use pulsar_wire::MessageId;
 use rustc_hash::FxHashMap;
 

@@ -219,6 +219,12 @@ impl Producer {
         let Command::ProducerSuccess(success) = answer else {
             violated!(RightAnswer, "a producer is let in with {answer:?}")
         };
+        // A replicated chunk is never answered, so somebody must skip it at its origin.
+        let is_stuck =
+            |sent: &Pending| sent.body.metadata().is_ok_and(|it| it.is_replicated && it.chunk.is_some());
+        if self.instance.pending.front().is_some_and(is_stuck) && session.dice.chance(0.5) {
+            self.fail_pending(session.env);
+        }
         let (kind, instance) = (session.links.kind, &mut self.instance);
         instance.name.get_or_insert_with(|| success.producer_name.clone());
         instance.topic_epoch = success.topic_epoch;
@@ -317,16 +323,12 @@ impl Producer {
             ..Default::default()
         };
         let (dice, millis, origins) = (&mut session.dice, wall_millis(session.env), self.plan.origins.len());
-        // A replicated chunk is never answered, so only a producer whose sends time out gets past one.
-        let may_be_replicated = chunks == 1 || self.plan.send_timeout.is_some();
         let draft = Draft {
             send,
             chunks,
             serial: self.instance.next_serial,
             key: dice.within(0..=KEYS - 1),
-            origin: (origins > 0 && !is_pulsar_rs)
-                .then(|| dice.index(origins))
-                .filter(|&origin| may_be_replicated || !self.plan.origins[origin].1),
+            origin: (origins > 0 && !is_pulsar_rs).then(|| dice.index(origins)),
             overstates: chunks > 1 && dice.chance(0.03),
             millis,
             deliver_at: dice.chance(self.plan.delay).then(|| (millis + dice.scale(1..=2_000)) as i64),
