@@ -64,13 +64,19 @@ impl Frozen {
         frozen
     }
 
-    pub(crate) fn has_variant(&self, name: &str, variant: &str) -> bool {
+    /// Whether the first level has this variant.
+    pub fn has_variant(&self, name: &str, variant: &str) -> bool {
         self.variants.contains(&format!("{name}::{variant}"))
     }
 
     /// Whether a struct that the first level has did not have this field then.
-    pub(crate) fn lacks_field(&self, name: &str, field: &str) -> bool {
+    pub fn lacks_field(&self, name: &str, field: &str) -> bool {
         self.fields.get(name).is_some_and(|fields| !fields.contains(field))
+    }
+
+    /// The values that are strings, such as the metadata's keys.
+    pub fn strings(&self) -> impl Iterator<Item = &str> {
+        self.labels.iter().filter_map(|line| line.split_once(" = \"")?.1.strip_suffix('"'))
     }
 
     pub(crate) fn has_label(&self, label: &str) -> bool {

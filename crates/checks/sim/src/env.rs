@@ -108,6 +108,12 @@ impl Env {
 
     pub fn send(&mut self, socket: Socket, packet: Packet) {
         let (from, to) = (self.network.address(socket).host, self.network.address(socket.peer()).host);
+        match &packet {
+            Packet::Request(request) => formats::STORAGE_PROTOCOL.note_written(request),
+            Packet::Reply(reply) => formats::STORAGE_PROTOCOL.note_written(reply),
+            Packet::Mail(mail) => formats::LANE_PROTOCOL.note_written(mail),
+            _ => {}
+        }
         note!(self, "{from} sends to {to} {socket:?}: {packet}");
         self.network.send(&mut self.agenda, socket, packet);
     }

@@ -42,6 +42,7 @@ mod storage;
 mod stuck_roll;
 mod trace;
 mod unreached;
+mod upgrade;
 mod workload;
 mod world;
 

@@ -132,9 +132,9 @@ pub fn follow<K: Ord>(
 }
 
 impl Metadata {
-    pub fn new(settings: ClusterSettings, dice: Dice, flakiness: f64) -> Self {
+    pub fn new(settings: ClusterSettings, level: ledger::Level, dice: Dice, flakiness: f64) -> Self {
         Self {
-            store: MemoryStore::new(settings),
+            store: MemoryStore::at_level(settings, level),
             dice,
             write_quorum: settings.replication.write_quorum(),
             flakiness,
@@ -271,6 +271,10 @@ impl Metadata {
 
     /// The store restarts with other contents, which breaks every watch.
     pub fn replace_store(&mut self, env: &mut Env, store: MemoryStore) {
+        // Storage nodes bring the level back to a restored store, with a copy that the simulated ones do not keep.
+        if at_once(metadata_core::in_force::level(&self.store)) == ledger::Level::NEWEST {
+            at_once(metadata_core::level::raise(&store));
+        }
         self.store = store;
         for socket in std::mem::take(&mut self.watches).into_keys() {
             env.close(socket);

@@ -38,6 +38,8 @@ const DEVICES_EVERY: u64 = 16;
 const ROUTING_EVERY: u64 = 8;
 /// And for schemas.
 const SCHEMAS_EVERY: u64 = 5;
+/// So many seeds in eleven begin at the first level. No other period has that factor, so they meet every feature.
+const UPGRADES_IN_ELEVEN: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Run {
@@ -65,6 +67,8 @@ pub struct Run {
     pub has_devices: bool,
     /// And for producers that bring schemas.
     pub has_schemas: bool,
+    /// Whether the cluster begins at the first level. Most such runs finalize it while the faults go on.
+    pub is_upgraded: bool,
     /// Whether every disk fills up in the middle of the run.
     pub fills_disks: bool,
     /// It must make no difference. The seeds take each way in turn.
@@ -107,6 +111,7 @@ impl Run {
             has_devices: seed >= FIXED_SEEDS && seed % DEVICES_EVERY == 13,
             has_schemas: seed >= FIXED_SEEDS && seed % SCHEMAS_EVERY == 1,
             flat_path: flat_paths(seed)[(seed % 3) as usize],
+            is_upgraded: seed >= FIXED_SEEDS && seed % 11 < UPGRADES_IN_ELEVEN,
             fills_disks: false,
             traced: false,
         }
@@ -178,6 +183,10 @@ impl Run {
         }
         let fleet = (self.has_devices || self.bug.is_some_and(Bug::needs_devices))
             .then(|| Fleet::draw(&mut scenario, Dice::new(!self.seed.rotate_left(16))));
+        let is_upgraded = self.is_upgraded || self.bug.is_some_and(Bug::needs_upgrade);
+        if is_upgraded {
+            scenario.level = formats::Level::ONE;
+        }
         let mut world = World::new(scenario, &mut dice, self.traced);
         world.env.checker.bucket = bucket.as_ref().map(|bucket| bucket.objects.clone()).unwrap_or_default();
         world.env.bucket = bucket;
@@ -201,11 +210,15 @@ impl Run {
         probe::set_flat_path(self.flat_path);
         let mut entries = None;
         let violation = catch(|| {
+            if is_upgraded {
+                world.begin_at_first_level(&mut Dice::new(self.seed.rotate_left(8) ^ 0x1e7e1));
+            }
             world.live();
             entries = Some(world.env.checker.entries_logged());
             world.rehearse_restores();
         });
         probe::plant(None);
+        formats::watch::allow_only(None);
         probe::set_flat_path(FlatPath::On);
         let (entries, virtual_seconds) =
             (entries.unwrap_or(world.env.checker.entries_logged()), world.env.now().0 / 1_000_000);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lane::Tuning;
 use lane::traffic::Pacing;
 use ledger::owner::LogTuning;
-use ledger::{ClusterId, ClusterSettings, Replication};
+use ledger::{ClusterId, ClusterSettings, Level, Replication};
 use records::{BacklogPolicy, Retention};
 use storage_engine::reconciler;
 use strum::IntoEnumIterator;
@@ -31,6 +31,8 @@ const MERGING_SHARE: f64 = 0.2;
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub settings: ClusterSettings,
+    /// The level at which the cluster begins.
+    pub level: Level,
     pub brokers: usize,
     pub lanes_max: u16,
     /// Without the layout's stray.
@@ -282,6 +284,7 @@ impl Scenario {
             retention: dice.chance(0.25).then(|| draw_retention(dice)),
             is_by_number: dice.chance(0.1),
             has_schemas: false,
+            level: Level::NEWEST,
             tuning: draw_tuning(dice),
             pacing: Pacing::default(),
             request_cost: Duration::ZERO,

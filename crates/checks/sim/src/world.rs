@@ -70,7 +70,8 @@ impl World {
         let checker = Checker::new(&scenario);
         let mut env = Env::new(Network::new(dice.fork(), scenario.weather), checker, in_words);
         note!(env, "{scenario:#?}");
-        let metadata = Metadata::new(scenario.settings, dice.fork(), scenario.metadata_flakiness);
+        let metadata =
+            Metadata::new(scenario.settings, scenario.level, dice.fork(), scenario.metadata_flakiness);
         metadata.store.set_retention(NAMESPACE, scenario.retention);
         for topic in scenario.topics.iter().filter(|_| scenario.is_by_number) {
             deduplicate_by_number(&metadata, topic);
@@ -204,6 +205,7 @@ impl World {
         self.demand("at the end", Self::unrepaired);
         self.demand("at the end", Self::unarchived);
         self.env.checker.check_bucket();
+        self.check_level();
         self.demand_as(Promise::Racks, "at the end", Self::unspread);
         self.demand("at the end", |world| {
             Some(format!("accept-loss waits for shard {}", world.env.checker.unheeded.first()?))

@@ -12,6 +12,7 @@
 mod level;
 mod stamp;
 mod unreadable;
+pub mod watch;
 
 use serde::de::DeserializeOwned;
 

@@ -33,6 +33,13 @@ pub enum Unreadable {
         /// What the decoder said.
         reason: String,
     },
+    /// The cluster has been finalized at this level, which this build does not know.
+    #[error(
+        "it is at level {0}, and this build knows only the levels up to {newest}. Run the later build with which the \
+         cluster was finalized",
+        newest = crate::Level::NEWEST
+    )]
+    Level(u32),
 }
 
 fn remedy(format: &Format, found: u64) -> String {

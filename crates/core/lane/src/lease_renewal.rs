@@ -186,6 +186,7 @@ mod tests {
             closed: None,
             nodes: Vec::new(),
             roll_call: Default::default(),
+            level: ledger::Level::NEWEST,
         };
         check.ask(&mut shards, &mut cluster);
         for step in steps {

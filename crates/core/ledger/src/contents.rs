@@ -136,6 +136,7 @@ impl Trims {
 /// The entry for some [`Contents`] or [`Trims`]: the version of the metadata format, and then the fields.
 pub fn encode(fields: &impl Serialize) -> Payload {
     let mut bytes = vec![METADATA.version];
+    METADATA.note_written(fields);
     put(fields, &mut bytes);
     Payload::new(bytes)
 }

@@ -23,8 +23,8 @@ pub struct MetaId(pub u64);
 pub enum MetaRequest {
     /// Answered with [`MetaReply::Shard`], but only while the store would take a swap.
     ReadShard(ShardId),
-    /// Answered with [`MetaReply::Swapped`], or with [`MetaReply::Shard`] if the revision differs or a node
-    /// has [changed](Swap::can_count_on), or with [`MetaReply::Restarted`].
+    /// Answered with [`MetaReply::Swapped`], or with [`MetaReply::Shard`] if the revision or the level
+    /// differs or a node has [changed](Swap::can_count_on), or with [`MetaReply::Restarted`].
     Swap(Swap),
     /// Stops the shard if the generation that a seat has reported is not in its lineage. Answered with
     /// [`MetaReply::Shard`].
@@ -119,9 +119,19 @@ pub struct Swap {
     pub nodes: Vec<(NodeName, StorageRecord)>,
     /// The store's latest roll call, as the broker knows it. It is over.
     pub roll_call: RollCall,
+    /// The cluster's level, as the broker knows it. A shard [changes hands](Self::changes_hands) only if that is up to
+    /// date. A takeover swaps after its fence, so no owner believes in a lower level than the one at which
+    /// anything in its shard was written.
+    pub level: crate::Level,
 }
 
 impl Swap {
+    /// Whether it is a claim, or the end of a takeover, and not a roll by the shard's owner.
+    pub fn changes_hands(&self) -> bool {
+        let reign = |record: &ShardRecord| (record.epoch, record.open.as_ref().map(|open| open.tenure));
+        self.replaces.as_deref().map(reign) != Some(reign(&self.record))
+    }
+
     /// Whether the swap may apply, now that these records have been `found` for its `nodes`.
     ///
     /// A node that restarts looks for the records that name it, and then calls itself caught up. So no record may come

@@ -13,7 +13,7 @@ mod recovery;
 mod store;
 
 pub use cluster::{
-    broker, bucket, copy, earlier_builds, feed, forgotten, founding, impasse, import, in_force, limits,
+    broker, bucket, copy, editions, feed, forgotten, founding, impasse, import, in_force, level, limits,
     lineage, place, provider_keys, roll_call, seats,
 };
 use cluster::{origin, starts};

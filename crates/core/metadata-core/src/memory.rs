@@ -11,8 +11,8 @@ use std::task::{Context, Poll, Waker};
 use ledger::meta::{MetaReply, MetaRequest};
 use ledger::reconcile::{Answer, News, Question};
 use ledger::{
-    BrokerRecord, ClusterSettings, Presence, Revision, ShardId, ShardRecord, StorageRecord, StorageState,
-    Versioned,
+    BrokerRecord, ClusterSettings, Level, Presence, Revision, ShardId, ShardRecord, StorageRecord,
+    StorageState, Versioned,
 };
 use records::{Change, Retention};
 
@@ -33,8 +33,13 @@ struct State {
 
 impl MemoryStore {
     pub fn new(settings: ClusterSettings) -> Self {
+        Self::at_level(settings, Level::NEWEST)
+    }
+
+    /// A new cluster, as a build would create it whose highest level is this.
+    pub fn at_level(settings: ClusterSettings, level: Level) -> Self {
         let store = Self(RefCell::default());
-        at_once(cluster::create(&store, settings));
+        at_once(cluster::create_at(&store, settings, level));
         store
     }
 

@@ -74,5 +74,6 @@ records! {
     "site" => crate::backup::site::Site,
     "inherited-shards" => Vec<ledger::ShardId>,
     "catalogue-origin, skipped" => crate::origin::Origin,
-    "live/storage-level, level-floor" => ledger::Level,
+    "live/storage-level" => ledger::Level,
+    "live/busy/lowest-level" => crate::level::Floor,
 }

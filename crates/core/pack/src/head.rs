@@ -97,6 +97,7 @@ impl Head {
 
     pub(crate) fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![PACK.version];
+        PACK.note_written(self);
         put(self, &mut bytes);
         bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
         bytes

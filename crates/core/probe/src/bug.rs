@@ -488,6 +488,12 @@ pub enum Bug {
     /// A pass reads beyond the first entry whose transaction is undecided.
     #[strum(props(needs = "compaction"))]
     CompactUndecided,
+    /// A broker that has not heard of the cluster's level may still take a shard over.
+    #[strum(props(caught_by = "a_broker_that_has_not_heard_of_the_level_takes_no_shard"))]
+    SwapIgnoresLevel,
+    /// A lane writes at the newest level without waiting for the cluster.
+    #[strum(props(needs = "upgrade"))]
+    WriteBeforeFinalize,
     /// A pass takes aborted entries for messages.
     #[strum(props(needs = "compaction"))]
     CompactAborted,
@@ -497,6 +503,11 @@ impl Bug {
     /// Whether only devices can meet it.
     pub fn needs_devices(self) -> bool {
         self.get_str("needs") == Some("devices")
+    }
+
+    /// Whether only a cluster that begins at the first level can meet it.
+    pub fn needs_upgrade(self) -> bool {
+        self.get_str("needs") == Some("upgrade")
     }
 
     /// Whether only producers with schemas can meet it.

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 
 pub fn encode(name: &str, fields: &impl Serialize) -> Bytes {
     let mut bytes = vec![BACKUP.version];
+    formats::BACKUP.note_written(fields);
     ledger::protocol::put(fields, &mut bytes);
     bytes.extend(checksum(name, &bytes));
     bytes.into()

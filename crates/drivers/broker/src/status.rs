@@ -164,7 +164,9 @@ impl Status for Overview {
 
     fn metrics(&self, metrics: &mut Metrics) {
         metrics.gauge("broker_ready", "Whether /ready answers 200", self.ready().is_ok().into());
-        crate::metrics::export(&self.reports(), metrics);
+        let reports = self.reports();
+        metrics.level(reports.iter().map(|report| report.lane.level).min().unwrap_or_default());
+        crate::metrics::export(&reports, metrics);
         self.backup.export(metrics);
     }
 

@@ -56,7 +56,6 @@ pub async fn monitor(
     }
     let config = &state.config;
     note_cluster(config, settings.id);
-    let mut noted = Some(settings.id);
     while !state.facts().is_unbroken {
         // Only the answer to a write is sure to name the present term.
         let is_begun = local.can_write().await
@@ -72,6 +71,14 @@ pub async fn monitor(
         state.facts().is_unbroken = is_begun;
     }
     tracing::info!(cluster = %settings.id, "serving on {}", config.listen);
+    tokio::select! {
+        never = local.list_member(&config.name) => Ok(never),
+        never = keep_vouching(state, local, settings.id) => Ok(never),
+    }
+}
+
+async fn keep_vouching(state: &State, local: &Endpoints, cluster: ledger::ClusterId) -> Infallible {
+    let (config, mut noted) = (&state.config, Some(cluster));
     // The term that was last found to be vouched for, and when to look again all the same.
     let mut proven: Option<(u64, Instant)> = None;
     let mut written_before = None;

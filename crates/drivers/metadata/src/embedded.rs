@@ -68,6 +68,8 @@ impl Embedded {
         // The file may be an old copy, and every start of this store is a cold one.
         let start = async {
             cluster::create(&self, settings).await?;
+            // One process runs every node, so no earlier build does.
+            crate::level::raise(&self).await?;
             roll_call::begin(&self, rand::random(), 0, false, transport::Clock::start().now().wall).await
         };
         match crate::without_waiting(start) {

@@ -176,6 +176,7 @@ impl Status for NodeStatus {
         let Some((hub, directory, reconciling)) = self.serving.get() else { return };
         reconciling.metrics(metrics);
         let stats = hub.call(|core, _| core.node.stats());
+        metrics.level(reconciling.progress().level);
         self.export_quorum(&reconciling.progress(), stats.full, metrics);
         let mut counter = |name, help, value| metrics.counter(&format!("storage_{name}"), help, value);
         counter("entries_appended", "Entries taken from owners", stats.entries_appended);

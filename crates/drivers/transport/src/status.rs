@@ -64,6 +64,11 @@ impl Metrics {
         self.add(name, help, ConstHistogram { sum, buckets });
     }
 
+    /// The cluster's level, as far as this node has heard.
+    pub fn level(&mut self, level: formats::Level) {
+        self.gauge("level", "The level of the formats that the cluster writes", level.number().into());
+    }
+
     /// For live histograms and labelled families, whose clones share their values.
     pub fn add(&mut self, name: &str, help: &str, metric: impl Metric) {
         self.own.register(name, help, metric);
@@ -193,6 +198,8 @@ fn export_build(metrics: &mut Metrics) {
         .get_or_create(&vec![("version", env!("CARGO_PKG_VERSION")), ("commit", crate::build::commit())])
         .set(1);
     metrics.add("build_info", "Always 1; the labels name this node's build", build);
+    let highest = formats::Level::NEWEST.number().into();
+    metrics.gauge("level_highest", "The highest level of the formats that this build knows", highest);
     let versions = Family::<_, Gauge>::default();
     for format in formats::ALL {
         versions.get_or_create(&vec![("format", format.name)]).set(format.version.into());

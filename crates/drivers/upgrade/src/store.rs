@@ -59,7 +59,8 @@ pub async fn records(store: &impl Store, progress: impl Fn(u64)) -> Result<(), F
         from = if folder.ends_with('/') { format!("{folder}{}", char::MAX) } else { format!("{folder}\0") };
     }
     while let Some(formats) = pass.get(key::FORMATS).await?.filter(version_2::is_left) {
-        pass.write(Txn::of([in_force::raise()]).guarded(formats.key, formats.revision)).await?;
+        pass.write(Txn::of([in_force::record(formats::Level::ONE)]).guarded(formats.key, formats.revision))
+            .await?;
     }
     Ok(())
 }

@@ -80,6 +80,7 @@ pub fn may_complete(state: &State, generation: usize) -> bool {
         volume: Some(completed(generation).into()),
         nodes: (0..NODES).map(|node| (seat(node).node, run(node, 0))).collect(),
         roll_call: Default::default(),
+        level: ledger::Level::NEWEST,
     };
     let found: Vec<_> =
         (0..NODES).map(|node| run(node, state.attempts[generation].restarted >> node & 1)).collect();

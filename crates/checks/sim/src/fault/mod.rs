@@ -117,6 +117,8 @@ pub enum Act {
     Supervise,
     BackUpMetadata,
     RebuildMetadata,
+    /// The next step of `cluster finalize`.
+    Finalize,
     /// The nodes that are to miss the history which a restore will lose go down.
     Sleep,
     EndRehearsal,
@@ -350,6 +352,7 @@ impl World {
             Act::CutOff(host) => self.env.network.cut(Cut { from: vec![host], to: vec![Host::Metadata] }),
             Act::Resume(host) => self.resume(host),
             Act::Mend(cut) => self.env.network.mend(&mut self.env.agenda, &cut),
+            Act::Finalize => self.finalize(),
             Act::RebuildMetadata => self.rebuild_metadata(),
             Act::MetadataReturns | Act::Supervise if self.nemesis.rebuilding.saved.is_some() => {}
             Act::MetadataReturns => self.env.network.plug_in(&mut self.env.agenda, Host::Metadata),

@@ -155,6 +155,7 @@ impl World {
                 "no disk was bad, but the rebuild says that {doubt}"
             );
         }
+        crate::upgrade::check_level_is_kept(&self.metadata.store, &store);
         let rebuilt = catalogue_of(&store);
         for (key, write) in self.nemesis.rebuilding.saved.take().expect("the store is lost") {
             ensure!(

@@ -245,6 +245,7 @@ mod tests {
             closed: None,
             nodes: Vec::new(),
             roll_call: Default::default(),
+            level: ledger::Level::NEWEST,
         };
         seats.foresee(&roll);
         assert_eq!(watch(seats, 1, "a b c"), ["a b c", "c d e"]);

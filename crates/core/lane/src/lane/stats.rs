@@ -17,6 +17,8 @@ use crate::shards::{Counters, Fatal, OUT_OF_ROOM, Timeline};
 pub struct LaneStats {
     /// The evicted readers that would get their queues a second time if their connections ended now.
     pub unreported_queues: usize,
+    /// The cluster's level, as far as it has heard.
+    pub level: ledger::Level,
     /// The shards that it has claimed.
     pub owned_shards: usize,
     /// Those of them that are not served yet.
@@ -109,6 +111,7 @@ impl Lane {
             unreported_queues: shards.shared.relayed_requests.unreported_queues(),
             owned_shards: shards.table.iter().count(),
             starting_shards: shards.table.iter().filter(|owned| !owned.is_ready()).count(),
+            level: self.level(),
             forked_shards: shards.table.iter().filter(|owned| owned.is_forked()).count(),
             unconfirmed_limits: shards.shared.policies.unconfirmed(),
             absent_nodes: shards.alerts.absent.clone(),

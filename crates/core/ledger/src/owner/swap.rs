@@ -73,6 +73,7 @@ impl PendingSwap {
                 volume,
                 nodes,
                 roll_call: env.roll_call.clone(),
+                level: env.level,
             },
             attempt: Attempt::Due(env.now.time),
         };

@@ -119,6 +119,8 @@ pub enum News {
     Generation(Key, Option<Revision>),
     /// A roll call has begun, changed or ended.
     RollCall(RollCall),
+    /// The cluster has reached this level.
+    Level(crate::Level),
     /// The watch has started, or has broken. While it is broken, what is known of the other nodes may be stale.
     Following(bool),
 }

@@ -2,7 +2,7 @@
 
 use ledger::lineage::Provenance;
 use ledger::meta::{MetaReply, MetaRequest, ShardLoad, Swap};
-use ledger::{ClosedGeneration, Epoch, GenerationId, Key, ShardId, ShardRecord};
+use ledger::{ClosedGeneration, Epoch, GenerationId, Key, Level, Revision, ShardId, ShardRecord};
 
 use crate::checksum::{self, Checksum};
 use crate::kv::{Item, Lease, Op, Store, Txn, revision_of};
@@ -98,6 +98,12 @@ async fn swap(store: &impl Store, swap: Swap) -> Result<MetaReply, Error> {
         None => txn.guarded(key, swap.expected),
     };
     let txn = txn.holding(key::ROLL_CALL.into(), &swap.roll_call);
+    let txn = match swap.level {
+        _ if !swap.changes_hands() || probe::planted(probe::Bug::SwapIgnoresLevel) => txn,
+        Level::NEWEST => txn,
+        Level::ONE => txn.guarded(key::LEVEL.into(), Revision::ABSENT),
+        level => txn.holding(key::LEVEL.into(), &level),
+    };
     let mut records: Vec<_> = swap.nodes.iter().map(|(_, expected)| expected.clone()).collect();
     loop {
         let mut txn = txn.clone();
@@ -113,7 +119,7 @@ async fn swap(store: &impl Store, swap: Swap) -> Result<MetaReply, Error> {
         }
         checksum::verify(&outcome.reads[2], &outcome.reads[3])?;
         let found = outcome.reads[4..].iter().flatten().map(Item::decode).collect::<Result<Vec<_>, _>>()?;
-        // If the nodes' records are the same, it was the shard's that differed.
+        // If the nodes' records are the same, it was the shard's or the level that differed.
         if found == records || !swap.can_count_on(&found) {
             return Ok(MetaReply::Shard(outcome.record(2)?));
         }

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use ledger::Versioned;
 use ledger::reconcile::News;
+use ledger::{Level, Versioned};
 use records::{Change, Retention};
 
 use crate::kv::Item;
-use crate::{Error, checksum, key, starts};
+use crate::{Error, checksum, key, level, starts};
 
 /// One write to the store.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +30,10 @@ impl Event {
         }
     }
 
+    fn level(&self) -> Result<Option<Level>, Error> {
+        self.item().map(|item| level::known(item.decode()?)).transpose()
+    }
+
     /// `None` for a key that does not concern this storage node.
     pub fn news(&self, node: &str) -> Result<Option<News>, Error> {
         let item = self.item();
@@ -39,6 +43,8 @@ impl Event {
             Some(News::Presence(name.into(), item.map(Item::decode).transpose()?))
         } else if self.key() == key::ROLL_CALL {
             item.map(Item::decode).transpose()?.map(News::RollCall)
+        } else if self.key() == key::LEVEL {
+            self.level()?.map(News::Level)
         } else {
             key::parse_seat(node, self.key()).map(|key| News::Generation(key, item.map(|item| item.revision)))
         })
@@ -74,7 +80,10 @@ impl Event {
         } else if self.key() == key::ROLL_CALL {
             item.map(Item::decode).transpose()?.map(Change::RollCall)
         } else if self.key() == key::LEVEL {
-            item.map(Item::decode).transpose()?.map(Change::Level)
+            self.level()?.map(Change::Level)
+        } else if self.key() == key::FLOOR {
+            item.map(level::check_floor).transpose()?;
+            None
         } else if let Some(lane) = under(key::BUSY) {
             Some(Change::BusyTopics(lane.into(), item.map(Item::decode).transpose()?.unwrap_or_default()))
         } else if self.key() == key::ABORTED_BELOW {

@@ -2,7 +2,8 @@
 //!
 //! A broker keeps nothing on disk, so without this record one of the wrong build would join, say that it is
 //! ready, and find out only when it was given a shard. With it, such a node does not start, and a rolling
-//! upgrade stops at its first node. A release that knows two versions of a format will write the one in force.
+//! upgrade stops at its first node. Above the first [level](crate::level) the record names the floor too. Release 0.1.0 refuses a
+//! name that it does not know, so this bars it as well.
 
 use std::collections::BTreeMap;
 
@@ -12,17 +13,24 @@ use serde::{Deserialize, Serialize};
 use crate::kv::{Op, Store};
 use crate::{Error, Fatal, key};
 
+const FLOOR: &str = "upgrade-level";
+
 /// Each shared format's version, by its name. It is written when the cluster is created, and last in an upgrade.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FormatsInForce(BTreeMap<String, u8>);
 
 impl FormatsInForce {
-    pub fn of_this_build() -> Self {
-        Self(formats::SHARED.iter().map(|format| (format.name.to_owned(), format.version)).collect())
+    fn at(floor: Level) -> Self {
+        let versions = formats::SHARED.iter().map(|format| (format.name.to_owned(), format.version));
+        let floor = (floor > Level::ONE).then(|| (FLOOR.to_owned(), floor.number() as u8));
+        Self(versions.chain(floor).collect())
     }
 
     fn check(&self) -> Result<(), Unreadable> {
-        for (name, &version) in &self.0 {
+        if let Some(&floor) = self.0.get(FLOOR).filter(|&&floor| u32::from(floor) > Level::NEWEST.number()) {
+            return Err(Unreadable::Level(floor.into()));
+        }
+        for (name, &version) in self.0.iter().filter(|(name, _)| *name != FLOOR) {
             let known = formats::SHARED.iter().find(|format| format.name == name);
             known
                 .ok_or_else(|| METADATA.undecodable(format!("it uses a format called {name}")))?
@@ -32,9 +40,9 @@ impl FormatsInForce {
     }
 }
 
-/// Puts this build's versions in force.
-pub fn raise() -> Op {
-    Op::put(key::FORMATS.into(), &FormatsInForce::of_this_build())
+/// Puts this build's versions in force, for the builds that know the level `floor`.
+pub fn record(floor: Level) -> Op {
+    Op::put(key::FORMATS.into(), &FormatsInForce::at(floor))
 }
 
 /// The cluster's level. It may be raised at any moment, and never falls.

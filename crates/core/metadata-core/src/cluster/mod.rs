@@ -3,13 +3,14 @@
 pub mod broker;
 pub mod bucket;
 pub mod copy;
-pub mod earlier_builds;
+pub mod editions;
 pub mod feed;
 pub mod forgotten;
 pub mod founding;
 pub mod impasse;
 pub mod import;
 pub mod in_force;
+pub mod level;
 pub mod limits;
 pub mod lineage;
 mod nodes;

@@ -3,20 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{
-    BrokerRecord, ClusterSettings, DiskId, NodeName, Revision, RollCallId, StorageRecord, StorageState,
+    BrokerRecord, ClusterSettings, DiskId, Level, NodeName, Revision, RollCallId, StorageRecord, StorageState,
 };
 use records::Retention;
 
 use crate::kv::{Op, Store, Txn, revision_of};
-use crate::{Error, checksum, in_force, key, limits, roll_call};
+use crate::{Error, checksum, in_force, key, level, limits, roll_call};
 
 /// Writes a new cluster's settings, unless it has some. Returns those in force.
 pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
-    let formats = in_force::raise();
+    create_at(store, settings, Level::NEWEST).await
+}
+
+pub(crate) async fn create_at(
+    store: &impl Store,
+    settings: ClusterSettings,
+    level: Level,
+) -> Result<ClusterSettings, Error> {
     let never_rebuilt = Op::put(key::REBUILT.into(), &RollCallId::NONE);
-    let own = [formats, never_rebuilt, Op::put(key::CLUSTER.into(), &settings), Op::Get(key::CLUSTER.into())];
-    let level = Op::put(key::LEVEL.into(), &ledger::Level::NEWEST);
-    let txn = Txn::of(roll_call::first_records().into_iter().chain([level]).chain(own))
+    let own = [never_rebuilt, Op::put(key::CLUSTER.into(), &settings), Op::Get(key::CLUSTER.into())];
+    let txn = Txn::of(roll_call::first_records().into_iter().chain(level::establishing(level)).chain(own))
         .guarded(key::CLUSTER.into(), Revision::ABSENT)
         .or_else(Op::Get(key::CLUSTER.into()));
     let outcome = store.transact(txn).await?;

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::kv::{Op, Outcome, Store, Txn};
 use crate::origin::{self, Origin};
 use crate::starts::{self, Starts};
-use crate::{Error, earlier_builds, key, lineage};
+use crate::{Error, editions, key, lineage};
 
 /// Why neither a loss can be accepted any more, nor a roll call ended without its nodes.
 pub const NO_ROOM_TO_SKIP: &str = "message IDs have no room for another skip; bring back what is missing";
@@ -213,7 +213,7 @@ impl Reading {
                 roll.call = item.decode()?;
             }
         }
-        roll.defers_pledges = roll.lacks_its_first_pledge() && earlier_builds::may_run(store).await?;
+        roll.defers_pledges = roll.lacks_its_first_pledge() && editions::may_predate_pledges(store).await?;
         let revisions = read.reads.iter().flatten().map(|item| (item.key.clone(), item.revision)).collect();
         let starts = read.record(3)?.map(|starts| starts.value).unwrap_or_default();
         let origin = read.record(5)?.map(|origin| origin.value);

@@ -18,7 +18,7 @@ use crate::late_rights::LateCopy;
 use crate::origin::Origin;
 use crate::rebuild::batches;
 use crate::reinstate::changed_at;
-use crate::{Error, copy, key, starts};
+use crate::{Error, copy, key, level, starts};
 
 /// The keys in which a late copy was ahead of the store.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -61,6 +61,7 @@ pub async fn hand_in(store: &impl Store, roll_call: RollCallId, ours: &Catalogue
     let Some(skip) = skip_over(store, version).await? else {
         return Ok(returned);
     };
+    level::catch_up(store, level::of_copy(ours)?).await?;
     let theirs = copy::read_whole(store).await?;
     let mut narrowed = ours.clone();
     returned.overruled = keep_mqtt_levels(&mut narrowed, &theirs);

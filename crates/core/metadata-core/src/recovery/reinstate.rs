@@ -16,7 +16,7 @@ use crate::kv::{Op, Store, Txn};
 use crate::origin::{Origin, being_written_by};
 use crate::rebuild::Filling;
 use crate::roll_call::{self, Reading};
-use crate::{Error, cluster, copy, key, starts};
+use crate::{Error, cluster, copy, key, level, starts};
 
 /// A node's copy.
 #[derive(Clone, Copy)]
@@ -55,6 +55,7 @@ pub async fn meet(store: &impl Store, call: RollCallId, held: Held<'_>, random: 
         reading.begin_after(store, held.roll_call, random).await?;
         return Err(overtaken());
     }
+    level::catch_up(store, level::of_copy(held.records)?).await?;
     let origin = reading.origin();
     if let Some(writer) = origin.writer.as_ref().filter(|&writer| writer != held.node) {
         let present = &reading.roll.present;
@@ -135,7 +136,12 @@ fn differences(found: &Catalogue, wanted: &Catalogue) -> Vec<Vec<Op>> {
     let mut keys = BTreeSet::new();
     for key in found.keys().chain(wanted.keys()) {
         let is_left = value(wanted, key).is_none() && probe::planted(Bug::ReinstateWithoutDeletions);
-        if copy::is_kept(key) && value(found, key) != value(wanted, key) && !is_left {
+        // The level never falls, whichever copy is newer.
+        if copy::is_kept(key)
+            && !level::is_its_key(key)
+            && value(found, key) != value(wanted, key)
+            && !is_left
+        {
             keys.insert(key.strip_prefix(key::RETENTION_CHECKSUMS).map_or(key.clone(), key::retention));
         }
     }

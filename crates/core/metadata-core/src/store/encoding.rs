@@ -38,6 +38,7 @@ pub fn encode(key: &str, record: &impl Record) -> Vec<u8> {
 }
 
 pub(crate) fn fields(record: &impl Record) -> Vec<u8> {
+    METADATA.note_written(record);
     let mut fields = postcard::to_stdvec(record).expect("writing to memory cannot fail");
     fields.truncate(without_last_zeros(&fields).len());
     fields

@@ -45,6 +45,10 @@ pub const PARTITIONED: &str = "/ledgerline/live/partitioned/";
 pub const GROWING: &str = "/ledgerline/live/growing/";
 /// Below it, each broker has a record for each lane, on its lease.
 pub const BUSY: &str = "/ledgerline/live/busy/";
+/// The level below which no process runs. It lies under [`BUSY`], where release 0.1.0 meets it and stops.
+pub const FLOOR: &str = "/ledgerline/live/busy/lowest-level";
+/// The members that are running, from level 2 on. Earlier builds pass over it, so it is written at any level.
+pub const MEMBERS: &str = "/ledgerline/live/member/";
 pub const MOVES: &str = "/ledgerline/live/moves";
 
 pub const TENANTS: &str = "/ledgerline/tenant/";
@@ -70,7 +74,7 @@ const SCHEMA_FLOORS: &str = "/ledgerline/schema-floor/";
 const QUOTAS: &str = "/ledgerline/quota/";
 pub const USAGE: &str = "/ledgerline/usage/";
 const WATCHERS: &str = "/ledgerline/watchers/";
-/// For each process that is listed as running, which records it can read.
+/// For each process that is listed as running, the highest level that it knows.
 pub(crate) const EDITIONS: &str = "/ledgerline/edition/";
 pub const LOADS: &str = "/ledgerline/load/";
 pub const IMPASSES: &str = "/ledgerline/impasse/";
@@ -150,7 +154,7 @@ pub(crate) const CATALOGUE: &[&str] = &[
     CATALOGUE_TOUCHED,
 ];
 /// What the cluster knows of itself. It is kept as the catalogue is, but a cluster that is restored from a bucket has its own.
-pub(crate) const OWN: &[&str] = &[SITE, BUCKET, LEVEL, ROLES_CHANGED, POLICIES_SET];
+pub(crate) const OWN: &[&str] = &[SITE, BUCKET, LEVEL, FLOOR, ROLES_CHANGED, POLICIES_SET];
 /// What else they copy, for a rebuild to decide by.
 pub(crate) const COPIED_BESIDES: &[&str] =
     &[CLUSTER, STORAGE, ROLL_CALL, STARTS, RESTORED, REBUILT, INHERITED_SHARDS, MARKS, PLACES, PUT_BACK];
@@ -184,6 +188,10 @@ pub fn impasse(shard: ShardId) -> String {
 
 pub fn broker(name: &str) -> String {
     format!("{BROKERS}{name}")
+}
+
+pub fn member(name: &str) -> String {
+    format!("{MEMBERS}{name}")
 }
 
 pub fn storage(name: &str) -> String {
@@ -351,7 +359,10 @@ mod tests {
             &[LIMITS_CHANGED, LIMITS_SAVED, CATALOGUE_SAVED],
             "it stands for a revision of the store that holds it",
         ),
-        (&[BROKERS, PRESENCE, BUSY, WATCHERS, EDITIONS, LOADS], "it ends with the process that wrote it"),
+        (
+            &[BROKERS, PRESENCE, MEMBERS, BUSY, WATCHERS, EDITIONS, LOADS],
+            "it ends with the process that wrote it",
+        ),
         (&[PROVIDER_KEYS], "the brokers fetch them again"),
         (&[BACKED_UP], "only a metric shows it, and the keeper finds it in the bucket"),
         (&[MOVES], "the balancer plans afresh"),

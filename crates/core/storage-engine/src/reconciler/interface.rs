@@ -39,6 +39,8 @@ pub struct Progress {
     /// Every generation that names an earlier disk or incarnation of this node is closed and reconciled, and the
     /// disk can answer a roll call.
     pub caught_up: bool,
+    /// The cluster's level, as far as this node has heard. Nothing newer may be written or sent.
+    pub level: ledger::Level,
     /// The node is new, and gets no seats until members have noted it.
     pub is_joining: bool,
     /// The disk was empty at the start, and has not yet learnt enough to answer a roll call.

@@ -171,6 +171,7 @@ impl Reconciler {
                 cx.state(key).is_watched = revision.is_some();
             }
             News::RollCall(_) => {}
+            News::Level(level) => cx.counts.level.raise_to(level),
             News::Node(name, record) => cx.roster.set_record(cx.now, name, record),
             News::Presence(name, presence) => cx.roster.set_presence(cx.now, name, presence),
             News::Following(is_following) => {

@@ -68,7 +68,7 @@ impl Attendance {
                     || (has_racks && may_change_pledges)
             }
             News::Presence(_, presence) => self.is_under_way && presence.is_none(),
-            News::Generation(..) | News::Following(_) => false,
+            News::Generation(..) | News::Level(_) | News::Following(_) => false,
         };
         if is_relevant && !std::mem::replace(&mut self.is_wanted, true) {
             self.not_before = self.not_before.max(spread(cx));

@@ -15,6 +15,7 @@ const HEAD_BYTES_MAX: usize = 16;
 /// Adds a value's bytes to `out`.
 #[inline]
 pub fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
+    STATE_LEDGER.note_written(value);
     postcard::serialize_with_flavor(value, Appender(out)).expect("writing to memory cannot fail");
 }
 

@@ -28,6 +28,8 @@ pub enum Command {
     Status(status::Args),
     /// Stop the nodes. Their data stays.
     Down(Selection),
+    /// End a rolling upgrade: let nodes use all that this build can store, and bar earlier builds for good.
+    Finalize(maintenance::finalize::Args),
     /// Convert a stopped cluster's data to this build's formats. It can be interrupted and run again.
     Upgrade(upgrade::Args),
     /// Read every generation on every holder, and count the intact copies of each entry.
@@ -52,6 +54,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Up(mut args) => args.selection.locate(context::reach).and_then(|()| up::run(&args)),
         Command::Status(mut args) => args.selection.locate(context::reach).and_then(|()| status::run(&args)),
         Command::Down(mut selection) => selection.locate(context::find).and_then(|()| down::run(&selection)),
+        Command::Finalize(args) => maintenance::finalize::run(&args),
         Command::Upgrade(args) => upgrade::run(&args),
         Command::Verify(args) => maintenance::verify::run(&args),
         Command::SkipAbsent(args) => maintenance::skip_absent::run(&args),

@@ -6,6 +6,7 @@ mod audit;
 mod copies;
 pub mod drain;
 mod embedded;
+pub mod finalize;
 pub mod forget;
 pub mod import_shards;
 mod rebuildable;

@@ -128,6 +128,17 @@ impl Client {
         self.shared.transactions.load(Ordering::Relaxed)
     }
 
+    /// The names of etcd's members. One that has never started has none yet, and is given by its ID.
+    pub async fn member_names(&self) -> Result<Vec<String>, Error> {
+        let Backend::Etcd(endpoints) = &self.shared.backend else { return Ok(Vec::new()) };
+        let list = endpoints.call(|mut member| async move { member.member_list().await }).await?;
+        let name = |member: &etcd_client::Member| match member.name() {
+            "" => format!("{:x}", member.id()),
+            name => name.to_owned(),
+        };
+        Ok(list.members().iter().map(name).collect())
+    }
+
     /// How much of its database etcd has in use, history included. An embedded store says zero.
     pub(crate) async fn bytes_in_use(&self) -> Result<u64, Error> {
         let Backend::Etcd(endpoints) = &self.shared.backend else { return Ok(0) };

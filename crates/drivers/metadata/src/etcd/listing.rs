@@ -3,6 +3,7 @@
 //! No promise rests on a lease, and failover does not wait for one. Nobody expires while etcd has no
 //! quorum, because a new leader starts every lease afresh.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -12,10 +13,10 @@ use ledger::Presence;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
-use super::Client;
 use super::client::{Backend, persist};
+use super::{Client, Endpoints};
 use crate::kv::{Lease, Op, Store, Txn};
-use crate::{Error, Fatal, Record, earlier_builds, key};
+use crate::{Error, Fatal, Record, editions, key};
 
 const LEASE_SECONDS: i64 = ledger::LEASE.as_secs() as i64;
 const RENEW_EVERY: Duration = Duration::from_secs(3);
@@ -103,7 +104,7 @@ impl Keeper {
 
     fn put(&self, record: &impl Record) -> [Op; 2] {
         let lease = self.lease();
-        [Op::put_leased(self.key.clone(), record, Some(lease)), earlier_builds::declare(&self.key, lease)]
+        [Op::put_leased(self.key.clone(), record, Some(lease)), editions::declare(&self.key, lease)]
     }
 
     async fn keep<R: Record>(self: Arc<Self>, current: impl Fn() -> Option<R>) {
@@ -143,11 +144,37 @@ impl Keeper {
         self.client.transact(Txn::of(put).guarded(self.key.clone(), revision)).await.map(drop)
     }
 
-    /// Extends the lease, or takes a new one if it is gone.
     async fn renew(&self) -> Result<(), Error> {
         // In an embedded store a lease lasts as long as the process.
         let Backend::Etcd(endpoints) = &self.client.shared.backend else { return Ok(()) };
-        let lease = self.lease().0;
+        self.lease.store(endpoints.renew(self.lease()).await?.0, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+impl Endpoints {
+    /// Lists a member as running, so that `cluster finalize` knows its build. Unlike a node, a member outlives a restore
+    /// and a rebuild, so it lists itself in whatever store it finds.
+    pub async fn list_member(&self, name: &str) -> Infallible {
+        let (key, mut lease) = (key::member(name), Lease(0));
+        loop {
+            let refresh = async {
+                lease = self.renew(lease).await?;
+                let found = self.transact(Txn::of([Op::Get(key.clone())])).await?.reads.concat().pop();
+                if found.is_none_or(|found| found.lease != Some(lease)) {
+                    let listing = Op::put_leased(key.clone(), &(), Some(lease));
+                    self.transact(Txn::of([listing, editions::declare(&key, lease)])).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            // Whatever keeps this from working, the member's readiness says it.
+            _ = refresh.await;
+            tokio::time::sleep(RENEW_EVERY).await;
+        }
+    }
+
+    /// Extends a lease, or takes a new one if it is gone.
+    async fn renew(&self, Lease(lease): Lease) -> Result<Lease, Error> {
         let renew = |mut etcd: etcd_client::Client| async move {
             match etcd.lease_keep_alive(lease).await {
                 Ok(_) => Ok(lease),
@@ -157,7 +184,6 @@ impl Keeper {
                 Err(error) => Err(error),
             }
         };
-        self.lease.store(endpoints.call(renew).await?, Ordering::Relaxed);
-        Ok(())
+        self.call(renew).await.map(Lease)
     }
 }

@@ -66,6 +66,7 @@ async fn a_swap_applies_only_to_the_record_that_it_read(store: &impl Store) {
         ask(
             store,
             MetaRequest::Swap(ledger::meta::Swap {
+                level: ledger::Level::NEWEST,
                 volume: None,
                 shard: ShardId(3),
                 expected,

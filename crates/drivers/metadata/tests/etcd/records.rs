@@ -37,6 +37,7 @@ pub fn swap(shard: u32, expected: Revision, epoch: u64, closed: Option<ClosedGen
         closed,
         nodes: Vec::new(),
         roll_call: first_roll_call(),
+        level: ledger::Level::NEWEST,
     })
 }
 

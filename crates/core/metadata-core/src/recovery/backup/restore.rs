@@ -16,7 +16,7 @@ use super::site::{self, Site};
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::rebuild::{Filling, Target};
 use crate::starts::{self, Starts};
-use crate::{Error, checksum, cluster, copy, key, roll_call, seats};
+use crate::{Error, checksum, cluster, copy, in_force, key, level, roll_call, seats};
 
 /// All that a restored cluster begins with.
 pub struct Image {
@@ -35,6 +35,8 @@ pub struct Image {
 pub enum Refusal {
     #[error(transparent)]
     Store(#[from] Error),
+    #[error("cannot restore into this cluster: {0}")]
+    Level(#[from] ledger::NotFinalized),
     #[error("this etcd holds cluster {0}, which has been used. Restore into a new cluster")]
     InUse(ClusterId),
     #[error("the broker {0} is running. Stop the new cluster's brokers until it is restored")]
@@ -107,6 +109,9 @@ impl Image {
         Claim(claimed_at): Claim,
         bucket: u64,
     ) -> Result<(), Refusal> {
+        // A cluster whose nodes all know a higher level than the original's stays there.
+        let needs = level::of_copy(&self.catalogue)?;
+        in_force::level(store).await?.require(needs)?;
         let filling = Filling::new(store, [(key::SITE, claimed_at)], || Refusal::Overtaken);
         let own = [key::SHARDS, key::CLOSED, key::CHECKSUMS, key::RESTORED];
         filling

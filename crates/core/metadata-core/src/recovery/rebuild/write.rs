@@ -11,7 +11,7 @@ use ledger::{ClusterId, ClusterSettings, Revision, RollCallId};
 use super::{Failure, Filling, Plan, Surveyor};
 use crate::kv::{Op, Store, Txn};
 use crate::starts::{self, Starts};
-use crate::{Error, checksum, copy, in_force, key, lineage, seats};
+use crate::{Error, checksum, copy, key, level, lineage, seats};
 
 /// What the members keep of their own, and what a node reads while it waits to join.
 const KEPT: [&str; 6] = [key::FORMATS, key::TERM, key::CLOCK, key::BARRIER, key::REBUILT, key::HALF_REBUILT];
@@ -47,6 +47,7 @@ impl Target {
 impl Plan {
     /// Replaces all that an unused store holds. It counts only if no surveyed node has restarted by the end.
     pub async fn write(&self, store: &impl Store, surveyor: &impl Surveyor) -> Result<(), Failure> {
+        let level = level::of_copy(&self.catalogue)?;
         let target = Target::read(store).await?;
         if let Some(cluster) = target.cluster.filter(|&cluster| target.is_used || cluster == self.settings.id)
         {
@@ -63,8 +64,8 @@ impl Plan {
         let writer = Filling::new(store, guards, || Failure::Overtaken);
         writer.clear(|key| !KEPT.contains(&key)).await?;
         writer.write_catalogue(&self.catalogue, self.suspends_limits()).await?;
-        let own =
-            key::OWN.iter().chain([&key::MARKS]).flat_map(|prefix| copy::items(&self.catalogue, prefix));
+        let own = key::OWN.iter().filter(|key| !level::is_its_key(key)).chain([&key::MARKS]);
+        let own = own.flat_map(|prefix| copy::items(&self.catalogue, prefix));
         writer.write(own.map(|item| vec![Op::Put { key: item.key, value: item.value, lease: None }])).await?;
         writer.write(self.shard_records()).await?;
         writer
@@ -87,12 +88,12 @@ impl Plan {
             Op::put(key::STARTS.into(), &starts),
             Op::put(key::ROLL_CALL.into(), &self.roll_call),
             starts::limits_changed(),
-            in_force::raise(),
             Op::put(key::INHERITED_SHARDS.into(), &self.unopened),
             Op::Delete(key::HALF_REBUILT.into()),
             Op::put(key::CLUSTER.into(), &self.settings),
         ];
-        writer.write([last]).await
+        // The blank cluster was at the newest level, whatever the lost one had reached.
+        writer.write([[level::establishing(level), last].concat()]).await
     }
 
     /// Whether limits will drop nothing until an operator confirms them, because one may have been lifted.
