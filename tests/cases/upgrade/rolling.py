@@ -11,7 +11,7 @@ import threading
 import pulsar
 from bucket import Bucket
 from deployment import expect
-from harness import PROCESSES, PROGRAMS, http, require, wait_until
+from harness import PROCESSES, PROGRAMS, NotSetUp, http, require, wait_until
 from members import EARLIEST, Cluster, stock_client
 from trucks import MQTT_PORT, Truck
 
@@ -92,7 +92,7 @@ class Fleet:
             while not self.is_stopping.wait(0.02):
                 send(self.sent[way])
                 self.sent[way] += 1
-        except Exception as error:
+        except (pulsar.PulsarException, NotSetUp) as error:
             self.failures.append(f"a send for {way} has failed with {error!r}")
 
     def take(self, consumer, message):

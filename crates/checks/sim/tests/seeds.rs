@@ -110,6 +110,7 @@ fn assert_caught(bug: Bug) {
     without.routes |= bug.needs_compaction();
     without.has_bucket |= bug.needs_bucket();
     without.has_devices |= bug.needs_devices();
+    without.is_upgraded |= bug.needs_upgrade();
     without.has_schemas |= bug.needs_schemas();
     assert_eq!(without.execute().violation, None, "seed {seed} fails without {bug} too");
 }
@@ -118,7 +119,7 @@ fn assert_caught(bug: Bug) {
 fn faults_for(bug: Bug) -> Option<&'static [Fault]> {
     match bug {
         Bug::DamageIsAbsence => Some(&[Fault::CorruptDisk, Fault::KillBroker]),
-        Bug::LeaveDisksUnlisted => Some(&[Fault::LoseMetadata]),
+        Bug::LeaveDisksUnlisted | Bug::RebuildFinalizes => Some(&[Fault::LoseMetadata]),
         _ => None,
     }
 }

@@ -491,9 +491,9 @@ pub enum Bug {
     /// A broker that has not heard of the cluster's level may still take a shard over.
     #[strum(props(caught_by = "a_broker_that_has_not_heard_of_the_level_takes_no_shard"))]
     SwapIgnoresLevel,
-    /// A lane writes at the newest level without waiting for the cluster.
+    /// A rebuilt store keeps the level of the blank cluster, which is the newest.
     #[strum(props(needs = "upgrade"))]
-    WriteBeforeFinalize,
+    RebuildFinalizes,
     /// A pass takes aborted entries for messages.
     #[strum(props(needs = "compaction"))]
     CompactAborted,

@@ -93,9 +93,7 @@ impl Lane {
         let LaneConfig { settings, tuning, .. } = &config;
         let mut shards = Shards::new(&config);
         shards.shared.policies.lease.revoke();
-        if !probe::planted(probe::Bug::WriteBeforeFinalize) {
-            shards.shared.level = Level::ONE;
-        }
+        shards.shared.level = Level::ONE;
         Self {
             clock: AwakeClock::new(now.time, tuning.timeouts.pause_gap()),
             pulse: Pulse::new(now.time),

@@ -47,7 +47,10 @@ impl Target {
 impl Plan {
     /// Replaces all that an unused store holds. It counts only if no surveyed node has restarted by the end.
     pub async fn write(&self, store: &impl Store, surveyor: &impl Surveyor) -> Result<(), Failure> {
-        let level = level::of_copy(&self.catalogue)?;
+        let level = match probe::planted(probe::Bug::RebuildFinalizes) {
+            false => level::of_copy(&self.catalogue)?,
+            true => ledger::Level::NEWEST,
+        };
         let target = Target::read(store).await?;
         if let Some(cluster) = target.cluster.filter(|&cluster| target.is_used || cluster == self.settings.id)
         {
