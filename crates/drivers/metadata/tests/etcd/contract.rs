@@ -16,7 +16,9 @@ async fn memory_and_etcd_keep_the_same_contract_and_tell_the_same_changes() {
     let etcd = patient_client(&members).await;
     let memory = MemoryStore::new(etcd.settings());
     let mut feed = Feed::of(&etcd);
-    assert_eq!([feed.next().await, feed.next().await], *memory.snapshot());
+    for change in memory.snapshot() {
+        assert_eq!(feed.next().await, change);
+    }
 
     let start = memory.revision();
     contract(&memory).await;
