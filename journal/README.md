@@ -5,8 +5,7 @@ what failed, and what we guessed wrong. An option without a figure was rejected 
 
 [The page on performance](../docs/concepts/performance.md) says who *Harbormesh* is and what *the gate* is. Commits are named by their hashes.
 
-Begin with [generations](generations.md), the one idea that the rest follows from. Then read [failover](failover.md) and
-[doubtful denials](doubtful-denials.md).
+Begin with [the ten key decisions](../docs/internals/decisions.md), which gives each a paragraph and links to its entry here.
 
 ## Decisions
 
@@ -28,7 +27,7 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 
 ## Bugs
 
-`bugs/` has one file for each bug that lost data, gave a wrong answer or wedged a node: what found it, and the fix. The most
+`bugs/` has one file for each bug that lost data, gave a wrong answer or wedged a node: what found it, and the fix. [Its own index](bugs/README.md) lists them all. The most
 instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), where we trusted a client to count in order, and
 [a seat moved onto the other copy](bugs/seat-moved-onto-the-other-copy.md), which one seed in 200,000 found.
 

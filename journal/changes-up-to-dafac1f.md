@@ -153,7 +153,7 @@
 - Slow snapshots of a shard's state could follow one another so closely that every attach timed out.
 - A broker refused the first client of a new topic during a roll call, or just after it had joined. That client now waits.
 - Brokers that had lost etcd could redirect a lookup in a circle. They now pass it on to one that knows the owner, or hold it.
-- A broker that clients could not reach kept its shards, and attracted more. It now [stands aside](../docs/operate/runbooks.md#a-broker-stands-aside).
+- A broker that clients could not reach kept its shards, and attracted more. It now [stands aside](../docs/operate/monitor.md#a-broker-stands-aside).
 - A broker that was cut off from all the holders of a backlog kept the topic, although another could have delivered it.
 - A producer with more resends than a namespace had room to answer at once lost its connection again and again, without a receipt.
 - After a write that was cut short at the last byte of a chunk's header, a storage node could lose sight of its copy of the entries that it stored next.

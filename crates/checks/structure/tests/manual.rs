@@ -27,11 +27,10 @@ fn the_manual_names_every_expected_failure_and_no_other() {
     assert!(stale.is_empty(), "docs/ names {stale:?}, which are not expected to fail");
 }
 
-/// The journal is left out: it is history, and may name what has since gone.
 #[test]
 fn every_link_leads_to_a_file_and_a_heading_that_exist() {
     let mut dead = Vec::new();
-    for page in files_in(&root(), "md").iter().filter(|page| !page.starts_with(root().join("journal"))) {
+    for page in &files_in(&root(), "md") {
         for link in links_of(page).iter().filter(|link| !link.target.contains("://")) {
             let (file, anchor) = link.target.split_once('#').unwrap_or((&link.target, ""));
             let file = if file.is_empty() { page.clone() } else { page.with_file_name(file) };

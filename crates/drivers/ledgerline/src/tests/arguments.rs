@@ -1,24 +1,22 @@
 //! What the command line takes, held against what the documents say of it.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use clap::{CommandFactory, Parser};
 
 use crate::Line;
 
-const GUIDES: [&str; 6] = [
-    "README.md",
-    "docs/start.md",
-    "docs/concepts/topics.md",
-    "docs/develop/producing.md",
-    "docs/operate/install.md",
-    "docs/operate/secure.md",
-];
+/// The Markdown files in this folder and below it.
+fn pages_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let pages = paths.flat_map(|path| if path.is_dir() { pages_in(&path) } else { vec![path] });
+    pages.filter(|path| path.extension() == Some("md".as_ref())).collect()
+}
 
-/// A shell's words, up to a comment, a redirection or the end of the command. Only double quotes are known.
+/// A shell's words, up to a comment, a redirection or the end of the command. Quotes do not nest.
 fn words_of(line: &str) -> Vec<&str> {
-    let pieces = line.split('"').enumerate();
+    let pieces = line.split(['"', '\'']).enumerate();
     let words = pieces.flat_map(|(index, piece)| match index % 2 {
         0 => piece.split_whitespace().collect(),
         _ => vec![piece],
@@ -26,21 +24,22 @@ fn words_of(line: &str) -> Vec<&str> {
     words.take_while(|word| !["#", ">", "&", "|"].contains(word)).collect()
 }
 
+/// The case `manual/commands-run` runs most of these. This test also covers those that need other machines.
 #[test]
-fn every_command_in_the_guides_is_one_that_the_program_takes() {
+fn every_command_in_the_manual_is_one_that_the_program_takes() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
-    for guide in GUIDES {
-        let text = fs::read_to_string(root.join(guide)).unwrap();
-        let blocks = text.split("```").skip(1).step_by(2);
-        let commands: Vec<_> =
-            blocks.flat_map(str::lines).filter(|line| line.starts_with("ledgerline ")).collect();
-        assert!(!commands.is_empty(), "{guide} shows no command");
-        for line in commands {
+    let mut count = 0;
+    for page in pages_in(&root.join("docs")).into_iter().chain([root.join("README.md")]) {
+        let text = fs::read_to_string(&page).unwrap();
+        let lines = text.split("```").skip(1).step_by(2).flat_map(str::lines).map(str::trim_start);
+        for line in lines.filter(|line| line.starts_with("ledgerline ")) {
+            count += 1;
             if let Err(refusal) = Line::try_parse_from(words_of(line)) {
-                panic!("{guide} says `{line}`: {refusal}");
+                panic!("{} says `{line}`: {refusal}", page.display());
             }
         }
     }
+    assert!(count > 30, "only {count} commands were found");
 }
 
 /// Any user of a machine can read a process's arguments.
