@@ -1,7 +1,8 @@
-//! Looking up hosts' names, without letting a slow name server cut nodes off from each other.
+//! Looking up hosts' names, without letting a slow or failing name server cut nodes off from each other.
 //!
 //! Every lookup asks afresh, because a node may come back at another address. But while a name server is silent, each takes
 //! longer than most calls may. So a name that has been resolved before waits only briefly, and then has its last addresses.
+//! It also has them if the lookup fails. Most nodes return where they were, and the next call asks again.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -53,8 +54,8 @@ fn addresses_of(host: &str, lookup: Lookup) -> io::Result<Vec<IpAddr>> {
     let Some(patience) = PATIENCE.checked_sub(asked_at.elapsed()) else { return Ok(last) };
     let ((sender, answer), own) = (mpsc::channel(), host.to_owned());
     match thread::Builder::new().name("resolve".into()).spawn(move || sender.send(look_up(&own, lookup))) {
-        Ok(_) => answer.recv_timeout(patience).unwrap_or(Ok(last)),
-        Err(_) => look_up(host, lookup),
+        Ok(_) => Ok(answer.recv_timeout(patience).ok().and_then(Result::ok).unwrap_or(last)),
+        Err(_) => Ok(look_up(host, lookup).unwrap_or(last)),
     }
 }
 
@@ -80,6 +81,15 @@ fn known() -> MutexGuard<'static, BTreeMap<String, Known>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_has_its_last_addresses_while_its_lookup_fails() {
+        const ADDRESS: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
+        let failing: Lookup = |_| Err(io::Error::other("the name server has failed"));
+        assert!(addresses_of("store.test", failing).is_err());
+        assert_eq!(addresses_of("store.test", |_| Ok(vec![ADDRESS])).unwrap(), [ADDRESS]);
+        assert_eq!(addresses_of("store.test", failing).unwrap(), [ADDRESS]);
+    }
 
     #[test]
     fn a_name_has_its_last_addresses_while_its_lookup_hangs() {
