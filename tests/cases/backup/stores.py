@@ -21,6 +21,7 @@ class Store(ThreadingHTTPServer):
         self.objects, self.lock, self.keys = {}, threading.Lock(), folder / "keys"
         # It is given each request, and may return the status with which to refuse it.
         self.rule = lambda request: None
+        self.before_body = lambda request: None
         self.seconds_ahead = 0
         self.write_keys("first")
         self.url = f"s3://freight?credentials={self.keys}&endpoint=http://127.0.0.1:{self.server_port}"
@@ -74,6 +75,7 @@ class Request(BaseHTTPRequestHandler):
     def serve(self):
         url = urllib.parse.urlsplit(self.path)
         self.key, self.query = urllib.parse.unquote(url.path)[len("/freight/") :], dict(urllib.parse.parse_qsl(url.query))
+        self.server.before_body(self)
         self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         refusal = self.server.rule(self)
         with self.server.lock:
@@ -174,6 +176,31 @@ def pack_takes_over_half_a_minute(folder):
         site.up()
         stock_client(site.url).create_producer("van").send(noise.read(4_000_000))
         return backs_up(site, 100)
+
+
+def one_pack_is_never_answered(folder, is_read=True):
+    """All other requests succeed. A limit that follows the size would give this one four minutes."""
+    store, lost = Store(folder), []
+
+    def lose_one(request):
+        if not CONTROL and not lost and int(request.headers.get("Content-Length", 0)) > 12_000_000:
+            lost.append(request.key)
+            threading.Event().wait()
+
+    setattr(store, "rule" if is_read else "before_body", lose_one)
+    with Site(folder, 0, store.url, shards=1, brokers=1) as site, open("/dev/urandom", "rb") as noise:
+        site.up()
+        producer = stock_client(site.url).create_producer("van")
+        while not (lost or CONTROL):
+            for _ in range(5):
+                producer.send_async(noise.read(4_000_000), None)
+            producer.flush()
+            wait_until(lambda: lost, 10)
+        return backs_up(site, 120)
+
+
+def one_pack_is_never_read(folder):
+    return one_pack_is_never_answered(folder, is_read=False)
 
 
 def clocks_are_an_hour_apart(folder):
@@ -360,6 +387,8 @@ CASES = by_name(
     unserved_head_stops_no_upload,
     oldest_object_is_cold,
     pack_takes_over_half_a_minute,
+    one_pack_is_never_answered,
+    one_pack_is_never_read,
     clocks_are_an_hour_apart,
     age_outlives_a_restart,
 )

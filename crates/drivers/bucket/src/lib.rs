@@ -13,6 +13,7 @@ mod for_packs;
 mod keys;
 mod s3;
 mod skew;
+mod unanswered;
 
 pub use address::Address;
 pub use client::{Bucket, Object};

@@ -1,15 +1,14 @@
 //! What a store that speaks S3's protocol needs beyond the library's defaults.
 //!
 //! The library gives a whole request 30 seconds. On a slow link all the packs that are under way would miss that together,
-//! and be sent again for ever. So a read fails only if it stands still, and a write's time follows its size. The kernel
-//! ends the connection to a peer that has died.
+//! and be sent again for ever. So a request fails only if it stands still. `unanswered.rs` sees to that for writes.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::ReqwestConnector;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -19,6 +18,7 @@ use crate::address::{Credentials, S3};
 use crate::error::Error;
 use crate::keys::KeyFile;
 use crate::skew::StoreClock;
+use crate::unanswered::Impatient;
 
 /// Callers try again for as long as it takes, and raise an alert meanwhile. So the library only smooths over a hiccup.
 const RETRIES: usize = 3;
@@ -27,8 +27,6 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// It includes the lookup of the name, which takes five seconds for each name server that is silent.
 const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
 const NEVER: Duration = Duration::from_secs(86_400);
-const WRITE_BYTES_PER_SECOND_MIN: u64 = 64 << 10;
-const DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Debug)]
 pub(crate) struct Server {
@@ -36,8 +34,6 @@ pub(crate) struct Server {
     /// It has no time limit of the library's.
     writer: AmazonS3,
     prefix: Path,
-    /// How often the time for a write's bytes has been doubled, because the link is slower still.
-    doublings: AtomicU32,
 }
 
 impl Server {
@@ -45,12 +41,15 @@ impl Server {
         let builder = limit(builder(s3)?, ClientConfigKey::Timeout, NEVER);
         let builder = limit(builder, ClientConfigKey::ConnectTimeout, CONNECT_PATIENCE);
         let keys = builder.clone().build()?.credentials().clone();
-        let builder = builder
-            .with_credentials(keys.clone())
-            .with_http_connector(StoreClock { keys, seconds_ahead: Arc::default() });
-        let reader = limit(builder.clone(), ClientConfigKey::ReadTimeout, SILENCE_MAX).build()?;
-        let writer = builder.build()?;
-        Ok(Self { reader, writer, prefix: s3.prefix.clone(), doublings: 0.into() })
+        let builder = builder.with_credentials(keys.clone());
+        let clock =
+            StoreClock { inner: Arc::new(ReqwestConnector::default()), keys, seconds_ahead: Arc::default() };
+        let reader = limit(builder.clone(), ClientConfigKey::ReadTimeout, SILENCE_MAX);
+        let reader = reader.with_http_connector(clock.clone()).build()?;
+        let writer = builder
+            .with_http_connector(StoreClock { inner: Arc::new(Impatient(SILENCE_MAX)), ..clock })
+            .build()?;
+        Ok(Self { reader, writer, prefix: s3.prefix.clone() })
     }
 
     /// For all but writes.
@@ -59,22 +58,7 @@ impl Server {
     }
 
     pub async fn write(&self, name: &str, bytes: Bytes, mode: PutMode) -> object_store::Result<PutResult> {
-        let for_bytes = Duration::from_secs(bytes.len() as u64 / WRITE_BYTES_PER_SECOND_MIN);
-        let (began, doublings, path) =
-            (Instant::now(), self.doublings.load(Ordering::Relaxed), self.path(name));
-        let write = self.writer.put_opts(&path, bytes.into(), mode.into());
-        match tokio::time::timeout(SILENCE_MAX + for_bytes * (1 << doublings), write).await {
-            Ok(outcome) => {
-                if outcome.is_ok() && began.elapsed() < for_bytes {
-                    self.doublings.store(0, Ordering::Relaxed);
-                }
-                outcome
-            }
-            Err(elapsed) => {
-                self.doublings.fetch_max(DOUBLINGS_MAX.min(doublings + 1), Ordering::Relaxed);
-                Err(object_store::Error::Generic { store: "S3", source: elapsed.into() })
-            }
-        }
+        self.writer.put_opts(&self.path(name), bytes.into(), mode.into()).await
     }
 
     /// Whether a listing shows that there is no such object. Some stores refuse to read one that is missing, if the keys
@@ -96,10 +80,14 @@ fn limit(builder: AmazonS3Builder, key: ClientConfigKey, time: Duration) -> Amaz
     builder.with_config(AmazonS3ConfigKey::Client(key), format!("{}s", time.as_secs()))
 }
 
-fn builder(s3: &S3) -> Result<AmazonS3Builder, Error> {
+pub(crate) fn install_cryptography() {
     // It fails only if there is a provider already.
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with a C compiler alone")]
     let _ = rustls::crypto::ring::default_provider().install_default();
+}
+
+fn builder(s3: &S3) -> Result<AmazonS3Builder, Error> {
+    install_cryptography();
     let mut builder = match &s3.credentials {
         Credentials::Ambient => AmazonS3Builder::from_env(),
         Credentials::File(file) => AmazonS3Builder::new().with_credentials(Arc::new(KeyFile::open(file)?)),

@@ -13,9 +13,7 @@ use aws_sigv4::http_request::{
 use aws_sigv4::sign::v4::SigningParams;
 use object_store::ClientOptions;
 use object_store::aws::{AwsCredential, AwsCredentialProvider};
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-};
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
 
 /// A smaller difference is not the reason for a refusal.
 const HARMLESS_SECONDS: i64 = 120;
@@ -23,6 +21,7 @@ const HARMLESS_SECONDS: i64 = 120;
 /// Makes clients that share what they learn of the store's clock.
 #[derive(Clone, Debug)]
 pub(crate) struct StoreClock {
+    pub inner: Arc<dyn HttpConnector>,
     pub keys: AwsCredentialProvider,
     pub seconds_ahead: Arc<AtomicI64>,
 }
@@ -32,7 +31,7 @@ struct Client(HttpClient, StoreClock);
 
 impl HttpConnector for StoreClock {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Client(ReqwestConnector::default().connect(options)?, self.clone())))
+        Ok(HttpClient::new(Client(self.inner.connect(options)?, self.clone())))
     }
 }
 
