@@ -119,7 +119,7 @@ class Cluster:
     def __init__(self, folder, port, *settings, **shape):
         self.folder = Path(folder)
         shutil.rmtree(self.folder, ignore_errors=True)
-        flags = [word for key, value in shape.items() for word in (f"--{key}", value)]
+        flags = [word for key, value in shape.items() for word in (f"--{key}", value) if word is not True]
         flags += [word for setting in settings for word in ("--set", setting)]
         require(*ledgerline("cluster", "init", "--dir", self.folder, "--base-port", port, *flags))
         manifest = json.loads((self.folder / "cluster.json").read_text())

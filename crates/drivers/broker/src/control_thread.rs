@@ -227,6 +227,11 @@ async fn start(
     console.start(client.clone())?;
     overview.started(me.clone(), client.settings(), handles.clone());
 
+    tokio::spawn(door::report_isolation(
+        doors.clone(),
+        (me.incarnation, handles.clone()),
+        Arc::clone(overview),
+    ));
     let overview = Arc::clone(overview);
     let desk = Arc::clone(desk);
     let (mut all_lanes, clock) = (Lanes::new(timeouts), Clock::start());

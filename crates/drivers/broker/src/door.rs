@@ -11,14 +11,16 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::thread;
 
 use budget::{Charge, LogRate};
+use ledger::Incarnation;
 use pulsar::{Authorisation, Door, Origin, TurnedAway, Way};
 use pulsar_wire::DEFAULT_MAX_FRAME;
 use records::Change;
 use transport::{Callers, Clock, ConnectionId, Event, Handover, Network, Waker};
 
 use crate::Error;
-use crate::handle::INBOX_BATCHES;
+use crate::handle::{INBOX_BATCHES, LaneHandle, REPORT_INTERVAL};
 use crate::ports::Connections;
+use crate::status::Overview;
 
 /// One of a relay's two sockets.
 struct End {
@@ -33,19 +35,53 @@ struct DoorLoop {
     lanes: Vec<Handover>,
     connections: Connections,
     ends: BTreeMap<ConnectionId, End>,
-    changes: Receiver<Vec<Change>>,
+    news: Receiver<News>,
     clock: Clock,
     log_rate: LogRate,
 }
 
+enum News {
+    Changes(Vec<Change>),
+    IsIsolated(bool),
+}
+
 /// The way to one of those threads.
-pub struct DoorHandle(SyncSender<Vec<Change>>, Arc<Waker>);
+#[derive(Clone)]
+pub struct DoorHandle(SyncSender<News>, Arc<Waker>);
 
 impl DoorHandle {
     /// Passes on what the watch on the metadata store has seen.
     pub fn tell(&self, changes: Vec<Change>) {
-        assert!(!matches!(self.0.try_send(changes), Err(TrySendError::Full(_))), "the door has stopped");
+        self.send(News::Changes(changes));
+    }
+
+    fn send(&self, news: News) {
+        assert!(!matches!(self.0.try_send(news), Err(TrySendError::Full(_))), "the door has stopped");
         self.1.wake().expect("a waker stays usable");
+    }
+}
+
+/// Tells the doors whenever their broker is cut off, or is so no longer. Its lanes then close what the doors have handed them,
+/// since a lookup that has come through a door cannot be sent on to another broker.
+pub async fn report_isolation(
+    doors: Vec<DoorHandle>,
+    (me, lanes): (Incarnation, Vec<LaneHandle>),
+    overview: Arc<Overview>,
+) {
+    let mut is_shut = false;
+    while !doors.is_empty() {
+        tokio::time::sleep(REPORT_INTERVAL).await;
+        if overview.is_isolated() == is_shut {
+            continue;
+        }
+        is_shut = !is_shut;
+        doors.iter().for_each(|door| door.send(News::IsIsolated(is_shut)));
+        if is_shut {
+            tracing::warn!("cut off from storage and from etcd; the door is shut");
+            lanes.iter().for_each(|lane| lane.send(vec![lane::Input::DoorLost(me)]));
+        } else {
+            tracing::info!("the door is open again");
+        }
     }
 }
 
@@ -60,9 +96,9 @@ pub fn spawn(
     let mut network = Network::new()?;
     network.listen(listener, Callers::Anyone)?;
     network.distrust_all();
-    let ((inbox, changes), waker) = (mpsc::sync_channel(INBOX_BATCHES), network.waker());
+    let ((inbox, news), waker) = (mpsc::sync_channel(INBOX_BATCHES), network.waker());
     let (ends, log_rate) = Default::default();
-    let door = DoorLoop { door, network, lanes, connections, ends, changes, clock: Clock::start(), log_rate };
+    let door = DoorLoop { door, network, lanes, connections, ends, news, clock: Clock::start(), log_rate };
     thread::Builder::new().name("door".into()).spawn(move || {
         let Err(error) = door.run();
         failures.try_send(error.into()).ok();
@@ -82,8 +118,17 @@ impl DoorLoop {
     fn run(mut self) -> io::Result<Infallible> {
         loop {
             self.network.wait(None)?;
-            while let Ok(changes) = self.changes.try_recv() {
-                changes.iter().for_each(|change| self.observe(change));
+            while let Ok(news) = self.news.try_recv() {
+                match news {
+                    News::Changes(changes) => changes.iter().for_each(|change| self.observe(change)),
+                    News::IsIsolated(is_isolated) => {
+                        if self.door.note_isolation(is_isolated) {
+                            Vec::from_iter(self.ends.keys().copied())
+                                .into_iter()
+                                .for_each(|id| self.close(id));
+                        }
+                    }
+                }
             }
             while let Some(event) = self.network.next_event() {
                 match event {
@@ -160,6 +205,7 @@ impl DoorLoop {
                 self.network.write(id, |output| pulsar_wire::encode(&refusal, None, output));
                 self.close(id);
             }
+            Err(TurnedAway::Shut) => self.close(id),
             Err(TurnedAway::NoSuchLane(lane)) => {
                 if self.log_rate.allows(now.time) {
                     tracing::info!(%peer, ?lane, "a client has asked for a lane that is gone, or is no member's");

@@ -118,6 +118,10 @@ impl Overview {
         self.state().lanes.iter().enumerate().max_by_key(|(_, lane)| lane.still_for()).map(|(index, _)| index)
     }
 
+    pub fn is_isolated(&self) -> bool {
+        self.with_aside(|aside, own| aside.is_isolated(&own.lanes)).unwrap_or(false)
+    }
+
     pub fn owned_shards(&self) -> usize {
         self.reports().iter().map(|report| report.lane.owned_shards).sum()
     }

@@ -136,6 +136,16 @@ impl Aside {
         }
     }
 
+    /// Whether the broker has lost etcd and storage both, so that it neither serves a client nor can tell where one should go.
+    /// While any shard gets on, the broker may be all that is left for that shard's clients.
+    pub fn is_isolated(&self, lanes: &[LaneStats]) -> bool {
+        let is_isolated = |lane: &LaneStats| match lane.owned_shards {
+            0 => lane.storage_nodes_up <= lane.storage_nodes_down.len(),
+            owned => lane.isolated_shards == owned,
+        };
+        !self.brokers.is_following && lanes.iter().all(is_isolated)
+    }
+
     /// What this broker tells another that asks. `None` while it is not ready.
     pub fn vantage(&self, own: &Own) -> Option<Vantage> {
         let lanes = || own.lanes.iter();

@@ -23,6 +23,8 @@ pub struct LaneStats {
     pub owned_shards: usize,
     /// Those of them that are not served yet.
     pub starting_shards: usize,
+    /// Those for which it reaches neither storage nor the metadata store.
+    pub isolated_shards: usize,
     /// Those that are stopped because the metadata store has forgotten part of their history.
     pub forked_shards: usize,
     /// The namespaces and topics whose limits are from before a restore, and drop nothing.
@@ -112,6 +114,7 @@ impl Lane {
             owned_shards: shards.table.iter().count(),
             starting_shards: shards.table.iter().filter(|owned| !owned.is_ready()).count(),
             level: self.level(),
+            isolated_shards: shards.table.iter().filter(|owned| owned.is_isolated).count(),
             forked_shards: shards.table.iter().filter(|owned| owned.is_forked()).count(),
             unconfirmed_limits: shards.shared.policies.unconfirmed(),
             absent_nodes: shards.alerts.absent.clone(),

@@ -33,6 +33,7 @@ pub struct Door {
     cluster: ClusterId,
     me: Incarnation,
     lanes: Lanes,
+    is_shut: bool,
 }
 
 /// Where a caller goes.
@@ -52,12 +53,20 @@ pub enum TurnedAway {
     /// No live broker has the lane at this `host:port`. The caller is told nothing, since every client takes a closed
     /// connection as a reason to look its topic up again.
     NoSuchLane(String),
+    /// The door's broker is cut off. The caller is told nothing, and tries the next address of its URL.
+    Shut,
 }
 
 impl Door {
     /// A door that knows no broker yet. `me` is this run of its own.
     pub fn new(cluster: ClusterId, me: Incarnation, timeouts: Timeouts) -> Self {
-        Self { cluster, me, lanes: Lanes::new(timeouts) }
+        Self { cluster, me, lanes: Lanes::new(timeouts), is_shut: false }
+    }
+
+    /// Notes whether the door's broker is cut off from the cluster. Its relays would then hang, and no takeover that closes
+    /// them would be heard of, so the door is shut. Returns whether all relays must now be closed.
+    pub fn note_isolation(&mut self, is_isolated: bool) -> bool {
+        !std::mem::replace(&mut self.is_shut, is_isolated) && is_isolated
     }
 
     /// Takes what the watch on the metadata store has seen. Returns the lanes whose relays must now be closed.
@@ -80,6 +89,9 @@ impl Door {
         let Command::Connect(connect) = first else {
             return Err(refuse(not_allowed("the first command must be Connect")));
         };
+        if self.is_shut {
+            return Err(TurnedAway::Shut);
+        }
         let Ok(subject) = token.map(Examined::subject).transpose() else {
             // A lane refuses it, and counts and logs that. Should the token be good by then, a lane that is not the one
             // which the client has named refuses it for want of a mark.

@@ -150,3 +150,13 @@ fn a_lane_learns_where_a_relayed_client_is() {
     assert_eq!((mark.door, mark.origin), (A, origin()));
     assert!(first.refuse_options().is_none());
 }
+
+#[test]
+fn a_cut_off_broker_s_door_closes_its_relays_and_takes_nobody_until_the_cut_ends() {
+    let mut door = door();
+    assert!(door.note_isolation(true) && !door.note_isolation(true));
+    for mut first in [asking_for("b:10"), asking_for("a:10"), Connect::default().into()] {
+        assert!(matches!(admit(&door, &mut first, None, Time(0)), Err(TurnedAway::Shut)));
+    }
+    assert!(!door.note_isolation(false) && relays(&door, "b:10", Time(0)));
+}
