@@ -210,7 +210,7 @@ def share_finds_no_room(folder):
 
 
 def retention_in_a_remade_topic(folder):
-    """A truck is away while its topic is deleted, made again, and sent an order. Nothing is retained that all have acked."""
+    """A truck is away while its topic is deleted, made again, and sent an order. Retention drops that, and the gap must be counted."""
     with fleet(folder, brokers=1) as (cluster, client):
         truck, path = Truck("truck"), "persistent/public/default/mqtt"
         truck.subscribe("orders")
@@ -224,7 +224,8 @@ def retention_in_a_remade_topic(folder):
         truck = Truck("truck")
         producer.send(b"second", partition_key="orders")
         came = truck.until(b"second")
-        return len(came) == 1, f"{len(came)} of 1 orders had waited"
+        counted = cluster.must("GET", f"{path}/stats")["subscriptions"]["mqtt:truck"].get("droppedMessages", {}).get("retention", 0)
+        return (len(came), counted) == ((1, 0) if CONTROL else (0, 1)), f"{len(came)} of 1 orders had waited, and {counted} are counted as dropped"
 
 
 def unsubscribes_from_a_deleted_topic(folder):

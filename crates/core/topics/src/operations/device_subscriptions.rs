@@ -6,7 +6,7 @@ use ledger::log::Log;
 use super::devices::DeviceStore;
 use super::{create, detach};
 use crate::api::devices::Beginning;
-use crate::api::{Events, Refusal};
+use crate::api::{DropReason, Events, Refusal};
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, SubscriptionKey};
@@ -23,7 +23,10 @@ pub fn open_subscription(
 ) -> Result<(), Refusal> {
     let topic = &shard.table[ledger];
     let began = topic.devices.as_ref().and_then(|devices| devices.late_shares.get(name).copied());
-    if topic.subscriptions.named(name).is_none() {
+    let is_new = topic.subscriptions.named(name).is_none();
+    // A filter that is put back was owed all of this topic, but nothing has held retention back for it.
+    let missed = topic.entries.chain.start().min(if is_new { Offset::MAX } else { began.unwrap_or(0) });
+    if is_new {
         topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
         let chain = &topic.entries.chain;
         let (start, gaps) = match from {
@@ -35,6 +38,9 @@ pub fn open_subscription(
         super::latest::pass(shard, key, &gaps, cx.now);
     } else if let (Beginning::Start, Some(began)) = (from, began) {
         reach_back(shard, ledger, name, began, cx);
+    }
+    if from == Beginning::Start && missed > 0 {
+        DeviceStore::new(shard, ledger, cx.shared, cx.now).note_drop(name, DropReason::Retention, missed);
     }
     if let (Beginning::Start, Some(_)) = (from, began) {
         DeviceStore::new(shard, ledger, cx.shared, cx.now)
