@@ -24,6 +24,9 @@ use crate::stream::NUMBERS;
 
 /// Set in the packet IDs of level 2. Below it come the topic's place in the session, and the topic's own number.
 const LEVEL_2: u16 = 1 << 15;
+/// At level 1, neighbouring entries' packet IDs are so far apart. That leaves room for a batch, and still lets a full window of
+/// single messages have different IDs.
+const IDS_PER_ENTRY: u64 = 251;
 /// Only the first so many names get an alias.
 const ALIASES_MAX: usize = 8;
 /// A packet is never larger than its entry and its name by more than this.
@@ -64,10 +67,24 @@ enum Step {
     Releasing,
 }
 
-fn packet_id(is_level_2: bool, index: usize, number: u16, links: &Links) -> Option<Pid> {
+fn slot_of(index: usize, links: &Links) -> Option<u16> {
     let Stage::Admitted(_, slot) = links.all[index].stage() else { return None };
-    let id = u16::from(slot) * NUMBERS + number % NUMBERS;
-    (if is_level_2 { LEVEL_2 | id } else { id }).try_into().ok()
+    Some(slot.into())
+}
+
+fn level_2_id(index: usize, number: u16, links: &Links) -> Option<Pid> {
+    (LEVEL_2 | (slot_of(index, links)? * NUMBERS + number % NUMBERS)).try_into().ok()
+}
+
+/// An offer's packet ID is the same whenever its message comes again. At level 1 all topics share the IDs, and a message whose
+/// ID is in flight waits for it.
+fn packet_id(index: usize, offer: &Offer, links: &Links) -> Option<Pid> {
+    if offer.level == 2 {
+        return level_2_id(index, offer.number, links);
+    }
+    let ids = u64::from(LEVEL_2 - 1);
+    let first = u64::from(slot_of(index, links)? * NUMBERS) + offer.place.offset % ids * IDS_PER_ENTRY;
+    (((first + u64::from(offer.place.index)) % ids) as u16 + 1).try_into().ok()
 }
 
 fn answer(index: usize, answer: Answer, links: &mut Links) {
@@ -132,8 +149,9 @@ impl Deliveries {
             Parcel::Offer(offer) => {
                 let slices =
                     links.all[index].run().map(|run| std::mem::take(&mut run.slices)).unwrap_or_default();
-                let id = packet_id(offer.level == 2, index, offer.number, links);
-                match id.and_then(|id| self.in_flight.get(&id.value())).map(|&(_, step)| step) {
+                let id = packet_id(index, &offer, links);
+                let known = id.and_then(|id| self.in_flight.get(&id.value()));
+                match known.filter(|(link, _)| *link == index).map(|&(_, step)| step) {
                     Some(Step::Sent(place)) if place == offer.place => {}
                     Some(Step::Received(place, _)) if place == offer.place => {
                         answer(index, Answer::Taken(place), links)
@@ -144,14 +162,14 @@ impl Deliveries {
             }
             Parcel::ReleaseAllBut(spared) => {
                 for number in (0..NUMBERS).filter(|number| !spared.contains(number)) {
-                    let Some(pid) = packet_id(true, index, number, links) else { return };
+                    let Some(pid) = level_2_id(index, number, links) else { return };
                     self.in_flight.remove(&pid.value());
                     links.socket.send(pubrel(pid), cx.driver);
                 }
             }
             // It must not wait behind messages, which may be waiting for the room that it makes.
             Parcel::Release(number) => {
-                let Some(pid) = packet_id(true, index, number, links) else { return };
+                let Some(pid) = level_2_id(index, number, links) else { return };
                 match self.in_flight.insert(pid.value(), (index, Step::Releasing)) {
                     Some((_, Step::Releasing)) => {}
                     Some((_, Step::Received(_, true))) => self.on_pubcomp(pid, links),
@@ -190,7 +208,7 @@ impl Deliveries {
         while self.write_on(links, cx)
             && let Some(&(index, ref offer, _)) = self.unsent.front()
         {
-            let Some(pid) = packet_id(offer.level == 2, index, offer.number, links) else { return };
+            let Some(pid) = packet_id(index, offer, links) else { return };
             let is_free =
                 self.in_flight.len() < self.receive_max && !self.in_flight.contains_key(&pid.value());
             if !((offer.level == 0 || is_free) && cx.driver.has_room(links.socket.client, offer.entry.len()))

@@ -301,3 +301,18 @@ fn known_issue_a_device_gets_past_a_download_that_outlasts_its_keep_alive() {
     }
     panic!("the download begins again at each return");
 }
+
+#[test]
+fn small_batches_leave_a_device_its_whole_window_at_level_1() {
+    let mut depot = Depot::new(Tuning::default());
+    let wish = ("#".try_into().unwrap(), v5::SubscriptionOptions::new(QoS::Level1));
+    exchange(&mut depot.rig, depot.truck, encode(v5::Subscribe::new(Pid::default(), vec![wish])));
+    let mut in_flight = 0;
+    for size in (1..=5).cycle().take(40) {
+        let mut batch = Vec::new();
+        (0..size).for_each(|_| append_to_batch(b"order", &mut batch));
+        depot.publish(Metadata { batch_size: Some(size), ..Metadata::default() }, &batch, batch.len());
+        in_flight += payloads(&depot.received()).len();
+    }
+    assert_eq!(in_flight, 120);
+}
