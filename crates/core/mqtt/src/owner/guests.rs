@@ -10,11 +10,12 @@ use ledger::ShardId;
 use probe::Bug;
 use records::TopicName;
 use smol_str::SmolStr;
-use topics::devices::{Beginning, Change, Filter, Objection, TopicNews};
-use topics::stored::{DeviceRecord, GuestRecord};
+use topics::devices::{Beginning, Change, Filter, Objection, Place, Source, TopicNews};
+use topics::stored::{DeviceRecord, GuestRecord, Handing};
 use topics::{DeviceStore, Guest, Refusal};
 
 use super::returns;
+use crate::entries::body_of;
 use crate::names::{is_shared, matches, stem_of};
 
 /// About what a new guest takes, or a new filter, beside its name.
@@ -214,6 +215,9 @@ impl Host<'_> {
         for text in further {
             store.change_guest(number, GuestRecord::Undecided(text, undecided.clone()));
         }
+        if !change.removed.is_empty() {
+            drop_unwanted_retained(number, store);
+        }
         if !owed.is_empty() {
             owed.sort_unstable();
             owed.dedup();
@@ -221,5 +225,23 @@ impl Host<'_> {
         }
         self.close_unused(had.into_iter().filter(|name| !needed.contains(name)).collect(), lane, out);
         Ok(())
+    }
+}
+
+/// A retained message is owed only to the filters that are left, or a later one would get it unasked. One that may have been
+/// sent at level 2 stays owed, since only its next offer ends its packet ID.
+fn drop_unwanted_retained(number: u64, store: &mut DeviceStore) {
+    let guest = store.guest(number).expect("it has just been changed");
+    let is_wanted = |offset: u64| {
+        let body = store.retained().at(offset).cloned().map(body_of);
+        let name = body.as_ref().and_then(|body| str::from_utf8(body.metadata().ok()?.partition_key?).ok());
+        let wants =
+            |name| guest.filters.iter().any(|(own, _)| !is_shared(&own.text) && matches(&own.text, name));
+        let offered = Handing::Offered(Place { source: Source::Retained, offset, index: 0 });
+        name.is_some_and(wants) || guest.handing.values().any(|handing| *handing == offered)
+    };
+    let unwanted: Vec<_> = guest.owed.iter().copied().filter(|&offset| !is_wanted(offset)).collect();
+    for offset in unwanted {
+        store.change_guest(number, GuestRecord::Paid(offset));
     }
 }

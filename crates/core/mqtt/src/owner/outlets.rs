@@ -80,6 +80,7 @@ impl Outlets {
         let Some(guest) = store.guest(number) else { return };
         let (name, needed) = (guest.name.clone(), subscriptions_of(&guest.name, &guest.filters));
         let cuts = guest.cuts.clone();
+        outlet.note_owed(guest);
         for tap in outlet.taps.extract_if(.., |tap| !needed.contains(&tap.subscription)) {
             self.by_consumer.remove(&tap.consumer);
             client::close(tap.consumer, lane, out);

@@ -331,3 +331,31 @@ fn an_absent_device_gets_nothing_from_the_time_without_its_subscription() {
     send_order(&mut rig);
     assert_eq!(resumed(&mut rig, "truck").1.len(), 1);
 }
+
+/// A share lasts while its topic knows of a member. One that a later member makes again is a new subscription.
+#[test]
+fn a_share_in_a_new_topic_keeps_its_acks_for_as_long_as_a_member_that_has_returned_stays() {
+    for (does_first_leave, expected) in [(false, 0), (true, 1)] {
+        let (mut rig, share) = (Rig::new(Tuning::default()), "$share/billing/orders");
+        for name in ["first", "second"] {
+            let worker = connected(&mut rig, name, 3600);
+            exchange(&mut rig, worker, subscription(share));
+            rig.input(Input::ClientClosed(worker));
+        }
+        rig.tick(None);
+        operate(&mut rig, Verb::Delete);
+        send_order(&mut rig);
+        let (first, packets) = resumed(&mut rig, "first");
+        let [_, Packet::Publish(order)] = &packets[..] else { panic!("{packets:?}") };
+        exchange(&mut rig, first, encode(v5::Puback::new_success(order.qos_pid.pid().unwrap())));
+        if does_first_leave {
+            exchange(
+                &mut rig,
+                first,
+                encode(v5::Unsubscribe::new(Pid::default(), vec![share.try_into().unwrap()])),
+            );
+        }
+        rig.input(Input::ClientClosed(first));
+        assert_eq!(payloads(&resumed(&mut rig, "second").1).len(), expected);
+    }
+}

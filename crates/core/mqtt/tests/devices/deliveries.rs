@@ -228,3 +228,38 @@ fn an_alias_takes_no_message_over_its_device_s_limit() {
     publish(&mut rig, message(1, "orders", 80));
     assert_eq!(payloads(&exchange(&mut rig, truck, Vec::new())).len(), 1);
 }
+
+#[test]
+fn a_share_queues_nothing_that_was_published_at_level_0() {
+    let mut rig = Rig::new(Tuning::default());
+    let worker = connected(&mut rig, "worker", 3600);
+    exchange(&mut rig, worker, subscription("$share/billing/scans"));
+    rig.input(Input::ClientClosed(worker));
+    publish(&mut rig, v5::Publish { qos_pid: QosPid::Level0, ..message(1, "scans", 1) });
+    publish(&mut rig, message(1, "scans", 2));
+    assert_eq!(payloads(&resumed(&mut rig, "worker").1), [[7; 2]]);
+}
+
+#[test]
+fn retained_messages_that_are_owed_at_an_unsubscribe_do_not_come_at_the_next_subscribe() {
+    let wish = |retain_handling| {
+        let options =
+            v5::SubscriptionOptions { retain_handling, ..v5::SubscriptionOptions::new(QoS::Level1) };
+        encode(v5::Subscribe::new(Pid::default(), vec![("berths/#".try_into().unwrap(), options)]))
+    };
+    let mut rig = Rig::new(Tuning::default());
+    let service = connected(&mut rig, "service", 0);
+    let berth = |id| encode(v5::Publish { retain: true, ..message(id, &format!("berths/{id}"), 1) });
+    exchange(&mut rig, service, (1..=300).flat_map(berth).collect());
+    let truck = connected(&mut rig, "truck", 3600);
+    let first = exchange(&mut rig, truck, wish(v5::RetainHandling::SendAtSubscribe));
+    assert!((1..300).contains(&payloads(&first).len()));
+    exchange(
+        &mut rig,
+        truck,
+        encode(v5::Unsubscribe::new(Pid::default(), vec!["berths/#".try_into().unwrap()])),
+    );
+    exchange(&mut rig, truck, wish(v5::RetainHandling::DoNotSend));
+    let acks = ids(&first).into_iter().flat_map(|pid| encode(v5::Puback::new_success(pid)));
+    assert_eq!(payloads(&exchange(&mut rig, truck, acks.collect())).len(), 0);
+}

@@ -7,7 +7,7 @@
 mod lost_ids;
 mod retained;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::task::{Poll, ready};
 
@@ -76,8 +76,9 @@ pub struct Outlet {
     moved_at: Time,
     /// The numbers of those at level 2 that are not on offer: an earlier run has offered them, or their acks have yet to count.
     unsettled: BTreeMap<Place, u16>,
-    /// An earlier run may have offered the entries before this offset, and so many of the retained messages.
-    began_at: (u64, usize),
+    /// An earlier run may have offered the entries before this offset, and these retained messages.
+    began_at: u64,
+    owed_before: BTreeSet<u64>,
     /// Whether a retained message was still to be offered when it last looked.
     owes_retained: bool,
     next_number: u16,
@@ -142,7 +143,8 @@ impl Outlet {
             namer: Namer::new(&topic, levels),
             epoch: guest.epoch,
             heard_at: store.now().time,
-            began_at: (store.end(), guest.owed.len()),
+            began_at: store.end(),
+            owed_before: guest.owed.clone(),
             topic,
             shard,
             asker,
@@ -389,7 +391,7 @@ impl Outlet {
             // If it has been replaced, the subscription brings what has replaced it.
             let body = store.retained().at(place.offset).cloned().map(body_of);
             let offer = body.and_then(|body| self.offer_of(place, &body, guest));
-            self.began_at.1 = self.began_at.1.saturating_sub(1);
+            self.owed_before.remove(&place.offset);
             (place, None, offer, Vec::new())
         } else {
             let Drawn { place, tap, message } = match self.draw(lane, out) {
@@ -485,13 +487,13 @@ impl Outlet {
             name: name.into(),
             entry: body.bytes.clone(),
             level: stamp.map_or(level, |stamp| stamp.level.min(level)),
-            // It is the same whenever the message comes again, and is never zero.
+            // Below level 2, only an edge of release 0.1.0 makes its packet ID from this. It must not be zero.
             number: ((place.offset + u64::from(place.index)) % u64::from(NUMBERS - 1)) as u16 + 1,
             is_retained: !is_live || (was_retained && wanting.clone().any(|filter| filter.shows_retained)),
             may_repeat: if is_live {
-                place.offset < self.began_at.0 && !is_owed
+                place.offset < self.began_at && !is_owed
             } else {
-                self.began_at.1 > 0
+                self.owed_before.contains(&place.offset)
             },
             tag: wanting.clone().find_map(|filter| filter.tag),
         })

@@ -8,6 +8,11 @@ use crate::entries::body_of;
 use crate::names::is_shared;
 
 impl Outlet {
+    /// The guest's filters have changed. A retained message that it is owed again later is no repeat.
+    pub fn note_owed(&mut self, guest: &Guest) {
+        self.owed_before.retain(|offset| guest.owed.contains(offset));
+    }
+
     /// Whether its queue may have a message from before this offset. A retained one must not overtake that, or the device
     /// would end on the older state. It waits for an open transaction only if that may have a message of its name.
     pub(super) fn is_any_queued_before(&self, offset: u64, guest: &Guest, store: &DeviceStore) -> bool {
