@@ -23,7 +23,7 @@ def is_let_in(will):
 
 def loses_its_link(link):
     link.close()
-    time.sleep(2)  # A quicker return would replace the connection, and leave no will.
+    time.sleep(2)  # The will is then due before the truck calls again.
 
 
 def connected(will):

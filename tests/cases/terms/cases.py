@@ -244,7 +244,7 @@ def key_value_schema_keeps_its_types(folder):
         return verdict([is_taken(*pair) for pair in pairs], [True, False, False, True])
 
 
-def replaced_connection_leaves_no_will(folder):
+def replaced_connection_leaves_its_will(folder):
     """A will comes before anything of its session's next connection, so that one's publish ends the search."""
     with serving(folder, f"broker:mqtt=127.0.0.1:{MQTT_PORT}") as cluster:
         first = Truck("truck", will=("wills", "lost"), keep_alive=600)
@@ -252,7 +252,7 @@ def replaced_connection_leaves_no_will(folder):
         second = Truck("truck")
         second.publish("scans", "scan", 1)
         second.settle()
-        return verdict(cluster.payloads("mqtt", PATIENCE), ["scan"])
+        return verdict(cluster.payloads("mqtt", PATIENCE), ["lost", "scan"])
 
 
 def reader_outlasts_a_time_to_live(folder):
@@ -315,7 +315,7 @@ CASES = by_name(
     one_beyond_a_fixed_limit_is_refused,
     forgotten_broker_confirms_nothing_after_a_rebuild,
     key_value_schema_keeps_its_types,
-    replaced_connection_leaves_no_will,
+    replaced_connection_leaves_its_will,
     reader_outlasts_a_time_to_live,
     resend_after_a_deletion,
     message_behind_a_resend_expires,

@@ -52,6 +52,13 @@ impl Frame {
         matches!(self, Self::Whole(bytes) if bytes[0] >> 4 == DISCONNECT)
     }
 
+    /// Whether it is a `DISCONNECT` that cancels the will. Its reason is then zero, or left out.
+    pub(crate) fn is_normal_disconnect(&self) -> bool {
+        let Self::Whole(bytes) = self else { return false };
+        self.is_disconnect()
+            && split_length(&bytes[1..]).is_some_and(|(_, body)| body.first().is_none_or(|&code| code == 0))
+    }
+
     /// What pacing and admission need to know of it.
     pub fn work(&self) -> lane::traffic::Work {
         match self {

@@ -449,6 +449,9 @@ pub enum Bug {
     /// A takeover does not hold the packet IDs of the entries beyond the checkpoint.
     #[strum(props(needs = "devices"))]
     ReplayForgetsHeldIds,
+    /// A connection that replaces another cancels that one's will.
+    #[strum(props(needs = "devices"))]
+    TakeoverCancelsWill,
     /// A device is told that a packet ID is released before that is saved.
     #[strum(props(needs = "devices"))]
     CompleteBeforeRelease,

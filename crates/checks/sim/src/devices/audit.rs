@@ -64,7 +64,7 @@ impl Audit {
         self.answered.insert((device, connection));
     }
 
-    /// A device has vanished for good, without a goodbye.
+    /// A connection has ended without a goodbye, and no other can cancel its will.
     pub fn expect_will(&mut self, device: usize, connection: usize) {
         self.wills_owed.insert((device, connection));
     }
@@ -74,9 +74,13 @@ impl Audit {
         match report {
             Report::Scan { truck, route, number } => {
                 let scans = self.scans.entry((truck, route)).or_default();
-                let Some(&(level, _)) = scans.sent.get(number) else {
+                let Some(&(level, connection)) = scans.sent.get(number) else {
                     violated!(RightAnswer, "nobody has sent {report:?}")
                 };
+                let mut earlier = self.wills_owed.range((truck, 0)..(truck, connection));
+                if let Some(will) = earlier.find(|will| route == 0 && !self.wills.contains(will)) {
+                    violated!(Order, "{report:?} comes before the will of {will:?}")
+                }
                 ensure!(
                     number <= scans.dispatched,
                     NeverLost,

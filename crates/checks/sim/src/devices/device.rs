@@ -57,6 +57,8 @@ pub struct Device {
 struct Connection {
     socket: Socket,
     is_open: bool,
+    /// Whether its will is due at its end, so that no return can cancel it.
+    has_prompt_will: bool,
     heard_at: Time,
     pinged_at: Time,
 }
@@ -139,8 +141,13 @@ impl Device {
         let port = self.dice.index(self.brokers.1.into()) as u16;
         let socket =
             env.connect(self.host(), Address { host: Host::Broker(self.dice.index(self.brokers.0)), port });
-        self.connection =
-            Some(Connection { socket, is_open: false, heard_at: env.now(), pinged_at: env.now() });
+        self.connection = Some(Connection {
+            socket,
+            is_open: false,
+            has_prompt_will: false,
+            heard_at: env.now(),
+            pinged_at: env.now(),
+        });
         self.connections += 1;
         let is_visitor = self.role == Role::Visitor;
         if is_visitor {
@@ -156,6 +163,8 @@ impl Device {
         let report = Report::Will { device: self.number, connection: self.connections };
         let mut will = v5::LastWill::new(QoS::Level2, name_of(report), report.payload());
         will.properties.delay_interval = Some(self.dice.pick(&[0, 0, 1]));
+        let has_prompt_will = self.role == Role::Truck && will.properties.delay_interval == Some(0);
+        self.connection.as_mut().expect("it has just been opened").has_prompt_will = has_prompt_will;
         connect.last_will = matches!(self.role, Role::Truck | Role::Visitor).then_some(will);
         self.send(env, connect);
     }
@@ -173,7 +182,8 @@ impl Device {
     }
 
     fn on_closed(&mut self, audit: &mut Audit) {
-        if self.connection.take().is_some_and(|connection| connection.is_open) && self.role == Role::Visitor {
+        let owes_will = |own: Connection| own.is_open && (own.has_prompt_will || self.role == Role::Visitor);
+        if self.connection.take().is_some_and(owes_will) {
             audit.expect_will(self.number, self.connections);
         }
     }

@@ -35,6 +35,10 @@ impl Early {
         self.frames.iter().any(Frame::is_disconnect)
     }
 
+    pub fn cancels_will(&self) -> bool {
+        self.frames.iter().any(Frame::is_normal_disconnect)
+    }
+
     pub fn push(&mut self, frame: Frame) {
         self.charge.set(self.charge.amount() + FRAME_BYTES + frame.bytes());
         self.frames.push_back(frame);

@@ -28,6 +28,8 @@ pub const TOPICS_MAX: usize = 64;
 /// Each home's sessions are looked over this often.
 const ROUND: Duration = Duration::from_millis(500);
 const INVITATION_LASTS: Duration = Duration::from_secs(10);
+/// A connection that is being replaced has this long to report its end. It may have read a goodbye, which cancels its will.
+const FAREWELL_PATIENCE: Duration = Duration::from_secs(2);
 /// Stands for the keep-alive of a device that has none, once its edge has died.
 const ASSUMED_KEEP_ALIVE: Duration = Duration::from_secs(60);
 /// The time for which a device has been away is saved when it has grown by an eighth of its limit, and at least by this.
@@ -51,6 +53,8 @@ struct Invitation {
     since: Time,
     /// The same, by the home's clock.
     invited_at: u64,
+    /// The connection that it has asked to make way, and since when.
+    dismissed: Option<(Edge, Time)>,
 }
 
 /// One session, while it is being decided about.
@@ -97,6 +101,8 @@ impl Homes {
             _ = lane.create_home(&topic, out);
         }
         let (epoch, driver_time) = (lane.epoch_of(shard), lane.driver_time());
+        let is_holder_dead =
+            matches!(ask, HomeAsk::Connect { .. }) && is_holder_dead(name, (shard, &topic), lane);
         let Some(store) = &mut lane.device_store(shard, &topic).ok().filter(|store| !store.is_swamped())
         else {
             return;
@@ -114,13 +120,15 @@ impl Homes {
                 let invitation = self.invitations.get_mut(&edge).expect("it has a ticket");
                 match standing_of(age_millis, (invitation.invited_at, clock), last_called_at) {
                     Standing::Newest => {
-                        if visit.connect(
-                            edge,
-                            last_called_at.max(clock - age_millis),
-                            is_clean,
-                            terms,
-                            warrant,
-                        ) {
+                        if visit.make_way((is_clean, &terms), is_holder_dead, &mut invitation.dismissed)
+                            && visit.connect(
+                                edge,
+                                last_called_at.max(clock - age_millis),
+                                is_clean,
+                                terms,
+                                warrant,
+                            )
+                        {
                             self.invitations.remove(&edge);
                         }
                     }
@@ -144,7 +152,13 @@ impl Homes {
                 if invited(&edge).is_none() {
                     self.invitations.insert(
                         edge,
-                        Invitation { ticket, epoch, since: store.now().time, invited_at: clock },
+                        Invitation {
+                            ticket,
+                            epoch,
+                            since: store.now().time,
+                            invited_at: clock,
+                            dismissed: None,
+                        },
                     );
                 }
                 store.post(to_edge(edge, EdgeNews::Invited(ticket)));
@@ -191,6 +205,13 @@ impl Homes {
             }
         }
     }
+}
+
+/// Whether the session's present connection is at a broker that has died.
+fn is_holder_dead(name: &SessionName, (shard, home): (ShardId, &TopicName), lane: &mut Lane) -> bool {
+    let presence =
+        lane.device_store(shard, home).ok().and_then(|mut store| Some(store.session(name)?.saved().presence));
+    matches!(presence, Some(Presence::Connected(Edge(edge, _))) if lane.is_known_dead(edge.broker))
 }
 
 fn look_over(
@@ -256,6 +277,11 @@ pub fn keep_alive_of(terms: &Terms) -> Duration {
 /// After how many seconds without its device a session's will is due, or else its end.
 fn limit_of(terms: &Terms) -> u32 {
     terms.will.as_ref().map_or(u32::MAX, |will| will.delay_seconds).min(terms.expiry_seconds)
+}
+
+/// Whether a connection with the `next` terms begins the session anew.
+fn ends_session(earlier: &Terms, is_clean: bool, next: &Terms) -> bool {
+    is_clean || earlier.expiry_seconds == 0 || earlier.levels != next.levels
 }
 
 fn seconds(count: u32) -> Duration {
@@ -325,7 +351,8 @@ impl Visit<'_, '_> {
         terms: Terms,
         warrant: Option<SmolStr>,
     ) -> bool {
-        self.count_absence(is_clean);
+        let is_ending = self.load().is_some_and(|earlier| ends_session(&earlier.terms, is_clean, &terms));
+        self.count_absence(is_ending);
         if !is_clean && missing_copies::ask_for_copies(self.name, self.store, self.sharding) {
             return false;
         }
@@ -340,12 +367,11 @@ impl Visit<'_, '_> {
             leaving: Vec::new(),
         };
         let presence = earlier.as_ref().map(|earlier| earlier.presence);
-        if let Some(SavedSession { birth, presence, terms, topics, leaving, .. }) = earlier {
+        if let Some(SavedSession { birth, presence, topics, leaving, .. }) = earlier {
             saved = SavedSession { birth, topics, leaving, ..saved };
             match presence {
                 Presence::Mourned(_) => return false,
-                Presence::Connected(_) | Presence::Away(_)
-                    if !is_clean && terms.expiry_seconds > 0 && terms.levels == saved.terms.levels => {}
+                Presence::Connected(_) | Presence::Away(_) if !is_ending => {}
                 _ => begin_anew(&mut saved, epoch),
             }
         }

@@ -3,17 +3,44 @@
 //! It is the session's only message under an epoch of its own, so that its topic knows a repeat. The session takes no
 //! connection until it is stored, and the device's next messages follow it.
 
+use ledger::Time;
 use probe::Bug;
 use security::{Rights, TokenError};
-use topics::devices::{GuestAsk, Objection, Sender, TopicAsk, TopicNews};
+use topics::devices::{Edge, EdgeNews, GuestAsk, Objection, Sender, Terms, TopicAsk, TopicNews};
 use topics::stored::{Presence, SavedSession};
 
-use super::{Visit, limit_of};
+use super::{FAREWELL_PATIENCE, Visit, ends_session, limit_of};
 use crate::entries::body_of;
-use crate::letters::to_topic;
+use crate::letters::{to_edge, to_topic};
 use crate::names::subject_of;
 
 impl Visit<'_, '_> {
+    /// Ends the session's present connection, if the next would otherwise cancel a will that is due at that end. Returns
+    /// whether the next may go on. The present one is asked first, since only it knows whether its device has said goodbye.
+    pub(super) fn make_way(
+        &mut self,
+        (is_clean, next): (bool, &Terms),
+        is_holder_dead: bool,
+        dismissed: &mut Option<(Edge, Time)>,
+    ) -> bool {
+        let Some(SavedSession { presence: Presence::Connected(holder), terms, .. }) = self.load() else {
+            return true;
+        };
+        let is_due = terms.will.is_some() && (limit_of(&terms) == 0 || ends_session(&terms, is_clean, next));
+        if !is_due || probe::planted(Bug::TakeoverCancelsWill) {
+            return true;
+        }
+        self.store.post_when_durable(to_edge(holder, EdgeNews::Refused(Objection::Superseded)));
+        let now = self.store.now().time;
+        dismissed.take_if(|(earlier, _)| *earlier != holder);
+        let is_silent = is_holder_dead || now - dismissed.get_or_insert((holder, now)).1 >= FAREWELL_PATIENCE;
+        if is_silent {
+            probe::reached("devices: a connection that is replaced does not report its end");
+            self.close(holder, true, None);
+        }
+        is_silent
+    }
+
     pub(super) fn begin_will(&mut self) {
         let Some(saved @ SavedSession { birth, epoch, .. }) = &self.load() else { return };
         match self.check_warrant(saved) {

@@ -6,6 +6,7 @@ mod large;
 mod limits;
 mod lost_ids;
 mod sessions;
+mod wills;
 
 use lane::{ClientId, Tuning};
 use mqtt_proto::v5::{self, DisconnectReasonCode as Code, Packet};

@@ -89,8 +89,7 @@ fn a_retained_will_comes_although_the_retained_messages_are_full() {
 
 /// A device that wants a clean start now sends the same bytes.
 #[test]
-#[should_panic(expected = "the queued order is gone")]
-fn known_issue_a_connection_that_a_proxy_held_back_does_not_clean_the_session_of_a_newer_one() {
+fn the_call_that_reaches_a_broker_last_has_the_session_although_a_proxy_has_held_it_back() {
     let mut rig = Rig::new(Tuning::default());
     let held_back = encode(v5::Connect::new("truck".into(), 0));
     wait(&mut rig, 1);
@@ -99,11 +98,16 @@ fn known_issue_a_connection_that_a_proxy_held_back_does_not_clean_the_session_of
     rig.input(Input::ClientClosed(truck));
     let service = connected(&mut rig, "service", 0);
     exchange(&mut rig, service, encode(message(1, "orders", 1)));
-    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1);
+    let (truck, queued) = resumed(&mut rig, "truck");
+    assert_eq!(payloads(&queued).len(), 1);
     wait(&mut rig, 1);
     let proxy = rig.open_device();
-    exchange(&mut rig, proxy, held_back);
-    assert_eq!(payloads(&resumed(&mut rig, "truck").1).len(), 1, "the queued order is gone");
+    assert!(
+        matches!(&exchange(&mut rig, proxy, held_back)[..], [Packet::Connack(it)] if !it.session_present)
+    );
+    // The device is told of both steps: that it was replaced, and that its session is gone.
+    assert_eq!(farewell(&exchange(&mut rig, truck, Vec::new())), Some(Code::SessionTakenOver));
+    assert!(matches!(&resumed(&mut rig, "truck").1[..], [Packet::Connack(it)] if !it.session_present));
 }
 
 /// Without credentials a will is saved as an earlier build saved every one.

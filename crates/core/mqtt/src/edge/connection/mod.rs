@@ -205,9 +205,9 @@ impl Connection {
             early.is_closed = true;
             return;
         }
-        self.early = None;
+        let has_goodbye = self.early.take().is_some_and(|early| early.cancels_will());
         // Even without a CONNACK it may have the session, and its will has then replaced an earlier one.
-        let unclean = Farewell { wants_will: !self.is_will_revoked, expiry_seconds: None };
+        let unclean = Farewell { wants_will: !(self.is_will_revoked || has_goodbye), expiry_seconds: None };
         self.phase = match (&self.phase, end) {
             (Phase::Applying(application), _) if application.ticket.is_none() => Phase::Over,
             (Phase::Closing(_) | Phase::Over, _) => return,

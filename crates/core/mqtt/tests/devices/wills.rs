@@ -1,0 +1,86 @@
+//! A connection that another replaces has ended, and leaves its will like any other.
+
+use super::*;
+
+fn watcher_of(rig: &mut Rig) -> ClientId {
+    let watcher = connected(rig, "watcher", 0);
+    exchange(rig, watcher, subscription("#"));
+    watcher
+}
+
+fn call(clean_start: bool, expiry_seconds: u32, delay_seconds: u32) -> Vec<u8> {
+    let mut will = v5::LastWill::new(QoS::Level1, "status".try_into().unwrap(), "offline".into());
+    will.properties.delay_interval = Some(delay_seconds);
+    let mut connect =
+        v5::Connect { clean_start, last_will: Some(will), ..v5::Connect::new("truck".into(), 0) };
+    connect.properties.session_expiry_interval = Some(expiry_seconds);
+    encode(connect)
+}
+
+fn online() -> Vec<u8> {
+    encode(v5::Publish { payload: "online".into(), ..message(1, "status", 0) })
+}
+
+/// The truck connects and says that it is online. Returns all that the watcher has then had.
+fn statuses_after(rig: &mut Rig, watcher: ClientId, call: Vec<u8>) -> Vec<String> {
+    let truck = rig.open_device();
+    let mut answers = exchange(rig, truck, [call, online()].concat());
+    answers.extend(exchange(rig, truck, Vec::new()));
+    assert!(matches!(answers[..], [Packet::Connack(_), Packet::Puback(_)]), "{answers:?}");
+    let came = exchange(rig, watcher, Vec::new());
+    payloads(&came).into_iter().map(|text| String::from_utf8_lossy(text).into()).collect()
+}
+
+#[test]
+fn a_takeover_publishes_the_will_first_unless_it_resumes_the_session_within_the_will_s_delay() {
+    for (expiry_seconds, delay_seconds, is_clean, is_published) in [
+        (0, 0, true, true),
+        (3600, 0, false, true),
+        (0, 60, false, true),
+        (3600, 60, true, true),
+        (3600, 60, false, false),
+    ] {
+        let mut rig = Rig::new(Tuning::default());
+        let (watcher, first) = (watcher_of(&mut rig), rig.open_device());
+        exchange(&mut rig, first, call(false, expiry_seconds, delay_seconds));
+        let statuses = statuses_after(&mut rig, watcher, call(is_clean, expiry_seconds, delay_seconds));
+        assert_eq!(
+            statuses,
+            ["offline", "online"][usize::from(!is_published)..],
+            "{expiry_seconds} {delay_seconds}"
+        );
+        assert_eq!(farewell(&exchange(&mut rig, first, Vec::new())), Some(Code::SessionTakenOver));
+    }
+}
+
+#[test]
+fn a_goodbye_that_its_session_has_yet_to_hear_of_cancels_the_will_of_a_replaced_connection() {
+    let mut rig = Rig::new(Tuning::default());
+    let (watcher, first) = (watcher_of(&mut rig), rig.open_device());
+    exchange(&mut rig, first, call(false, 3600, 0));
+    // The topic takes no producer for now, so this message keeps the goodbye from the session.
+    deletions::operate(&mut rig, topics::admin::Verb::Unload);
+    rig.port.is_catalogue_slow = true;
+    let position = encode(v5::Publish { qos_pid: QosPid::Level0, ..message(1, "position", 0) });
+    exchange(&mut rig, first, [position, encode(v5::Disconnect::new_normal())].concat());
+    let second = rig.open_device();
+    exchange(&mut rig, second, call(false, 3600, 0));
+    rig.port.is_catalogue_slow = false;
+    (0..20).for_each(|_| rig.tick(None));
+    assert!(
+        matches!(exchange(&mut rig, second, Vec::new())[..], [] | [Packet::Connack(_)])
+            && rig.port.open.contains(&second)
+    );
+    assert!(!payloads(&exchange(&mut rig, watcher, Vec::new())).contains(&&b"offline"[..]));
+}
+
+#[test]
+fn a_device_that_returns_from_a_dead_broker_follows_its_will() {
+    let mut rig = Rig::new(Tuning::default());
+    let first = rig.open_device();
+    exchange(&mut rig, first, call(false, 3600, 0));
+    rig.restart_broker();
+    (0..40).for_each(|_| rig.tick(None));
+    let watcher = watcher_of(&mut rig);
+    assert_eq!(statuses_after(&mut rig, watcher, call(false, 3600, 0)), ["offline", "online"]);
+}
