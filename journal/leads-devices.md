@@ -19,3 +19,6 @@
 | A Message Expiry Interval of 0 reaches no subscriber. | It stays: the interval has passed, and the drop is counted. |
 | An alias makes a packet too large; a refused message is released. | [Mended](bugs/an-alias-made-a-packet-too-large.md) |
 | A download that outlasts a keep-alive holds `PINGRESP` back, so a client may start it again for ever. | `known_issue_a_device_gets_past_a_download_that_outlasts_its_keep_alive` is expected to fail. MQTT allows no packet inside another. The manual says so; a Maximum Packet Size or a skip lets the device pass. |
+| Retained messages that are still owed at an `UNSUBSCRIBE` come at the next `SUBSCRIBE`. | [Mended](bugs/retained-messages-outlived-their-filter.md) |
+| A share does not queue a message that was published at QoS 0. | That is right, and the manual was wrong: such a message may already have had its one delivery. `a_share_queues_nothing_that_was_published_at_level_0` |
+| After a topic is made again, a share's acked messages can come again. | It stays. It needs every member that has returned to leave the share, which ends it, before another returns. That one begins a new subscription, which is owed all of the topic. To keep the old acks, every topic would have to remember every share that has ever ended, since it cannot know that members are away. A share has QoS 1 at most. `a_share_in_a_new_topic_keeps_its_acks_for_as_long_as_a_member_that_has_returned_stays` |

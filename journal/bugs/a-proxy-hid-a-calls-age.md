@@ -18,3 +18,5 @@ Its messages are still stored, unless its device would send them again. So a sen
 If the close is lost too, or is behind over 512 KiB, the broker sees a new connection with a clean start that then stays silent. A device that has just been reset, and whose link then fails, sends the very same.
 The first needs its queue and its packet IDs kept. The second needs them gone, or it gets old orders and its new messages pass for resends. So waiting for a sign of life before the wipe only moves the loss to the commoner fault.
 It cannot happen while TLS passes through the proxy, since a device that has left finishes no handshake.
+
+So it is a term of the promises that the last call wins. `the_call_that_reaches_a_broker_last_has_the_session_although_a_proxy_has_held_it_back` asserts it.

@@ -6,9 +6,6 @@ Independent tests and checks saw each of these once or twice, or found it by rea
 
 - One publish at QoS 2 of about 7,000 was stored twice in each of two runs of hand-overs. It fits Paho's own fault.
 - In 5 of 322 histories, a batched message came again just after its ack had committed, perhaps through a reconnection.
-- After a topic is made again, a share's acked messages can come again.
-- Retained messages that are still owed at an `UNSUBSCRIBE` come at the next `SUBSCRIBE`.
-- A share does not queue a message that was published at QoS 0.
 - A forced deletion of a namespace with one connected device answered 409 in 34 of 48 tries.
 - `ShardStuck` blames storage nodes when the cause is an object in the bucket.
 
