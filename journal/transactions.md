@@ -60,5 +60,5 @@ The simulator sends no cumulative ack in a transaction, and the promise check bi
 - **Go cannot end a transaction in which an ack has failed**, so each conflict held a topic's consumers until the timeout. The broker now aborts it.
 - **Our own example billed twice.** Java's consumer of several partitions drops the transaction from a cumulative ack. The example now acks singly, and a Failover consumer waits at a held message to keep its order.
 - We expected Go's ack of a batch to name its own messages. It names every one that it has ever acked, aborted ones too, so only the newest counts.
-  [Its plain acks do the same](bugs/gos-plain-ack-covers-an-aborted-one.md), so they spare what a transaction has named.
+  [Its plain acks do the same](bugs/gos-plain-ack-covers-an-aborted-one.md), so a subscription refuses them once it has seen a transaction.
 - A Failover consumer that had become a standby went on holding what it had queued, so a redeployment billed out of order. Its acks are now refused: 0 of 22 redeployments broke the order, against 5 of 19.

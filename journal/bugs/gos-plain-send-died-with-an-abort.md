@@ -6,10 +6,10 @@
 
 **Cause.** A Go producer that batches leaves the last transaction's ID on all its later batches. Only a batch of several messages was refused for that. A plain batch of one is the same, byte for byte, as the transaction's next message would be. After a commit the ID is taken off, so a resend no longer matched what was stored.
 
-**Fix.** Only the first such batch that a topic gets of a transaction is surely its own. A later one is refused while the transaction is open, unless it is a resend or its producer has `unmixed-batches`. The client goes on resending it, so a plain message is stored once the commit has come.
+**Fix.** A labelled batch is refused unless its transaction has committed, or it has one message and its producer has `unmixed-batches`. The producer fails its pending sends at once, with an error that names `DisableBatching`.
 
-**Cost.** A Go program that sends several messages to one topic in a transaction must set `DisableBatching`, as the manual said already. The transaction tests of Go's own suite do not, so their namespace is given `unmixed-batches`.
+**The first fix** believed the first labelled batch that a topic got of a transaction, since that is what made the client take up the label. But the transaction's own send can time out, or fail at a backlog limit, before the present owner has seen it. The next plain batch then passed for it, and was lost with the abort.
 
-**What is left.** If the transaction's own send times out, or fails at a backlog limit, before the present owner has seen it, the next plain batch passes for it. Refusing first batches too would close that, and would stop every batching Go producer's transactions.
+**Cost.** A Go program that sends in transactions must set `DisableBatching`, as the manual said already. The transaction tests of Go's own suite do not, so their namespace is given `unmixed-batches`.
 
-**Tests.** `a_later_batch_that_names_an_open_transaction_may_be_plain_and_waits_for_the_commit` and `a_batch_behind_a_refused_one_of_the_transaction_may_be_plain_too`.
+**Tests.** `a_batch_that_names_a_transaction_may_be_plain_and_so_is_never_lost_to_the_abort`, and the case `transactions/go-plain-behind-a-label`.

@@ -59,6 +59,10 @@ def go_plain_after_commit(folder):
     return scripted(folder, GO, "plain-after-commit")
 
 
+def go_plain_behind_a_label(folder):
+    return scripted(folder, GO, "plain-behind-a-label")
+
+
 def go_mixed_batch(folder):
     return scripted(folder, GO, "mixed-batch")
 
@@ -258,6 +262,7 @@ def go_bills_a_million_once(folder):
 CASES = by_name(
     go_aborted_is_not_delivered,
     go_plain_after_commit,
+    go_plain_behind_a_label,
     go_mixed_batch,
     go_aborted_joins_a_plain_batch,
     go_aborted_joins_a_batch_without_a_timeout,

@@ -4,7 +4,7 @@
 //! open, which also tells the coordinator of it. None of this is stored: a successor finds the transactions in its
 //! topics, and asks again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use budget::Charge;
@@ -31,10 +31,6 @@ pub struct Participant {
     pub shares: BTreeMap<TransactionId, Share>,
     /// For some producers, a send that waits, and all that they have asked since.
     pub queues: BTreeMap<Address, VecDeque<Queued>>,
-    /// Those of them whose first send waits for that of a transaction which has been announced.
-    pub suspects: BTreeSet<Address>,
-    /// When to forget each announcement that has outlived its transaction, soonest first.
-    pub lingering: VecDeque<(Time, LedgerId, TransactionId)>,
     /// The questions about a topic's end that wait for word of every transaction which could move it.
     pub questions: Vec<Question>,
     /// The index of each coordinator that the shard has, and the topic that stands for it.
@@ -59,8 +55,6 @@ pub struct Share {
     pub ledgers: SmallVec<[LedgerId; 2]>,
     /// How many of its entries are appended and not confirmed.
     pub unconfirmed: u32,
-    /// The topics for which this owner has appended or refused a [doubtful](Membership::is_doubtful) send of it.
-    pub labelled: SmallVec<[LedgerId; 2]>,
     /// Whether the coordinator is to hear that its commit is saved.
     pub owes_report: bool,
     /// The producers whose queues begin with a send of it.
@@ -130,18 +124,8 @@ impl Membership {
 
 impl Participant {
     pub fn new(owner: GenerationId) -> Self {
-        let (shares, queues, suspects, lingering, questions, coordinators) = Default::default();
-        Self {
-            owner,
-            serial: 0,
-            shares,
-            queues,
-            suspects,
-            lingering,
-            questions,
-            coordinators,
-            tick_at: Time::NEVER,
-        }
+        let (shares, queues, questions, coordinators) = Default::default();
+        Self { owner, serial: 0, shares, queues, questions, coordinators, tick_at: Time::NEVER }
     }
 
     /// The shard's part in a transaction, which begins now if it has none.
@@ -156,7 +140,6 @@ impl Participant {
             asked_at: now.time,
             ledgers: SmallVec::new(),
             unconfirmed: 0,
-            labelled: SmallVec::new(),
             owes_report: false,
             producers: SmallVec::new(),
             acks: Vec::new(),

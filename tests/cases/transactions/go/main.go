@@ -25,7 +25,7 @@ func main() {
 	}))
 	map[string]func(){
 		"work": work, "aborted": aborted, "plain-after-commit": plainAfterCommit, "mixed-batch": mixedBatch, "batch-acks": batchAcks,
-		"conflict": conflict, "mixed-acks": mixedAcks,
+		"conflict": conflict, "plain-behind-a-label": plainBehindALabel, "mixed-acks": mixedAcks,
 		"joins-plain-batch": func() { joinsPlainBatch(0) }, "joins-patient-batch": func() { joinsPlainBatch(-1) },
 		"without-indexes": withoutIndexes, "chunks-twice": chunksTwice, "chunks-without-a-broker": chunksWithoutABroker,
 	}[os.Args[1]]()
@@ -124,19 +124,45 @@ func bill(taken []pulsar.Message, scans pulsar.Consumer, producer pulsar.Produce
 }
 
 func aborted() {
-	for _, isUnbatched := range []bool{true, false} {
-		producer := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices", DisableBatching: isUnbatched}))
-		first, second := begin(), begin()
-		must(producer.Send(ever, message("aborted", first)))
-		must(producer.Send(ever, message("committed", second)))
-		succeed(first.Abort(ever))
-		succeed(second.Commit(ever))
-	}
-	verdict(invoices(), "committed", "committed", "end")
+	producer := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices", DisableBatching: true}))
+	first, second := begin(), begin()
+	must(producer.Send(ever, message("aborted", first)))
+	must(producer.Send(ever, message("committed", second)))
+	succeed(first.Abort(ever))
+	succeed(second.Commit(ever))
+	verdict(invoices(), "committed", "end")
 }
 
+// What became of a send. Only a failure that names its remedy counts as a refusal.
+func outcome(_ pulsar.MessageID, err error) string {
+	if err == nil {
+		return "stored"
+	} else if strings.Contains(err.Error(), "DisableBatching") {
+		return "refused"
+	}
+	return err.Error()
+}
+
+// A producer that batches leaves a transaction's label on its later batches, so the abort would lose the plain message.
+func plainBehindALabel() {
+	options := pulsar.ProducerOptions{Topic: "invoices", SendTimeout: -1, DisableBatching: isControl}
+	producer, transaction := must(client.CreateProducer(options)), begin()
+	producer.Send(ever, message("aborted", transaction))
+	plain := outcome(producer.Send(ever, message("plain", nil)))
+	// The client may not abort a transaction in which a send has failed.
+	fmt.Println("DO abort")
+	fmt.Scanln()
+	if plain == "refused" {
+		options.DisableBatching = true
+		must(must(client.CreateProducer(options)).Send(ever, message("plain", nil)))
+	}
+	verdict(invoices(), "plain", "end")
+}
+
+// This producer has said that it mixes nothing, and so may keep its batches of one.
 func plainAfterCommit() {
-	producer, transaction := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices"})), begin()
+	options := pulsar.ProducerOptions{Topic: "invoices", Properties: map[string]string{"unmixed-batches": "true"}}
+	producer, transaction := must(client.CreateProducer(options)), begin()
 	must(producer.Send(ever, message("committed", transaction)))
 	succeed(transaction.Commit(ever))
 	must(producer.Send(ever, message("plain", nil)))
@@ -156,9 +182,9 @@ func joinsPlainBatch(timeout time.Duration) {
 		// The client will not abort a transaction in which a send has failed.
 		fmt.Println("DO abort")
 		fmt.Scanln()
-		producer.SendAsync(ever, message("plain", nil), func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
+		must(producer.Send(ever, message("plain", nil)))
 	}
-	// The producer goes on, with its batches.
+	// The producer goes on, with its batches of one.
 	producer.SendAsync(ever, message("later", nil), func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
 	succeed(producer.FlushWithCtx(ever))
 	verdict(invoices(), "plain", "later", "end")
@@ -226,7 +252,7 @@ func conflict() {
 	must(must(client.CreateProducer(pulsar.ProducerOptions{Topic: "scans"})).Send(ever, message("scan", nil)))
 	scan, first, second := must(consumer.Receive(ever)), begin(), begin()
 	succeed(consumer.AckWithTxn(scan, first))
-	must(must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices"})).Send(ever, message("twice", second)))
+	must(must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices", DisableBatching: true})).Send(ever, message("twice", second)))
 	verdict(append([]string{fmt.Sprint(consumer.AckWithTxn(scan, second) != nil)}, invoices()...), "true", "end")
 }
 
@@ -248,7 +274,9 @@ func mixedAcks() {
 		consumer, transaction := must(client.Subscribe(options)), begin()
 		succeed(consumer.AckWithTxn(must(consumer.Receive(ever)), transaction))
 		succeed(transaction.Abort(ever))
-		succeed(consumer.Ack(must(consumer.Receive(ever))))
+		if err := consumer.Ack(must(consumer.Receive(ever))); err != nil && !strings.Contains(err.Error(), "AckWithTxn") {
+			panic(err)
+		}
 		consumer.Close()
 		consumer = must(client.Subscribe(options))
 		scan := must(consumer.Receive(ever))

@@ -643,15 +643,16 @@ fn go_can_ack_a_tables_message_in_a_transaction() {
 }
 
 #[test]
-fn gos_plain_ack_spares_an_aborted_message_of_a_tables_batch() {
+fn gos_plain_ack_covers_no_aborted_message_of_a_tables_batch() {
     let (mut rig, ids) = go_reads_a_table_of("a1,b1");
     let (id, mut first) = (rig.begin(), ack(&ids));
     first.ids[0].ack_set = vec![0b10];
     rig.ask_all(A, ack_in(id, first));
     rig.end(id, Ending::Abort).unwrap();
-    rig.ask(A, ack(&ids));
+    rig.heard(A);
+    assert_eq!(error_in(&rig.ask(A, ack(&ids))), Some(ServerError::NotAllowed));
     rig.disconnect(A);
-    assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive))), ["a1"]);
+    assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive))), ["a1", "b1"]);
 }
 
 #[test]

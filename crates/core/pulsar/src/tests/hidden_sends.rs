@@ -11,7 +11,6 @@ use super::transactions::send_in;
 
 /// The id of the request that announces a topic.
 const ANNOUNCEMENT: u64 = 100;
-const FAILS_SENDS: Option<ServerError> = Some(ServerError::ProducerFailedByQuota);
 
 impl Rig {
     fn greet_as_go(&mut self, client: ClientId) {
@@ -31,17 +30,26 @@ impl Rig {
         error_in(&self.ask_all(client, Producer { epoch: request_id, request_id, ..producer("p") }))
     }
 
-    fn pass_seconds(&mut self, seconds: u64) {
-        for _ in 0..seconds {
-            self.pass(1000);
+    /// Whether the producer at `client` is sent away for this send, told why its sends fail, and then let back in.
+    fn fails(&mut self, client: ClientId, send: Frame) -> bool {
+        if !self.ask_all(client, send).iter().any(|command| matches!(command, Command::CloseProducer(_))) {
+            return false;
         }
+        self.disconnect(client);
+        self.shared.connections.on_closed(client);
+        self.greet_as_go(client);
+        let heard = self.ask_all(client, Producer { epoch: 1, ..producer("p") });
+        assert_eq!(error_in(&heard), Some(ServerError::ProducerFailedByQuota));
+        assert!(format!("{heard:?}").contains("DisableBatching"), "{heard:?}");
+        assert_eq!(self.return_as(client, 2), None);
+        true
     }
 }
 
 fn with_gos_producer() -> Rig {
     let mut rig = Rig::new();
     rig.greet_as_go(A);
-    rig.produce(A, Producer { request_id: ANNOUNCEMENT / 2, ..producer("p") });
+    rig.produce(A, producer("p"));
     rig
 }
 
@@ -50,184 +58,119 @@ fn batch(number: u64, size: u32) -> Frame {
 }
 
 #[test]
-fn a_batch_that_may_have_an_announced_message_fails_even_after_an_abort_or_a_takeover() {
-    for (aborts, crashes) in [(false, false), (true, false), (false, true), (true, true)] {
-        let mut rig = with_gos_producer();
-        let id = rig.announce();
-        if aborts {
-            rig.end(id, Ending::Abort).unwrap();
-            rig.pass(500);
+fn a_batch_that_may_have_an_announced_message_fails_whatever_has_happened_since() {
+    for ending in [None, Some(Ending::Abort), Some(Ending::Commit)] {
+        for crashes in 0..3 {
+            let mut rig = with_gos_producer();
+            let id = rig.announce();
+            if let Some(ending) = ending {
+                rig.end(id, ending).unwrap();
+            }
+            for _ in 0..crashes {
+                rig.crash();
+                assert_eq!(rig.return_as(A, 1), None);
+            }
+            for _ in 0..100 {
+                rig.pass(1000);
+            }
+            assert!(rig.fails(A, batch(0, 2)));
+            assert!(rig.fails(A, batch(2, 2)), "so does the next");
+            assert!(!rig.fails(A, batch(4, 1)), "a batch of one is plain");
+            assert_eq!(rig.stored(), [4]);
         }
-        if crashes {
-            rig.crash();
-            assert_eq!(rig.return_as(A, ANNOUNCEMENT + 1), None);
-        }
-        rig.pass_seconds(10);
-        rig.tell(A, batch(0, 2));
-        rig.pass_seconds(6);
-        assert!(rig.heard(A).iter().any(|command| matches!(command, Command::CloseProducer(_))));
-        // The first refusal is lost with its connection.
-        for client in [ClientId(10), ClientId(11)] {
-            assert_eq!(rig.return_as(client, ANNOUNCEMENT + 2), FAILS_SENDS);
-        }
-        assert_eq!(rig.return_as(ClientId(11), ANNOUNCEMENT + 3), None);
-        rig.ask_all(ClientId(11), batch(2, 2));
-        assert_eq!(rig.stored(), [2]);
     }
 }
 
 #[test]
-fn a_plain_batch_waits_only_for_the_sends_that_were_announced_before_it() {
+fn a_producer_that_never_hears_of_the_failure_is_told_again() {
     let mut rig = with_gos_producer();
-    rig.greet_as_go(B);
-    rig.produce(B, producer("unbatched"));
-    let id = rig.announce();
-    assert_eq!(rig.ask_all(A, batch(0, 2)), []);
-    rig.pass(1);
     rig.announce();
-    rig.ask_all(B, send_in(id, send("unbatched", 7)));
-    assert_eq!(rig.stored(), [7, 0]);
+    rig.ask_all(A, batch(0, 2));
+    rig.crash();
+    assert_eq!(rig.return_as(A, 1), None);
+    assert!(rig.fails(A, batch(0, 2)));
+    assert_eq!(rig.stored(), [0; 0]);
 }
 
 #[test]
-fn a_batch_under_the_label_of_a_committed_transaction_may_hide_a_message_too() {
+fn a_batch_that_was_stored_before_the_announcement_gets_its_receipt_when_it_is_resent() {
     let mut rig = with_gos_producer();
-    let [open, committed] = [0, 1].map(|number| {
-        let id = rig.announce();
-        rig.ask_all(A, send_in(id, batch(number, 1)));
-        id
-    });
-    rig.end(committed, Ending::Commit).unwrap();
-    rig.ask_all(A, send_in(committed, batch(2, 2)));
-    assert_eq!(rig.stored(), [0, 1]);
-    rig.end(open, Ending::Commit).unwrap();
-    rig.pass(100);
-    assert_eq!(rig.stored(), [0, 1, 2]);
+    rig.ask_all(A, batch(0, 2));
+    rig.announce();
+    rig.crash();
+    assert_eq!(rig.return_as(A, 1), None);
+    let heard = rig.ask_all(A, batch(0, 2));
+    assert!(matches!(heard[0], Command::SendReceipt(_)), "{heard:?}");
+    assert_eq!(rig.stored(), [0]);
 }
 
 #[test]
-fn a_worker_that_dies_after_its_announcement_fails_no_batch_that_cannot_be_its_own() {
-    for excuse in ["java", "property", "new", "counter", "late", "no transactions", "older client"] {
+fn an_announcement_fails_no_batch_that_cannot_hide_a_message() {
+    for excuse in ["java", "property", "namespace", "subject", "topic"] {
         let mut rig = Rig::new();
-        let mut client = A;
         if excuse != "java" {
             rig.greet_as_go(A);
         }
         let value = (excuse == "property").to_string();
         let properties = vec![KeyValue { key: "unmixed-batches".into(), value }];
-        let request_id = match excuse {
-            "no transactions" => 3,
-            "older client" => ANNOUNCEMENT + 1,
-            _ => ANNOUNCEMENT / 2,
-        };
-        rig.produce(A, Producer { request_id, properties, ..producer("p") });
-        let id = rig.announce();
-        match excuse {
-            "new" => drop(rig.produce(A, producer("p"))),
-            "counter" => {
-                rig.tell(A, batch(0, 2));
-                rig.pass_seconds(4);
-                client = B;
-                assert_eq!(rig.return_as(B, ANNOUNCEMENT - 1), None);
-            }
-            "late" => {
-                rig.end(id, Ending::Abort).unwrap();
-                rig.pass_seconds(92);
-                rig.crash();
-                assert_eq!(rig.return_as(A, ANNOUNCEMENT + 1), None);
-            }
-            _ => {}
+        rig.produce(A, Producer { properties, ..producer("p") });
+        let id = rig.begin();
+        rig.greet_as_go(C);
+        if excuse == "subject" {
+            rig.shared.connections.on_authenticated(C, "another".into());
         }
-        rig.ask_all(client, batch(0, 2));
+        let topic = if excuse == "topic" { "another" } else { TOPIC };
+        let call = rig.shared.complete_call(C, ANNOUNCEMENT, Call::AddTopics(id.number, vec![topic.into()]));
+        assert_eq!(rig.call("", call), Ok(id.number));
+        rig.shared.policies.set_unmixed_batches(&"public/default".into(), excuse == "namespace");
+        assert!(!rig.fails(A, batch(0, 2)), "{excuse}");
         assert_eq!(rig.stored(), [0], "{excuse}");
     }
 }
 
 #[test]
-fn a_producer_that_has_named_a_transaction_once_may_hide_its_next_message() {
-    // A delayed message is sent alone, and batches by key do not keep their label.
-    for first in [send("p", 0), batch(0, 1)] {
-        let mut rig = with_gos_producer();
-        let id = rig.announce();
-        rig.ask_all(A, send_in(id, first));
-        rig.tell(A, batch(1, 2));
-        rig.pass_seconds(4);
-        assert_eq!(rig.stored(), [0]);
-        assert_eq!(rig.return_as(B, ANNOUNCEMENT + 1), FAILS_SENDS);
-    }
-}
-
-/// Its request ids are those that the announcer's own producer would have.
-#[test]
-#[should_panic(expected = "the plain batch is not stored")]
-fn known_issue_a_send_that_is_announced_and_never_made_fails_no_other_clients_batch() {
+fn a_batch_under_the_label_of_a_committed_transaction_is_judged_as_a_plain_one() {
     let mut rig = with_gos_producer();
-    rig.announce();
-    rig.tell(A, batch(0, 2));
-    rig.pass_seconds(4);
-    assert_eq!(rig.stored(), [0], "the plain batch is not stored");
-}
-
-#[test]
-fn a_plain_batch_outwaits_a_worker_that_is_stuck_at_the_last_owner() {
-    let mut rig = with_gos_producer();
-    rig.greet_as_go(B);
-    rig.produce(B, producer("unbatched"));
-    rig.crash();
-    assert_eq!(rig.return_as(A, ANNOUNCEMENT + 1), None);
     let id = rig.announce();
-    rig.tell(A, batch(0, 2));
-    rig.pass_seconds(8);
-    rig.produce(B, Producer { epoch: 1, ..producer("unbatched") });
-    rig.ask_all(B, send_in(id, send("unbatched", 7)));
-    assert_eq!(rig.stored(), [7, 0]);
-}
-
-fn is_refused(heard: &[Command]) -> bool {
-    matches!(heard.first(), Some(Command::SendError(error)) if error.message.contains("DisableBatching"))
+    rig.end(id, Ending::Commit).unwrap();
+    assert!(!rig.fails(A, send_in(id, batch(0, 1))));
+    assert!(rig.fails(A, send_in(id, batch(1, 2))));
+    assert_eq!(rig.stored(), [0]);
 }
 
 #[test]
-fn a_later_batch_that_names_an_open_transaction_may_be_plain_and_waits_for_the_commit() {
-    for takes_over in [false, true] {
+fn a_producer_that_has_named_a_transaction_in_a_send_of_its_own_may_hide_its_next_message() {
+    let mut rig = with_gos_producer();
+    let id = rig.announce();
+    // A delayed message is sent alone.
+    assert!(!rig.fails(A, send_in(id, send("p", 0))));
+    assert!(rig.fails(A, batch(1, 2)));
+    assert_eq!(rig.stored(), [0]);
+}
+
+/// The transaction's own message may have failed in the client, which leaves the label on the next batch all the same.
+#[test]
+fn a_batch_that_names_a_transaction_may_be_plain_and_so_is_never_lost_to_the_abort() {
+    for (size, is_aborted) in [(1, false), (2, false), (1, true)] {
         let mut rig = with_gos_producer();
         let id = rig.announce();
-        rig.ask_all(A, send_in(id, batch(0, 1)));
-        if takes_over {
-            rig.crash();
-            assert_eq!(rig.return_as(A, 1), None);
-            assert!(!is_refused(&rig.ask_all(A, send_in(id, batch(0, 1)))), "a resend is no later batch");
-            rig.pass(100);
+        if is_aborted {
+            rig.end(id, Ending::Abort).unwrap();
         }
-        let heard = rig.ask_all(A, send_in(id, batch(1, 1)));
-        assert!(is_refused(&heard), "{heard:?}");
-        assert_eq!(rig.stored(), [0]);
-        rig.end(id, Ending::Commit).unwrap();
-        assert_eq!(rig.return_as(B, 2), None);
-        rig.ask_all(B, send_in(id, batch(1, 1)));
-        rig.pass_seconds(1);
-        assert_eq!(rig.stored(), [0, 1]);
+        assert!(rig.fails(A, send_in(id, batch(1, size))));
+        assert_eq!(rig.stored(), [0; 0]);
     }
 }
 
 #[test]
-fn a_batch_behind_a_refused_one_of_the_transaction_may_be_plain_too() {
-    let mut rig = with_gos_producer();
-    let id = rig.begin();
-    assert!(is_refused(&rig.ask_all(A, send_in(id, batch(0, 2)))));
-    assert_eq!(rig.return_as(B, 1), None);
-    let heard = rig.ask_all(B, send_in(id, batch(2, 1)));
-    assert!(is_refused(&heard), "{heard:?}");
-}
-
-#[test]
-#[should_panic(expected = "a plain message has a receipt, and is void")]
-fn known_issue_a_plain_batch_outlives_the_abort_of_a_transaction_whose_send_never_came() {
-    let mut rig = with_gos_producer();
+fn a_producer_that_sends_only_in_transactions_may_keep_its_batches_of_one() {
+    let mut rig = Rig::new();
+    rig.shared.policies.set_unmixed_batches(&"public/default".into(), true);
+    rig.greet_as_go(A);
+    rig.produce(A, producer("p"));
     let id = rig.announce();
-    let heard = rig.ask_all(A, send_in(id, batch(1, 1)));
-    rig.end(id, Ending::Abort).unwrap();
-    rig.consume(B, reader(pulsar_wire::MessageId::EARLIEST), 10);
-    let is_delivered = rig.heard(B).iter().any(|command| matches!(command, Command::Message(_)));
-    assert!(is_refused(&heard) || is_delivered, "a plain message has a receipt, and is void");
+    assert!(!rig.fails(A, send_in(id, batch(0, 1))));
+    assert!(!rig.fails(A, send_in(id, batch(1, 1))));
+    assert!(rig.fails(A, send_in(id, batch(2, 2))), "its second message may be another transaction's");
+    assert_eq!(rig.stored(), [0, 1]);
 }

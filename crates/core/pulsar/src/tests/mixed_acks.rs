@@ -1,6 +1,6 @@
 //! An application of Go's that acks some messages of a batch plainly, and others in transactions.
 
-use pulsar_wire::{Ack, AckId, Connect, MessageId, SubType};
+use pulsar_wire::{Ack, AckId, AckType, CloseConsumer, Connect, MessageId, SubType};
 use rand::{RngExt, SeedableRng};
 use topics::transactions::{Ending, TransactionId};
 
@@ -46,6 +46,8 @@ struct Application {
     gathers: bool,
     /// The messages that it has committed, or acked plainly.
     done: i64,
+    /// Those of them that the broker has confirmed, and so must never send again.
+    confirmed: i64,
 }
 
 impl Application {
@@ -58,7 +60,7 @@ impl Application {
         rig.ask_all(B, ack_in(id, ack(&earlier)));
         rig.end(id, Ending::Commit).unwrap();
         let batch = rig.fill_with(1, |_, metadata| metadata.batch_size = Some(messages))[0];
-        Self { rig, batch, all: (1 << messages) - 1, kind, gathers, done: 0 }
+        Self { rig, batch, all: (1 << messages) - 1, kind, gathers, done: 0, confirmed: 0 }
     }
 
     fn ack_of(&self, messages: i64) -> Ack {
@@ -75,6 +77,14 @@ impl Application {
         (self.rig.shared.stats().transaction_conflicts == conflicts).then_some(id)
     }
 
+    /// Returns whether a plain ack that names these messages has its receipt.
+    fn ack_plainly(&mut self, messages: i64) -> bool {
+        self.rig.exchange();
+        self.rig.heard(B);
+        let ack = Ack { request_id: Some(9), ..self.ack_of(messages) };
+        error_in(&self.rig.ask_all(B, ack)).is_none()
+    }
+
     fn reconnect(&mut self, step: Step) {
         self.rig.exchange();
         if step == Step::Crash {
@@ -88,7 +98,7 @@ impl Application {
     }
 
     fn work_through(&mut self, delivery: impl Iterator<Item = (i64, Step)>) {
-        let (mut sum, mut gathered, mut open, mut has_failed) = (0, 0, Vec::new(), false);
+        let (mut sum, mut gathered, mut open) = (0, 0, Vec::new());
         for (message, step) in delivery {
             sum |= message;
             match step {
@@ -97,19 +107,20 @@ impl Application {
                     if self.gathers && sum != self.all {
                         gathered |= message;
                     } else {
-                        self.rig.tell(B, self.ack_of(sum));
+                        self.confirmed |= if self.ack_plainly(sum) { message } else { 0 };
                         gathered = 0;
                     }
                 }
                 Step::Crash | Step::Cut => self.reconnect(step),
                 _ => match (self.hold(sum), step) {
-                    (None, _) => has_failed = true,
+                    (None, _) => {}
                     (Some(id), Step::AbortLater) => open.push(id),
                     (Some(id), Step::Abort) => self.rig.end(id, Ending::Abort).unwrap(),
                     (Some(id), _) => {
                         self.rig.end(id, Ending::Commit).unwrap();
-                        assert_eq!(self.done & message, 0, "it is committed twice");
+                        assert_eq!(self.confirmed & message, 0, "it is committed twice");
                         self.done |= message;
+                        self.confirmed |= message;
                     }
                 },
             }
@@ -120,23 +131,30 @@ impl Application {
         for id in open {
             self.rig.end(id, Ending::Abort).unwrap();
         }
-        if has_failed {
-            self.rig.tell(B, redeliver(&[self.batch]));
-        }
+    }
+
+    /// Reconnects, and returns the messages that it is then offered. All others must be ones that it has dealt with.
+    fn offered_again(&mut self) -> i64 {
+        self.reconnect(Step::Cut);
+        self.rig.pass(3_000);
+        let deliveries = self.rig.messages(B);
+        let offered = deliveries.last().map_or(0, |(_, it)| it.ack_set.first().copied().unwrap_or(self.all));
+        assert_eq!(offered | self.done, self.all, "a message is lost");
+        assert_eq!(offered & self.confirmed, 0, "a confirmed ack is forgotten");
+        offered
     }
 
     /// Returns whether every message has been dealt with, and nothing is left unacked.
     fn finishes(mut self, plans: [[Step; 2]; 3], order: [usize; 3]) -> bool {
-        for round in 0..8 {
-            self.rig.pass(3_000);
-            for (_, delivery) in self.rig.messages(B) {
-                let offered = delivery.ack_set.first().copied().unwrap_or(self.all);
-                let order = if round == 0 { order } else { [0, 1, 2] };
-                let steps = order.into_iter().map(|index| (1 << index, plans[index][round.min(1)]));
-                self.work_through(steps.filter(|(message, _)| offered & message != 0));
-            }
+        for round in 0..5 {
+            // A gathered ack of several messages is refused each time.
+            self.gathers &= round < 2;
+            let offered = self.offered_again();
+            let order = if round == 0 { order } else { [0, 1, 2] };
+            let steps = order.into_iter().map(|index| (1 << index, plans[index][round.min(1)]));
+            self.work_through(steps.filter(|(message, _)| offered & message != 0));
         }
-        self.done == self.all && self.rig.inspect().subscriptions[0].backlog == 0
+        self.offered_again() == 0 && self.rig.inspect().subscriptions[0].backlog == 0
     }
 }
 
@@ -174,23 +192,24 @@ fn no_message_is_lost_or_comes_for_ever_however_often_transactions_fail() {
         let kind = if random.random() { SubType::Shared } else { SubType::Exclusive };
         let mut application = Application::new(kind, random.random(), 8);
         let mut plain: i64 = random.random();
-        for _ in 0..60 {
-            application.rig.pass(200);
-            for (_, delivery) in application.rig.messages(B) {
-                let offered = delivery.ack_set.first().copied().unwrap_or(application.all);
-                if random.random_ratio(1, 4) {
-                    // The application gives up on billing a message.
-                    plain |= 1 << random.random_range(0..8);
-                }
-                let step = |message| match random.random_range(0..4) {
-                    _ if plain & message != 0 => (message, Step::Plain),
-                    0 => (message, Step::Abort),
-                    1 => (message, Step::AbortLater),
-                    _ => (message, Step::Commit),
-                };
-                let messages = (0..8).map(|index| 1 << index).filter(|message| offered & message != 0);
-                application.work_through(messages.map(step));
+        for round in 0..60 {
+            application.gathers &= round < 30;
+            let offered = application.offered_again();
+            if offered == 0 {
+                break;
             }
+            if random.random_ratio(1, 4) {
+                // The application gives up on billing a message.
+                plain |= 1 << random.random_range(0..8);
+            }
+            let step = |message| match random.random_range(0..4) {
+                _ if plain & message != 0 => (message, Step::Plain),
+                0 => (message, Step::Abort),
+                1 => (message, Step::AbortLater),
+                _ => (message, Step::Commit),
+            };
+            let messages = (0..8).map(|index| 1 << index).filter(|message| offered & message != 0);
+            application.work_through(messages.map(step));
         }
         assert_eq!(application.rig.inspect().subscriptions[0].backlog, 0, "seed {seed}");
         assert_eq!(application.done, application.all, "seed {seed}");
@@ -198,12 +217,38 @@ fn no_message_is_lost_or_comes_for_ever_however_often_transactions_fail() {
 }
 
 #[test]
-fn a_plain_ack_that_is_spared_gets_no_receipt() {
+fn the_refusal_of_a_plain_ack_names_its_remedy_and_outlives_consumers_and_owners() {
     let mut application = Application::new(SubType::Shared, false, 3);
-    application.reconnect(Step::Crash);
+    application.rig.ask_all(B, CloseConsumer { request_id: 7, ..Default::default() });
+    application.rig.pass(3_600_000);
+    for _ in 0..2 {
+        application.reconnect(Step::Crash);
+    }
     application.rig.heard(B);
-    let second = application.ack_of(0b011);
-    assert!(error_in(&application.rig.ask(B, second)).is_some());
+    let heard = application.rig.ask_all(B, application.ack_of(0b011));
+    assert!(format!("{heard:?}").contains("AckWithTxn"), "{heard:?}");
+    assert_eq!(application.offered_again(), 0b111);
+}
+
+#[test]
+fn a_plain_ack_is_believed_if_it_names_one_message_or_is_another_clients() {
+    let mut application = Application::new(SubType::Shared, false, 3);
+    assert!(application.ack_plainly(0b010));
+    let unbatched = application.rig.fill(1);
+    application.rig.heard(B);
+    assert_eq!(error_in(&application.rig.ask_all(B, ack(&unbatched))), None);
+    application.rig.consume(C, subscribe(SubType::Shared), 0);
+    assert_eq!(error_in(&application.rig.ask_all(C, application.ack_of(0b111))), None);
+    assert_eq!(application.rig.inspect().subscriptions[0].backlog, 0);
+}
+
+#[test]
+fn a_cumulative_ack_covers_no_later_message_whose_transaction_was_aborted() {
+    let mut application = Application::new(SubType::Exclusive, false, 2);
+    application.work_through([(0b10, Step::Abort)].into_iter());
+    let of_the_first = Ack { ack_type: AckType::Cumulative.into(), ..application.ack_of(0b11) };
+    application.rig.ask_all(B, of_the_first);
+    assert_eq!(application.offered_again(), 0b11);
 }
 
 /// Only a refusal may abort it. The simulator cannot tell the two apart once the connection has gone.
@@ -225,8 +270,7 @@ fn a_transaction_of_gos_outlives_a_connection_that_ends_before_a_held_ack_is_ans
 /// The first message's ack in a transaction is lost with the broker. A worker sits on that delivery, while another goes through
 /// the next out of order: it acks the last message, fails to bill the first, and acks the second.
 #[test]
-#[should_panic(expected = "it is never billed")]
-fn known_issue_gos_late_ack_from_before_a_takeover_covers_no_lost_one() {
+fn gos_late_ack_from_before_a_takeover_covers_no_lost_one() {
     let mut application = Application::new(SubType::Shared, false, 3);
     application.reconnect(Step::Crash);
     application.work_through([(0b100, Step::Plain), (0b001, Step::Abort), (0b010, Step::Plain)].into_iter());

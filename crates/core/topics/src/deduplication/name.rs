@@ -67,6 +67,8 @@ pub struct Name {
     pub(super) away_millis: Option<NonZeroU32>,
     /// Whether a producer has asked for it in vain since fingerprints last expired, and since it was last given out.
     pub(super) is_asked_for: bool,
+    /// Whether its producer has been sent away for an ambiguous batch, and has yet to be told to fail its sends.
+    pub(super) must_fail_sends: bool,
     pub(super) parting: Parting,
     /// Whether the history is all of one producer, which then closed itself. Only a producer that says that it is
     /// reconnecting can then have anything to resend.
@@ -112,6 +114,7 @@ impl Name {
             session: None,
             away_millis: None,
             is_asked_for: false,
+            must_fail_sends: false,
             parting: Parting::Plain,
             is_settled: false,
             is_unanswered: false,

@@ -22,6 +22,17 @@ impl Names {
         self.settle();
     }
 
+    /// Notes that the name's producer is being sent away for a batch that it must not resend.
+    pub fn fail_sends_at_return(&mut self, id: NameId) {
+        self.edit(id, |name| name.must_fail_sends = true);
+    }
+
+    /// Whether that has happened since the last call. If the client never hears of it, the batch comes again.
+    pub fn take_failure_of_sends(&mut self, text: &str, subject: &str) -> bool {
+        let name = self.find(text, subject).and_then(|id| self.all.get_mut(&id));
+        name.is_some_and(|name| std::mem::take(&mut name.must_fail_sends))
+    }
+
     /// A repeated attach is being answered, while the receipts of the chunks at `offsets` are held. Returns whether
     /// their copies will be recognised.
     pub fn expect_copies(&mut self, id: NameId, offsets: &[Offset]) -> bool {

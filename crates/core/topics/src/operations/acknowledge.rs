@@ -31,7 +31,7 @@ pub fn acknowledge(
         shard.agenda.wake(key.ledger);
         Err(RefusalKind::TryAgain.because("a seek has voided that ack, and the message will come again"))
     } else {
-        let verdict = if may_mix_acks { summed_acks::cut_down(shard, address, key, ack, cx) } else { Ok(()) };
+        let verdict = if may_mix_acks { summed_acks::sift(shard, address, key, ack, cx) } else { Ok(()) };
         apply_ack(shard, address, handle, key, ack, cx).and(verdict)
     };
     let Some(request_id) = ack.request_id else { return is_durable && outcome.is_ok() };

@@ -283,7 +283,7 @@ pub fn add_consumer(
         is_durable: subscription.durable,
         is_alone: subscription.consumers.is_empty() && !subscription.expected_clients.is_awaited(cx.now.time),
         end: chain.stored_end(),
-        in_hand: subscription.in_hand(chain.stored_end()),
+        floor: subscription.cursor.floor(),
     };
     subscription.quirks.on_join(&mut consumer.quirks, joining, cx.now.time);
     subscription.attach(consumer, kind);

@@ -5,7 +5,6 @@ use ledger::log::Log;
 use rand::RngExt;
 use records::SchemaVersion;
 
-use super::transactions::announcements::MAY_HIDE;
 use super::{blocked_attach, create, detach};
 use crate::api::{
     Access, Address, Attach, Counting, Event, Events, Handle, NAME_BYTES_MAX, ProducerAttached,
@@ -13,7 +12,7 @@ use crate::api::{
 };
 use crate::deduplication::{HashKey, Naming};
 use crate::log::Action;
-use crate::quirks::{Patience, Presence};
+use crate::quirks::{AMBIGUOUS_BATCH, Patience, Presence};
 use crate::settings::CLIENT_POLL;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Demand, Party, Producer, Shared};
@@ -133,12 +132,9 @@ pub fn admit_producer(
         detach::hang_up(shard, client, cx);
         return Err(RefusalKind::TryAgain.because("attach this producer on a new connection").into());
     }
-    if let Some(announcements) = &mut shard.table[ledger].announcements {
-        if request.reconnections == 0 {
-            announcements.on_first_attach(&text, cx.shared.connections.client(client));
-        } else if announcements.must_fail_sends(&text, client, attach.request_id) {
-            return Err(RefusalKind::BacklogFailsProducers.because(MAY_HIDE).into());
-        }
+    if shard.table[ledger].producers.names.take_failure_of_sends(&text, &subject) && request.reconnections > 0
+    {
+        return Err(RefusalKind::BacklogFailsProducers.because(AMBIGUOUS_BATCH).into());
     }
     let patience = cx.shared.connections.take_patience(address, request.reconnections);
     if patience == Patience::Lost {
@@ -195,7 +191,6 @@ pub fn admit_producer(
         is_returning,
         must_resume,
         has_unmixed_batches: request.has_unmixed_batches,
-        first_request: if reconnections == 0 { attach.request_id.try_into().unwrap_or(0) } else { 0 },
         presence,
     };
     Ok((ledger, producer))

@@ -14,7 +14,6 @@ use crate::api::transactions::{Ending, Note, Query, Status};
 use crate::api::{Address, Events};
 use crate::log::Action;
 use crate::participant::{Asker, Need, Share, TICK, WaitingAck};
-use crate::quirks::BatchFate;
 use crate::shard::Shard;
 use crate::shared::Context;
 
@@ -104,14 +103,6 @@ fn release_queue(shard: &mut Shard, address: Address, cx: &mut Context<impl Log,
             }
             return shard.participant(cx.log).share(need.id, cx.now).await_by(address);
         }
-        match announcements::judge_queued(shard, address, cx.now.time, cx.shared) {
-            BatchFate::Pass => {}
-            BatchFate::Wait => {
-                shard.participant(cx.log).suspects.insert(address);
-                return;
-            }
-            BatchFate::Fail => return detach::evict(shard, address, cx),
-        }
         let queued = shard.participant(cx.log).pop_queued(address);
         requests::carry_out(shard, address, queued.handle, queued.request, true, cx);
     }
@@ -140,14 +131,9 @@ fn release_questions(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>)
 /// Runs the timers of the shard's coordinators and of its part in transactions.
 pub fn tick(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     let now = cx.now.time;
-    announcements::expire(shard, cx);
-    for address in mem::take(&mut shard.participant(cx.log).suspects) {
-        release_queue(shard, address, cx);
-    }
     let participant = shard.participant(cx.log);
     participant.shares.retain(|_, share| !is_spent(share, now));
-    let is_idle =
-        participant.shares.is_empty() && participant.questions.is_empty() && participant.lingering.is_empty();
+    let is_idle = participant.shares.is_empty() && participant.questions.is_empty();
     participant.tick_at = if is_idle { Time::NEVER } else { now + TICK };
 
     let (mut due, mut stalled) = (Vec::new(), Vec::new());

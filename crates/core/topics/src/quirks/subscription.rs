@@ -7,13 +7,11 @@ use smol_str::SmolStr;
 
 use super::consumer::ConsumerQuirks;
 use super::kept_start::AbsentStart;
-use super::mixed_acks::MixedAcks;
 use super::packed_start::PackedStart;
 use super::sibling_seeks::OTHER_SEEKS;
 use super::skip_at_a_crash::SkipWatch;
 use super::stale_acks::{Bystanders, GATHERED_ACKS, StaleAcks};
 use crate::api::{Handle, MessageId};
-use crate::cursor::Cursor;
 use crate::entries::Offset;
 use crate::stored::{Host, QuirkRecord, SkipRisk, SubscriptionId};
 
@@ -36,8 +34,9 @@ pub struct SubscriptionQuirks {
     last_doubted: Option<Box<(SmolStr, u64)>>,
     absent_start: AbsentStart,
     skip_watch: SkipWatch,
-    mixed_acks: Option<Box<MixedAcks>>,
-    /// Whether the state ledger has yet to hear that it has that, or has it no longer.
+    /// Whether a client that sums the acks of a batch may have acked in a transaction.
+    may_mix_acks: bool,
+    /// Whether the state ledger has yet to hear of a change of that.
     is_mixing_unsaved: bool,
     pub packed_start: PackedStart,
 }
@@ -52,8 +51,8 @@ pub struct Joining<'a> {
     pub is_alone: bool,
     /// Where the topic ends.
     pub end: Offset,
-    /// Where the entries begin and end that applications may be working on.
-    pub in_hand: (Offset, Offset),
+    /// Its first unacked entry.
+    pub floor: Offset,
 }
 
 /// Its life.
@@ -71,7 +70,7 @@ impl SubscriptionQuirks {
             last_doubted: None,
             absent_start: AbsentStart::default(),
             skip_watch: SkipWatch::default(),
-            mixed_acks: None,
+            may_mix_acks: false,
             is_mixing_unsaved: false,
             packed_start: PackedStart::default(),
         }
@@ -88,10 +87,7 @@ impl SubscriptionQuirks {
     }
 
     pub fn on_join(&mut self, consumer: &mut ConsumerQuirks, joining: Joining, now: Time) {
-        let Joining { name, epoch, is_durable, is_alone, end, in_hand } = joining;
-        if let Some(mixed) = &mut self.mixed_acks {
-            mixed.on_join(self.has_lost_consumer, in_hand.0..in_hand.1);
-        }
+        let Joining { name, epoch, is_durable, is_alone, end, floor } = joining;
         if consumer.start().is_some() || is_alone {
             self.absent_start.set(consumer.start());
         }
@@ -105,7 +101,7 @@ impl SubscriptionQuirks {
         }
         if consumer.keeps_gathered_acks()
             && let Some(bystanders) = &mut self.bystanders
-            && self.stale_acks.are_possible(in_hand.0, end)
+            && self.stale_acks.are_possible(floor, end)
             && bystanders.on_join(now)
         {
             self.keep_quiet(GATHERED_ACKS, now);
@@ -123,9 +119,6 @@ impl SubscriptionQuirks {
     /// A consumer has been detached, for whatever reason.
     pub fn on_detach(&mut self) {
         self.has_lost_consumer = true;
-        if let Some(mixed) = &mut self.mixed_acks {
-            mixed.on_detach();
-        }
     }
 
     /// That was its own close. The subscription `had_lost_another` before, and still has others if it `has_consumers`.
@@ -133,7 +126,6 @@ impl SubscriptionQuirks {
         self.has_lost_consumer = had_lost_another && has_consumers;
         if !has_consumers {
             self.skip_watch.on_last_close();
-            self.is_mixing_unsaved |= self.mixed_acks.take_if(|_| !had_lost_another).is_some();
         }
     }
 
@@ -163,36 +155,15 @@ impl SubscriptionQuirks {
         self.skip_watch.on_ack(is_cumulative);
     }
 
-    /// Whether a client that sums the acks of a batch has acked in a transaction.
+    /// Whether a client that sums the acks of a batch may have acked in a transaction.
     #[inline]
     pub fn may_mix_acks(&self) -> bool {
-        self.mixed_acks.is_some()
+        self.may_mix_acks
     }
 
-    /// What is kept from then on.
-    pub fn watch_mixed_acks(&mut self) -> &mut MixedAcks {
-        self.is_mixing_unsaved |= self.mixed_acks.is_none();
-        self.mixed_acks.get_or_insert_default()
-    }
-
-    /// A consumer asks for these entries again.
-    pub fn on_nack(&mut self, offsets: &[Offset]) {
-        let Some(mixed) = &mut self.mixed_acks else { return };
-        for &offset in offsets {
-            mixed.on_nack(offset);
-        }
-    }
-
-    /// Whether a workaround counts on the redelivery of any of these entries.
-    pub fn needs_redelivery(&self, offsets: &[Offset]) -> bool {
-        self.mixed_acks.as_ref().is_some_and(|mixed| offsets.iter().any(|&offset| mixed.has_spared(offset)))
-    }
-
-    /// Forgets what it has kept of entries that are acked.
-    pub fn shrink(&mut self, cursor: &Cursor) {
-        if let Some(mixed) = &mut self.mixed_acks {
-            mixed.shrink(cursor);
-        }
+    /// Notes that such a client acks in transactions, or an operator's word that none does any longer.
+    pub fn set_mixing(&mut self, may_mix_acks: bool) {
+        self.is_mixing_unsaved |= std::mem::replace(&mut self.may_mix_acks, may_mix_acks) != may_mix_acks;
     }
 
     /// The first entry for which an ack without a receipt was made before a seek, and must be ignored.
@@ -298,7 +269,7 @@ impl SubscriptionQuirks {
     }
 
     pub fn load_mixing(&mut self, may_mix_acks: bool) {
-        self.mixed_acks = may_mix_acks.then(|| MixedAcks::inherited().into());
+        self.may_mix_acks = may_mix_acks;
     }
 
     pub fn load_skip_risk(&mut self, risk: SkipRisk) {

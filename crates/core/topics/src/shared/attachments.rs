@@ -62,8 +62,6 @@ pub struct Producer {
     pub must_resume: bool,
     /// Whether it has said that it puts no plain message into a transaction's batch.
     pub has_unmixed_batches: bool,
-    /// The id of the request that created it, or zero if it has reconnected since.
-    pub first_request: u32,
     pub presence: Presence,
 }
 

@@ -27,7 +27,7 @@ pub enum TransactionRecord {
     Coordinator(CoordinatorRecord),
     /// These entries end at an edge, and are all chunks that others follow.
     EarlyRow(Range<u64>),
-    /// A client has said that the transaction will send to this topic. With `None`, that no longer matters.
+    /// A client of Go's has said that a transaction will send to this topic. Only its subject matters, and `None` is ignored.
     Announced(TransactionId, Option<(Announcer, Sighting)>),
     /// The record of its ending may have been lost. If its coordinator does not know it, its entries are shown.
     Salvaged(TransactionId),
@@ -39,7 +39,7 @@ pub enum TransactionRecord {
     Keys(u64, Vec<u64>),
 }
 
-/// How sends have named a transaction that was announced. A later variant replaces an earlier one.
+/// How sends have named a transaction that was announced. Only release 0.1.0 acts on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Sighting {
     /// None has.

@@ -68,11 +68,6 @@ impl Holds {
         self.entries.values().flatten()
     }
 
-    /// No entry from here on is held.
-    pub fn end(&self) -> Offset {
-        self.entries.last_key_value().map_or(0, |(offset, _)| offset + 1)
-    }
-
     fn at(&self, offset: Offset) -> &[(TransactionId, Hold)] {
         self.entries.get(&offset).map_or(&[], |holds| holds)
     }

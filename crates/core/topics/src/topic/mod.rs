@@ -48,7 +48,7 @@ use crate::entries::{Entries, Offset, metadata_of};
 use crate::expected_clients::ExpectedClients;
 use crate::feed::{FeedPartition, Source, Translation};
 use crate::places::Places;
-use crate::quirks::{Announcements, Known};
+use crate::quirks::{Announcers, Known};
 use crate::sessions::Devices;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
 use crate::subscription::Fetcher;
@@ -84,8 +84,8 @@ pub struct Topic {
     pub entries: Entries,
     /// Only while some of its entries are undecided or void.
     pub withheld: Option<Box<Withheld>>,
-    /// Only while Go's transactions are about to send to it, or have.
-    pub announcements: Option<Box<Announcements>>,
+    /// Present once a client of Go's has announced a transaction to it.
+    pub announcers: Option<Box<Announcers>>,
     pub sizes: Sizes,
     pub producers: Producers,
     pub subscriptions: Subscriptions,
@@ -144,7 +144,7 @@ impl Topic {
             life: Life::Deleted,
             entries: Entries::default(),
             withheld: None,
-            announcements: None,
+            announcers: None,
             coordinator: None,
             devices: None,
             sizes: Sizes::default(),

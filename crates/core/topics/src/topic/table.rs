@@ -277,6 +277,7 @@ impl Table {
         topic.producers.names = names;
         topic.places = Places::default();
         topic.forget_withheld();
+        topic.announcers = None;
         topic.devices = None;
         topic.forget_tables();
         topic.compaction = None;

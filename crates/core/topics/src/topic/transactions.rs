@@ -55,22 +55,10 @@ impl Topic {
     }
 
     fn decide_entries(&mut self, id: TransactionId, ending: Ending) {
-        self.announcements.take_if(|announcements| {
-            announcements.end(id, ending);
-            announcements.is_empty()
-        });
         if let Some(withheld) = &mut self.withheld {
             withheld.end(id, ending);
             self.entries.chain.set_stable_end(withheld.stable_end());
         }
-    }
-
-    /// Returns whether the transaction had an announcement here.
-    pub fn forget_announcement(&mut self, id: TransactionId) -> bool {
-        let Some(announcements) = self.announcements.as_mut().filter(|all| all.has(id)) else { return false };
-        announcements.remove(id);
-        self.announcements.take_if(|announcements| announcements.is_empty());
-        true
     }
 
     /// Forgets what no longer matters of the entries that are withheld.
@@ -89,7 +77,6 @@ impl Topic {
     /// Withholds nothing any more, because its entries or their offsets are gone.
     pub fn forget_withheld(&mut self) {
         self.withheld = None;
-        self.announcements = None;
         self.entries.chain.set_stable_end(None);
     }
 
@@ -120,15 +107,17 @@ impl Topic {
         }
     }
 
-    /// The transactions that have entries, acks or announcements here. One may come several times.
+    /// The transactions that have entries or acks here. One may come several times.
     pub fn transactions(&self) -> impl Iterator<Item = TransactionId> {
         let senders = self.withheld.iter().flat_map(|withheld| withheld.transactions()).map(|(id, _)| id);
-        let senders = senders.chain(self.announcements.iter().flat_map(|all| all.transactions()));
         senders.chain(self.subscriptions.iter().flat_map(|each| each.dispatcher.holds().transactions()))
     }
 
     /// Charges its namespace for what transactions keep here, whether or not there is room.
     pub fn charge_transactions(&mut self, budget: &mut Budget) {
+        if let Some(announcers) = &mut self.announcers {
+            announcers.charge(|| budget.account(self.name.namespace()));
+        }
         let mut set = |charge: &mut Option<Charge>, bytes| {
             charge.get_or_insert_with(|| budget.account(self.name.namespace()).charge(0)).set(bytes)
         };
@@ -151,13 +140,13 @@ impl Topic {
         });
         let coordinator =
             self.coordinator.iter().flat_map(|it| it.save()).map(TransactionRecord::Coordinator);
-        let announcements = self.announcements.iter().flat_map(|all| all.save());
+        let announcers = self.announcers.iter().flat_map(|all| all.save());
         self.withheld
             .iter()
             .flat_map(|withheld| withheld.save())
             .chain(holds)
             .chain(coordinator)
-            .chain(announcements)
+            .chain(announcers)
     }
 
     /// `None` if the record contradicts those before it.
@@ -182,10 +171,11 @@ impl Topic {
                     subscription.dispatcher.drop_holds(id);
                 }
             }
-            TransactionRecord::Announced(id, Some((by, sighting))) => {
-                self.announcements.get_or_insert_default().load(id, by, sighting)
+            TransactionRecord::Announced(_, Some((by, _))) => {
+                _ = self.announcers.get_or_insert_default().add(by.subject)
             }
-            TransactionRecord::Announced(id, None) => _ = self.forget_announcement(id),
+            // Release 0.1.0 wrote this when a timer ran out, which shows nothing about the client.
+            TransactionRecord::Announced(_, None) => {}
             TransactionRecord::Salvaged(id) => self.withheld.as_mut()?.note_salvaged(id),
             TransactionRecord::Gaps(key, gaps) => self.places.get_mut(ReaderKey(key))?.set_gaps(gaps),
             TransactionRecord::KeysFrom(start) => self.withheld.get_or_insert_default().begin_keys(start),

@@ -20,7 +20,6 @@ use records::TopicName;
 pub use self::incoming::Incoming;
 pub use self::receipts::{answer, answer_new};
 pub use self::refusals::{fail_send, refuse_resumably, refuse_send, resume};
-use super::transactions::announcements;
 use super::transactions::sends::{self, Rejection};
 use super::{blocked_attach, detach, devices, feed, postponed_receipts};
 use crate::api::{ClientId, Delivery, Event, Events, MessageId, RefusalKind, Request};
@@ -54,12 +53,6 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
         return publish(shard, incoming, body.without_device_stamp(), cx);
     }
     let summary = Summary::of(&metadata);
-    if shard.participant.is_some()
-        && shard.table[ledger].announcements.is_some()
-        && announcements::on_send(shard, (address, ledger, producer), &metadata, incoming.has_waited, cx)
-    {
-        return sends::enqueue(shard, address, Request::Send(send, Ok(body.clone())), cx);
-    }
     if summary.has_transaction && !admit_to_transaction(shard, incoming, &metadata, &body, cx) {
         return;
     }
@@ -85,8 +78,12 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
         Verdict::New(stamp) => stamp,
         verdict => return duplicates::carry_out(shard, incoming, verdict, &metadata, cx),
     };
-    if summary.has_transaction && !is_surely_member(shard, incoming, &metadata, cx) {
-        return;
+    // Only a new send is refused: the resend of a batch that was stored before the announcement is owed its receipt.
+    if topic.announcers.is_some()
+        && sends::may_hide_a_member(topic, (address, producer), summary.messages(), cx.shared)
+    {
+        topic.producers.names.retract(producer.name);
+        return refusals::refuse_ambiguous_batch(shard, incoming, cx);
     }
     if summary.is_chunk && !chunks::admit(shard, incoming, &metadata, body.bytes.len(), cx) {
         return;
@@ -262,30 +259,13 @@ fn admit_to_transaction(
             Rejection::Late(reason) => {
                 _ = refusals::report(shard, address, send, RefusalKind::NotAllowed.because(reason), cx)
             }
+            Rejection::Ambiguous => refusals::refuse_ambiguous_batch(shard, incoming, cx),
             Rejection::Other(reason) => turn_down(shard, incoming, Unfit::Refused(reason), cx),
         }
     } else {
         return true;
     }
     false
-}
-
-/// Returns whether a new send in a transaction may be stored. If not, it has been refused.
-#[inline(never)]
-fn is_surely_member(
-    shard: &mut Shard,
-    incoming: Incoming,
-    metadata: &Metadata,
-    cx: &mut Context<impl Log, impl Events>,
-) -> bool {
-    let Incoming { ledger, producer, .. } = incoming;
-    let may_be_plain = |member| sends::may_be_plain(shard, (ledger, producer), member, cx.shared);
-    let is_refused = Membership::of(metadata).is_some_and(may_be_plain);
-    if is_refused {
-        shard.table[ledger].producers.names.retract(producer.name);
-        turn_down(shard, incoming, Unfit::Refused(sends::MAY_BE_PLAIN.into()), cx);
-    }
-    !is_refused
 }
 
 /// Why a send is not stored, whatever else its producer has sent.

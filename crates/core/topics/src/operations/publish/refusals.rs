@@ -4,10 +4,11 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use probe::Bug;
 
+use super::Incoming;
 use crate::api::{Address, Event, Events, Refusal, RefusalKind, SendId};
 use crate::log::Action;
 use crate::operations::{attach_producer, detach};
-use crate::quirks::SendDigest;
+use crate::quirks::{AMBIGUOUS_BATCH, SendDigest};
 use crate::settings::RETURN_AFTER_EVICTION;
 use crate::shard::Shard;
 use crate::shared::{Context, Party, Producer};
@@ -74,6 +75,26 @@ pub fn fail_send(
     {
         shard.pending.after_barrier(cx.log, Action::AnnounceEviction(address));
     }
+}
+
+/// Refuses a batch that does not say which of its messages are a transaction's. Go's client would resend it for ever, so
+/// it is sent away, and told to fail its sends when it returns.
+#[cold]
+pub fn refuse_ambiguous_batch(
+    shard: &mut Shard,
+    incoming: Incoming,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Incoming { address, ledger, producer, send, .. } = incoming;
+    probe::reached("transactions: an ambiguous batch is refused");
+    let names = &mut shard.table[ledger].producers.names;
+    if !cx.shared.connections.client(address.client).hides_transactions() {
+        return fail_send(shard, address, send, RefusalKind::NotAllowed.because(AMBIGUOUS_BATCH), cx);
+    } else if !names.is_paused(producer.name) {
+        // A paused producer must first resend what was ignored, which may well be sound.
+        names.fail_sends_at_return(producer.name);
+    }
+    detach::evict(shard, address, cx);
 }
 
 /// Tells a producer that its send is refused, and returns whether it will hear that. Clients take an error to be about their

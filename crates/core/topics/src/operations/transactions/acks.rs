@@ -47,8 +47,9 @@ pub fn hold(
 ) {
     let id = ack.transaction.as_ref().expect("only such acks come here").id;
     let key = cx.shared.attachments.subscription_of(handle);
-    if let Some(key) = key {
-        summed_acks::note(shard, address, key, &ack, cx);
+    if let Some(key) = key.filter(|_| cx.shared.connections.client(address.client).repeats_acks_of_a_batch())
+    {
+        summed_acks::note(shard, key, cx);
     }
     let outcome = match key.map(|key| (key, try_hold(shard, (address, handle), key, id, &ack, cx))) {
         None => Err(Refusal::not_attached()),

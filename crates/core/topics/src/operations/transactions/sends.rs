@@ -18,19 +18,16 @@ use crate::shared::{Context, Producer, Shared};
 use crate::stored::Record;
 use crate::topic::{Life, Topic};
 
-const UNBATCH: &str = "create the producer with DisableBatching";
 const MAY_BE_MIXED: &str = "a transaction's batch of several messages may have plain ones too, which an abort would \
      lose; create the producer with enableBatching(false), or, if it sends only in transactions, with the property \
      unmixed-batches=true; `ledgerline namespaces set --unmixed-batches true` says that of all a namespace's producers";
-
-pub const MAY_BE_PLAIN: &str = "this client names a transaction in every batch after that transaction's first, so this may be a \
-     plain message, which an abort would lose; create the producer with DisableBatching, or, if it sends only in \
-     transactions, with the property unmixed-batches=true";
 
 /// Why a send of a transaction is not stored.
 pub enum Rejection {
     /// Its transaction has ended. No resend of it will be stored either, so later sends need not wait for one.
     Late(String),
+    /// It is a batch that may have other messages than its label says, or none of that transaction.
+    Ambiguous,
     /// A resend may fare better.
     Other(String),
 }
@@ -80,7 +77,7 @@ pub fn enqueue(
 
 /// Whether a send of a transaction whose status is known may be stored.
 pub fn check(
-    shard: &mut Shard,
+    shard: &Shard,
     (address, ledger, producer): (Address, LedgerId, Producer),
     Membership { id, is_doubtful }: Membership,
     metadata: &Metadata,
@@ -91,7 +88,11 @@ pub fn check(
         return Err(Rejection::Other("a non-persistent topic takes no part in transactions".into()));
     }
     // Nothing in a batch says which of its messages are the transaction's.
-    if metadata.message_count() > 1 && !is_doubtful && !is_unmixed(producer, topic, shared) {
+    let (is_several, may_be_mixed) = (metadata.message_count() > 1, !is_unmixed(producer, topic, shared));
+    // Go's client also puts the messages of two transactions into one batch, which no declaration rules out.
+    if is_doubtful && (is_several || may_be_mixed) {
+        return Err(Rejection::Ambiguous);
+    } else if is_several && may_be_mixed {
         return Err(Rejection::Other(MAY_BE_MIXED.into()));
     }
     let status = shard.participant.as_ref().and_then(|participant| participant.status(id));
@@ -101,12 +102,6 @@ pub fn check(
         && !shared.connections.client(address.client).repeats_refused_sends();
     let fault = match status.expect("the send has waited for it") {
         Status::Open(subject) if *subject != shared.connections.subject(address.client) => Fault::Unknown,
-        Status::Open(_) if is_doubtful && metadata.message_count() > 1 => {
-            note_label(shard, id, ledger);
-            return Err(Rejection::Other(format!(
-                "this client may have batched a transaction's message with others; {UNBATCH}"
-            )));
-        }
         Status::Open(_) => {
             let admitted = shared.budgets.admit_to_transaction(topic.name.namespace());
             return admitted.map_err(|refusal| Rejection::Other(refusal.to_string()));
@@ -119,41 +114,27 @@ pub fn check(
     probe::reached("transactions: a late send is refused");
     let reason = format!("{fault}; send the message in a new one");
     Err(match is_doubtful {
-        true => Rejection::Other(format!(
-            "{fault}; if this message is not in {id}, the client has mislabelled its batch: {UNBATCH}"
-        )),
+        true => Rejection::Ambiguous,
         false if may_be_refused => Rejection::Late(reason),
         false => Rejection::Other(reason),
     })
 }
 
-pub fn is_unmixed(producer: Producer, topic: &Topic, shared: &Shared) -> bool {
-    producer.has_unmixed_batches || shared.policies.has_unmixed_batches(&topic.name)
-}
-
-/// Whether a new send that has passed the [`check`] must be refused all the same. Only the first doubtful one is surely the
-/// transaction's, since it is what made the client take up the label.
-pub fn may_be_plain(
-    shard: &mut Shard,
-    (ledger, producer): (LedgerId, Producer),
-    Membership { id, is_doubtful }: Membership,
+/// Whether a send without a label may have a transaction's message all the same.
+#[inline(never)]
+pub fn may_hide_a_member(
+    topic: &Topic,
+    (address, producer): (Address, Producer),
+    messages: u32,
     shared: &Shared,
 ) -> bool {
-    let topic = &shard.table[ledger];
-    if !is_doubtful || is_unmixed(producer, topic, shared) {
-        return false;
-    }
-    let is_stored = topic.withheld.as_ref().is_some_and(|it| it.transactions().any(|(other, _)| other == id));
-    !note_label(shard, id, ledger) || is_stored
+    let client = shared.connections.client(address.client);
+    topic.announcers.as_ref().is_some_and(|announcers| announcers.may_hide_in(client, messages))
+        && !is_unmixed(producer, topic, shared)
 }
 
-/// Returns whether it is the first that this owner has seen.
-fn note_label(shard: &mut Shard, id: TransactionId, ledger: LedgerId) -> bool {
-    let share = shard.participant.as_mut().and_then(|participant| participant.shares.get_mut(&id));
-    let labelled = &mut share.expect("the send has waited for its status").labelled;
-    let is_first = !labelled.contains(&ledger);
-    labelled.extend(is_first.then_some(ledger));
-    is_first
+fn is_unmixed(producer: Producer, topic: &Topic, shared: &Shared) -> bool {
+    producer.has_unmixed_batches || shared.policies.has_unmixed_batches(&topic.name)
 }
 
 /// An entry of the transaction has been appended. The transaction is not settled before that is confirmed.

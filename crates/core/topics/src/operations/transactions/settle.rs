@@ -9,7 +9,6 @@ use crate::api::Events;
 use crate::api::transactions::{Ending, Letter, Note, Status};
 use crate::log::Action;
 use crate::operations::prepared;
-use crate::quirks::ANNOUNCEMENT_LINGERS;
 use crate::shard::Shard;
 use crate::shared::Context;
 use crate::stored::{Record, TransactionRecord};
@@ -38,9 +37,6 @@ pub fn settle(shard: &mut Shard, id: TransactionId, cx: &mut Context<impl Log, i
         if ending == Ending::Abort {
             prepared::on_abort(topic, stable_end, &mut shard.writer, cx.now);
         }
-        if topic.announcements.as_ref().is_some_and(|announcements| announcements.has(id)) {
-            participant.lingering.push_back((cx.now.time + ANNOUNCEMENT_LINGERS, ledger, id));
-        }
         topic.charge_transactions(&mut cx.shared.budgets.transactions);
         shard.writer.record(ledger, &Record::Transaction(TransactionRecord::Ended(id, ending)), cx.now);
         shard.writer.touch(ledger, cx.now);
@@ -62,14 +58,6 @@ pub fn take_over(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     for ledger in shard.table.ledgers() {
         let topic = &mut shard.table[ledger];
         topic.charge_transactions(&mut cx.shared.budgets.transactions);
-        if let Some(announcements) = &mut topic.announcements {
-            let senders = topic.withheld.iter().flat_map(|withheld| withheld.transactions());
-            announcements.take_over(
-                senders.map(|(id, _)| id),
-                cx.now.time,
-                &mut cx.shared.budgets.transactions,
-            );
-        }
         for id in topic.transactions().collect::<Vec<_>>() {
             probe::reached("transactions: a takeover finds one undecided");
             shard.participant(cx.log).share(id, cx.now).add_ledger(ledger);

@@ -82,7 +82,7 @@ impl Dispatcher {
         if let Some(offsets) = offsets.as_mut().filter(|offsets| parts.durable && !offsets.is_empty()) {
             // A nack of a second copy, whose first is acked, must not bring second copies of all later entries.
             offsets.retain(|&offset| !parts.cursor.is_acked(offset));
-            if let Some(retries) = self.retries.as_mut().filter(|_| !parts.quirks.needs_redelivery(offsets)) {
+            if let Some(retries) = &mut self.retries {
                 // One that has yet to be offered comes anyway.
                 offsets.retain(|&offset| offset < self.next);
                 retries.put_off(offsets, !parts.consumers.are_shared());
