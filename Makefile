@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
-.PHONY: build profile dist chart check test long lint test-programs scenarios crate-tests ci-cases cases known-issues
+.PHONY: build profile dist chart check test long lint test-programs scenarios crate-tests ci-cases cases newest-clients known-issues
 .PHONY: drills promises promises-self-test soak fingerprint replay model fuzz
 .PHONY: fuzz-guided mutants golden settings fixture demo example bench audit client-suites pulsar calls transactions peers yardstick plots advisories help tools
 
@@ -33,13 +33,13 @@ check: tools
 ## Run what CI runs: the linters, every Rust test, and the cases that guard against losses. None depends on chance.
 test: tools
 	scripts/provide java python go chromium promtool prometheus strace network haproxy seaweedfs linters python-linters
-	scripts/together 'make test-programs' 'tests/cases/build'
+	scripts/together 'make test-programs' 'tests/cases/build newer'
 	scripts/together 'make lint' 'make crate-tests'; status=$$?; \
 		scripts/together 'make scenarios' 'make ci-cases' && exit $$status
 
 ## Judge at length: every scenario and case, the promise check, and 100,000 fresh seeds. It takes 40 minutes on 32 quiet cores.
 long: build
-	$(MAKE) --keep-going scenarios cases promises promises-self-test soak DEFAULT_FAILOVER=1
+	$(MAKE) --keep-going scenarios cases newest-clients promises promises-self-test soak DEFAULT_FAILOVER=1
 
 # The next three share this one build, which any other choice of packages would repeat with other features.
 test-programs: tools
@@ -64,6 +64,10 @@ ci-cases: test-programs
 ## Run the black-box cases, each of which once showed a bug: make cases CASES='topics admin/late-skip'.
 cases: build
 	tests/cases/run target/release/ledgerline $(CASES)
+
+## Run the cases that use Java's and Go's clients with the newest releases that the registries have.
+newest-clients: build
+	tests/cases/run target/release/ledgerline $(addsuffix @latest,topics clients producers reattach transactions compaction schemas feeds)
 
 ## Run the cases of the open bugs, each of which must fail as tests/cases/expected-failures.txt says.
 known-issues: build

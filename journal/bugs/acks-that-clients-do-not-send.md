@@ -12,4 +12,4 @@
 
 **Why no broker can mend them.** In the first two, the bytes are those of an application that has acked plainly, beside a transaction that acks nothing. That one must be believed. In the others the client answers its application without waiting for any broker.
 
-Java's safe settings now have a group time of zero, which `java-safe-ack-without-a-broker` checks.
+Java's safe settings now have a group time of zero, which `java-safe-ack-without-a-broker` checks. Under 5.0.2 that case fails too: the ack succeeds after 3 ms, while no broker runs.

@@ -2,6 +2,8 @@
 
 A family is a folder whose cases.py has CASES, by name, and SECONDS, the time that each may take. A case is given an empty
 folder. It returns whether the behaviour was correct, and what it saw.
+
+A name that ends in @newer or @latest stands for the same cases with other releases of Java's and Go's clients.
 """
 
 import faulthandler
@@ -38,6 +40,19 @@ def expected_failures():
 
 def cases_of_ci():
     return [line for line in (HERE / "ci.txt").read_text().splitlines() if line and not line.startswith("#")]
+
+
+def expectation(name, expected):
+    """Another release of a client may have mended a fault that the tested one has, or have one of its own."""
+    case, _, clients = name.partition("@")
+    listed = expected.get(f"{case}@newer" if clients else case)
+    inherited = expected.get(case) or listed
+    return listed if listed and clients != "latest" else inherited and inherited._replace(is_certain=False)
+
+
+def programs_for(clients):
+    programs = os.environ["PROGRAMS"] + (f"-{clients}" if clients else "")
+    return {"PROGRAMS": programs, "CLASSPATH": f"{programs}/jars/*:{programs}/classes"}
 
 
 def judge(verdict, seen, expected):
@@ -90,7 +105,9 @@ def run_apart(name, seconds, expected):
     # The timeout ends a case that is stuck where its own alarm cannot reach it, as in a client's native code.
     apart = ["timeout", "--signal=KILL", str(seconds + 10), "unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
     with open(folder / "log", "w") as log:
-        command, environment = [*apart, sys.executable, __file__, "--here", name, folder], {**os.environ, "TMPDIR": folder / "work"}
+        case, _, clients = name.partition("@")
+        command = [*apart, sys.executable, __file__, "--here", case, folder]
+        environment = {**os.environ, **programs_for(clients), "TMPDIR": folder / "work"}
         subprocess.run(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
     if (folder / "verdict").exists():
         verdict, seen = json.loads((folder / "verdict").read_text())
@@ -115,17 +132,19 @@ def every_case():
 def main(words):
     cases, expected = every_case(), expected_failures()
     lists = {"--open": list(expected), "--ci": cases_of_ci()}
-    if unknown := [word for word in [*words, *expected, *lists["--ci"]] if word not in (*lists, *FAMILIES, *cases)]:
+    bare = lambda word: re.sub("@(newer|latest)$", "", word)
+    if unknown := [word for word in [*words, *expected, *lists["--ci"]] if bare(word) not in (*lists, *FAMILIES, *cases)]:
         sys.exit(f"There is no case {unknown[0]}. The cases are: {' '.join(cases)}")
-    if failing := [name for name in lists["--ci"] if name in expected or name not in cases]:
+    if failing := [name for name in lists["--ci"] if expectation(name, expected) or bare(name) not in cases]:
         sys.exit(f"ci.txt may list only single cases that are expected to pass, and {failing[0]} is none.")
-    chosen = lambda word: lists.get(word) or [name for name in cases if word in (name, name.partition("/")[0])]
-    names = list(dict.fromkeys(name for word in words for name in chosen(word)) if words else cases)
+    of_cases = lambda word: [name + word[len(bare(word)) :] for name in cases if bare(word) in (name, name.partition("/")[0])]
+    names = list(dict.fromkeys(name for word in words or [*FAMILIES, "--ci"] for name in lists.get(word) or of_cases(word)))
     if os.environ.get("CONTROL") == "1":
         expected = {}
     jobs = int(os.environ.get("JOBS", max(2, len(os.sched_getaffinity(0)) // CORES_PER_CASE)))
     with ThreadPoolExecutor(jobs) as usual, ThreadPoolExecutor(max(1, jobs // 8)) as large:
-        runs = [(large if name.startswith(LARGE) else usual).submit(run_apart, name, cases[name], expected.get(name)) for name in names]
+        pool = lambda name: large if name.startswith(LARGE) else usual
+        runs = [pool(name).submit(run_apart, name, cases[bare(name)], expectation(name, expected)) for name in names]
         passes = [run.result() for run in runs]
     print(f"Cases: {sum(passes)} passed, {len(passes) - sum(passes)} failed")
     return not all(passes)

@@ -36,7 +36,10 @@ public class Sends extends Billing {
             var transaction = beginOn(client, producer);
             var plain = isPlainFirst ? producer.sendAsync("plain".getBytes()) : null;
             producer.newMessage(transaction).value("aborted".getBytes()).sendAsync();
-            outcomes.add(outcome(isPlainFirst ? plain : producer.sendAsync("plain".getBytes())));
+            plain = isPlainFirst ? plain : producer.sendAsync("plain".getBytes());
+            // From 5.0 the client keeps the two apart, so the second would wait for a partner, and the abort for that.
+            producer.flushAsync();
+            outcomes.add(outcome(plain));
             transaction.abort().get();
         }
         var seen = invoices(client);

@@ -79,6 +79,10 @@ def go_mixed_acks(folder):
     return scripted(folder, GO, "mixed-acks")
 
 
+def go_acks_after_an_abort(folder):
+    return scripted(folder, GO, "ack-after-abort")
+
+
 def go_batch_acks(folder):
     return scripted(folder, GO, "batch-acks")
 
@@ -267,6 +271,7 @@ CASES = by_name(
     go_aborted_joins_a_plain_batch,
     go_aborted_joins_a_batch_without_a_timeout,
     go_batch_acks,
+    go_acks_after_an_abort,
     go_mixed_acks,
     go_conflict_holds_nothing_back,
     java_acks_a_tables_chunks,

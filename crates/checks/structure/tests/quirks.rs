@@ -22,7 +22,7 @@ fn sources_under(folder: &str) -> Vec<PathBuf> {
 }
 
 #[test]
-fn each_workaround_names_its_client_its_timers_and_a_bug_that_the_journal_has() {
+fn each_workaround_names_its_releases_its_timers_and_a_bug_that_the_journal_has() {
     let is_workaround = |path: &PathBuf| {
         !HOOKS.iter().any(|hook| path.ends_with(hook) || path.parent().unwrap().ends_with(hook))
     };
@@ -32,7 +32,8 @@ fn each_workaround_names_its_client_its_timers_and_a_bug_that_the_journal_has() 
             let found = text.lines().find_map(|line| line.strip_prefix("//! - ")?.strip_prefix(label));
             found.unwrap_or_else(|| panic!("{} lacks the line `//! - {label}`", path.display()))
         };
-        line("Client:");
+        assert!(!line("Client:").contains("every release"), "{} must name its releases", path.display());
+        line("Later releases:");
         line("Timers:");
         for bug in line("Bug:").split('`').skip(1).step_by(2) {
             assert!(root().join(bug).is_file(), "{} names {bug}", path.display());

@@ -146,7 +146,7 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
             out.lane.client_arrived();
         }
         if let Some(quirks) = &mut session.quirks
-            && let Some(reaction) = consult(quirks, &parsed, out.lane)
+            && let Some(reaction) = consult(quirks, &mut parsed, out.lane)
         {
             return self.react(client, reaction, now.time, out);
         }
@@ -365,7 +365,7 @@ impl Pulsar {
 }
 
 /// Shows a parsed command to its connection's workarounds.
-fn consult(quirks: &mut Quirks, parsed: &Parsed, lane: &Lane) -> Option<Reaction> {
+fn consult(quirks: &mut Quirks, parsed: &mut Parsed, lane: &Lane) -> Option<Reaction> {
     match parsed {
         Parsed::Request(address, request) => quirks.on_request(*address, request, lane),
         Parsed::Attach(attach) => quirks.on_attach(attach, lane),

@@ -25,7 +25,7 @@ func main() {
 	}))
 	map[string]func(){
 		"work": work, "aborted": aborted, "plain-after-commit": plainAfterCommit, "mixed-batch": mixedBatch, "batch-acks": batchAcks,
-		"conflict": conflict, "plain-behind-a-label": plainBehindALabel, "mixed-acks": mixedAcks,
+		"conflict": conflict, "ack-after-abort": ackAfterAbort, "plain-behind-a-label": plainBehindALabel, "mixed-acks": mixedAcks,
 		"joins-plain-batch": func() { joinsPlainBatch(0) }, "joins-patient-batch": func() { joinsPlainBatch(-1) },
 		"without-indexes": withoutIndexes, "chunks-twice": chunksTwice, "chunks-without-a-broker": chunksWithoutABroker,
 	}[os.Args[1]]()
@@ -283,4 +283,28 @@ func mixedAcks() {
 		seen = append(seen, fmt.Sprint(string(scan.Payload()), " ", consumer.AckWithTxn(scan, begin())))
 	}
 	verdict(seen, "a <nil>", "a <nil>")
+}
+
+// The first message of a batch is aborted, and the second is committed. The second's old copy must then commit nothing, and
+// the first must be committed when it comes again.
+func ackAfterAbort() {
+	options := pulsar.ConsumerOptions{Topic: "scans", SubscriptionName: "billing", Type: pulsar.Shared, AckWithResponse: true, EnableBatchIndexAcknowledgment: true}
+	consumer := must(client.Subscribe(options))
+	producer := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "scans", BatchingMaxPublishDelay: time.Hour}))
+	for _, text := range []string{"a", "b"} {
+		producer.SendAsync(ever, message(text, nil), func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
+	}
+	succeed(producer.FlushWithCtx(ever))
+	first, second, third := begin(), begin(), begin()
+	a, b := must(consumer.Receive(ever)), must(consumer.Receive(ever))
+	succeed(consumer.AckWithTxn(a, first))
+	succeed(consumer.AckWithTxn(b, second))
+	succeed(second.Commit(ever))
+	succeed(first.Abort(ever))
+	again := must(consumer.Receive(ever))
+	seen := []string{fmt.Sprint("b again fails ", consumer.AckWithTxn(b, begin()) != nil)}
+	seen = append(seen, fmt.Sprint(string(again.Payload()), " ", consumer.AckWithTxn(again, third), " ", third.Commit(ever)))
+	consumer.Close()
+	must(producer.Send(ever, message("end", nil)))
+	verdict(append(seen, string(must(must(client.Subscribe(options)).Receive(ever)).Payload())), "b again fails true", "a <nil> <nil>", "end")
 }

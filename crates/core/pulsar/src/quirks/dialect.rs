@@ -1,4 +1,11 @@
 //! Which habits a client is known to have, judged by its `Connect`. One that is not known is assumed to have none.
+//!
+//! Each workaround's file names the releases in which its fault was shown, and says what a later one gets. The rule for a
+//! release that nobody has tried is that a wrong assumption may cost it time or a refusal, but never a message. So a
+//! workaround that only waits, refuses or keeps stays on. One that provokes the client, and relies on how it reacts, ends
+//! with the last release that is known to react so.
+
+use std::ops::Range;
 
 use pulsar_wire::Connect;
 use topics::{Counting, Habits};
@@ -19,6 +26,12 @@ const FIRST_CPP_THAT_CONNECTS_EARLY: [u32; 3] = [4, 0, 1];
 const FIRST_CPP_THAT_AWAITS_ITS_COUNT: [u32; 3] = [3, 4, 1];
 /// A producer's attach counts its reconnections.
 const FIRST_CPP_WITH_EPOCHS: [u32; 3] = [2, 6, 2];
+
+/// These hear a close that comes before the answer to their subscribe, and then subscribe exactly once more. Earlier ones
+/// miss it, and 0.22 abandons the subscribe.
+const GO_THAT_HEEDS_EARLY_EVICTION: Range<[u32; 2]> = [0, 20]..[0, 22];
+/// It grants no permits for an obsolete answer, and begins a batch's acks from the ack set of its delivery.
+const FIRST_GO_WITH_GENERATIONS: [u32; 2] = [0, 22];
 
 /// A family of clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -138,6 +151,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
     let is_old_cpp =
         hides_reconnections || (may_be_cpp_2 && lacks_javas_feature) || (is_old && major == Some(3));
     let java_release = || release(connect.client_version.strip_prefix("Pulsar-Java-v").unwrap_or_default());
+    let go_release = go_release(connect).filter(|_| dialect == Dialect::Go);
     Habits {
         counting: if is_old_cpp { Counting::Recounting } else { dialect.habits().counting },
         numbers_before_attaching: is_old_cpp
@@ -156,7 +170,11 @@ pub fn habits_of(connect: &Connect) -> Habits {
         needs_quiet_before_eviction: may_be_java,
         trips_over_old_chunks: dialect == Dialect::Cpp || is_old || is_go_before(connect, [0, 21]),
         trips_over_the_end: dialect == Dialect::Cpp || is_old_cpp || go_version(connect).is_some(),
-        heeds_early_eviction: dialect == Dialect::Go && !is_go_before(connect, [0, 20]),
+        heeds_early_eviction: go_release.is_some_and(|it| GO_THAT_HEEDS_EARLY_EVICTION.contains(&it)),
+        // A program that is built with a replaced module names no release, and so gets both of these.
+        grants_for_each_answer: dialect == Dialect::Go
+            && go_release.is_none_or(|it| it < FIRST_GO_WITH_GENERATIONS),
+        inherits_acks: dialect == Dialect::Go && go_release.is_none_or(|it| it >= FIRST_GO_WITH_GENERATIONS),
         serves_callers_in_turn: connect.client_version.starts_with(pulsar_wire::HTTP_RELAY),
         ..dialect.habits()
     }
@@ -201,6 +219,12 @@ fn go_version(connect: &Connect) -> Option<&str> {
     [GO, "Pulsar Go "].iter().find_map(|prefix| connect.client_version.strip_prefix(prefix))
 }
 
+/// The major and the minor number, if the client is Go's and names them.
+fn go_release(connect: &Connect) -> Option<[u32; 2]> {
+    let mut numbers = release(go_version(connect)?.trim_start_matches('v'));
+    Some([numbers.next()?, numbers.next()?])
+}
+
 fn is_go_before(connect: &Connect, first: [u32; 2]) -> bool {
     go_version(connect).is_some_and(|version| release(version.trim_start_matches('v')).lt(first))
 }
@@ -226,6 +250,24 @@ mod tests {
             habits_of(&connect).counting
         });
         assert_eq!(countings, [Counting::Recounting, Counting::Rising]);
+    }
+
+    #[test]
+    fn no_release_of_go_s_is_provoked_unless_its_reaction_is_known() {
+        for (release, expected) in [
+            ("v0.19.0", [false, true, false]),
+            ("v0.20.0", [true, true, false]),
+            ("v0.21.3-billing", [true, true, false]),
+            ("v0.22.0", [false, false, true]),
+            ("v0.23.0", [false, false, true]),
+            ("v1.0.0", [false, false, true]),
+            ("version-unknown", [false, true, true]),
+        ] {
+            let client_version = format!("{GO}{release}");
+            let habits = habits_of(&Connect { client_version, protocol_version: 20, ..Connect::default() });
+            let found = [habits.heeds_early_eviction, habits.grants_for_each_answer, habits.inherits_acks];
+            assert_eq!(found, expected, "{release}");
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Telling by a consumer's names what its client does not say: that it is a reader, or a part of one.
 //!
-//! - Client: Java, C++ and pulsar-rs, in every release.
+//! - Client: Java 4.2, C++ 4.2 and pulsar-rs 6.9.
+//! - Later releases: kept. A name of another form is taken for one that the application has chosen.
 //! - Timers: none.
 //! - Bug: `journal/bugs/a-newcomer-took-a-readers-place.md`, `journal/bugs/java-dropped-messages-during-its-seek.md`.
 

@@ -1,6 +1,7 @@
 //! The requests that must be refused before the broker closes their connection.
 //!
-//! - Client: Python, in every release, and so all that announce themselves as C++.
+//! - Client: Python, and so all that announce themselves as C++. Shown in Python 3.13.
+//! - Later releases: kept. It chooses between answers that the protocol allows, and that a mended client takes too.
 //! - Timers: none.
 //! - Bug: `journal/bugs/python-took-an-error-for-success.md`.
 //!

@@ -1,6 +1,7 @@
 //! Answering late when a producer of Go's closes itself, because its attach was refused for good.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept. One that is mended only waits a little for nothing.
 //! - Timers: `PATIENCE`.
 //! - Bug: `journal/bugs/go-forgot-its-open-batch.md`.
 //!

@@ -1,6 +1,7 @@
 //! The lookups and the subscribes of Go's client, whose consumers race with the thread that reads their connection.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: none.
 //! - Bug: `journal/bugs/go-forgot-its-new-attach.md`.
 //!

@@ -1,6 +1,7 @@
 //! The unanswered subscribes of a client that does not repeat one when it is only told to try again.
 //!
 //! - Client: C++, and so Python and Node.js, from 4.0.1.
+//! - Later releases: kept. It chooses between answers that the protocol allows, and that a mended client takes too.
 //! - Timers: none.
 //! - Bug: `journal/bugs/python-3-10-ignored-try-again.md`.
 //!

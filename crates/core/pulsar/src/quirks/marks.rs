@@ -1,6 +1,7 @@
 //! Making a consumer say that it is returning, by giving it a name with a mark.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go 0.21 and 0.22.
+//! - Later releases: kept. One that ignores the name looks like a consumer that has never had one.
 //! - Timers: none.
 //! - Bug: `journal/bugs/a-go-restart-was-taken-for-a-return.md`, `journal/bugs/go-namesakes-shared-a-place.md`.
 //!

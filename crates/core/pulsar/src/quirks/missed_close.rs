@@ -1,6 +1,7 @@
 //! Closing a consumer of Go's before 0.20 again, in case it was not listening yet.
 //!
 //! - Client: Go, before 0.20.
+//! - Later releases: dropped. They listen from the moment that they subscribe.
 //! - Timers: `ROUND`, `EARLY_ROUNDS`, `LAST_ROUND`.
 //! - Bug: `journal/bugs/old-go-missed-an-early-close.md`.
 //!

@@ -17,7 +17,7 @@ mod padding;
 use lane::Lane;
 use pulsar_wire::{Command, Connect, ServerError};
 use records::TopicName;
-use topics::{Address, Attach, Attachment, Request};
+use topics::{Ack, Address, Attach, Attachment, EntryPart, Request};
 
 pub use self::dialect::Dialect;
 #[cfg(test)]
@@ -39,6 +39,8 @@ pub use self::padding::{pad, pad_late};
 pub struct Quirks {
     /// Why its producers are refused, if they are.
     bar_to_publishing: Option<&'static str>,
+    /// Whether its acks may bring back what a topic has added to a delivery's ack set.
+    inherits_acks: bool,
     missed_closes: Option<MissedCloses>,
     closed_consumers: Option<ClosedConsumers>,
     refused_producers: Option<RefusedProducers>,
@@ -64,6 +66,7 @@ impl Quirks {
         let dialect = Dialect::of(connect);
         let quirks = Self {
             bar_to_publishing: dialect::bar_to_publishing(connect),
+            inherits_acks: dialect::habits_of(connect).inherits_acks,
             missed_closes: dialect::listens_late(connect).then(MissedCloses::default),
             closed_consumers: (dialect == Dialect::Go).then(ClosedConsumers::default),
             refused_producers: (dialect == Dialect::Go).then(RefusedProducers::default),
@@ -118,7 +121,10 @@ impl Quirks {
     }
 
     #[inline]
-    pub fn on_request(&mut self, address: Address, request: &Request, lane: &Lane) -> Option<Reaction> {
+    pub fn on_request(&mut self, address: Address, request: &mut Request, lane: &Lane) -> Option<Reaction> {
+        if let (true, Request::Ack(Ack { entries: Ok(parts), .. })) = (self.inherits_acks, &mut *request) {
+            parts.iter_mut().for_each(EntryPart::disown_inherited_acks);
+        }
         if let Some(open_requests) = &mut self.open_requests {
             open_requests.on_request(request);
         }

@@ -1,6 +1,7 @@
 //! Messages that a client passes over, and counts towards its next grant of permits.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept, as `empty_queue.rs` in the crate `topics` is.
 //! - Timers: none.
 //! - Bug: `journal/bugs/go-discards-after-a-seek.md`, `journal/bugs/old-go-panicked-at-a-second-reconnection.md`.
 

@@ -34,6 +34,8 @@ pub struct Habits {
     pub acks_by_index: bool,
     /// An ack of a message of a batch also names all that were acked before it, even in transactions that were aborted.
     pub sums_batch_acks: bool,
+    /// That ack also names those that its delivery marked as acked, and repeats whatever else that ack set had.
+    pub inherits_acks: bool,
     /// A consumer keeps the acks that it has gathered when it attaches again, and drops those messages if they come meanwhile.
     pub keeps_gathered_acks: bool,
     /// Once an ack in a transaction has failed, it refuses to commit that transaction, and also to abort it.
@@ -82,6 +84,8 @@ pub struct Habits {
     pub hides_its_epoch: bool,
     /// A consumer that reconnects may attach twice in a row, and then drop some of what the first attach brought.
     pub attaches_twice: bool,
+    /// Such a consumer grants its permits for each answer to an attach, even one that a later attach has made obsolete.
+    pub grants_for_each_answer: bool,
     /// A consumer that is evicted just before its attach is answered attaches exactly once more, whatever else it has noted.
     pub heeds_early_eviction: bool,
     /// A producer that is closed while it reconnects may attach all the same, and then stays until its connection ends.

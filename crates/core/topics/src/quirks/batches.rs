@@ -1,6 +1,7 @@
 //! Clients disagree on how the messages of a batch are acked, and paid for with permits.
 //!
-//! - Client: pulsar-rs acks by index, and Go and C++ count acked messages, in every release that hides those.
+//! - Client: pulsar-rs acks by index, and Go and C++ count acked messages. Shown in pulsar-rs 6.9 and Go 0.21.
+//! - Later releases: kept. A wrong count of permits changes only how much is sent ahead, and an index is heeded only if it is named.
 //! - Timers: none.
 //! - Bug: `journal/bugs/pulsar-rs-acked-a-whole-batch.md`, `journal/bugs/go-granted-permits-for-acked-messages.md`.
 

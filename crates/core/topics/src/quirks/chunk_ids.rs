@@ -1,6 +1,7 @@
 //! Consumers throw away chunks that look old to them, by their ids or by their message's uuid.
 //!
-//! - Client: Java goes by the id, in every release. C++, Java before 3.0 and Go before 0.21 go by the uuid.
+//! - Client: Java goes by the id, as shown in 4.2. C++, Java before 3.0 and Go before 0.21 go by the uuid.
+//! - Later releases: kept. It chooses between answers that the protocol allows, and that a mended client takes too.
 //! - Timers: none.
 //! - Bug: `journal/bugs/chunks-delivered-one-by-one.md`, `journal/bugs/python-dropped-a-chunked-message-that-came-again.md`.
 

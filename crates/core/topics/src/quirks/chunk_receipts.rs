@@ -1,6 +1,7 @@
 //! A producer lets a message's chunks time out one by one, and credits their late receipts to the chunks that are left.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept. One that is mended only waits a little for nothing.
 //! - Timers: none.
 //! - Bug: `journal/bugs/go-took-a-late-receipt-for-its-last-chunk.md`.
 //!

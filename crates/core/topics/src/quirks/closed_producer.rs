@@ -1,6 +1,7 @@
 //! A producer that is closed while it reconnects may attach all the same, and then stays until its connection ends.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: [`RETURN_WHEN_ASKED`].
 //! - Bug: `journal/bugs/closed-go-producer-kept-its-name.md`.
 //!

@@ -1,6 +1,7 @@
 //! A consumer without a queue may grant a permit just before it hears that it is attached, and grant it again after.
 //!
 //! - Client: C++, and so Python and Node.js, from 4.0.1.
+//! - Later releases: kept. One that is mended only waits a little for nothing.
 //! - Timers: none.
 //! - Bug: `journal/bugs/a-permit-crossed-the-answer.md`.
 //!

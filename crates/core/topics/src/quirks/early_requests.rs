@@ -1,6 +1,7 @@
 //! A consumer that is between two attachments sends requests, and its client takes a refusal for final.
 //!
-//! - Client: C++ asks before it attaches, and Go waits for its seek, in every release.
+//! - Client: C++ asks before it attaches, as shown in 4.2, and Go waits for its seek, as shown in 0.21.
+//! - Later releases: kept. It chooses between answers that the protocol allows, and that a mended client takes too.
 //! - Timers: none.
 //! - Bug: `journal/bugs/python-asked-before-it-subscribed.md`, `journal/bugs/go-could-not-unsubscribe-after-a-seek.md`, `journal/bugs/question-crosses-a-move.md`.
 

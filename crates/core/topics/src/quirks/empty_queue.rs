@@ -1,7 +1,8 @@
 //! Keeping a consumer's queue empty, if its client would otherwise [lose an entry](crate::api::Habits::keeps_start_after_seek)
 //! when it reconnects.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept. One that counts its permits otherwise could stall, but without this it could lose an entry.
 //! - Timers: `DOUBLING_PATIENCE`, `LATE_DOUBLING_PATIENCE`, `NACK_PATIENCE`.
 //! - Bug: `journal/bugs/go-discards-after-a-seek.md`, `journal/bugs/a-paced-consumer-stalled-after-a-nack.md`, `journal/bugs/a-late-doubling-was-taken-for-a-message.md`.
 //!

@@ -1,6 +1,7 @@
 //! A transaction in which an ack has failed can be neither committed nor aborted by its application.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21. From 0.22 the application can abort it, but still cannot commit it.
+//! - Later releases: kept. One that could commit after a failed ack is told of the abort instead.
 //! - Timers: none.
 //! - Bug: `journal/transactions.md`.
 //!

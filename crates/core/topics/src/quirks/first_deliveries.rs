@@ -1,6 +1,7 @@
 //! The first deliveries to a reader, which some clients mishandle.
 //!
-//! - Client: Go, Java and C++, in every release.
+//! - Client: Go, Java and C++. Shown in Go 0.21 and Java 4.2.
+//! - Later releases: kept. One that is mended only waits a little for nothing.
 //! - Timers: `ACK_PATIENCE`.
 //! - Bug: `journal/bugs/go-reader-drops-an-entry.md`, `journal/bugs/reader-with-a-queue-of-one.md`, `journal/bugs/go-reader-repeated-its-last-message.md`.
 //!

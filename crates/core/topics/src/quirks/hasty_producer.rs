@@ -1,6 +1,7 @@
 //! A producer that is evicted before it has sent anything may take itself for attached while it reconnects.
 //!
-//! - Client: Java, in every release.
+//! - Client: Java. Shown in 4.2.
+//! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: none.
 //! - Bug: `journal/bugs/java-sent-ahead-of-its-resends.md`.
 //!

@@ -1,6 +1,7 @@
 //! A consumer discards all that it is sent, because its client has moved on to a later epoch and has not said so.
 //!
-//! - Client: Java, in every release.
+//! - Client: Java. Shown in 4.2.
+//! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: `PATIENCE`.
 //! - Bug: `journal/bugs/java-hid-its-epoch.md`.
 //!

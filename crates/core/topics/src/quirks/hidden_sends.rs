@@ -1,6 +1,7 @@
 //! A batch does not say which of its messages are a transaction's.
 //!
-//! - Client: Go, shown from 0.17 to 0.22. Later releases are treated alike, which can only refuse too much.
+//! - Client: Go. Shown in 0.21 and 0.22.
+//! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: none.
 //! - Bug: `journal/bugs/go-hides-a-transaction-in-a-plain-batch.md`.
 //!

@@ -1,6 +1,7 @@
 //! A producer attaches again only if its connection is closed.
 //!
 //! - Client: pulsar-rs before 6.9.1, and any client of protocol version 12 or less.
+//! - Later releases: dropped. They obey an eviction.
 //! - Timers: none.
 //! - Bug: `journal/bugs/pulsar-rs-hung-up-and-doubled.md`.
 

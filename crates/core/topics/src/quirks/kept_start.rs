@@ -1,6 +1,7 @@
 //! A consumer keeps the id of its last seek as a start, and discards whatever is before it.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: none.
 //! - Bug: `journal/bugs/go-discards-after-a-seek.md`.
 //!

@@ -1,6 +1,7 @@
 //! A receipt names only a sequence ID. If its send has timed out in the client, it completes the next send with that ID.
 //!
 //! - Client: all but pulsar-rs, which never gives two sends one number.
+//! - Later releases: kept. It only has the broker remember or compare more.
 //! - Timers: `LATE_RECEIPT_MILLIS`.
 //! - Bug: `journal/bugs/late-receipt-completed-another-send.md`.
 //!

@@ -1,6 +1,7 @@
 //! A consumer that its application has given up stays attached, takes nothing, and may be the one that Failover serves.
 //!
-//! - Client: Java, in every release.
+//! - Client: Java. Shown in 4.2.
+//! - Later releases: kept. One that is mended only waits a little for nothing.
 //! - Timers: `FIRST_PERMIT_PATIENCE`.
 //! - Bug: `journal/bugs/a-closed-consumer-stayed-active.md`.
 

@@ -26,6 +26,7 @@ mod hasty_producer;
 mod hidden_epoch;
 mod hidden_sends;
 mod ignored_eviction;
+mod inherited_acks;
 mod kept_start;
 mod late_receipts;
 mod left_behind;

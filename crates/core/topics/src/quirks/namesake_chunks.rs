@@ -1,6 +1,7 @@
 //! Two producers of one name can give different chunked messages one uuid.
 //!
-//! - Client: Java, C++ and Go tell them apart by their publish time, in every release that gives its name.
+//! - Client: Java, C++ and Go tell them apart by their publish time, from the first release that gives its name.
+//! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: none.
 //! - Bug: `journal/bugs/unknown-namesakes-mixed-their-chunks.md`.
 

@@ -1,6 +1,7 @@
 //! A producer's attach can overtake sends that it has queued for the same connection.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: none.
 //! - Bug: `journal/bugs/attach-overtook-its-own-sends.md`, `journal/bugs/an-early-return-doubled-a-resend.md`.
 //!

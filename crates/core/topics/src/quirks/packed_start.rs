@@ -1,6 +1,7 @@
 //! A client compares ids with its start by their numbers, and a start that has been packed into 64 bits has lost its tag.
 //!
-//! - Client: Java, C++ and Go, in every release, at an id from Java's `MessageIdUtils`.
+//! - Client: Java, C++ and Go, at an id from Java's `MessageIdUtils`. Shown in Java 4.2.
+//! - Later releases: kept. It chooses between answers that the protocol allows, and that a mended client takes too.
 //! - Timers: none.
 //! - Bug: `journal/bugs/a-packed-id-was-refused.md`.
 //!

@@ -2,6 +2,7 @@
 //!
 //! - Client: C++, and so Python and Node.js. It numbers before it attaches to an added partition, and before 3.4.1 to a lazy one.
 //!   Before 2.6.2 it hides its reconnections.
+//! - Later releases: kept. It only has the broker remember or compare more.
 //! - Timers: none.
 //! - Bug: `journal/bugs/old-python-counted-again.md`, `journal/bugs/python-ignored-every-receipt.md`.
 

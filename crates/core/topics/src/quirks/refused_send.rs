@@ -1,6 +1,7 @@
 //! A producer whose send is refused for good never attaches again, and does not fail that send either.
 //!
-//! - Client: Go, in every release. Java before 2.8 repeats such a send, and so does C++ unless it is called damaged.
+//! - Client: Go. Shown in 0.21, and unchanged in 0.22. Java before 2.8 repeats such a send, and so does C++ unless it is called damaged.
+//! - Later releases: kept. It chooses between answers that the protocol allows, and that a mended client takes too.
 //! - Timers: none.
 //! - Bug: `journal/bugs/refused-send-ended-a-go-producer.md`.
 

@@ -1,6 +1,7 @@
 //! A broker passes publishes over HTTP on through links that it uses again, so one connection stands for many callers.
 //!
 //! - Client: a broker of ours.
+//! - Later releases: kept, since it is our own.
 //! - Timers: none.
 //! - Bug: `journal/bugs/a-rate-held-up-other-callers.md`.
 

@@ -1,7 +1,8 @@
 //! An ack of one message of a batch names all that the application has acked of that delivery, even in transactions that
 //! have since been aborted. Without `EnableBatchIndexAcknowledgment`, only the last message's ack is sent at all.
 //!
-//! - Client: Go, shown from 0.17 to 0.22. Later releases are treated alike, which can only refuse too much.
+//! - Client: Go. Shown in 0.21 and 0.22.
+//! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: none.
 //! - Bug: `journal/transactions.md`, `journal/bugs/gos-plain-ack-covers-an-aborted-one.md`.
 //!

@@ -1,6 +1,7 @@
 //! A resend has another publish time than its original, so its fingerprint must leave that out.
 //!
 //! - Client: pulsar-rs, from 6.9.1.
+//! - Later releases: kept. It only has the broker remember or compare more.
 //! - Timers: none.
 //! - Bug: `journal/bugs/named-pulsar-rs-doubles-its-resends.md`.
 //!

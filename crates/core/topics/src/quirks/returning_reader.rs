@@ -1,6 +1,7 @@
 //! Keeping a reader's place through any reconnection.
 //!
 //! - Client: all of them, each in its own way.
+//! - Later releases: kept. It only has the broker remember or compare more.
 //! - Timers: `START_PATIENCE`, `INCLUSIVE_PATIENCE`, [`RECONNECTION`].
 //! - Bug: `journal/bugs/reader-loses-its-place.md`, `journal/bugs/a-newcomer-took-a-readers-place.md`, `journal/bugs/go-reader-drops-an-entry.md`, `journal/bugs/go-reader-skipped-after-a-seek-back.md`, `journal/bugs/a-nack-outlived-its-subscription.md`, `journal/bugs/pulsar-rs-reader-was-made-anew.md`.
 //!

@@ -1,6 +1,7 @@
 //! Keeping deliveries out of the way of a client that attaches a consumer again, although nothing has ended its attachment.
 //!
-//! - Client: Go, in every release. From 0.20 it can be sent back.
+//! - Client: Go. Shown in 0.21. Only 0.20 and 0.21 can be sent back, and from 0.22 an obsolete answer has no grant.
+//! - Later releases: only the short hold after a lookup is kept. None is sent back, and none is awaited for a further grant.
 //! - Timers: `SECOND_ATTACH`, `GRANT_PATIENCE`, `DOUBT_PATIENCE`.
 //! - Bug: `journal/bugs/go-subscribed-twice.md`, `journal/bugs/go-acted-late-on-its-first-answer.md`, `journal/bugs/go-granted-its-queue-twice.md`.
 //!

@@ -1,6 +1,7 @@
 //! A consumer of several topics drops what one of them sends it before all of them have answered its seek.
 //!
-//! - Client: Java, in every release. From 3.3, and 3.0.7, it grants permits when its seeks have ended.
+//! - Client: Java. Shown in 4.2. From 3.3, and 3.0.7, it grants permits when its seeks have ended.
+//! - Later releases: kept. One that is mended only waits a little for nothing.
 //! - Timers: [`OTHER_SEEKS`], [`OTHER_SEEKS_MAX`], [`STAY_AFTER_SEEKS`].
 //! - Bug: `journal/bugs/java-dropped-messages-during-its-seek.md`, `journal/bugs/java-reader-was-held-after-its-own-seek.md`.
 //!

@@ -1,6 +1,7 @@
 //! A consumer discards a message that is larger than the limit which it was told, or drops its connection at it.
 //!
-//! - Client: Java, C++ and Go, in every release. C++ goes by the limit that its process was told last, on whatever connection.
+//! - Client: Java 4.2, C++ 4.2 and Go 0.21. C++ goes by the limit that its process was told last, on whatever connection.
+//! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: [`RECONNECTION`](crate::settings::RECONNECTION).
 //! - Bug: `journal/bugs/oversized-message-stopped-consumers.md`.
 //!

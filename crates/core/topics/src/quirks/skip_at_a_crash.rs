@@ -1,6 +1,7 @@
 //! After a crash, a consumer that reconnects while it is still sorting messages skips some, and a cumulative ack loses them.
 //!
-//! - Client: Java, in every release.
+//! - Client: Java. Shown in 4.2.
+//! - Later releases: kept. One that is mended only waits a little for nothing.
 //! - Timers: [`SORTING_MAX`](super::SORTING_MAX).
 //! - Bug: `journal/bugs/java-skipped-messages-at-a-move.md`.
 //!

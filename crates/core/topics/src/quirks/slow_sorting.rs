@@ -1,6 +1,7 @@
 //! A consumer that is sent away while its client is still sorting messages drops some, and keeps those that follow.
 //!
-//! - Client: Java, in every release.
+//! - Client: Java. Shown in 4.2.
+//! - Later releases: kept. One that is mended only waits a little for nothing.
 //! - Timers: [`QUIET`], [`SORTING_MAX`], [`QUIET_BEFORE_SEEK`].
 //! - Bug: `journal/bugs/java-skipped-messages-at-a-move.md`, `journal/bugs/java-sorted-a-message-after-its-seek.md`.
 //!

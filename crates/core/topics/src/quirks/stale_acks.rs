@@ -1,6 +1,7 @@
 //! Clients gather acks, and may send some from before a seek after it.
 //!
 //! - Client: all of them.
+//! - Later releases: kept. One that is mended only waits a little for nothing.
 //! - Timers: [`GATHERED_ACKS`] and [`SLOWLY_GATHERED_ACKS`].
 //! - Bug: `journal/bugs/acks-outlived-a-seek.md`.
 //!

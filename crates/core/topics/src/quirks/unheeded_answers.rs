@@ -1,6 +1,7 @@
 //! The consumers that have left before each answer to their attaches had had its grant.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go, up to 0.21.
+//! - Later releases: dropped. From 0.22 an obsolete answer has no grant.
 //! - Timers: none.
 //! - Bug: `journal/bugs/go-acted-late-on-its-first-answer.md`.
 //!

@@ -1,6 +1,7 @@
 //! The lookups that warn of a [second attach](super::second_attach).
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept. One that is mended only waits a little for nothing.
 //! - Timers: `LOOKUP_PATIENCE`.
 //! - Bug: `journal/bugs/go-subscribed-twice.md`.
 

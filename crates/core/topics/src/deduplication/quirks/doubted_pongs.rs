@@ -1,6 +1,7 @@
 //! When to believe a pong of Go's client, for a producer that has reconnected.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept. It only has the broker remember or compare more.
 //! - Timers: `RESTS_TO_DRAIN`.
 //! - Bug: `journal/bugs/attach-overtook-its-own-sends.md`.
 //!

@@ -1,6 +1,7 @@
 //! The first sends of a producer that may have taken itself for attached too early.
 //!
-//! - Client: Java, in every release.
+//! - Client: Java. Shown in 4.2.
+//! - Later releases: kept. It only has the broker remember or compare more.
 //! - Timers: `HOUSEKEEPINGS`.
 //! - Bug: `journal/bugs/java-sent-ahead-of-its-resends.md`.
 //!

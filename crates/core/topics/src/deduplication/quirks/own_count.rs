@@ -1,6 +1,7 @@
 //! The sequence numbers that a client gives by itself to new messages, although a higher one is stored.
 //!
-//! - Client: Go, C++ (and so Python and Node.js) and pulsar-rs, in every release; [`Counting`] says how each counts.
+//! - Client: Go 0.21, C++ 4.2 (and so Python and Node.js) and pulsar-rs 6.9; [`Counting`] says how each counts.
+//! - Later releases: kept. It only has the broker remember or compare more.
 //! - Timers: a receipt is doubted after two housekeepings. An added partition drops a delayed message's exact repeat after 5 s.
 //! - Bug: `journal/bugs/clients-own-numbers-were-dropped.md`, `journal/bugs/python-left-out-a-zero.md`, `journal/bugs/old-python-counted-again.md`.
 //!

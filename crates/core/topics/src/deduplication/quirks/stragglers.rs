@@ -1,6 +1,7 @@
 //! The sends that follow a repeated attach, each of which its client may write twice.
 //!
-//! - Client: Go, in every release.
+//! - Client: Go. Shown in 0.21.
+//! - Later releases: kept. It only has the broker remember or compare more.
 //! - Timers: `HOUSEKEEPINGS_LIKELY`.
 //! - Bug: `journal/bugs/attach-overtook-its-own-sends.md`, `journal/bugs/a-twin-was-taken-for-a-stragglers-copy.md`.
 //!

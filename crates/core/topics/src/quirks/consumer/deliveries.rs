@@ -10,7 +10,7 @@ use crate::quirks::chunk_ids::ChunkHandling;
 use crate::quirks::empty_queue::EmptyQueue;
 use crate::quirks::first_deliveries::{FirstDeliveries, Progress, Taken};
 use crate::quirks::turn::Turn;
-use crate::quirks::{batches, size_limit};
+use crate::quirks::{batches, inherited_acks, size_limit};
 
 impl ConsumerQuirks {
     /// Call it at the start of each round. Returns whether a hold has ended.
@@ -115,6 +115,11 @@ impl ConsumerQuirks {
     #[inline]
     pub fn batch_terms(&self, messages: u32, unacked: u32) -> (u32, Option<u32>) {
         (batches::permits_for(&self.habits, messages, unacked), batches::size_to_name(&self.habits, messages))
+    }
+
+    /// The ack set to send in place of the `unacked` messages of a batch, if its client's acks would be ambiguous without.
+    pub fn ack_set_to_name(&self, unacked: &[i64], messages: u32) -> Option<Vec<i64>> {
+        inherited_acks::with_addition(&self.habits, unacked, messages)
     }
 
     /// Whether its client may discard this entry for its size. It says so before it answers a ping.

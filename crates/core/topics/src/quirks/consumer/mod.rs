@@ -232,12 +232,12 @@ impl ConsumerQuirks {
 
     /// Its attach is being answered.
     pub fn on_welcome(&mut self, kind: SubscriptionKind, may_be_returning: bool, now: Time) -> Welcome {
-        if self.habits.attaches_twice {
+        if self.habits.grants_for_each_answer {
             self.watch().answers.on_answer();
-            if kind != SubscriptionKind::Shared {
-                self.watch().answers.watch(may_be_returning, now);
-                self.may_attach_unasked = true;
-            }
+        }
+        if self.habits.attaches_twice && kind != SubscriptionKind::Shared {
+            self.watch().answers.watch(may_be_returning, now);
+            self.may_attach_unasked = true;
         }
         self.watches.as_mut().map_or_else(Welcome::default, |watches| Welcome {
             is_sent_back: watches.answers.is_sent_back(),

@@ -37,11 +37,14 @@ impl Dispatcher {
         let messages = unacked_messages(entry, unacked);
         let (cost, batch_size) = consumer.quirks.batch_terms(entry.summary.messages(), messages);
         consumer.permits.spend(offset, cost, parts.cursor.floor(), self.loans_account());
+        let is_in_doubt = !unacked.is_empty() && parts.quirks.may_mix_acks();
+        let named =
+            is_in_doubt.then(|| consumer.quirks.ack_set_to_name(unacked, entry.summary.messages())).flatten();
         let delivery = Delivery {
             id: parts.quirks.packed_start.id_of_entry(id, entry.summary.batch_size.is_some()),
             partition: consumer.partition,
             redeliveries: redeliveries.unwrap_or(0),
-            unacked,
+            unacked: named.as_deref().unwrap_or(unacked),
             batch_size,
             epoch: consumer.epoch.filter(|_| redeliveries.is_none()),
             body: &entry.body,
