@@ -27,6 +27,6 @@ The refusal deleted the four timers, the queue of suspects and the reading of re
 
 **Rejected.** Suspecting only the caller's host: behind two proxies, one client has two addresses.
 
-**Where it ends.** Deleting the topic forgets its subjects. A transaction that was announced before the deletion, and sends to the topic that is made in its place, is not known there.
+**Where it ends.** `ledgerline topics allow-batches` makes a topic forget its subjects, and so does its deletion. A transaction that was announced before the deletion, and sends to the topic that is made in its place, is not known there.
 
 **Tests.** `pulsar/src/tests/hidden_sends.rs`, and the case `transactions/go-aborted-joins-a-plain-batch`.

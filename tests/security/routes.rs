@@ -43,7 +43,7 @@ const ROUTES: &[(&str, &str, Open, Open)] = &[
     ("/admin/v2/", "persistent/port/yard persistent/port/yard/partitioned non-persistent/port/yard/t",
      Administrators, Administrators),
     (TOPIC,
-     ". /createMissedPartitions /unload /terminate /maxUnackedMessagesOnConsumer /stats /partitioned-stats \
+     ". /createMissedPartitions /unload /terminate /allowBatches /maxUnackedMessagesOnConsumer /stats /partitioned-stats \
       /internalStats /partitioned-internalStats /lastMessageId /retention /messageTTL /deduplicationEnabled \
       /ledger/0/entry/0 /permissions /permissions/role /subscriptions /all_subscription/expireMessages/1",
      Administrators, Administrators),

@@ -47,7 +47,10 @@ def scripted(folder, program, name):
         def compact():
             require(*cluster.command("topics", "compact", "scans"))
 
-        actions = {"kill": kill, "stop": lambda: cluster.kill("broker"), "abort": abort, "compact": compact}
+        def allow():
+            require(*cluster.command("topics", "allow-batches", "invoices"))
+
+        actions = {"allow": allow, "kill": kill, "stop": lambda: cluster.kill("broker"), "abort": abort, "compact": compact}
         return drive([*program, name, cluster.url], actions)
 
 
@@ -81,6 +84,10 @@ def go_mixed_acks(folder):
 
 def go_acks_after_an_abort(folder):
     return scripted(folder, GO, "ack-after-abort")
+
+
+def go_batches_are_allowed_again(folder):
+    return scripted(folder, GO, "allowed-again")
 
 
 def go_batch_acks(folder):
@@ -272,6 +279,7 @@ CASES = by_name(
     go_aborted_joins_a_batch_without_a_timeout,
     go_batch_acks,
     go_acks_after_an_abort,
+    go_batches_are_allowed_again,
     go_mixed_acks,
     go_conflict_holds_nothing_back,
     java_acks_a_tables_chunks,

@@ -434,6 +434,15 @@ pub enum Bug {
     /// A takeover loses the acks that transactions hold.
     #[strum(props(needs = "transactions"))]
     TakeoverLosesHolds,
+    /// A batch of Go's is stored as plain, although its subject has announced a transaction.
+    #[strum(props(needs = "transactions"))]
+    BatchHidesNothing,
+    /// A batch is taken for the transaction's that it names, although it may have plain messages.
+    #[strum(props(needs = "transactions"))]
+    LabelIsBelieved,
+    /// A plain ack of Go's is believed, although it also names what a transaction has failed to ack.
+    #[strum(props(needs = "transactions"))]
+    PlainAckIsBelieved,
     /// A transaction may ack a message that is acked, or that another holds.
     #[strum(props(needs = "transactions"))]
     HoldsNeverConflict,

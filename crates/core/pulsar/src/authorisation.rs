@@ -158,12 +158,19 @@ impl Authorisation {
             | Command::ConsumerStats(_)
             | Command::CloseConsumer(_)
             | Command::UnwatchTopics(_) => return None,
+            // A topic's owner may hear of these, and then refuses some of what other clients send.
+            Command::AddPartitions(it) => {
+                let lack = it.topics.iter().find_map(|topic| self.lack(topic, &[Right::Produce]));
+                (Expected::Other, it.request_id, lack)
+            }
+            Command::AddSubscriptions(it) => {
+                let lack = it.subscriptions.iter().find_map(|each| self.lack(&each.topic, &[Right::Consume]));
+                (Expected::Other, it.request_id, lack)
+            }
             // A transaction is its subject's alone, and can do only what that one's producers and consumers may.
-            Command::CoordinatorConnect(_)
-            | Command::NewTransaction(_)
-            | Command::AddPartitions(_)
-            | Command::AddSubscriptions(_)
-            | Command::EndTransaction(_) => return None,
+            Command::CoordinatorConnect(_) | Command::NewTransaction(_) | Command::EndTransaction(_) => {
+                return None;
+            }
             // These are about the connection, or are refused whoever sends them.
             Command::Ping
             | Command::Pong

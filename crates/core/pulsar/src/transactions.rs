@@ -92,7 +92,9 @@ pub fn response(call: &CoordinatorCall, answer: Option<Answer>) -> Command {
     let (step, asked) = match call.call {
         Call::Begin { .. } => (TransactionStep::New, 0),
         Call::AddTopics(number, _) | Call::Announce(number, ..) => (TransactionStep::AddPartitions, number),
-        Call::AddSubscriptions(number, _) => (TransactionStep::AddSubscriptions, number),
+        Call::AddSubscriptions(number, _) | Call::AnnounceAcks(number, ..) => {
+            (TransactionStep::AddSubscriptions, number)
+        }
         Call::End(number, _) => (TransactionStep::End, number),
     };
     let (number, failure) = match answer {

@@ -41,6 +41,7 @@ pub fn routes() -> Routes {
         .route(&at("properties"), get(properties).put(add_properties).delete(remove_property))
         .route(&at("unload"), put(unload))
         .route(&at("terminate"), post(terminate))
+        .route(&at("allowBatches"), post(allow_batches))
         .route(&at("compaction"), get(compaction::status).put(compaction::begin))
         .route(&at("maxUnackedMessagesOnConsumer"), get(unacked_max).post(limit_unacked).delete(lift_unacked))
         .route(&at("stats"), get(stats::stats))
@@ -205,6 +206,13 @@ async fn terminate(api: Api, names: Names) -> Answer {
     api.check_single(&names.topic).await?;
     api.change(&names.topic, &Verb::Terminate).await?;
     stats::final_message_id(api, names).await
+}
+
+/// Lifts what the topic refuses because Go's client has used transactions on it.
+async fn allow_batches(api: Api, names: Names) -> Done {
+    let level = metadata::in_force::level(&api.store).await.map_err(Failure::unavailable)?;
+    level.require(ledger::Level::TWO).map_err(Failure::refused)?;
+    api.change(&names.topic, &Verb::AllowBatches).await.and(DONE)
 }
 
 async fn unacked_max(api: Api, names: Names, Query(View { applied }): Query<View>) -> Reading {

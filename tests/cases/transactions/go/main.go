@@ -25,7 +25,7 @@ func main() {
 	}))
 	map[string]func(){
 		"work": work, "aborted": aborted, "plain-after-commit": plainAfterCommit, "mixed-batch": mixedBatch, "batch-acks": batchAcks,
-		"conflict": conflict, "ack-after-abort": ackAfterAbort, "plain-behind-a-label": plainBehindALabel, "mixed-acks": mixedAcks,
+		"conflict": conflict, "allowed-again": allowedAgain, "ack-after-abort": ackAfterAbort, "plain-behind-a-label": plainBehindALabel, "mixed-acks": mixedAcks,
 		"joins-plain-batch": func() { joinsPlainBatch(0) }, "joins-patient-batch": func() { joinsPlainBatch(-1) },
 		"without-indexes": withoutIndexes, "chunks-twice": chunksTwice, "chunks-without-a-broker": chunksWithoutABroker,
 	}[os.Args[1]]()
@@ -307,4 +307,26 @@ func ackAfterAbort() {
 	consumer.Close()
 	must(producer.Send(ever, message("end", nil)))
 	verdict(append(seen, string(must(must(client.Subscribe(options)).Receive(ever)).Payload())), "b again fails true", "a <nil> <nil>", "end")
+}
+
+// A plain producer's batches fail beside a transaction, whichever broker has the topic, until an operator allows them.
+func allowedAgain() {
+	worker, transaction := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "invoices", DisableBatching: true})), begin()
+	must(worker.Send(ever, message("committed", transaction)))
+	succeed(transaction.Commit(ever))
+	options := pulsar.ProducerOptions{Topic: "invoices", BatchingMaxPublishDelay: time.Hour, BatchingMaxMessages: 2, SendTimeout: -1}
+	producer, outcomes := must(client.CreateProducer(options)), make(chan string, 2)
+	var seen []string
+	for _, action := range []string{"kill", "allow", "kill"} {
+		fmt.Println("DO", action)
+		fmt.Scanln()
+		for range 2 {
+			producer.SendAsync(ever, message("plain", nil), func(id pulsar.MessageID, _ *pulsar.ProducerMessage, err error) {
+				outcomes <- outcome(id, err)
+			})
+		}
+		producer.FlushWithCtx(ever)
+		seen = append(seen, <-outcomes+" "+<-outcomes)
+	}
+	verdict(seen, "refused refused", "stored stored", "stored stored")
 }

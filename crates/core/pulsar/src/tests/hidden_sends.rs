@@ -3,9 +3,11 @@
 use message::{Metadata, TransactionId};
 use pulsar_wire::{Command, Frame, KeyValue, Producer, ServerError};
 use topics::ClientId;
+use topics::admin::{Outcome, Verb};
 use topics::transactions::{Call, Ending};
 
 use super::mixed_acks::go;
+use super::operator::run;
 use super::rig::*;
 use super::transactions::send_in;
 
@@ -79,6 +81,19 @@ fn a_batch_that_may_have_an_announced_message_fails_whatever_has_happened_since(
             assert_eq!(rig.stored(), [4]);
         }
     }
+}
+
+#[test]
+fn an_operator_lifts_the_refusal_until_the_next_announcement() {
+    let mut rig = with_gos_producer();
+    rig.announce();
+    assert_eq!(run(&mut rig, Verb::AllowBatches), Outcome::Done);
+    rig.crash();
+    assert_eq!(rig.return_as(A, 1), None);
+    assert!(!rig.fails(A, batch(0, 2)));
+    rig.announce();
+    assert!(rig.fails(A, batch(2, 2)));
+    assert_eq!(rig.stored(), [0]);
 }
 
 #[test]

@@ -2,8 +2,10 @@
 
 use pulsar_wire::{Ack, AckId, AckType, CloseConsumer, Connect, MessageId, SubType};
 use rand::{RngExt, SeedableRng};
-use topics::transactions::{Ending, TransactionId};
+use topics::admin::{Outcome, Verb};
+use topics::transactions::{Call, Ending, Fault, TransactionId};
 
+use super::operator::run;
 use super::rig::*;
 use super::transactions::ack_in;
 
@@ -36,6 +38,10 @@ pub(super) fn go() -> Connect {
     Connect { client_version: "Pulsar-Go-v0.21.0".into(), protocol_version: 20, ..Connect::default() }
 }
 
+fn announcement_of(id: TransactionId) -> Call {
+    Call::AddSubscriptions(id.number, vec![(TOPIC.into(), subscribe(SubType::Shared).subscription.into())])
+}
+
 struct Application {
     rig: Rig,
     batch: MessageId,
@@ -54,11 +60,12 @@ impl Application {
     fn new(kind: SubType, gathers: bool, messages: u32) -> Self {
         let mut rig = Rig::new();
         rig.greet(B, &go());
-        let earlier = rig.fill(1);
         rig.consume(B, subscribe(kind), 1000);
+        // No ack in a transaction need ever reach the owner.
         let id = rig.begin();
-        rig.ask_all(B, ack_in(id, ack(&earlier)));
-        rig.end(id, Ending::Commit).unwrap();
+        rig.end(id, Ending::Abort).unwrap();
+        let call = rig.shared.complete_call(B, 1, announcement_of(id));
+        assert_eq!(rig.call("", call), Err(Fault::Aborted));
         let batch = rig.fill_with(1, |_, metadata| metadata.batch_size = Some(messages))[0];
         Self { rig, batch, all: (1 << messages) - 1, kind, gathers, done: 0, confirmed: 0 }
     }
@@ -240,6 +247,28 @@ fn a_plain_ack_is_believed_if_it_names_one_message_or_is_another_clients() {
     application.rig.consume(C, subscribe(SubType::Shared), 0);
     assert_eq!(error_in(&application.rig.ask_all(C, application.ack_of(0b111))), None);
     assert_eq!(application.rig.inspect().subscriptions[0].backlog, 0);
+}
+
+#[test]
+fn an_operator_lifts_the_refusal_for_later_owners_too() {
+    let mut application = Application::new(SubType::Shared, false, 3);
+    assert_eq!(run(&mut application.rig, Verb::AllowBatches), Outcome::Done);
+    application.reconnect(Step::Crash);
+    assert!(application.ack_plainly(0b111));
+    assert_eq!(application.rig.inspect().subscriptions[0].backlog, 0);
+}
+
+#[test]
+fn before_an_upgrade_is_finalized_the_first_ack_in_a_transaction_begins_the_refusal() {
+    let mut application = Application::new(SubType::Shared, false, 3);
+    run(&mut application.rig, Verb::AllowBatches);
+    application.rig.shared.level = ledger::Level::ONE;
+    let id = application.rig.begin();
+    assert_eq!(application.rig.shared.complete_call(B, 1, announcement_of(id)), announcement_of(id));
+    application.work_through([(0b001, Step::Abort)].into_iter());
+    application.reconnect(Step::Crash);
+    assert!(!application.ack_plainly(0b011));
+    assert_eq!(application.offered_again(), 0b111);
 }
 
 #[test]

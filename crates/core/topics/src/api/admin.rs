@@ -175,6 +175,8 @@ pub enum Verb {
     Reset(ResetStep, Box<Verb>),
     /// Lets clients into a partition whose growth may have been lost. Its broker first gives it the topic's subscriptions.
     Inherit,
+    /// Lifts the refusals of Go's batches and of its plain acks of batches, until its next transaction. It needs level 2.
+    AllowBatches,
 }
 
 /// How much of an operator's seek is to be done.

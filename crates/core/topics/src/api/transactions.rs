@@ -51,6 +51,8 @@ pub enum Call {
     End(u64, Ending),
     /// It will publish to this topic, whose owner must know that first.
     Announce(u64, SmolStr, Announcer),
+    /// It will ack on this topic's subscription of this name, whose owner must know that first.
+    AnnounceAcks(u64, SmolStr, SmolStr),
 }
 
 /// What is known of the client that announces a topic.
@@ -66,6 +68,7 @@ impl Call {
         match self {
             Self::Begin { .. } | Self::End(..) => 0,
             Self::Announce(_, topic, _) => topic.len(),
+            Self::AnnounceAcks(_, topic, subscription) => topic.len() + subscription.len(),
             Self::AddTopics(_, topics) => topics.iter().map(SmolStr::len).sum(),
             Self::AddSubscriptions(_, pairs) => {
                 pairs.iter().map(|(topic, name)| topic.len() + name.len()).sum()
@@ -137,6 +140,8 @@ pub enum Note {
     Stranded(TransactionId, SmolStr),
     /// A coordinator passes on a [`Call::Announce`] of an open transaction, for the topic's owner to answer.
     Announced(Caller, TransactionId, SmolStr, Announcer),
+    /// A coordinator passes on a [`Call::AnnounceAcks`], with the answer that the topic's owner is to give.
+    AcksAnnounced(Caller, Answer, SmolStr, SmolStr),
 }
 
 /// Who asks about a transaction, and when. The answer repeats it.

@@ -58,7 +58,10 @@ pub fn pass(shard: &mut Shard, topic: &TopicName, condition: Condition, verb: &V
         topic.subscriptions.iter_mut().for_each(|each| each.changed_at = change);
     }
     if let Some(topic) = topic
-        && matches!(verb, Verb::Hold { .. } | Verb::Unsubscribe { .. } | Verb::LimitUnacked(_))
+        && matches!(
+            verb,
+            Verb::Hold { .. } | Verb::Unsubscribe { .. } | Verb::LimitUnacked(_) | Verb::AllowBatches
+        )
     {
         topic.changed_at = shard.changes.note();
     }

@@ -34,6 +34,9 @@ pub fn on_note(shard: &mut Shard, note: Note, cx: &mut Context<impl Log, impl Ev
         Note::Announced(caller, id, topic, by) => {
             announcements::on_announcement(shard, (caller, by), id, &topic, cx)
         }
+        Note::AcksAnnounced(caller, answer, topic, subscription) => {
+            announcements::on_acks_announced(shard, (caller, answer), &topic, &subscription, cx)
+        }
         Note::Ask(id, query) => coordinate::on_query(shard, id, query, cx),
         Note::Stranded(id, subject) => coordinate::on_stranded(shard, id, &subject, cx),
         Note::Settled(id, from) => coordinate::on_report(shard, id, from, cx),

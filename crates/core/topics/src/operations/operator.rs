@@ -6,7 +6,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, WallTime};
 use records::TopicName;
 
-use super::transactions::{inquiries, queries};
+use super::transactions::{announcements, inquiries, queries};
 use super::{
     bookmarks, conditions, create, detach, feed_life, pages, peek, relayed_requests, report, retention, seek,
     skip, unload,
@@ -105,6 +105,7 @@ fn apply_verb(
         // The lane has done that.
         Verb::ForgetSchemas => {}
         Verb::Release => conditions::release(shard, ledger?, cx.now),
+        Verb::AllowBatches => announcements::forget(shard, ledger?, cx),
         Verb::Unload => unload::begin(shard, ledger?, cx),
         Verb::Transactions(inquiry) => return Ok(Some(inquiries::answer(shard, ledger?, inquiry, cx))),
         Verb::Delete if ledger.as_ref().is_ok_and(|&ledger| shard.table[ledger].coordinator.is_some()) => {

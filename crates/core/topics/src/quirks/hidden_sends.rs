@@ -27,7 +27,8 @@ use crate::stored::{Sighting, TransactionRecord};
 /// What the application is told as its sends fail.
 pub const AMBIGUOUS_BATCH: &str = "these sends have failed, because Go's client does not say which messages of a batch are a \
      transaction's, and it has used transactions on this topic; create the producer with DisableBatching, or with the \
-     property unmixed-batches=true if it never sends in a transaction";
+     property unmixed-batches=true if it never sends in a transaction; once no Go program uses transactions here, \
+     `ledgerline topics allow-batches` lifts this refusal";
 
 /// A subject's place in the set, beside its text.
 const SUBJECT_BYTES: usize = 64;

@@ -48,6 +48,6 @@ pub fn check_plain_ack(named: &[i64], unacked: &[i64]) -> Result<(), Refusal> {
     Err(RefusalKind::NotAllowed.because(
         "a plain ack of Go's client also names the messages of its batch that were acked in transactions, even failed \
          ones, and it has used transactions on this subscription; ack this message with AckWithTxn, or publish without \
-         batching",
+         batching; once no Go program uses transactions here, `ledgerline topics allow-batches` lifts this refusal",
     ))
 }

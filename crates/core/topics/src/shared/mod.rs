@@ -180,6 +180,14 @@ impl Shared {
                 let by = Announcer { subject: client.subject.clone(), request_id };
                 Call::Announce(number, topics.remove(0), by)
             }
+            Call::AddSubscriptions(number, mut pairs)
+                if client.repeats_acks_of_a_batch()
+                    && pairs.len() == 1
+                    && self.level >= ledger::Level::TWO =>
+            {
+                let (topic, subscription) = pairs.remove(0);
+                Call::AnnounceAcks(number, topic, subscription)
+            }
             call => call,
         }
     }

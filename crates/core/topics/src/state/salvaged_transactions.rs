@@ -56,6 +56,7 @@ impl SalvagedTransactions {
             | TransactionRecord::Keys(..)
             | TransactionRecord::EarlyRow(_)
             | TransactionRecord::Salvaged(_)
+            | TransactionRecord::AnnouncersForgotten
             | TransactionRecord::Announced(..) => {}
         }
     }

@@ -16,7 +16,7 @@ pub enum QuirkRecord {
     SkipRisk(SubscriptionId, SkipRisk),
     /// Follows the `Place` with this key. The ledger and the entry of a seek that the reader's client may have made by itself.
     OwnSeek(u64, i64, i64),
-    /// Whether a consumer of Go's has acked in a transaction, since all last left in order.
+    /// Whether a consumer of Go's may have acked in a transaction.
     MixesAcks(SubscriptionId, bool),
 }
 

@@ -37,6 +37,8 @@ pub enum TransactionRecord {
     KeysFrom(u64),
     /// The hashes of the keys of an entry that is a transaction's, or shares a key with an earlier one of these.
     Keys(u64, Vec<u64>),
+    /// An operator has made void every `Announced` before this.
+    AnnouncersForgotten,
 }
 
 /// How sends have named a transaction that was announced. Only release 0.1.0 acts on it.

@@ -176,6 +176,7 @@ impl Topic {
             }
             // Release 0.1.0 wrote this when a timer ran out, which shows nothing about the client.
             TransactionRecord::Announced(_, None) => {}
+            TransactionRecord::AnnouncersForgotten => self.announcers = None,
             TransactionRecord::Salvaged(id) => self.withheld.as_mut()?.note_salvaged(id),
             TransactionRecord::Gaps(key, gaps) => self.places.get_mut(ReaderKey(key))?.set_gaps(gaps),
             TransactionRecord::KeysFrom(start) => self.withheld.get_or_insert_default().begin_keys(start),

@@ -82,6 +82,10 @@ pub enum Verb {
     Schemas { topic: TopicName },
     /// Make a topic's clients attach again.
     Unload { topic: TopicName },
+    /// Accept Go's batches, and its plain acks of batches, again. A topic refuses those once Go has used a transaction on it.
+    ///
+    /// First stop every Go program that uses transactions there. The next such transaction brings the refusals back.
+    AllowBatches { topic: TopicName },
 }
 
 pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
@@ -153,6 +157,10 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             let rows = items(&json["getSchemaResponses"])
                 .map(|schema| ["version", "type", "data"].map(|name| text(&schema[name])));
             Shown { text: table(["VERSION", "TYPE", "DEFINITION"], rows), json }
+        }
+        Verb::AllowBatches { topic } => {
+            api.post(&at(&topic, "/allowBatches"), Value::Null)?;
+            Shown::done(format!("{topic} accepts Go's batches and plain acks again."))
         }
         Verb::Unload { topic } => {
             api.put(&at(&topic, "/unload"), Value::Null)?;

@@ -11,7 +11,7 @@ use records::TopicName;
 use smol_str::SmolStr;
 
 use crate::api::Events;
-use crate::api::transactions::{Call, Caller, Ending, Fault, Letter, Note, Query, Status};
+use crate::api::transactions::{Answer, Call, Caller, Ending, Fault, Letter, Note, Query, Status};
 use crate::coordinator::Coordinator;
 use crate::log::Action;
 use crate::operations::create;
@@ -103,33 +103,46 @@ pub fn on_call(
         }
         Call::End(number, _) => (number, Vec::new()),
         Call::Announce(number, ref topic, _) => (number, vec![(topic.clone(), None)]),
+        Call::AnnounceAcks(number, ref topic, ref name) => {
+            (number, vec![(topic.clone(), Some(name.clone()))])
+        }
     };
     let (id, now) = (TransactionId { coordinator: index, number }, cx.now);
-    let answer = match (find_for(shard, id, subject), status(shard, id), call) {
+    let answer = match (find_for(shard, id, subject), status(shard, id), &call) {
         (None, ..) | (_, Status::Unknown, _) if probe::planted(Bug::RefuseWithoutBarrier) => {
             return cx.shared.letters.push(Letter::ToCaller(caller, Err(Fault::Unknown)));
         }
         (None, ..) | (_, Status::Unknown, _) => Err(Fault::Unknown),
-        (Some(_), Status::Ended(ending), Call::End(_, wanted)) if ending == wanted => Ok(number),
+        (Some(_), Status::Ended(ending), Call::End(_, wanted)) if ending == *wanted => Ok(number),
         (Some(_), Status::Ended(ending), _) => Err(ending.into()),
-        (Some(ledger), Status::Open(_), Call::End(_, ending)) => {
+        (Some(ledger), Status::Open(_), &Call::End(_, ending)) => {
             end(shard, ledger, id, ending, cx);
             Ok(number)
         }
-        (Some(ledger), Status::Open(_), call) => {
+        (Some(ledger), Status::Open(_), _) => {
             edit(shard, ledger, cx, |coordinator, shared| {
                 coordinator.add_places(number, places.into_iter(), &mut shared.budgets.transactions, now)
             });
-            if let Call::Announce(_, topic, by) = call
-                && let Ok(name) = TopicName::parse(&topic)
-            {
-                let note = Note::Announced(caller, id, topic, by);
-                return cx.shared.letters.push(Letter::ToShard(cx.shared.sharding.shard_of(&name), note));
-            }
-            return cx.shared.letters.push(Letter::ToCaller(caller, Ok(number)));
+            let letter = letter_with(Ok(number), (caller, id), call, cx.shared);
+            return cx.shared.letters.push(letter);
         }
     };
-    post_when_durable(shard, Letter::ToCaller(caller, answer));
+    post_when_durable(shard, letter_with(answer, (caller, id), call, cx.shared));
+}
+
+/// The answer to an announcement goes by way of its topic's owner. That of acks does so even if it is a refusal, because
+/// the client has by then marked the message as acked.
+fn letter_with(answer: Answer, (caller, id): (Caller, TransactionId), call: Call, shared: &Shared) -> Letter {
+    let owner_of = |topic: &str| TopicName::parse(topic).ok().map(|name| shared.sharding.shard_of(&name));
+    let detour = match call {
+        Call::Announce(_, topic, by) if answer.is_ok() => {
+            owner_of(&topic).map(|owner| Letter::ToShard(owner, Note::Announced(caller, id, topic, by)))
+        }
+        Call::AnnounceAcks(_, topic, name) => owner_of(&topic)
+            .map(|owner| Letter::ToShard(owner, Note::AcksAnnounced(caller, answer, topic, name))),
+        _ => None,
+    };
+    detour.unwrap_or(Letter::ToCaller(caller, answer))
 }
 
 fn begin(

@@ -88,7 +88,8 @@ pub fn check(
         return Err(Rejection::Other("a non-persistent topic takes no part in transactions".into()));
     }
     // Nothing in a batch says which of its messages are the transaction's.
-    let (is_several, may_be_mixed) = (metadata.message_count() > 1, !is_unmixed(producer, topic, shared));
+    let is_several = metadata.message_count() > 1;
+    let may_be_mixed = !is_unmixed(producer, topic, shared) && !probe::planted(probe::Bug::LabelIsBelieved);
     // Go's client also puts the messages of two transactions into one batch, which no declaration rules out.
     if is_doubtful && (is_several || may_be_mixed) {
         return Err(Rejection::Ambiguous);
@@ -131,6 +132,7 @@ pub fn may_hide_a_member(
     let client = shared.connections.client(address.client);
     topic.announcers.as_ref().is_some_and(|announcers| announcers.may_hide_in(client, messages))
         && !is_unmixed(producer, topic, shared)
+        && !probe::planted(probe::Bug::BatchHidesNothing)
 }
 
 fn is_unmixed(producer: Producer, topic: &Topic, shared: &Shared) -> bool {

@@ -32,7 +32,7 @@ pub fn sift(
     let mut verdict = Ok(());
     if let Ok(parts) = &mut ack.entries
         && cx.shared.connections.client(address.client).repeats_acks_of_a_batch()
-        && !ack.is_unreadable
+        && !(ack.is_unreadable || probe::planted(probe::Bug::PlainAckIsBelieved))
     {
         parts.retain(|part| check(shard, key, part).map_err(|refusal| verdict = Err(refusal)).is_ok());
     }
