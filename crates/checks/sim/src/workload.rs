@@ -19,7 +19,7 @@ const CLIENTS: [Kind; 8] = [
     Kind::Java,
     Kind::Java,
     Kind::Go,
-    Kind::Go,
+    Kind::NewerGo,
     Kind::Unknown,
     Kind::Unknown,
     Kind::Uncounting,
@@ -159,7 +159,7 @@ impl Workload {
             }
             if self.dice.chance(0.3) {
                 // Such a seek may land before the message whose time it names. Go must then call `HasNext`, which is not modelled.
-                let by_time = client.kind() != Kind::Go;
+                let by_time = !client.kind().is_go();
                 let plan = ConsumerPlan { is_of_feed: true, ..self.consumer_plan(0, None, by_time) };
                 roles.push(Role::Consumer(Consumer::new(plan)));
             }

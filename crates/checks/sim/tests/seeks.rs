@@ -33,3 +33,8 @@ fn a_broker_that_passes_over_a_sought_message_is_caught() {
     let caught = (0..100).filter(is_caught).count();
     assert!(caught >= 15, "only {caught} of 100 seeds catch it");
 }
+
+#[test]
+fn the_newer_gos_seekers_keep_every_promise() {
+    keeps_every_promise(Kind::NewerGo);
+}

@@ -29,6 +29,8 @@ pub struct Audit {
     pub scans_stored: Scan,
     /// The scans that were acked in a transaction whose commit has been asked for.
     may_be_acked: BTreeSet<Scan>,
+    /// The scans that a worker has acked plainly, and so need no invoice.
+    set_aside: BTreeSet<Scan>,
     books: [Book; 2],
     readings: Vec<Reading>,
 }
@@ -85,6 +87,7 @@ impl Audit {
             scans: 0,
             scans_stored: 0,
             may_be_acked: BTreeSet::new(),
+            set_aside: BTreeSet::new(),
             books: Default::default(),
             readings: vec![reading(0), reading(1)],
         }
@@ -95,6 +98,7 @@ impl Audit {
         let mut audit =
             Self { is_winding_down: true, scans: before.scans_stored, readings: Vec::new(), ..before };
         audit.may_be_acked.clone_from(&self.may_be_acked);
+        audit.set_aside.clone_from(&self.set_aside);
         for (&id, transaction) in &self.transactions {
             let known = audit.transactions.get(&id).and_then(|earlier| earlier.known);
             let wishes = [&transaction.wishes[..], &[Abort]].concat();
@@ -140,6 +144,12 @@ impl Audit {
     /// A worker asks for the commit of a transaction that has acked these.
     pub fn on_committing(&mut self, scans: impl Iterator<Item = Scan>) {
         self.may_be_acked.extend(scans);
+    }
+
+    /// A worker acks a scan outside any transaction.
+    pub fn on_set_aside(&mut self, scan: Scan) {
+        self.may_be_acked.insert(scan);
+        self.set_aside.insert(scan);
     }
 
     /// A delivery of a batch leaves a scan out. Java takes that for acked, and its ack of the rest covers it.
@@ -195,7 +205,7 @@ impl Audit {
         seen.insert(place);
         *awaits_last &= paper != Paper::Last;
         self.on_stored(book, place, paper, now);
-        if let Paper::Invoice(_, id) | Paper::Late(id) = paper {
+        if let Paper::Invoice(_, id) | Paper::Late(id) | Paper::Mixed(id) = paper {
             self.learn(id, Commit, "a delivery", now);
         }
         if let Paper::Invoice(scan, _) = paper {
@@ -214,7 +224,7 @@ impl Audit {
         match paper {
             Paper::Invoice(_, id) => self.learn(id, Abort, "a message that is passed over", now),
             Paper::Late(_) => {}
-            Paper::Mislabelled(_) | Paper::Scan(_) | Paper::Last => {
+            Paper::Mislabelled(_) | Paper::Mixed(_) | Paper::Scan(_) | Paper::Last => {
                 violated!(Transactions, "{paper:?} is acknowledged, and passed over")
             }
         }
@@ -245,7 +255,7 @@ impl Audit {
     }
 
     pub fn unfinished(&self) -> Option<Lack> {
-        let unbilled = (0..self.scans).rfind(|scan| {
+        let unbilled = (0..self.scans).filter(|scan| !self.set_aside.contains(scan)).rfind(|scan| {
             self.books.iter().any(|book| !book.billed.contains_key(scan) && !book.excused.contains(scan))
         });
         let unread = self.readings.iter().find(|reading| reading.awaits_last);

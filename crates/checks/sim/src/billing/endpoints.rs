@@ -7,7 +7,7 @@ use ledger::{ShardId, Time};
 use message::{Body, Metadata, TransactionId, append_to_batch};
 use pulsar_wire::{
     Command, Flow, Frame, InitialPosition, KeyValue, Lookup, LookupOutcome, Message, MessageId, Producer,
-    SendMessage, SubType, Subscribe,
+    SendMessage, ServerError, SubType, Subscribe,
 };
 
 use super::audit::Place;
@@ -34,6 +34,8 @@ pub struct Endpoints<T = Paper> {
     /// What else its consumers ask for when they attach, and how their subscriptions' names end. Those that
     /// read compacted grant their own permits.
     pub options: Subscribe,
+    /// Whether its producers say that they put no plain message into a transaction's batch.
+    pub has_unmixed_batches: bool,
     all: Vec<Endpoint<T>>,
 }
 
@@ -101,6 +103,7 @@ impl<T> Endpoints<T> {
             dice,
             feed_partitions: None,
             options: Subscribe::default(),
+            has_unmixed_batches: false,
             all: Vec::new(),
         }
     }
@@ -116,6 +119,20 @@ impl<T> Endpoints<T> {
 
     pub fn has_pending(&self) -> bool {
         self.all.iter().any(|endpoint| !endpoint.pending.is_empty())
+    }
+
+    /// The name by which the endpoint attaches.
+    pub fn topic_of(&self, index: usize) -> String {
+        let endpoint = &self.all[index];
+        let feed = FEEDS
+            .into_iter()
+            .find(|feed| feed.starts_with(endpoint.topic) && endpoint.subscription.is_some());
+        match feed.zip(self.feed_partitions) {
+            Some((feed, shards)) => {
+                format!("{feed}-partition-{}", ShardId::of_topic(endpoint.topic, shards).0)
+            }
+            None => endpoint.topic.into(),
+        }
     }
 
     pub fn request_id(&mut self) -> u64 {
@@ -232,20 +249,15 @@ impl<T> Endpoints<T> {
 
     fn attach(&mut self, env: &mut Env, index: usize, at: Address) {
         let (socket, request_id) = (self.socket_to(env, Some(at)), self.links.request_id(index as u64));
+        let topic = self.topic_of(index);
         let (endpoint, id) = (&mut self.all[index], index as u64);
-        let feed = FEEDS
-            .into_iter()
-            .find(|feed| feed.starts_with(endpoint.topic) && endpoint.subscription.is_some());
-        let topic = match feed.zip(self.feed_partitions) {
-            Some((feed, shards)) => {
-                format!("{feed}-partition-{}", ShardId::of_topic(endpoint.topic, shards).0)
-            }
-            None => endpoint.topic.into(),
-        };
         let frame = match endpoint.subscription {
             None => {
                 let (producer_name, epoch) = (Some(self.name.clone()), endpoint.attaches);
-                let properties = vec![KeyValue { key: "unmixed-batches".into(), value: "true".into() }];
+                let properties = vec![KeyValue {
+                    key: "unmixed-batches".into(),
+                    value: self.has_unmixed_batches.to_string(),
+                }];
                 Producer {
                     topic,
                     producer_id: id,
@@ -279,11 +291,27 @@ impl<T> Endpoints<T> {
         let mut news = Vec::new();
         while let Some(packet) = env.receive(socket) {
             match packet {
-                Packet::Frame(frame) => news.extend(self.on_frame(env, socket, frame)),
+                Packet::Frame(frame) => {
+                    if let Some(index) = self.must_fail_sends(&frame.command) {
+                        probe::reached("billing: Go fails its pending sends");
+                        let failed = self.all[index].pending.drain(..);
+                        news.extend(failed.map(|(_, label, _)| News::Sent(index, label, None)));
+                    }
+                    news.extend(self.on_frame(env, socket, frame))
+                }
                 _ => self.on_closed(env, socket),
             }
         }
         news
+    }
+
+    /// The producer of Go's whose attach this refuses in the one way at which it fails its pending sends.
+    fn must_fail_sends(&self, command: &Command) -> Option<usize> {
+        let Command::Error(refusal) = command else { return None };
+        let is_asking =
+            |it: &Endpoint<T>| matches!(it.phase, Phase::Asking(_, id, _) if id == refusal.request_id);
+        let fails = self.links.kind.is_go() && refusal.error() == ServerError::ProducerFailedByQuota;
+        self.all.iter().position(is_asking).filter(|_| fails)
     }
 
     fn on_frame(&mut self, env: &mut Env, socket: Socket, Frame { command, body }: Frame) -> Option<News<T>> {

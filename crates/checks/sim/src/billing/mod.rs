@@ -9,6 +9,7 @@ mod endpoints;
 mod office;
 mod paper;
 mod refused_acks;
+mod trackers;
 mod worker;
 
 use std::time::Duration;
@@ -59,13 +60,13 @@ impl Billing {
         tuning.transaction_block = dice.pick(&[1, 1, 3, usual.transaction_block]);
         tuning.transaction_memory_seconds = dice.pick(&[0, 0, 2, usual.transaction_memory_seconds]);
 
-        let kind = dice.pick(&[Kind::Java, Kind::Java, Kind::Go]);
+        let kind = dice.pick(&[Kind::Java, Kind::Java, Kind::Go, Kind::NewerGo]);
         let sharing = dice.pick(&[SubType::Shared, SubType::Shared, SubType::KeyShared, SubType::Failover]);
         let workers =
             (1..=dice.within(1..=3)).map(|number| Worker::new(number, kind, sharing, scenario, dice.fork()));
         Some(Self {
             workers: workers.collect(),
-            office: Office::new(kind == Kind::Java, "accounts", scenario, dice.fork()),
+            office: Office::new(dice.chance(0.8), "accounts", scenario, dice.fork()),
             audit: Audit::new(scenario),
             undeclared: Vec::new(),
             sharing,
@@ -103,7 +104,7 @@ impl Billing {
     /// A broker aborts Go's transaction when it refuses one of its acks.
     fn note_refused_acks(&mut self, env: &mut Env) {
         let refused = env.checker.refused_acks.take();
-        if self.workers[0].kind == Kind::Go {
+        if self.workers[0].kind.is_go() {
             refused.into_iter().for_each(|id| self.audit.on_wish(id, TransactionAction::Abort));
         }
     }

@@ -22,6 +22,8 @@ pub enum Paper {
     Late(TransactionId),
     /// A plain message, which its client labels with the last transaction that it has used.
     Mislabelled(TransactionId),
+    /// The first of a batch that has a plain message and one of this transaction, so that no ending may hide or show both.
+    Mixed(TransactionId),
     /// A plain message that ends a reading of the invoices.
     Last,
 }
@@ -33,6 +35,7 @@ impl Paper {
             Self::Invoice(scan, id) => ([1, scan], Some(id)),
             Self::Late(id) => ([2, 0], Some(id)),
             Self::Mislabelled(id) => ([3, 0], Some(id)),
+            Self::Mixed(id) => ([5, 0], Some(id)),
             Self::Last => ([4, 0], None),
         };
         head.into_iter().chain(id.into_iter().flat_map(TransactionId::to_bytes)).collect()
@@ -45,6 +48,7 @@ impl Paper {
             1 => Self::Invoice(bytes[1], id()),
             2 => Self::Late(id()),
             3 => Self::Mislabelled(id()),
+            5 => Self::Mixed(id()),
             _ => Self::Last,
         }
     }

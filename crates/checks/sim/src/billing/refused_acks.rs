@@ -14,7 +14,7 @@ pub struct RefusedAcks {
 }
 
 impl RefusedAcks {
-    /// Takes what a broker reads or writes on one of billing's connections.
+    /// Takes what a broker reads or writes on one of billing's connections, even one that has ended.
     pub fn observe(&mut self, socket: Socket, command: &Command) {
         match command {
             &Command::Ack(Ack {
@@ -29,12 +29,6 @@ impl RefusedAcks {
             }
             _ => {}
         }
-    }
-
-    /// A broker writes no refusal to a connection whose end it has seen. The client has failed those acks by itself.
-    pub fn on_closed(&mut self, socket: Socket) {
-        let failed = self.unanswered.extract_if((socket, 0)..=(socket, u64::MAX), |_, _| true);
-        self.refused.extend(failed.map(|(_, id)| id));
     }
 
     pub fn take(&mut self) -> Vec<TransactionId> {

@@ -7,13 +7,14 @@ use ledger::Time;
 use message::{Body, TransactionId};
 use pulsar_wire::TransactionAction::{self as Ending, Abort, Commit};
 use pulsar_wire::{
-    Ack, AckId, AddPartitions, Command, EndTransaction, Message, MessageId, NewTransaction, Redeliver,
-    ServerError, SubType, TransactionResponse,
+    Ack, AddPartitions, AddSubscriptions, Command, EndTransaction, Message, MessageId, NewTransaction,
+    Redeliver, ServerError, SubType, SubscriptionName, TransactionResponse,
 };
 
 use super::audit::{Audit, Place};
 use super::endpoints::{Endpoints, Form, News};
 use super::paper::{FIRST_HOST, INVOICES, Paper, SCANS, Scan};
+use super::trackers::{Slot, Trackers};
 use crate::client::Kind;
 use crate::dice::Dice;
 use crate::env::{Env, Moment};
@@ -23,21 +24,24 @@ use crate::scenario::Scenario;
 
 /// The endpoints are a producer for each book, and then this consumer.
 const CONSUMER: usize = 2;
+const SUBSCRIPTION: &str = "billing";
 const CALL_PATIENCE: Duration = Duration::from_millis(1_500);
 
 pub struct Worker {
     pub endpoints: Endpoints,
     pub kind: Kind,
     inbox: VecDeque<Item>,
+    trackers: Trackers,
     job: Option<Job>,
     /// Under Pulsar's rule it uses the sequence ids of an aborted transaction again.
     repeats_numbers: bool,
     sequence_id: u64,
+    /// Below level 2, an owner may not know that Go uses transactions, and then believes its plain acks.
+    may_ack_plainly: bool,
 }
 
-/// A scan, with its entry, and its index in that entry's batch and the batch's size.
 #[derive(Clone, Copy)]
-struct Item(Scan, Place, Option<(u32, u32)>);
+struct Item(Scan, Slot);
 
 struct Job {
     items: Vec<Item>,
@@ -58,6 +62,8 @@ struct Job {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Beginning,
+    /// Go names each endpoint's topic to the coordinator, and waits for the answer. This is the endpoint's index.
+    Announcing(usize),
     Working,
     Ending(Ending),
 }
@@ -65,17 +71,20 @@ enum Stage {
 impl Worker {
     pub fn new(number: usize, kind: Kind, sharing: SubType, scenario: &Scenario, dice: Dice) -> Self {
         let mut endpoints = Endpoints::new(Host::Client(FIRST_HOST + number), kind, scenario.brokers, dice);
+        endpoints.has_unmixed_batches = endpoints.dice.chance(0.3);
         for topic in INVOICES {
             endpoints.add(topic, None);
         }
-        endpoints.add(SCANS, Some(("billing", sharing)));
+        endpoints.add(SCANS, Some((SUBSCRIPTION, sharing)));
         Self {
             endpoints,
             kind,
             inbox: VecDeque::new(),
+            trackers: Trackers::default(),
             job: None,
             repeats_numbers: scenario.is_by_number,
             sequence_id: 0,
+            may_ack_plainly: !kind.is_go() || scenario.level >= ledger::Level::TWO,
         }
     }
 
@@ -99,12 +108,15 @@ impl Worker {
             Stage::Working => self.end(env, Commit, audit),
             // It loses patience with a commit, and tries to take it back.
             Stage::Ending(Commit) if misbehaves(0.3) => self.end(env, Abort, audit),
-            Stage::Beginning | Stage::Ending(_) if waited > CALL_PATIENCE => self.call(env),
-            Stage::Beginning | Stage::Ending(_) => {}
+            _ if waited > CALL_PATIENCE => self.call(env),
+            Stage::Beginning | Stage::Announcing(_) | Stage::Ending(_) => {}
         }
     }
 
-    fn begin(&mut self, env: &mut Env, audit: &Audit) {
+    fn begin(&mut self, env: &mut Env, audit: &mut Audit) {
+        if self.may_ack_plainly && !audit.is_winding_down && self.endpoints.dice.chance(0.1) {
+            return self.set_aside(env, audit);
+        }
         let dice = &mut self.endpoints.dice;
         let count = self.inbox.len().min(if audit.is_winding_down { 8 } else { dice.within(1..=3) });
         if count == 0 {
@@ -125,6 +137,17 @@ impl Worker {
         self.call(env);
     }
 
+    /// Acks the next scan outside any transaction. If that is refused, the scan comes again and is billed after all.
+    fn set_aside(&mut self, env: &mut Env, audit: &mut Audit) {
+        let Some(Item(scan, slot)) = self.inbox.pop_front() else { return };
+        audit.on_set_aside(scan);
+        let (consumer_id, ids) =
+            (CONSUMER as u64, [self.trackers.ack(self.kind, slot)].into_iter().collect());
+        self.endpoints.tell(env, CONSUMER, Ack { consumer_id, ids, ..Default::default() });
+        let ids = vec![MessageId::new(slot.place.0, slot.place.1)];
+        self.endpoints.tell(env, CONSUMER, Redeliver { consumer_id, ids, consumer_epoch: None });
+    }
+
     /// Makes the call of the job's stage, for the first time or again.
     fn call(&mut self, env: &mut Env) {
         let (job, request_id) = (self.job.as_mut().expect("only a job calls"), self.endpoints.request_id());
@@ -139,29 +162,45 @@ impl Worker {
                 action: ending.into(),
             };
             self.endpoints.call(env, end)
+        } else if let Stage::Announcing(index) = job.stage {
+            let (txn_id_high, txn_id_low, topic) = (coordinator, number, self.endpoints.topic_of(index));
+            if index == CONSUMER {
+                let subscriptions = vec![SubscriptionName { topic, subscription: SUBSCRIPTION.into() }];
+                self.endpoints
+                    .call(env, AddSubscriptions { request_id, txn_id_high, txn_id_low, subscriptions })
+            } else {
+                self.endpoints
+                    .call(env, AddPartitions { request_id, txn_id_high, txn_id_low, topics: vec![topic] })
+            }
         } else {
             let timeout_millis = job.timeout.as_millis() as u64 + 1;
             self.endpoints.call(env, NewTransaction { request_id, coordinator, timeout_millis })
         }
     }
 
-    fn work(&mut self, env: &mut Env) {
+    /// Announces the topic of the endpoint with this index, or begins the work if there is none.
+    fn announce(&mut self, env: &mut Env, index: usize, audit: &Audit) {
+        let job = self.job.as_mut().expect("only a job announces");
+        job.calls.clear();
+        job.stage = Stage::Announcing(index);
+        if index <= CONSUMER { self.call(env) } else { self.work(env, audit) }
+    }
+
+    fn work(&mut self, env: &mut Env, audit: &Audit) {
         let job = self.job.as_mut().expect("it has just begun");
         let (id, items) = (job.id, job.items.clone());
         job.stage = Stage::Working;
         job.since = env.now();
         job.unanswered = items.len() * (INVOICES.len() + 1);
-        let (request_id, topics) = (self.endpoints.request_id(), INVOICES.map(String::from).into());
-        self.endpoints.call(
-            env,
-            AddPartitions { request_id, txn_id_high: id.coordinator, txn_id_low: id.number, topics },
-        );
-        for &Item(_, place, index) in &items {
-            let mut acked = AckId::new(place.0, place.1);
-            if let Some((index, size @ 2..)) = index {
-                acked.ack_set = vec![(1 << size) - 1 - (1 << index)];
-                acked.batch_size = Some(size.cast_signed());
-            }
+        if !self.kind.is_go() {
+            let (request_id, topics) = (self.endpoints.request_id(), INVOICES.map(String::from).into());
+            self.endpoints.call(
+                env,
+                AddPartitions { request_id, txn_id_high: id.coordinator, txn_id_low: id.number, topics },
+            );
+        }
+        for &Item(_, slot) in &items {
+            let (acked, place) = (self.trackers.ack(self.kind, slot), slot.place);
             let request_id = self.endpoints.request_id();
             job.acks.insert(request_id, place);
             let ack = Ack {
@@ -174,10 +213,30 @@ impl Worker {
             };
             self.endpoints.tell(env, CONSUMER, ack);
         }
-        let is_batch = self.endpoints.dice.chance(0.3);
+        // Without the declaration, Go's batches are refused, so a worker that always used them would never finish.
+        let may_mix = !self.endpoints.has_unmixed_batches && !audit.is_winding_down;
+        let is_batch = self.endpoints.dice.chance(if may_mix && self.kind.is_go() { 0.1 } else { 0.3 })
+            && (may_mix || self.endpoints.has_unmixed_batches || !self.kind.is_go());
         for Item(scan, ..) in items {
             self.publish(env, Paper::Invoice(scan, id), Form { transaction: Some(id), is_batch });
         }
+        if may_mix && self.endpoints.dice.chance(0.15) {
+            self.mix(env, id);
+        }
+    }
+
+    /// Sends what a client with default batching does, if its application publishes plainly beside an open transaction.
+    fn mix(&mut self, env: &mut Env, id: TransactionId) {
+        probe::reached("billing: a batch mixes a plain message with a transaction's");
+        let (papers, is_labelled) = match self.endpoints.dice.index(if self.kind.is_go() { 3 } else { 1 }) {
+            0 => (&[Paper::Mixed(id); 2][..], true),
+            1 => (&[Paper::Mixed(id); 2][..], false),
+            _ => (&[Paper::Mislabelled(id)][..], true),
+        };
+        let form = Form { transaction: is_labelled.then_some(id), is_batch: true };
+        let book = self.endpoints.dice.index(INVOICES.len());
+        self.endpoints.publish(env, book, self.sequence_id, papers, form);
+        self.sequence_id += papers.len() as u64;
     }
 
     fn publish(&mut self, env: &mut Env, paper: Paper, form: Form) {
@@ -252,14 +311,15 @@ impl Worker {
     }
 
     fn on_delivery(&mut self, message: &Message, body: &Body, audit: &Audit) {
-        let (papers, place) = (Paper::all_in(body), (message.message_id.ledger, message.message_id.entry));
-        for (index, &paper) in (0..).zip(&papers) {
+        let papers = Paper::all_in(body);
+        let slots = self.trackers.on_delivery(self.kind, message, papers.len() as u32);
+        for ((index, &paper), slot) in (0..).zip(&papers).zip(slots) {
             let Paper::Scan(scan) = paper else { unreachable!("only scans are published there") };
             let is_wanted = message.ack_set.first().is_none_or(|unacked| unacked >> index & 1 == 1);
             if !is_wanted {
                 audit.on_hidden(scan);
             } else if !self.inbox.iter().any(|item| item.0 == scan) {
-                self.inbox.push_back(Item(scan, place, Some((index, papers.len() as u32))));
+                self.inbox.push_back(Item(scan, slot));
             }
         }
     }
@@ -277,7 +337,20 @@ impl Worker {
                 job.id.number = answer.txn_id_low;
                 job.calls.clear();
                 audit.on_begun(job.id, asked_at, job.timeout);
-                self.work(env);
+                self.announce(env, if self.kind.is_go() { 0 } else { CONSUMER + 1 }, audit);
+                return None;
+            }
+            (Stage::Announcing(index), None) => {
+                self.announce(env, index + 1, audit);
+                return None;
+            }
+            (
+                Stage::Announcing(_),
+                Some(ServerError::InvalidTransactionStatus | ServerError::TransactionNotFound),
+            ) => {
+                // It has timed out before any scan was touched.
+                let items = self.job.take().expect("it has called").items;
+                items.into_iter().rev().for_each(|item| self.inbox.push_front(item));
                 return None;
             }
             (Stage::Ending(wish), None) => Some(wish),
@@ -305,7 +378,7 @@ impl Worker {
             0 => return self.end(env, Commit, audit),
             1 => return self.end(env, Abort, audit),
             2 => self.publish(env, Paper::Late(id), Form { transaction: Some(id), is_batch: false }),
-            3 | 4 if self.kind == Kind::Go => {
+            3 | 4 if self.kind.is_go() => {
                 self.publish(env, Paper::Mislabelled(id), Form { transaction: Some(id), is_batch: true })
             }
             _ => {}

@@ -201,7 +201,9 @@ impl Driver for Port<'_> {
 impl Clients for Port<'_> {
     fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>) {
         let socket = socket_of(client);
-        let Some(output) = self.wiring.clients.get_mut(&socket) else { return };
+        let Some(output) = self.wiring.clients.get_mut(&socket) else {
+            return self.env.checker.refused_acks.observe(socket, command);
+        };
         output.frames.push(Frame { command: command.clone(), body: body.cloned() });
         let delay = self.wiring.traffic.pace.delivery_delay();
         let bytes = output.frames.iter().flat_map(|frame| &frame.body).map(|body| body.bytes.len()).sum();

@@ -32,7 +32,6 @@ impl Checker {
     pub fn on_closed(&mut self, socket: Socket) {
         self.rivals.attached.retain(|(other, _), _| *other != socket);
         self.rivals.clashes.retain(|(other, ..)| *other != socket);
-        self.refused_acks.on_closed(socket);
     }
 
     pub fn on_flushed(&self, broker: Incarnation) {

@@ -227,7 +227,7 @@ impl Consumer {
             return self.refund(session, messages);
         }
         let unacked = message.ack_set.first().map_or((1 << messages) - 1, |&bits| bits as u64);
-        if session.links.kind == Kind::Go {
+        if session.links.kind.is_go() || session.links.kind == Kind::Cpp {
             // It gives back a permit for each message of a batch, even one that was acked already.
             self.refund(session, messages - unacked.count_ones());
         }

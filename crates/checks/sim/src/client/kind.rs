@@ -3,8 +3,12 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Java,
-    /// Like the Go and C++ clients.
+    /// Release 0.21, which subscribes once more if it is closed before its answer.
     Go,
+    /// Release 0.22, which abandons such a subscribe, and begins a batch's acks from the ack set of its delivery.
+    NewerGo,
+    /// The client for C++, which is also Python's and Node's.
+    Cpp,
     /// It gives each resend a new publish time, counts from zero at every start, and never counts reconnections.
     PulsarRs,
     /// One that brokers do not know. It may close a producer, and then attach it again and resend.
@@ -18,6 +22,8 @@ impl Kind {
         match self {
             Self::Java => "Pulsar-Java-v4.2.4",
             Self::Go => "Pulsar-Go-v0.21.0",
+            Self::NewerGo => "Pulsar-Go-v0.22.0",
+            Self::Cpp => "Pulsar-CPP-v4.2.0",
             Self::PulsarRs => "pulsar-rs-v6.9.1",
             Self::Unknown | Self::Uncounting => "Another client 1.0",
         }
@@ -29,8 +35,12 @@ impl Kind {
         if self == Self::Java { 10u64.pow(18) } else { 0 }
     }
 
+    pub fn is_go(self) -> bool {
+        matches!(self, Self::Go | Self::NewerGo)
+    }
+
     pub fn counts_reconnections(self) -> bool {
-        matches!(self, Self::Java | Self::Go | Self::Unknown)
+        !matches!(self, Self::PulsarRs | Self::Uncounting)
     }
 
     pub fn resends_after_closing(self) -> bool {

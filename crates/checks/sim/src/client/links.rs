@@ -6,6 +6,7 @@ use ledger::Time;
 use pulsar_wire::{Command, Connect, Frame, PROTOCOL_VERSION};
 
 use super::kind::Kind;
+use crate::check::violated;
 use crate::env::Env;
 use crate::host::{Address, Host};
 use crate::network::{Packet, Socket};
@@ -109,6 +110,13 @@ impl Links {
                 link.held.take()?.into_iter().for_each(|held| env.send(socket, Packet::Frame(held)))
             }
             Command::Ping => env.send(socket, Packet::Frame(Command::Pong.into())),
+            Command::ReachedEndOfTopic(_) if self.kind.is_go() || self.kind == Kind::Cpp => {
+                violated!(
+                    RightAnswer,
+                    "{:?} drops its connection when it hears that a topic has ended",
+                    self.kind
+                )
+            }
             Command::SendReceipt(receipt) => return Some(receipt.producer_id),
             Command::SendError(error) => return Some(error.producer_id),
             Command::CloseProducer(close) => return Some(close.producer_id),

@@ -9,12 +9,16 @@ mod producer;
 use std::time::Duration;
 
 use ledger::Time;
-use pulsar_wire::{CloseConsumer, CloseProducer, Command, Lookup, LookupOutcome, LookupResponse};
+use pulsar_wire::{
+    CloseConsumer, CloseProducer, Command, GetLastMessageId, Lookup, LookupOutcome, LookupResponse,
+    ServerError,
+};
 
 pub use self::consumer::{Consumer, ConsumerPlan, Habits};
 pub use self::kind::Kind;
 pub use self::links::{Links, request_of};
 pub use self::producer::{Numbering, Producer, ProducerPlan};
+use crate::check::ensure;
 use crate::dice::Dice;
 use crate::env::{Env, Event};
 use crate::host::{Address, Host};
@@ -56,6 +60,7 @@ struct Handler {
     backoff: Duration,
     /// Whether it was closed while its attach was unanswered, and will attach again for that.
     owes_attach: bool,
+    has_attached: bool,
 }
 
 /// What a role may do while it is attached.
@@ -83,6 +88,10 @@ pub struct Client {
     service_url: Vec<Address>,
     links: Links,
     handlers: Vec<Handler>,
+}
+
+fn is_temporary(error: ServerError) -> bool {
+    matches!(error, ServerError::ServiceNotReady | ServerError::TooManyRequests)
 }
 
 impl Session<'_> {
@@ -141,6 +150,7 @@ impl Client {
             phase: Phase::Waiting { until: from },
             backoff: BACKOFF_MIN,
             owes_attach: false,
+            has_attached: false,
         });
     }
 
@@ -272,6 +282,15 @@ impl Client {
                     return probe::reached("client: a producer waits for exclusive access");
                 }
                 if let Command::Error(refusal) = &command {
+                    let Handler { role, has_attached, .. } = &self.handlers[index];
+                    let is_first_subscribe = matches!(role, Role::Consumer(_)) && !has_attached;
+                    ensure!(
+                        !(self.temper.kind == Kind::Cpp
+                            && is_first_subscribe
+                            && is_temporary(refusal.error())),
+                        RightAnswer,
+                        "C++ takes itself for connected, and never tries again after {refusal:?}"
+                    );
                     match &mut self.handlers[index].role {
                         Role::Producer(producer) => producer.on_refused(env, refusal),
                         Role::Consumer(consumer) => consumer.on_refused(refusal),
@@ -280,6 +299,7 @@ impl Client {
                 }
                 self.handlers[index].phase = Phase::Attached { socket };
                 self.handlers[index].backoff = BACKOFF_MIN;
+                self.handlers[index].has_attached = true;
                 self.act(env, index, socket, |role, session| match role {
                     Role::Producer(producer) => producer.on_attached(session, &command),
                     Role::Consumer(consumer) => consumer.on_attached(session, &command),
@@ -290,6 +310,12 @@ impl Client {
             }
             (Phase::Attaching { .. }, Command::CloseConsumer(_)) if self.temper.kind == Kind::Go => {
                 self.handlers[index].owes_attach = true
+            }
+            (Phase::Attaching { .. }, Command::CloseConsumer(close))
+                if matches!(self.temper.kind, Kind::NewerGo | Kind::Cpp) =>
+            {
+                probe::reached("client: a close makes it abandon its subscribe");
+                self.move_on(env, index, close.assigned_broker_url)
             }
             (Phase::Attached { .. }, Command::CloseProducer(close)) => {
                 self.move_on(env, index, close.assigned_broker_url)
@@ -364,8 +390,14 @@ impl Client {
     fn attach(&mut self, env: &mut Env, index: usize, owner: Address) {
         let socket = self.links.socket_to(env, owner);
         let handler = &mut self.handlers[index];
-        let request_id = self.links.request_id(handler.id);
         let (id, topic) = (handler.id, handler.topic.clone());
+        let is_returning_consumer = matches!(handler.role, Role::Consumer(_)) && handler.has_attached;
+        if self.temper.kind == Kind::Cpp && is_returning_consumer && self.dice.chance(0.2) {
+            probe::reached("client: asks for the last id just before it subscribes");
+            let request_id = self.links.request_id(id);
+            self.links.send(env, socket, GetLastMessageId { consumer_id: id, request_id }.into());
+        }
+        let request_id = self.links.request_id(id);
         let request = match &mut handler.role {
             Role::Producer(producer) => producer.request(self.temper.kind, id, request_id, topic),
             Role::Consumer(consumer) => consumer.request(id, request_id, topic),

@@ -57,7 +57,7 @@ pub struct ProducerPlan {
     pub delay: f64,
     /// The chance that a sequence id is taken now and sent later, unless the client is Java's.
     pub disorder: f64,
-    /// The C++ client does this until its first receipt: at each reconnection it takes up the broker's count.
+    /// Whether a producer of Go's takes up the broker's count at each reconnection, as C++'s does until it has a last number.
     pub recounts: bool,
     /// The chance that a message is sent in chunks.
     pub chunking: f64,
@@ -106,6 +106,8 @@ struct Instance {
     schema_version: bytes::Bytes,
     topic_epoch: Option<u64>,
     next_sequence_id: u64,
+    /// Whether it has had a receipt, or has been told a number other than -1.
+    has_last_number: bool,
     overtaken_ids: Vec<u64>,
     next_serial: Serial,
     /// Chunks that other messages may pass, as when several threads send, each with its index.
@@ -247,10 +249,13 @@ impl Producer {
             if next_sequence_id > 0 {
                 probe::reached("client: a new producer counts on from its namesake");
             }
-        } else if self.plan.recounts && kind == Kind::Go {
+        } else if (self.plan.recounts && kind.is_go())
+            || (kind == Kind::Cpp && counts_on && !instance.has_last_number)
+        {
             probe::reached("client: counts on from the broker's number, over what it is about to resend");
             instance.next_sequence_id = next_sequence_id;
         }
+        instance.has_last_number |= success.last_sequence_id != -1;
         self.transmit(session, 0);
         Wish::Stay
     }
@@ -336,7 +341,7 @@ impl Producer {
         self.enqueue(session, (draft, 0));
         self.instance.unsent_chunks.extend((1..chunks).map(|index| (draft, index)));
         // Go's client has one thread that sends.
-        while (session.links.kind == Kind::Go || session.dice.chance(0.8))
+        while (session.links.kind.is_go() || session.dice.chance(0.8))
             && let Some(chunk) = self.instance.unsent_chunks.pop_front()
         {
             self.enqueue(session, chunk);
@@ -450,6 +455,7 @@ impl Producer {
                     "{receipt:?} comes while {} has no receipt",
                     oldest.sequence_id
                 );
+                self.instance.has_last_number = true;
                 let sent = self.instance.pending.pop_front().expect("it is the oldest");
                 session.env.checker.on_receipt_heard(
                     self.plan.topic,
@@ -464,7 +470,7 @@ impl Producer {
                 let pending = &mut self.instance.pending;
                 let mut refused = pending.pop_front().expect("it is the oldest");
                 // Go's client has had no receipts for the message's other chunks.
-                while session.links.kind == Kind::Go
+                while session.links.kind.is_go()
                     && refused.body.metadata().is_ok_and(|it| is_early_chunk(&it))
                 {
                     refused = pending.pop_front().expect("it queues all of a message's chunks at once");
