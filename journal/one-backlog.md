@@ -1,6 +1,6 @@
 # One figure for a backlog
 
-**Verdict: a topic keeps its entries' sizes, and a backlog is worked out from those and the cursor when it is needed. This stands.**
+**Verdict: a topic keeps its entries' sizes, and a backlog is worked out from those and the cursor when it is needed. This stands.** Its attempts to count dropped messages exactly [have been given up](counting-drops.md).
 The code is in `topics/src/backlog/`, and the tests in `pulsar/src/tests/backlogs.rs`.
 
 ## The problem

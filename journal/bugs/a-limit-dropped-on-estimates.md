@@ -23,4 +23,4 @@ A feed's ledgers hold only pointers, so nothing there bounds a last chunk's word
 (`a_last_chunk_is_refused_if_its_message_claims_more_than_its_chunks_have`, and the planted bug `believe-chunked-size`). It could not be done while a replicator's chunks had to be taken. The sum is a record of level 2, so until an upgrade is
 finalized, a message whose topic changes hands between its chunks is still believed. To refuse those would fail honest messages during every upgrade. Two other fixes were weighed. To count the chunks as they join is undone when a read learns the claim again. To let each chunk weigh for itself would hide every message that is delivered and not acked.
 
-`backlogSize` still shows the estimate of summed gaps, which can be ten times too much or too little. We tried no fix. To be exact it needs a size for each gap, or a sum for each subscription, in memory and in the state ledger.
+`backlogSize` still shows the estimate of summed gaps, which can be ten times too much or too little. The manual [calls it an estimate](../counting-drops.md), as Pulsar's does. To be exact it would need a size for each gap, or a sum for each subscription, in memory and in the state ledger.

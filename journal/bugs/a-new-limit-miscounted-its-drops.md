@@ -8,8 +8,6 @@
 
 **Cost.** Those entries keep a sum for each ledger and each span of the timeline, in memory and in snapshots. Like batches and single messages need none.
 
-**What is left.** If messages were summed with neither a limit nor a subscription that lacked them, and get both later, their drops are counted to within a sixteenth, or 16. To be exact there, every topic would bear that cost.
-
-The same holds where acks end inside a sum whose entries the present owner has not read, as after a takeover (`known_issue_an_ack_inside_a_sum_blurs_no_count`). To be exact, it must read those entries before each drop, or keep every batch's size for a backlog of any length. Neither was tried.
+**Replaced.** That left two cases: messages that were summed before they had a limit or a subscription that lacked them, and acks that end inside a sum. Those boundaries are now gone, and [entries are counted in place of messages](../counting-drops.md).
 
 **Tests.** `a_limit_that_is_set_on_a_backlog_counts_what_it_drops_exactly` and `what_expires_after_a_seek_back_is_counted_exactly`.

@@ -8,4 +8,4 @@
 
 **Test.** `a_reset_counts_what_it_drops_behind_an_open_transaction`.
 
-**What is left.** An aborted message behind the open transaction is counted too, as an independent test of this fix showed. No fix was tried.
+**A second fault.** An aborted message was counted too, here and wherever a limit passed one behind an unacked entry. [One function now counts](../counting-drops.md), and leaves the void out. The tests are `a_reset_counts_no_aborted_message_behind_an_open_transaction` and the next.

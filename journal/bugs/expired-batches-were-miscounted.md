@@ -13,4 +13,4 @@ such a drop can end: the end of a ledger, or of a span of the timeline. Those co
 
 **Limits.** A skip, and the first drops of a limit that is set on an old backlog, are only within the bound. So are sums that an earlier build made, within its own.
 
-**Tests.** `batches_of_any_sizes_are_counted_exactly_as_they_expire`, `a_skipped_batch_of_tiny_messages_is_not_taken_for_the_single_ones_that_follow_it` and `backlog/compressed-batch-expires`.
+**Tests.** `batches_of_any_sizes_are_counted_exactly_as_they_expire_and_their_messages_nearly`, `a_skipped_batch_of_tiny_messages_is_not_taken_for_the_single_ones_that_follow_it` and `backlog/compressed-batch-expires`.

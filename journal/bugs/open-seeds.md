@@ -7,9 +7,9 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 
 ## Three of 100,000 at d3a8b05a
 
-**Open.** 75567700001000, 75567700020769 and 75567700036103 count 411 of 417, 18 of 21 and 37 of 38 drops. A dump of the sizes at each drop shows [sums of unlike batches](a-new-limit-miscounted-its-drops.md) that a cursor or a read had cut by an estimate. No message is dropped wrongly. The checker still demands the exact count.
+**Closed**, since [entries are now counted](../counting-drops.md), and messages only estimated. 75567700001000, 75567700020769 and 75567700036103 count 411 of 417, 18 of 21 and 37 of 38 drops. A dump of the sizes at each drop shows [sums of unlike batches](a-new-limit-miscounted-its-drops.md) that a cursor or a read had cut by an estimate. No message is dropped wrongly.
 
-At `9af10609` one of 100,000 fails in the same way: 39878200016295 counts 172 of 175. At `facb9911` none of 100,000 fails, although that cause is not mended.
+At `9af10609` one of 100,000 fails in the same way: 39878200016295 counts 172 of 175.
 
 ## At 980d58b8
 

@@ -195,6 +195,8 @@ pub enum Bug {
     DropOpenGeneration,
     /// Retention deletes messages that a subscription has not acked.
     TrimUnacked,
+    /// A subscription's count of dropped entries includes those that it had acked.
+    AckedCountsAsDropped,
     /// A backlog limit counts the acked messages that follow an unacked one.
     LimitCountsAcked,
     /// A build decodes the state ledger differently from the one that wrote it, under the same version.

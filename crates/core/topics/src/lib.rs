@@ -84,9 +84,9 @@ pub use self::quirks::SORTING_MAX;
 pub use self::sessions::{Guest, Retained, Session};
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{
-    BudgetStats, Budgets, BusyTopic, Censuses, Context, DiskRoom, DropCounts, HotProducer, Laggard,
-    Latencies, Policies, RelayedRequest, RelayedRequests, Rests, Service, Shared, TopTen, TopicStats, Wait,
-    WaitingAttach, Waitlist,
+    BudgetStats, Budgets, BusyTopic, Censuses, Context, DiskRoom, DropCounts, DropTotals, HotProducer,
+    Laggard, Latencies, Policies, RelayedRequest, RelayedRequests, Rests, Service, Shared, TopTen,
+    TopicStats, Wait, WaitingAttach, Waitlist,
 };
 pub use self::subscription::Properties;
 pub use self::topics::Topics;

@@ -5,7 +5,7 @@ use ledger::WallTime;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use topics::admin::{SubscriptionReport, TopicReport};
-use topics::{DropReason, MessageId};
+use topics::{DropReason, Drops, MessageId};
 
 use crate::api::{Answer, Api};
 use crate::failure::Failure;
@@ -173,6 +173,10 @@ fn seconds_since(time: WallTime) -> u64 {
     transport::Clock::start().now().wall.0.saturating_sub(time.0) / 1000
 }
 
+fn by_reason(drops: Drops) -> Value {
+    drops.iter().map(|(reason, count)| (reason.name(), count)).collect()
+}
+
 fn describe_subscription(report: &SubscriptionReport, options: &Options) -> Value {
     let consumers = report.consumers.iter().filter(|_| !options.exclude_consumers).map(|consumer| {
         json!({
@@ -189,10 +193,14 @@ fn describe_subscription(report: &SubscriptionReport, options: &Options) -> Valu
         "isDurable": report.durable,
         "subscriptionProperties": report.properties,
         "backlogSize": report.backlog_bytes,
-        "backlogMessages": report.backlog_messages,
+        "backlogMessagesEstimate": report.backlog_messages,
         LAG: report.waiting_since.map_or(0, seconds_since),
         "totalMsgExpired": report.dropped[DropReason::Expired],
-        "droppedMessages": report.dropped.iter().map(|(reason, count)| (reason.name(), count)).collect::<Value>(),
+        "droppedEntries": report.dropped_entries.map(by_reason),
+        "droppedMessagesEstimate": by_reason(report.dropped),
+        // Release 0.1.0 has these names for the two estimates.
+        "backlogMessages": report.backlog_messages,
+        "droppedMessages": by_reason(report.dropped),
         EARLIEST_TIMES[1]: report.oldest_stored_at.map_or(-1, |time| time.0.cast_signed()),
         "msgBacklog": report.backlog,
         "msgRateOut": report.rate.messages,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lane::LaneStats;
 use topics::admin::Traffic;
 use topics::census::{Bounds, Census, Figures, Lag, OTHER};
-use topics::{DropReason, Drops};
+use topics::{DropReason, DropTotals, Drops};
 use transport::status::{Labels, Metrics};
 
 /// A name, its help, and its value.
@@ -19,8 +19,9 @@ const ALL_TOPICS: &str = "(all)";
 
 #[rustfmt::skip]
 const SERVICES: &[Row<Lag>] = &[
-    ("backlog_messages", "Unacked messages, in all the topics that have the subscription", |l| l.backlog.messages as f64),
-    ("backlog_bytes",    "Their size",                                                     |l| l.backlog.bytes as f64),
+    ("backlog_entries",  "Unacked entries, in all the topics that have the subscription",  |l| l.backlog.entries as f64),
+    ("backlog_messages", "An estimate of the unacked messages in them",                    |l| l.backlog.messages as f64),
+    ("backlog_bytes",    "An estimate of their size",                                      |l| l.backlog.bytes as f64),
     ("backlog_seconds",  "For how long the oldest has waited since it was stored, or due", |l| seconds(l.millis)),
     ("consumers",        "Attached consumers",                                             |l| l.consumers as f64),
 ];
@@ -59,7 +60,7 @@ const PULSAR_SUBSCRIPTIONS: &[Row<Lag>] = &[
     ("consumers_count",     "Attached consumers",                  |l| l.consumers as f64),
     ("msg_rate_out",        "Messages delivered in a second",      |l| rounded(l.delivered.messages)),
     ("msg_throughput_out",  "Bytes delivered in a second",         |l| rounded(l.delivered.bytes)),
-    ("total_msg_expired",   "Messages that the time to live has dropped", |l| l.expired as f64),
+    ("total_msg_expired",   "About how many messages have expired", |l| l.expired as f64),
 ];
 
 pub fn export(lanes: &[LaneStats], metrics: &mut Metrics) {
@@ -81,11 +82,23 @@ fn export_services(census: &Census, metrics: &mut Metrics) {
 }
 
 fn export_drops(census: &Census, lanes: &[LaneStats], metrics: &mut Metrics) {
+    let help = "Unacked entries that were dropped on purpose";
+    let rows = rows_of_drops(census, lanes, |totals| totals.entries);
+    metrics.table("ledgerline_subscription_dropped_entries_total", help, rows);
+    let rows = rows_of_drops(census, lanes, |totals| totals.messages);
+    metrics.table("ledgerline_subscription_dropped_messages_total", "An estimate of their messages", rows);
+}
+
+fn rows_of_drops(
+    census: &Census,
+    lanes: &[LaneStats],
+    pick: fn(DropTotals) -> Drops,
+) -> Vec<(Arc<Labels>, f64)> {
     let services = census.services().map(|(namespace, name, _)| (namespace.as_str(), name.as_str()));
     let mut counts: BTreeMap<_, _> =
         services.chain([(OTHER, OTHER)]).map(|it| (it, Drops::default())).collect();
-    for ((namespace, name), drops) in lanes.iter().flat_map(|lane| lane.dropped.iter()) {
-        *counts.entry((namespace, name)).or_default() += drops;
+    for ((namespace, name), totals) in lanes.iter().flat_map(|lane| lane.dropped.iter()) {
+        *counts.entry((namespace, name)).or_default() += pick(totals);
     }
     let rows = counts.into_iter().flat_map(|((namespace, name), drops)| {
         // An alert sees a counter's first rise only if that was there before.
@@ -99,8 +112,7 @@ fn export_drops(census: &Census, lanes: &[LaneStats], metrics: &mut Metrics) {
             )
         })
     });
-    let help = "Unacked messages that were dropped on purpose";
-    metrics.table("ledgerline_subscription_dropped_messages_total", help, rows);
+    rows.collect()
 }
 
 fn export_as_pulsar(census: &Census, metrics: &mut Metrics) {

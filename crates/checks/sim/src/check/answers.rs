@@ -381,6 +381,7 @@ impl Checker {
                 let attachment = &self.attachments[&(line.socket, consumer_id)];
                 let key = (attachment.topic, attachment.subscription.clone().expect("only those are noted"));
                 self.topics[key.0].note_saved(asked_at);
+                self.note_timely_acks(&key, &covered);
                 let subscription = self.subscriptions.get_mut(&key).expect("it has attached");
                 if subscription.is_steady_since(asked_at) {
                     for (ordinal, messages) in covered {

@@ -18,6 +18,8 @@ struct Acks {
     requested: Messages,
     last_requested_at: Step,
     receipts: Vec<Receipt>,
+    /// Those whose acks had receipts before anything could drop them, or that precede the subscription.
+    timely: Messages,
 }
 
 #[derive(Clone)]
@@ -39,6 +41,8 @@ pub struct Subscription {
     pub sought_at: Step,
     /// When an operator last asked to skip beyond the known log. Whatever was written by then may count as acked.
     skipped_at: Step,
+    /// An operator's requests have skipped no entry from here on, apart from that.
+    skipped_end: Ordinal,
     /// The first entry that it has delivered since its last seek, and so had not lost to retention by then.
     first_delivered: Option<Ordinal>,
     /// The entries that a seek by time has skipped if retention had taken the matches before them.
@@ -54,12 +58,14 @@ impl Subscription {
             seeks_open: 0,
             sought_at: 0,
             skipped_at: 0,
+            skipped_end: 0,
             first_delivered: None,
             behind_a_trim: BTreeSet::new(),
         };
         if starts_at_latest {
             for ordinal in 0..topic.log.len() {
                 subscription.note_receipt(now, None, ordinal, Messages::MAX);
+                subscription.note_timely_ack(ordinal, Messages::MAX);
             }
         }
         subscription
@@ -104,6 +110,23 @@ impl Subscription {
         stored.all_messages() & !self.acks.get(ordinal).map_or(0, |acks| acks.requested)
     }
 
+    /// Whether an ack of these messages says anything new, and no operator can have skipped them before it.
+    pub fn may_gain_timely_ack(&self, ordinal: Ordinal, stored: &Stored, messages: Messages) -> bool {
+        let is_new = messages & !self.acks.get(ordinal).map_or(0, |acks| acks.timely) != 0;
+        is_new && ordinal >= self.skipped_end && stored.written_at > self.skipped_at
+    }
+
+    pub fn note_timely_ack(&mut self, ordinal: Ordinal, messages: Messages) {
+        self.acks(ordinal).timely |= messages;
+    }
+
+    /// Whether the entry was wholly acked before anything could drop it.
+    pub fn was_acked_in_time(&self, ordinal: Ordinal, stored: &Stored) -> bool {
+        self.acks
+            .get(ordinal)
+            .is_some_and(|acks| acks.timely != 0 && stored.all_messages() & !acks.timely == 0)
+    }
+
     /// The messages that `broker` must know to be acked, when it answers a request made at `asked_at`.
     pub fn settled(&self, ordinal: Ordinal, broker: Incarnation, asked_at: Step) -> Messages {
         let receipts = self.acks.get(ordinal).into_iter().flat_map(|acks| &acks.receipts);
@@ -138,6 +161,7 @@ impl Subscription {
     /// An operator's request may have acked the entries before `end`.
     pub fn skip(&mut self, now: Step, log: &[Stored], end: Ordinal) {
         (0..end).for_each(|ordinal| self.note_ack(now, ordinal, Messages::MAX));
+        self.skipped_end = self.skipped_end.max(end);
         if end == log.len() {
             self.skipped_at = now;
         }

@@ -180,7 +180,7 @@ fn a_reset_counts_what_it_drops_behind_an_open_transaction() {
             rig.ask_all(A, send("p", 5));
         }
         assert_eq!(run(&mut rig, reset), Outcome::Done);
-        let counted = rig.inspect().subscriptions[0].dropped[topics::DropReason::Skipped];
+        let counted = rig.inspect().subscriptions[0].dropped_entries.unwrap()[topics::DropReason::Skipped];
         assert_eq!(counted, dropped, "{is_to_the_latest} {is_overtaken}");
     }
 }
@@ -203,8 +203,7 @@ fn no_backlog_limit_takes_a_second_reset_to_the_latest_for_a_rewind() {
 }
 
 #[test]
-#[should_panic(expected = "it counts the aborted one")]
-fn known_issue_a_reset_counts_no_aborted_message_behind_an_open_transaction() {
+fn a_reset_counts_no_aborted_message_behind_an_open_transaction() {
     let mut rig = Rig::new();
     rig.consume(B, subscribe(SubType::Exclusive), 0);
     rig.produce(A, producer("p"));
@@ -216,8 +215,24 @@ fn known_issue_a_reset_counts_no_aborted_message_behind_an_open_transaction() {
     let latest = Verb::SeekId { name: "billing".into(), id: topics::MessageId::LATEST, unacked: Vec::new() };
     let reset = marked(&mut rig, latest);
     assert_eq!(run(&mut rig, reset), Outcome::Done);
-    let counted = rig.inspect().subscriptions[0].dropped[topics::DropReason::Skipped];
+    let counted = rig.inspect().subscriptions[0].dropped_entries.unwrap()[topics::DropReason::Skipped];
     assert_eq!(counted, 1, "it counts the aborted one");
+}
+
+#[test]
+fn a_skip_counts_no_aborted_entry_behind_an_unacked_one() {
+    let mut rig = Rig::new();
+    rig.consume(B, subscribe(SubType::Exclusive), 0);
+    rig.produce(A, producer("p"));
+    rig.ask_all(A, send("p", 0));
+    let aborted = rig.begin();
+    rig.ask_all(A, send_in(aborted, send("p", 1)));
+    rig.end(aborted, Ending::Abort).unwrap();
+    rig.ask_all(A, send("p", 2));
+    assert_eq!(run(&mut rig, Verb::Skip { name: "billing".into(), entries: u64::MAX }), Outcome::Done);
+    let report = rig.inspect().subscriptions.remove(0);
+    let counts = [report.dropped_entries.unwrap(), report.dropped];
+    assert_eq!(counts.map(|drops| drops[topics::DropReason::Skipped]), [2, 2]);
 }
 
 #[test]

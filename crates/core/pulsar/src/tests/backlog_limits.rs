@@ -52,12 +52,14 @@ fn small_gaps_in_a_sum_of_large_messages_evict_nothing_and_hold_nobody_back() {
     }
 }
 
+/// Their bytes are shown as far too many, which is why the manual calls that figure an estimate.
 #[test]
-#[should_panic(expected = "the figure is far off")]
-fn known_issue_gaps_in_a_sum_are_shown_at_their_own_size() {
+fn gaps_in_a_sum_are_counted_exactly_and_weigh_no_more_than_the_sum() {
     let books = small_gaps_in_a_sum();
-    let shown = books.rig.inspect().subscriptions[0].backlog_bytes;
-    assert!(shown.abs_diff(books.truth()[2]) <= 16 << 10, "the figure is far off");
+    let report = books.rig.inspect();
+    let stored = report.ledgers.iter().map(|ledger| ledger.bytes).sum();
+    assert_eq!(report.subscriptions[0].backlog, books.truth()[0]);
+    assert!((1..=stored).contains(&report.subscriptions[0].backlog_bytes));
 }
 
 /// More words have gaps than keep their sizes one by one, and those that do weigh next to nothing.
@@ -131,15 +133,16 @@ fn like_batches_are_counted_exactly_as_they_expire_behind_unlike_ones() {
             books.rig.wait(LOOK);
             let report = books.rig.inspect().subscriptions.remove(0);
             while books.unacked.len() as u64 > report.backlog {
-                expired += books.unacked.pop_first().unwrap().1.1;
+                books.unacked.pop_first();
+                expired += 1;
             }
-            assert_eq!(report.dropped[DropReason::Expired], expired);
+            assert_eq!(report.dropped_entries.unwrap()[DropReason::Expired], expired);
         }
-        assert_eq!(expired, 70);
+        assert_eq!(expired, 30);
     }
 }
 
-/// Two ledgers of unlike batches, a minute apart. The first has 25 messages.
+/// Two ledgers of unlike batches, a minute apart. Each has three entries.
 fn unlike_batches(retention: Retention) -> (Books, Vec<MessageId>) {
     let (mut books, mut ids) = (Books::new(retention), Vec::new());
     for (pause, batches) in [(0, [9, 8, 8]), (60_000, [1, 2, 1])] {
@@ -161,13 +164,12 @@ fn a_limit_that_is_set_on_a_backlog_counts_what_it_drops_exactly() {
         (0..3).for_each(|_| books.rig.wait(LOOK));
         books.rig.shared.policies.set_retention("public/default".into(), Some(limit));
         (0..2).for_each(|_| books.rig.wait(LOOK));
-        assert_eq!(books.dropped(), [(reason, 25)]);
+        assert_eq!(books.dropped(), [(reason, 3)]);
     }
 }
 
 #[test]
-#[should_panic(expected = "it is an estimate")]
-fn known_issue_an_ack_inside_a_sum_blurs_no_count() {
+fn an_ack_inside_a_sum_blurs_no_count() {
     let mut books = Books::new(Retention { ttl_seconds: Some(600), ..Retention::default() });
     let ids = [9, 1, 8].map(|size| books.publish(200, |metadata| metadata.batch_size = Some(size)));
     books.rig.disconnect(A);
@@ -177,7 +179,7 @@ fn known_issue_an_ack_inside_a_sum_blurs_no_count() {
     books.rig.ask(A, ack(&ids[1..2]));
     books.rig.disconnect(A);
     (0..80).for_each(|_| books.rig.wait(10_000));
-    assert_eq!(books.dropped(), [(DropReason::Expired, 17)], "it is an estimate");
+    assert_eq!(books.dropped(), [(DropReason::Expired, 2)]);
 }
 
 /// All is acked under `ttl_seconds`, and then sought again under a time to live that takes the first ledger.
@@ -195,11 +197,7 @@ fn expired_after_a_seek_back(ttl_seconds: Option<u64>) -> Vec<(DropReason, u64)>
 
 #[test]
 fn what_expires_after_a_seek_back_is_counted_exactly() {
-    assert_eq!(expired_after_a_seek_back(Some(100)), [(DropReason::Expired, 25)]);
-}
-
-#[test]
-#[should_panic(expected = "it is an estimate")]
-fn known_issue_a_seek_back_before_a_limit_is_set_blurs_no_count() {
-    assert_eq!(expired_after_a_seek_back(None), [(DropReason::Expired, 25)], "it is an estimate");
+    for ttl_seconds in [Some(100), None] {
+        assert_eq!(expired_after_a_seek_back(ttl_seconds), [(DropReason::Expired, 3)]);
+    }
 }

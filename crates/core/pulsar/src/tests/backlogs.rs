@@ -95,10 +95,16 @@ impl Books {
         assert_eq!([report.backlog, report.backlog_messages, report.backlog_bytes], self.truth());
     }
 
+    /// The entries that have been dropped, for each reason that has dropped any.
     pub fn dropped(&self) -> Vec<(DropReason, u64)> {
-        let of_lane = self.rig.shared.dropped.iter().map(|(_, drops)| drops);
-        assert!(of_lane.into_iter().all(|drops| drops == self.report().dropped));
-        self.report().dropped.iter().filter(|&(_, messages)| messages > 0).collect()
+        let (report, mut of_lane) = (self.report(), self.rig.shared.dropped.iter());
+        let entries = report.dropped_entries.unwrap();
+        assert!(of_lane.all(|(_, totals)| (totals.entries, totals.messages) == (entries, report.dropped)));
+        entries.iter().filter(|&(_, count)| count > 0).collect()
+    }
+
+    fn dropped_messages(&self) -> u64 {
+        self.report().dropped.iter().map(|(_, messages)| messages).sum()
     }
 }
 
@@ -259,7 +265,7 @@ fn a_backlog_limit_leaves_that_much_unacked_and_counts_the_rest() {
     books.rig.wait(LOOK);
     (0..2).for_each(|_| _ = books.unacked.pop_first());
     books.check();
-    assert_eq!(books.dropped(), [(DropReason::BacklogLimit, 6)]);
+    assert_eq!((books.dropped(), books.dropped_messages()), (vec![(DropReason::BacklogLimit, 2)], 6));
 }
 
 #[test]
@@ -290,11 +296,12 @@ fn what_expires_is_counted_once_with_or_without_a_consumer_and_across_takeovers(
     books.rig.disconnect(A);
     books.rig.wait(2 * LOOK);
     books.rig.wait(1_000);
-    assert_eq!(books.dropped(), [(DropReason::Expired, 147)]);
+    assert_eq!(books.dropped(), [(DropReason::Expired, 138)]);
     for _ in 0..2 {
         books.rig.crash();
         books.rig.wait(LOOK);
-        assert_eq!(books.report().dropped[DropReason::Expired], 147);
+        assert_eq!(books.report().dropped_entries.unwrap()[DropReason::Expired], 138);
+        assert_eq!(books.dropped_messages(), 147);
     }
 }
 
@@ -374,13 +381,13 @@ fn a_skipped_batch_of_tiny_messages_is_not_taken_for_the_single_ones_that_follow
     (0..40).for_each(|_| _ = books.plain(8));
     books.rig.wait(3 * LOOK);
     run(&mut books.rig, Verb::Skip { name: "billing".into(), entries: 1 });
-    assert_eq!((books.dropped(), books.report().backlog_messages), (vec![(DropReason::Skipped, 400)], 40));
+    assert_eq!((books.dropped_messages(), books.report().backlog_messages), (400, 40));
 }
 
 #[test]
-fn batches_of_any_sizes_are_counted_exactly_as_they_expire() {
+fn batches_of_any_sizes_are_counted_exactly_as_they_expire_and_their_messages_nearly() {
     let (mut books, mut random) = (Books::new(living(120)), SmallRng::seed_from_u64(1));
-    let mut expired = 0;
+    let (mut expired, mut messages) = (0, 0);
     for round in 0..60 {
         for _ in 0..random.random_range(1..30) {
             let batch_size = Some(random.random_range(1..20));
@@ -391,15 +398,33 @@ fn batches_of_any_sizes_are_counted_exactly_as_they_expire() {
             books.crash();
         }
         while books.unacked.len() as u64 > books.report().backlog {
-            expired += books.unacked.pop_first().unwrap().1.1;
+            expired += 1;
+            messages += books.unacked.pop_first().unwrap().1.1;
         }
-        let report = books.report();
-        assert_eq!(
-            (report.dropped[DropReason::Expired], report.backlog_messages),
-            (expired, books.truth()[1])
-        );
+        let (report, left) = (books.report(), books.truth()[1]);
+        assert_eq!(report.dropped_entries.unwrap()[DropReason::Expired], expired);
+        for (shown, truth) in
+            [(report.dropped[DropReason::Expired], messages), (report.backlog_messages, left)]
+        {
+            assert!(shown.abs_diff(truth) <= (left / 16).max(16), "{shown} for {truth}");
+        }
     }
-    assert!(expired > 1000);
+    assert!(messages > 1000);
+}
+
+#[test]
+fn entries_are_counted_from_when_the_cluster_reaches_level_2() {
+    let mut books = Books::new(Retention::default());
+    let skip = |books: &mut Books, level| {
+        books.rig.shared.level = level;
+        books.plain(8);
+        run(&mut books.rig, Verb::Skip { name: "billing".into(), entries: 1 });
+        let report = books.report();
+        (report.dropped_entries.map(|drops| drops[DropReason::Skipped]), report.dropped[DropReason::Skipped])
+    };
+    // The last is an owner that has yet to hear of the level.
+    let counts = [ledger::Level::ONE, ledger::Level::TWO, ledger::Level::ONE].map(|it| skip(&mut books, it));
+    assert_eq!(counts, [(None, 1), (Some(1), 2), (Some(2), 3)]);
 }
 
 #[test]

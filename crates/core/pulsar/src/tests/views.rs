@@ -558,13 +558,17 @@ fn a_skip_by_a_count_goes_by_the_rows_of_a_table() {
 }
 
 #[test]
-#[should_panic(expected = "it is an estimate")]
-fn known_issue_clearing_a_backlog_from_the_middle_of_a_table_counts_its_rows() {
+fn clearing_a_backlog_from_the_middle_of_a_table_counts_every_entry_that_it_passes() {
     let mut rig = sparse_table(0);
+    let mut backlog = rig.inspect().subscriptions[0].backlog;
+    let mut counted = 0;
     for entries in [2, u64::MAX] {
         run(&mut rig, Verb::Skip { name: "billing".into(), entries });
+        let report = rig.inspect().subscriptions.remove(0);
+        counted += std::mem::replace(&mut backlog, report.backlog) - report.backlog;
+        assert_eq!(report.dropped_entries.unwrap()[topics::DropReason::Skipped], counted);
     }
-    assert_eq!(skipped(&rig), 6, "it is an estimate");
+    assert_eq!((counted, backlog), (12, 0));
 }
 
 #[test]

@@ -425,15 +425,15 @@ pub struct SubscriptionReport {
     pub kind: Option<SmolStr>,
     /// Entries that are not wholly acked; a batch counts as one.
     pub backlog: u64,
-    /// The unacked messages in them.
+    /// About how many unacked messages they have.
     pub backlog_messages: u64,
-    /// Their size, which is what a backlog limit goes by.
+    /// About their size. A backlog limit goes by the least that this can be.
     pub backlog_bytes: u64,
     /// Since when the oldest has waited, if any does. A delayed message waits from its time, which may be still to come.
     pub waiting_since: Option<WallTime>,
     /// What it sends to its consumers.
     pub rate: Rate,
-    /// The messages that have been acked on its behalf.
+    /// About how many messages have been acked on its behalf.
     pub dropped: Drops,
     /// When the oldest unacked entry was stored, or earlier by at most an eighth of its age. `None` without a backlog.
     pub oldest_stored_at: Option<WallTime>,
@@ -445,6 +445,9 @@ pub struct SubscriptionReport {
     pub acked_ranges: u64,
     /// Those that are attached.
     pub consumers: Vec<ConsumerReport>,
+    /// Exactly how many entries have been acked on its behalf since the cluster reached level 2. `None` until then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dropped_entries: Option<Drops>,
 }
 
 /// A consumer that is attached.

@@ -99,7 +99,7 @@ impl DropReason {
     }
 }
 
-/// How many messages have been dropped, for each reason.
+/// How many entries have been dropped, or how many messages, for each reason.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<u64>", into = "Vec<u64>")]
 pub struct Drops([u64; DropReason::ALL.len()]);
@@ -119,7 +119,34 @@ impl From<Drops> for Vec<u64> {
     }
 }
 
+/// What one drop takes from a subscription.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Loss {
+    /// The entries that were neither wholly acked nor aborted. This count is exact.
+    pub entries: u64,
+    /// About how many messages those had. To be exact, the entries would have to be read before each drop.
+    pub messages: u64,
+}
+
+impl Loss {
+    /// So many entries of one message each.
+    pub fn of_single(messages: u64) -> Self {
+        Self { entries: messages, messages }
+    }
+}
+
+impl AddAssign for Loss {
+    fn add_assign(&mut self, other: Self) {
+        self.entries = self.entries.saturating_add(other.entries);
+        self.messages = self.messages.saturating_add(other.messages);
+    }
+}
+
 impl Drops {
+    pub(crate) fn count(&mut self, reason: DropReason, more: u64) {
+        self[reason] = self[reason].saturating_add(more);
+    }
+
     /// Each reason with its count, even if that is zero.
     pub fn iter(self) -> impl Iterator<Item = (DropReason, u64)> {
         DropReason::ALL.into_iter().zip(self.0)
@@ -128,9 +155,7 @@ impl Drops {
 
 impl AddAssign for Drops {
     fn add_assign(&mut self, other: Self) {
-        for (reason, messages) in other.iter() {
-            self[reason] = self[reason].saturating_add(messages);
-        }
+        other.iter().for_each(|(reason, more)| self.count(reason, more));
     }
 }
 

@@ -19,7 +19,7 @@ mod request;
 pub mod transactions;
 
 pub use self::address::{Address, Attachment, ClientId, Handle};
-pub use self::backlog::{DropReason, Drops, Weight};
+pub use self::backlog::{DropReason, Drops, Loss, Weight};
 pub use self::event::{ConsumerStats, Delivery, Event, Events, LastId, ProducerAttached, SendId};
 pub use self::flow::{Flow, Rate, per_second};
 pub use self::former_names::FormerNames;

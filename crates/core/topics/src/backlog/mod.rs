@@ -5,9 +5,8 @@
 //!
 //! A size for each entry would grow with the backlog. So each is kept only while it can matter by itself: from its
 //! publish or its read until it is acked, or is not about to be. The rest are summed into spans, which end wherever acks
-//! do. The figure is exact, unless a seek, a skip or an expiry has put any of the topic's cursors inside a span.
-//! It is then within a sixteenth, or 16 KiB and 16 messages. Where a limit drops, the messages are exact, and it goes by
-//! the fewest bytes that there can be. See `journal/one-backlog.md`.
+//! do. So only the count of entries is exact. Messages and bytes are estimates wherever a cursor lies inside a span, or
+//! gaps between acks have been summed. A limit goes by the fewest bytes that there can be. See `journal/one-backlog.md`.
 
 mod bounds;
 mod saved;

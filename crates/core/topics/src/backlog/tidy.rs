@@ -114,18 +114,13 @@ impl<'a> Needs<'a> {
         needs
     }
 
-    /// Whether a sum of these entries would blur a drop, since a limit may yet put a cursor among them, or has. The messages
-    /// that it drops are counted exactly, and so are the bytes of the gaps that it leaves.
-    fn blurs_a_drop(&self, offsets: Range<Offset>, miscount: u64, has_gaps: bool) -> bool {
-        let Entries { timeline, chain, .. } = self.entries;
+    /// Whether a limit may yet end a drop among these entries. It needs the bytes of the gaps that it leaves, so those are
+    /// summed apart on either side.
+    fn may_end_a_drop(&self, offsets: Range<Offset>) -> bool {
         let inside = (offsets.start + 1).max(self.droppable_from)..offsets.end;
-        if inside.is_empty() || (miscount == 0 && !has_gaps) {
-            return false;
-        }
-        let link = chain.links().get(chain.links().partition_point(|link| link.end < inside.start));
-        let frontier = self.frontiers.get(self.frontiers.partition_point(|&it| it < inside.start));
-        let divides = || frontier.is_some_and(|it| inside.contains(it)) || timeline.divides_in(&inside);
-        link.is_some_and(|link| link.end < inside.end) || (miscount > 0 && divides())
+        let links = self.entries.chain.links();
+        let link = links.get(links.partition_point(|link| link.end < inside.start));
+        !inside.is_empty() && link.is_some_and(|link| link.end < inside.end)
     }
 
     fn is_in_flight(&self, offsets: &Range<Offset>) -> bool {
@@ -191,8 +186,8 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
             worst_count / total.entries,
             worst(|size| size.bytes, total.bytes) / total.entries,
         );
-        let blurs_a_drop = self.needs.blurs_a_drop(start..start + total.entries, miscount, gaps != 0);
-        if blurs_a_drop || !is_tolerable(error, miscount, self.left.less(total)) {
+        let blurs_gaps = gaps != 0 && self.needs.may_end_a_drop(start..start + total.entries);
+        if blurs_gaps || !is_tolerable(error, miscount, self.left.less(total)) {
             let half = sizes.len() / 2;
             self.sum_up(start, &sizes[..half], gaps & ((1 << half) - 1));
             self.sum_up(start + half as u64, &sizes[half..], gaps >> half);
@@ -241,7 +236,7 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
             let miscount = (earlier.miscount.max(later.miscount) + miscounted).max(is_uneven.into());
             let has_gaps = earlier.gaps.is_some() || later.gaps.is_some();
             if is_tolerable(error, miscount, self.left)
-                && !self.needs.blurs_a_drop(end - total.entries..end, miscount, has_gaps)
+                && !(has_gaps && self.needs.may_end_a_drop(end - total.entries..end))
             {
                 (*last_end, earlier.total, earlier.error) = (end, total, error);
                 earlier.miscount = miscount;

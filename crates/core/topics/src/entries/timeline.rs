@@ -110,12 +110,6 @@ impl Timeline {
         self.start_of(self.spans.partition_point(|span| span.stored_by < time.0))
     }
 
-    /// Whether [`Self::stored_before`] can return one of these offsets.
-    pub fn divides_in(&self, offsets: &std::ops::Range<Offset>) -> bool {
-        let index = self.spans.partition_point(|span| span.end < offsets.start);
-        self.spans.get(index).is_some_and(|span| span.end < offsets.end)
-    }
-
     /// When the entry was stored, or a little later. `None` if it is not stored yet.
     pub fn stored_by(&self, offset: Offset) -> Option<WallTime> {
         let index = self.spans.partition_point(|span| span.end <= offset);

@@ -228,7 +228,13 @@ impl<'a> DeviceStore<'a> {
     pub fn note_drop(&mut self, subscription: &str, reason: DropReason, messages: u64) {
         let Topic { name, subscriptions, .. } = &mut self.shard.table[self.ledger];
         if let Some(subscription) = subscriptions.iter_mut().find(|each| each.name == subscription) {
-            subscription.note_drop(reason, messages, name, self.shared, self.now.time);
+            subscription.note_drop(
+                reason,
+                crate::api::Loss::of_single(messages),
+                name,
+                self.shared,
+                self.now.time,
+            );
             self.shard.writer.touch(self.ledger, self.now);
         }
     }

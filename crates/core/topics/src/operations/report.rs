@@ -107,6 +107,7 @@ impl Subscription {
             backlog_bytes: backlog.bytes,
             waiting_since: self.dispatcher.waiting_since(&self.cursor, &topic.entries.timeline),
             dropped: self.drops(),
+            dropped_entries: self.dropped_entries(shared.level),
             rate: self.delivered.rate,
             oldest_stored_at: topic.entries.timeline.stored_at(self.cursor.floor()),
             delayed: self.dispatcher.delayed().min(self.cursor.backlog(chain.stored_end())),

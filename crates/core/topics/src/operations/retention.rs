@@ -66,18 +66,9 @@ pub fn drop_unacked(
             if reason == DropReason::BacklogLimit {
                 probe::reached("retention: the backlog limit drops unacked entries");
             }
-            let cursor = &subscription.cursor;
-            let in_log = |end| topic.sizes.unacked_before(cursor, end).messages;
-            let compacted = in_log(topic.log_floor_of(subscription).min(end));
-            let messages = match in_log(end).saturating_sub(compacted) + topic.unacked_rows(subscription, end)
-            {
-                0 => u64::from(topic.sizes.may_have_messages(cursor, &(cursor.floor()..end))),
-                messages => messages,
-            };
+            let loss = topic.loss_in(subscription, &(subscription.cursor.floor()..end));
             let subscription = &mut topic.subscriptions[index];
-            if messages > 0 {
-                subscription.note_drop(reason, messages, &topic.name, cx.shared, cx.now.time);
-            }
+            subscription.note_drop(reason, loss, &topic.name, cx.shared, cx.now.time);
             subscription.ack_before(end);
             shard.writer.touch(ledger, cx.now);
             shard.agenda.wake(ledger);

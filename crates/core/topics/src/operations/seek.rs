@@ -25,7 +25,6 @@ use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{Record, ViewStart};
 
 use crate::subscription::{Asker, Search};
-use crate::topic::Topic;
 
 /// Where a cursor is to go.
 #[derive(Default)]
@@ -215,13 +214,12 @@ fn count_withheld_drops(
     gaps: &[Range<Offset>],
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let Topic { name, subscriptions, sizes, entries, .. } = &mut shard.table[key.ledger];
-    let subscription = subscriptions.with_id(key.id).expect("it is being moved");
-    let passed = std::iter::once(entries.chain.readable_end()..offset).chain(gaps.iter().cloned());
-    let messages = passed.map(|offsets| sizes.unacked_in(&subscription.cursor, &offsets).messages).sum();
-    if messages > 0 {
-        subscription.note_drop(DropReason::Skipped, messages, name, cx.shared, cx.now.time);
-    }
+    let topic = &mut shard.table[key.ledger];
+    let subscription = topic.subscriptions.iter().find(|each| each.id == key.id).expect("it is being moved");
+    let mut loss = topic.loss_in(subscription, &(topic.entries.chain.readable_end()..offset));
+    gaps.iter().for_each(|gap| loss += topic.loss_in(subscription, gap));
+    let subscription = topic.subscriptions.with_id(key.id).expect("it is being moved");
+    subscription.note_drop(DropReason::Skipped, loss, &topic.name, cx.shared, cx.now.time);
 }
 
 /// Whether the consumer at `address` will grant permits when all its reader's seeks have ended, if it is attached then.

@@ -4,7 +4,7 @@ use ledger::log::Log;
 
 use super::retention;
 use crate::api::admin::RequestId;
-use crate::api::{DropReason, Events};
+use crate::api::{DropReason, Events, Loss};
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -41,11 +41,12 @@ pub fn on_counted(
     asker: Asker,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let Topic { name, subscriptions, .. } = &mut shard.table[key.ledger];
-    let subscription = subscriptions.with_id(key.id).expect("its search has just ended");
-    if rows.messages > 0 {
-        subscription.note_drop(DropReason::Skipped, rows.messages, name, cx.shared, cx.now.time);
-    }
+    let topic = &mut shard.table[key.ledger];
+    let subscription =
+        topic.subscriptions.iter().find(|each| each.id == key.id).expect("its search has just ended");
+    let loss = Loss { messages: rows.messages, ..topic.loss_in(subscription, &(0..rows.end)) };
+    let subscription = topic.subscriptions.with_id(key.id).expect("its search has just ended");
+    subscription.note_drop(DropReason::Skipped, loss, &topic.name, cx.shared, cx.now.time);
     subscription.ack_before(rows.end);
     shard.writer.touch(key.ledger, cx.now);
     shard.agenda.wake(key.ledger);

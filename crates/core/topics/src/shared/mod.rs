@@ -35,7 +35,7 @@ pub use self::censuses::Censuses;
 use self::commit_buffers::CommitBuffers;
 pub use self::context::Context;
 pub use self::disk_room::DiskRoom;
-pub use self::dropped::{DropCounts, Service};
+pub use self::dropped::{DropCounts, DropTotals, Service};
 use self::effort::Effort;
 pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
 pub use self::latencies::Latencies;

@@ -13,10 +13,12 @@ pub enum BacklogRecord {
     Added(SavedSizes),
     /// The sizes of the entries from this offset up to the checkpoint. It replaces all that is known.
     Sizes(u64, Vec<SavedSizeSpan>),
-    /// How many messages have ever been dropped from a subscription, for each reason that has dropped any.
+    /// About how many messages have ever been dropped from a subscription, for each reason that has dropped any.
     Dropped(SubscriptionId, Vec<(DropReason, u64)>),
     /// The sizes of entries from this offset on, which had been summed and have since been read.
     Learnt(u64, SavedSizes),
+    /// Follows `Dropped`, with exactly how many entries have been dropped since the cluster reached level 2.
+    DroppedEntries(SubscriptionId, Vec<(DropReason, u64)>),
 }
 
 /// The sizes of some consecutive entries.

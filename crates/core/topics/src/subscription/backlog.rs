@@ -2,31 +2,38 @@
 
 use std::time::Duration;
 
-use ledger::Time;
+use ledger::{Level, Time};
 use records::TopicName;
 
 use super::Subscription;
-use crate::api::{DropReason, Drops};
+use crate::api::{DropReason, Drops, Loss};
 use crate::shared::Shared;
+use crate::stored::BacklogRecord;
 
 /// A time to live may drop a subscription's messages several times a second.
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Subscription {
-    /// Counts messages that are acked on its behalf. Its topic must then be saved.
+    /// Counts what is acked on its behalf, if that is anything. Its topic must then be saved.
     #[cold]
     pub fn note_drop(
         &mut self,
         reason: DropReason,
-        messages: u64,
+        loss: Loss,
         topic: &TopicName,
         shared: &mut Shared,
         now: Time,
     ) {
+        if loss == Loss::default() {
+            return;
+        }
         let dropped = self.dropped.get_or_insert_default();
-        dropped.counts[reason] = dropped.counts[reason].saturating_add(messages);
+        dropped.messages.count(reason, loss.messages);
+        if shared.level >= Level::TWO || dropped.entries.is_some() {
+            dropped.entries.get_or_insert_default().count(reason, loss.entries);
+        }
         dropped.is_unsaved = true;
-        shared.dropped.count(topic.namespace(), self.durable.then_some(&self.name), reason, messages);
+        shared.dropped.count(topic.namespace(), self.durable.then_some(&self.name), reason, loss);
         let quiet_until = &mut dropped.quiet_until[reason as usize];
         if now >= *quiet_until && shared.budgets.log_rate.allows(now) {
             *quiet_until = now + LOG_INTERVAL;
@@ -34,29 +41,47 @@ impl Subscription {
                 %topic,
                 subscription = ?self.name,
                 reason = reason.name(),
-                messages,
-                in_all = dropped.counts[reason],
+                entries = loss.entries,
+                messages = loss.messages,
+                in_all = dropped.messages[reason],
                 "dropping unacked messages"
             );
         }
     }
 
-    /// Since it was made.
+    /// About how many messages have been dropped since it was made.
     pub fn drops(&self) -> Drops {
-        self.dropped.as_ref().map_or_else(Drops::default, |dropped| dropped.counts)
+        self.dropped.as_ref().map_or_else(Drops::default, |dropped| dropped.messages)
     }
 
-    /// The counts that are not zero. Unless `all` are wanted, only if they have changed since the last call.
-    pub fn save_drops(&mut self, all: bool) -> Option<Vec<(DropReason, u64)>> {
-        let dropped = self.dropped.as_mut()?;
-        let counts = dropped.counts.iter().filter(|&(_, messages)| messages > 0);
-        (std::mem::take(&mut dropped.is_unsaved) || all).then(|| counts.collect())
+    /// Exactly how many entries have been dropped, if a cluster at this `level` counts them.
+    pub fn dropped_entries(&self, level: Level) -> Option<Drops> {
+        let counted = self.dropped.as_ref().and_then(|dropped| dropped.entries);
+        counted.or_else(|| (level >= Level::TWO).then(Drops::default))
     }
 
-    /// Takes what an earlier owner saved.
-    pub fn load_drops(&mut self, saved: &[(DropReason, u64)]) {
-        for &(reason, messages) in saved {
-            self.dropped.get_or_insert_default().counts[reason] = messages;
+    /// Writes the counts that are not zero. Unless `all` are wanted, only if they have changed since the last call.
+    #[inline]
+    pub fn save_drops(&mut self, all: bool, mut write: impl FnMut(BacklogRecord)) {
+        let Some(dropped) = &mut self.dropped else { return };
+        if std::mem::take(&mut dropped.is_unsaved) || all {
+            let saved = |drops: Drops| drops.iter().filter(|&(_, count)| count > 0).collect();
+            write(BacklogRecord::Dropped(self.id, saved(dropped.messages)));
+            if let Some(entries) = dropped.entries {
+                write(BacklogRecord::DroppedEntries(self.id, saved(entries)));
+            }
         }
+    }
+
+    /// Takes [`BacklogRecord::Dropped`].
+    pub fn load_drops(&mut self, saved: &[(DropReason, u64)]) {
+        let messages = &mut self.dropped.get_or_insert_default().messages;
+        saved.iter().for_each(|&(reason, count)| messages[reason] = count);
+    }
+
+    /// Takes [`BacklogRecord::DroppedEntries`].
+    pub fn load_dropped_entries(&mut self, saved: &[(DropReason, u64)]) {
+        let entries = self.dropped.get_or_insert_default().entries.get_or_insert_default();
+        saved.iter().for_each(|&(reason, count)| entries[reason] = count);
     }
 }

@@ -1,4 +1,4 @@
-//! The count of the messages that were acked on a subscription's behalf.
+//! The counts of what was acked on a subscription's behalf.
 
 use ledger::Time;
 
@@ -7,7 +7,10 @@ use crate::api::{DropReason, Drops};
 /// What a subscription has once anything has been dropped from it.
 #[derive(Debug, Default)]
 pub struct Dropped {
-    pub counts: Drops,
+    /// An estimate.
+    pub messages: Drops,
+    /// `None` unless there has been a drop at level 2, since level 1 cannot save this count.
+    pub entries: Option<Drops>,
     pub is_unsaved: bool,
     /// For each reason, when it may next be logged.
     pub quiet_until: [Time; DropReason::ALL.len()],

@@ -2,6 +2,7 @@
 
 mod caps;
 mod compaction;
+mod drops;
 mod expiry;
 mod meter;
 mod obstacle;

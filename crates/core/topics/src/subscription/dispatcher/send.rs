@@ -4,7 +4,7 @@ use ledger::log::Log;
 
 use super::Dispatcher;
 use super::parts::Parts;
-use crate::api::Events;
+use crate::api::{Events, Loss};
 use crate::entries::{CachedEntry, Offset};
 use crate::quirks::Taken;
 use crate::subscription::chunks::piece_of;
@@ -130,7 +130,7 @@ impl Dispatcher {
         }
         if entry.is_lost() {
             self.ack(parts, offset, &[]);
-            round.lost += u64::from(!entry.is_vacancy());
+            round.lost += Loss::of_single((!entry.is_vacancy()).into());
             round.has_expired_any = true;
         }
         entry.is_lost() || self.pass_chunk(parts, offset, entry, round)

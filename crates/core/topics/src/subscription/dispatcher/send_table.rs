@@ -7,7 +7,7 @@ use ledger::log::Log;
 
 use super::send_chunks::{new_uuid, renew_uuid};
 use super::{Dispatcher, Parts};
-use crate::api::{Events, MessageId};
+use crate::api::{Events, Loss, MessageId};
 use crate::entries::{CachedEntry, Offset};
 use crate::shelf::Row;
 use crate::stored::{RowForm, View};
@@ -54,7 +54,7 @@ impl Dispatcher {
         match reading.walk.peek(table, offset, parts.id, round)? {
             Step::End => self.leave_out(offset, horizon, reading, parts, round),
             Step::Lost(end) => {
-                round.lost += 1;
+                round.lost += Loss { entries: parts.cursor.unacked_in(&(offset..end)), messages: 1 };
                 self.leave_out(offset, end, reading, parts, round);
             }
             Step::Row(row) if row.offset > offset => {
