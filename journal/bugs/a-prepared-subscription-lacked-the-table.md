@@ -11,7 +11,8 @@ A view from the start would not do: retention would then take the log from a pla
 
 **Tests.** `views::a_subscription_that_an_operator_prepares_has_the_table_and_holds_the_log`, and the two after it.
 
-## What is left
+## An earlier build's subscription
 
-An earlier build saved no such place. Once a time to live has moved the cursor, nothing tells that from a consumer's acks.
-`known_issue_a_subscription_that_an_earlier_build_has_prepared_keeps_expired_rows` is expected to fail.
+An earlier build saved no such place. Once a time to live has moved the cursor, nothing tells that from a consumer's acks. To give the view the whole table would bring back what a plain consumer may have acked.
+So when a topic that was compacted before level 2 is first loaded, each such subscription gets a `ViewDoubt`, and its first view is refused until a seek or a plain consumer's ack.
+The test is `a_subscription_that_an_earlier_build_may_have_prepared_gets_no_view_until_it_is_moved`.

@@ -14,14 +14,24 @@
 **Fix.** All views follow one rule, `latest::gaps_of_view`: they have the same gaps as anybody else, less the entries that overwrite a key which they get.
 While a topic has an open transaction, its owner notes which entries those are (`overwrites.rs`).
 A prepared subscription saves a view's gaps beside its start, and an abort moves that start as far as the cursor will go.
-An independent test of this fix found the missed tombstone on two more paths: in a topic that was first compacted after the start, and where a plain consumer had put the subscription at the latest. Both now follow the rule. Once a plain consumer has acked, a view goes on from its cursor, with its gaps.
+An independent test of this fix found the missed tombstone on two more paths: in a topic that was first compacted after the start, and where a plain consumer had put the subscription at the latest. Both now follow the rule. 
 
 **Cost.** A publish in or behind an open transaction has its keys hashed. In a compacted topic its batch is decompressed too. At first no other topic's batch was opened at all, and a further independent test showed half a commit with Java's defaults. The format `state-ledger` has the records `KeysFrom`, `Keys` and `ViewAcks`. Each key that matters takes about 15 bytes there.
 
 **What no server can mend.** If an earlier commit has overwritten an open transaction's key, the view must get that message or keep a wrong value. It could get the rest of that commit only by starting earlier, perhaps inside yet another.
 
-**What is left.** An owner does not know the keys in an encrypted batch, those in a compressed batch of a topic that is not compacted, those from before an upgrade, or over 16,384 that matter. A view that starts while such entries lie beyond the stable end has no gaps.
-It is exact, but can get half of an earlier commit (`known_issue_a_view_at_the_latest_gets_nothing_of_an_earlier_commit_beside_an_encrypted_batch`). So can one whose bookmark or reset is older than an ending of those transactions.
+**Where the keys are not known.** An owner does not know the keys in an encrypted batch, those in a compressed batch of a topic that is not compacted, those from before an upgrade, or over 16,384 that matter.
+A view that started there was first given no gaps, and so could get half of an earlier commit. It is now refused.
+
+| Who starts at the latest | What happens |
+|---|---|
+| A reader or a consumer that reads compacted | It is told to try again, which succeeds once the stable end has passed what is not known. Transactions that overlap for ever, with such batches among them, keep it waiting. |
+| The same, by a seek or an operator's reset | That is refused, and nothing moves. |
+| An operator or a plain consumer, before any view | The subscription saves a `ViewDoubt`, and a view is refused until it has been moved, or has passed those gaps. |
+| A plain consumer that has acked, and whose gaps hide a known overwrite | The same. A view used to go on from that cursor and keep a deleted key. |
+| A consumer with a bookmark | The bookmark now saves a view's gaps too, since the owner forgets the keys when their transactions end. |
+
+To read the entries again was weighed and not built: it does not help with encrypted batches, so the refusal would be needed anyway. At level 1 a doubt is kept only in memory.
 At first the keys were not saved. A model of subscriptions then met that case in one history of fifteen, after unloads.
 
 **Tests.** `pulsar/src/tests/views_at_the_latest.rs`, and `a_compacted_reader_at_the_latest_gets_nothing_of_an_earlier_commit`.

@@ -14,8 +14,9 @@ A reader whose saved ID is before the last tombstone is refused even if it had r
 
 **Not built.** Keeping tombstones for the views that lag. It cannot serve a saved ID, of which the server knows nothing, and new readers would be sent them.
 
-**What is left.** Tables of earlier builds recorded no deletion, so only later deletions count. A seek frees a view of the promise, as before.
+**Tables of earlier builds** recorded no deletion, and nothing tells them from tables that have none. So a topic that was compacted before level 2 is taken, as it is loaded, to have had a deletion just before its horizon (`operations/earlier_tables.rs`).
+The record `Vouched` then keeps that from being done again. A reader with a saved ID inside such a table may be refused once without need. A seek frees a view of the promise, as before.
 
 **Tests.** `views::no_limit_drops_what_a_view_can_still_read` and the five after it, in `pulsar`.
 
-`known_issue_a_view_meets_a_deletion_that_an_earlier_build_has_compacted` takes those records out of the state, and is expected to fail.
+`a_view_meets_a_deletion_that_an_earlier_build_has_compacted_or_is_refused` takes those records out of the state.

@@ -26,7 +26,7 @@ pub use self::acks::Acks;
 pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
 pub use self::compaction::{
     CompactionRecord, Deletion, Deletions, Prepared, RowForm, RowHead, SavedBlock, SavedTable, View,
-    ViewStart,
+    ViewDoubt, ViewStart,
 };
 pub use self::devices::{
     DeviceRecord, GuestRecord, Handing, Presence, RecoveredEntry, SavedFilters, SavedSession,

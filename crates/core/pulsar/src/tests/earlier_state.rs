@@ -1,16 +1,16 @@
 //! State that lacks the records which earlier builds did not write.
 
-use ledger::{LedgerId, Payload};
-use pulsar_wire::SubType;
+use ledger::{LedgerId, Level, Payload};
+use pulsar_wire::{ServerError, SubType};
 use records::Retention;
 use topics::admin::{Outcome, Verb};
 use topics::stored::{CompactionRecord, Header, Record};
 
-use super::compaction::{AT_ONCE, compact, compacted, read, retain, write};
+use super::compaction::{AT_ONCE, compact, compacted, read, retain, view, write};
 use super::operator::run;
 use super::rig::*;
 
-/// Takes these records out of every commit, and has a new owner load the rest.
+/// Takes these records and those of level 2 out of every commit, and has a new owner load the rest.
 fn upgrade_without(rig: &mut Rig, is_new: impl Fn(&CompactionRecord) -> bool) {
     let format = formats::STATE_LEDGER;
     let states = rig.log.ledgers.iter_mut().filter(|((_, ledger), _)| *ledger == LedgerId::STATE);
@@ -20,7 +20,8 @@ fn upgrade_without(rig: &mut Rig, is_new: impl Fn(&CompactionRecord) -> bool) {
         let mut bytes = entry.bytes[..entry.bytes.len() - rest.len()].to_vec();
         while !rest.is_empty() {
             let ((ledger, record), after) = format.take::<(LedgerId, Record)>(rest).unwrap();
-            if !matches!(&record, Record::Compaction(record) if is_new(record)) {
+            if !matches!(&record, Record::Compaction(record) if is_new(record) || matches!(record, CompactionRecord::Vouched))
+            {
                 record.write(ledger, &mut bytes);
             }
             rest = after;
@@ -30,15 +31,50 @@ fn upgrade_without(rig: &mut Rig, is_new: impl Fn(&CompactionRecord) -> bool) {
     rig.crash();
 }
 
-fn go_on_from_before_a_deletion(is_new: impl Fn(&CompactionRecord) -> bool) {
-    let mut rig = Rig::new();
-    let ids = write(&mut rig, "a1 b1 a c1");
-    compact(&mut rig);
-    upgrade_without(&mut rig, is_new);
-    assert_eq!(read(&mut rig, compacted(reader(ids[1]))), ["b1", "a", "c1"], "it keeps the deleted key");
+fn lacks_deletions(record: &CompactionRecord) -> bool {
+    matches!(record, CompactionRecord::Deletions(_))
 }
 
-fn view_a_prepared_subscription_late(is_new: impl Fn(&CompactionRecord) -> bool) {
+#[test]
+fn a_view_meets_a_deletion_that_an_earlier_build_has_compacted_or_is_refused() {
+    for (level, is_trimmed) in [Level::ONE, Level::TWO].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = Rig::new();
+        let ids = write(&mut rig, "a1 b1 a c1");
+        compact(&mut rig);
+        if is_trimmed {
+            retain(&mut rig, AT_ONCE);
+        }
+        rig.shared.level = level;
+        upgrade_without(&mut rig, lacks_deletions);
+        if is_trimmed {
+            assert_eq!(error_in(&rig.ask(C, compacted(reader(ids[1])))), Some(ServerError::NotAllowed));
+        } else {
+            assert_eq!(read(&mut rig, compacted(reader(ids[1]))), ["b1", "a", "c1"]);
+        }
+        assert_eq!(read(&mut rig, compacted(reader(ids[3]))), ["c1"], "it has met every deletion");
+        assert_eq!(view(&mut rig), ["b1", "c1"]);
+    }
+}
+
+#[test]
+fn a_topic_is_judged_only_once_and_never_if_it_was_compacted_at_level_2() {
+    for is_earlier in [false, true] {
+        let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = if is_earlier { 1 << 30 } else { 0 });
+        write(&mut rig, "a1");
+        compact(&mut rig);
+        if is_earlier {
+            upgrade_without(&mut rig, lacks_deletions);
+        }
+        let ids = write(&mut rig, "b1 c1 c2");
+        compact(&mut rig);
+        retain(&mut rig, AT_ONCE);
+        rig.crash();
+        assert_eq!(read(&mut rig, compacted(reader(ids[0]))), ["b1", "c2"]);
+    }
+}
+
+/// A time to live has moved the cursor of a subscription that an operator has made at the earliest message.
+fn prepared_long_ago() -> Rig {
     let mut rig = Rig::new();
     write(&mut rig, "a1 b1");
     compact(&mut rig);
@@ -46,24 +82,28 @@ fn view_a_prepared_subscription_late(is_new: impl Fn(&CompactionRecord) -> bool)
     let prepare = Verb::Subscribe { name: "billing".into(), start, properties: Default::default() };
     assert_eq!(run(&mut rig, prepare), Outcome::Done);
     retain(&mut rig, Retention { ttl_seconds: Some(1), ..AT_ONCE });
-    upgrade_without(&mut rig, is_new);
-    assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive))), ["a1", "b1"], "it lacks the table");
+    rig
 }
 
 #[test]
-fn views_are_exact_if_no_record_is_missing() {
-    go_on_from_before_a_deletion(|_| false);
-    view_a_prepared_subscription_late(|_| false);
+fn a_subscription_that_release_0_1_0_has_prepared_gets_its_table() {
+    let mut rig = prepared_long_ago();
+    upgrade_without(&mut rig, |_| false);
+    assert_eq!(read(&mut rig, compacted(subscribe(SubType::Exclusive))), ["a1", "b1"]);
 }
 
 #[test]
-#[should_panic(expected = "it keeps the deleted key")]
-fn known_issue_a_view_meets_a_deletion_that_an_earlier_build_has_compacted() {
-    go_on_from_before_a_deletion(|record| matches!(record, CompactionRecord::Deletions(_)));
-}
-
-#[test]
-#[should_panic(expected = "it lacks the table")]
-fn known_issue_a_subscription_that_an_earlier_build_has_prepared_keeps_expired_rows() {
-    view_a_prepared_subscription_late(|record| matches!(record, CompactionRecord::ViewStart(..)));
+fn a_subscription_that_an_earlier_build_may_have_prepared_gets_no_view_until_it_is_moved() {
+    let mut rig = prepared_long_ago();
+    upgrade_without(&mut rig, |record| matches!(record, CompactionRecord::ViewStart(..)));
+    let request = || compacted(subscribe(SubType::Exclusive));
+    for _ in 0..2 {
+        assert_eq!(error_in(&rig.ask(C, request())), Some(ServerError::NotAllowed));
+        rig.wait(1_000);
+        rig.crash();
+    }
+    rig.shared.policies.set_retention("public/default".into(), None);
+    let reset = Verb::SeekId { name: "billing".into(), id: topics::MessageId::EARLIEST, unacked: Vec::new() };
+    assert_eq!(run(&mut rig, reset), Outcome::Done);
+    assert_eq!(read(&mut rig, request()), ["a1", "b1"]);
 }

@@ -1,12 +1,14 @@
 //! A view that starts at the latest, beside open transactions, gets no earlier message but those that overwrite what it gets.
 
 use message::{Body, Metadata, TransactionId};
-use pulsar_wire::{AckId, CloseConsumer, Frame, MessageId, Seek, SendMessage, SubType, Subscribe};
+use pulsar_wire::{
+    AckId, CloseConsumer, Frame, MessageId, Seek, SendMessage, ServerError, SubType, Subscribe,
+};
 use records::{Caps, Retention};
-use topics::admin::{Outcome, Verb};
+use topics::admin::{Bookmark, Outcome, ResetStep, Verb};
 use topics::transactions::Ending;
 
-use super::compaction::{AT_ONCE, compact, compacted, publish, read, retain, seen, write};
+use super::compaction::{AT_ONCE, compact, compacted, deliveries, publish, read, retain, seen, write};
 use super::operator::run;
 use super::rig::*;
 use super::transactions::send_in;
@@ -188,31 +190,102 @@ fn delete_k_in_secret(rig: &mut Rig) {
     publish(rig, Metadata { is_encrypted: true, batch_size: Some(1), ..Metadata::default() }, &batch);
 }
 
-#[test]
-fn a_view_meets_a_deletion_whose_key_its_owner_does_not_know() {
-    for start in STARTS {
-        for is_encrypted in [false, true] {
-            let mut rig = with_table();
-            let later = rig.begin();
-            write_in(&mut rig, later, "k1");
-            if is_encrypted {
-                delete_k_in_secret(&mut rig);
-            } else {
-                write(&mut rig, "k");
-                // These overwrite too, and the owner forgets the oldest keys.
-                (0..20).for_each(|_| _ = write(&mut rig, &["k"; 1_000].join(",")));
-            }
-            restart(&mut rig);
-            start.begin(&mut rig);
-            rig.end(later, Ending::Commit).unwrap();
-            let view = start.view(&mut rig);
-            assert_eq!(
-                if is_encrypted { &view[..] } else { &view[..2] },
-                ["k1", "k"],
-                "{start:?} {is_encrypted}"
-            );
-        }
+/// An open transaction's k lies inside an earlier commit, and the owner cannot tell that it has been deleted since.
+fn behind_unknown_keys(is_encrypted: bool) -> (Rig, TransactionId) {
+    let mut rig = with_table();
+    let later = interleave(&mut rig);
+    if is_encrypted {
+        delete_k_in_secret(&mut rig);
+    } else {
+        write(&mut rig, "k");
+        // These overwrite too, and the owner forgets the oldest keys.
+        (0..20).for_each(|_| _ = write(&mut rig, &["k"; 1_000].join(",")));
     }
+    restart(&mut rig);
+    (rig, later)
+}
+
+fn reset_to_the_latest() -> Verb {
+    Verb::SeekId { name: "billing".into(), id: topics::MessageId::LATEST, unacked: Vec::new() }
+}
+
+#[test]
+fn a_view_at_the_latest_waits_for_the_transactions_behind_which_it_does_not_know_the_keys() {
+    for (start, is_encrypted) in [(Reader, true), (Reader, false), (Consumer, true)] {
+        let (mut rig, later) = behind_unknown_keys(is_encrypted);
+        assert_eq!(error_in(&rig.ask(B, start.request())), Some(ServerError::ServiceNotReady));
+        rig.end(later, Ending::Commit).unwrap();
+        start.begin(&mut rig);
+        write(&mut rig, "e1");
+        assert_eq!(start.view(&mut rig), ["e1"], "{start:?}");
+    }
+}
+
+#[test]
+fn a_view_is_not_moved_to_the_latest_behind_keys_that_are_not_known() {
+    let (mut rig, _) = behind_unknown_keys(true);
+    rig.consume(B, compacted(subscribe(SubType::Exclusive)), 0);
+    let before = rig.inspect().subscriptions;
+    let heard = rig.ask(B, Seek { message_id: Some(AckId::new(i64::MAX, i64::MAX)), ..Seek::default() });
+    assert_eq!(error_in(&heard), Some(ServerError::ConsumerBusy));
+    for verb in [reset_to_the_latest(), Verb::Reset(ResetStep::Check, reset_to_the_latest().into())] {
+        assert!(matches!(run(&mut rig, verb), Outcome::Refused(_)));
+    }
+    assert_eq!(rig.inspect().subscriptions, before);
+}
+
+#[test]
+fn a_subscription_that_was_put_behind_such_keys_gets_no_view_until_it_is_moved() {
+    for start in [Creation, Reset, PlainConsumer, PlainSeek] {
+        let (mut rig, later) = behind_unknown_keys(true);
+        start.begin(&mut rig);
+        rig.end(later, Ending::Commit).unwrap();
+        restart(&mut rig);
+        assert_eq!(error_in(&rig.ask(B, start.request())), Some(ServerError::NotAllowed), "{start:?}");
+        assert_eq!(run(&mut rig, reset_to_the_latest()), Outcome::Done);
+        write(&mut rig, "e1");
+        assert_eq!(start.view(&mut rig), ["e1"], "{start:?}");
+    }
+}
+
+#[test]
+fn a_view_follows_a_plain_consumer_only_beyond_the_gaps_that_hide_a_deletion() {
+    for snapshot_gap_bytes in [0, 1 << 30] {
+        let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = snapshot_gap_bytes);
+        let later = rig.begin();
+        ["j1", "k1"].into_iter().for_each(|message| write_in(&mut rig, later, message));
+        write(&mut rig, "k");
+        PlainConsumer.begin(&mut rig);
+        rig.end(later, Ending::Commit).unwrap();
+        write(&mut rig, "e1");
+        let ack_next = |rig: &mut Rig| {
+            restart(rig);
+            rig.consume(C, subscribe(SubType::Exclusive), 1);
+            rig.wait(2_000);
+            let (_, id) = deliveries(rig, C).remove(0);
+            rig.ask(C, ack(&[id]));
+            restart(rig);
+        };
+        ack_next(&mut rig);
+        assert_eq!(
+            error_in(&rig.ask(B, Consumer.request())),
+            Some(ServerError::NotAllowed),
+            "it would keep k1"
+        );
+        ack_next(&mut rig);
+        assert_eq!(Consumer.view(&mut rig), ["e1"]);
+    }
+}
+
+#[test]
+fn a_bookmark_gives_a_view_its_own_gaps_after_their_transactions_have_ended() {
+    let mut rig = with_table();
+    let later = interleave(&mut rig);
+    write(&mut rig, "c1 k d1");
+    let bookmark = Bookmark { name: "billing".into(), partitions: 0..1, unsubscribed_at: 0 };
+    assert_eq!(run(&mut rig, Verb::Bookmark(bookmark)), Outcome::Done);
+    rig.end(later, Ending::Commit).unwrap();
+    assert_eq!(Consumer.view(&mut rig), ["k1", "k"]);
 }
 
 #[test]
@@ -266,15 +339,4 @@ fn a_prepared_view_is_not_refused_over_a_deletion_from_before_its_start() {
         retain(&mut rig, AT_ONCE);
         assert_eq!(read(&mut rig, start.request()), ["e1"], "{start:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "it gets half a commit")]
-fn known_issue_a_view_at_the_latest_gets_nothing_of_an_earlier_commit_beside_an_encrypted_batch() {
-    let mut rig = with_table();
-    let later = interleave(&mut rig);
-    delete_k_in_secret(&mut rig);
-    Reader.begin(&mut rig);
-    rig.end(later, Ending::Commit).unwrap();
-    assert_eq!(Reader.view(&mut rig), ["k1", "k"], "it gets half a commit");
 }

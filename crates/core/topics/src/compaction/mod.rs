@@ -31,6 +31,8 @@ pub struct Compaction {
     pub tables: Vec<SavedTable>,
     /// Those of all its tables.
     pub deletions: Deletions,
+    /// Whether it began at level 2, or has been judged there.
+    pub is_vouched: bool,
     pub work: Work,
 }
 
@@ -52,6 +54,7 @@ impl Compaction {
             shelves: vec![shelf],
             tables: Vec::new(),
             deletions: Deletions::default(),
+            is_vouched: false,
             work: Work::default(),
         }
     }
@@ -84,6 +87,7 @@ impl Compaction {
     /// The records for a snapshot.
     pub fn save(&self) -> impl Iterator<Item = CompactionRecord> {
         std::iter::once(self.wanted())
+            .chain(self.is_vouched.then_some(CompactionRecord::Vouched))
             .chain(self.shelves[1..].iter().copied().map(CompactionRecord::FurtherShelf))
             .chain(
                 (self.deletions != Deletions::default())

@@ -72,8 +72,8 @@ fn apply_ack(
     cx.shared.stats.acks += entries.len() as u64;
     cx.shared.stats.flat_acks += outcome.flat_entries;
     let (durable, has_work) = (subscription.durable, subscription.oldest_unsent() < chain.readable_end());
-    if subscription.view_start().is_some() {
-        prepared::set(shard, key, None, cx.now);
+    if subscription.awaits_view() {
+        prepared::on_plain_ack(shard, key, cx);
     }
     if durable {
         shard.writer.touch(key.ledger, cx.now);

@@ -239,11 +239,11 @@ fn create_for(
     let view = views::of_founder(topic, request, quirks, start)?;
     let may_have_sought = reader.is_some_and(|reader| reader.may_have_just_sought(topic.known()));
     let doubted = reader.and_then(|reader| reader.doubts_acks_from(topic.known(), start));
-    let gaps = gaps_of(request, reader, topic);
+    let gaps = gaps_of(request, reader, topic)?;
     let key = create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
     super::latest::pass(shard, key, &gaps, cx.now);
     if view.is_none() {
-        super::prepared::on_plain_start(shard, key, start, gaps, cx.now);
+        super::prepared::on_plain_start(shard, key, start, gaps, cx);
     }
     let subscription = shard.table.subscription(key).0;
     if let Some(search) = search.filter(|_| resumed.is_none()) {
@@ -382,14 +382,16 @@ fn admit(
 }
 
 /// What a new subscription leaves out.
-fn gaps_of(request: &ConsumerOptions, reader: Option<&ArrivingReader>, topic: &Topic) -> Vec<Range<Offset>> {
+fn gaps_of(
+    request: &ConsumerOptions,
+    reader: Option<&ArrivingReader>,
+    topic: &Topic,
+) -> Result<Vec<Range<Offset>>, Refusal> {
     match reader {
         Some(reader) => readers::gaps_of(reader, topic),
-        None if request.durable && request.start == StartAt::Latest => {
-            let (start, gaps) = (start_of(request, topic), bookmarks::gaps(topic, &request.subscription));
-            if request.reads_compacted { super::latest::gaps_of_view(topic, start, gaps) } else { gaps }
-        }
-        None => Vec::new(),
+        None if !(request.durable && request.start == StartAt::Latest) => Ok(Vec::new()),
+        None if request.reads_compacted => bookmarks::gaps_of_view(topic, &request.subscription),
+        None => Ok(bookmarks::gaps(topic, &request.subscription)),
     }
 }
 

@@ -17,7 +17,7 @@ use serde::Serialize;
 use siphasher::sip::SipHasher13;
 
 use crate::api::admin::Bookmark;
-use crate::api::{Attach, Events, Refusal, Role, StartAt};
+use crate::api::{Attach, Events, Refusal, RefusalKind, Role, StartAt};
 use crate::entries::Offset;
 use crate::places::{PLACE_BYTES, Place};
 use crate::shard::Shard;
@@ -88,10 +88,21 @@ pub fn set(
         cx.shared.budgets.admit(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
         cx.shared.budgets.admit_place(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
     }
-    let charge = cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES);
-    let mut place = Place::at(floor, StartReason::Chosen, Some(charge));
-    place.set_gaps(if kept.is_some() { gaps(topic, name) } else { super::latest::gaps(topic) });
-    topic.places.insert(key, Place { request_id: kept.unwrap_or(*unsubscribed_at), ..place }, true);
+    let gaps = if kept.is_some() { gaps(topic, name) } else { super::latest::gaps(topic) };
+    let of_view =
+        if kept.is_some() { gaps_of_view(topic, name) } else { super::latest::gaps_of_new_view(topic) };
+    // The owner forgets the keys once their transactions have ended, so a view's gaps need a bookmark of their own.
+    let of_view = of_view.ok().filter(|_| !gaps.is_empty());
+    for (key, gaps) in [(key, Some(gaps)), (key_of_view(name), of_view)] {
+        if let Some(gaps) = gaps {
+            let charge = cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES);
+            let mut place = Place::at(floor, StartReason::Chosen, Some(charge));
+            place.set_gaps(gaps);
+            topic.places.insert(key, Place { request_id: kept.unwrap_or(*unsubscribed_at), ..place }, true);
+        } else if topic.places.get(key).is_some() {
+            topic.places.forget(key);
+        }
+    }
     shard.writer.touch(ledger, cx.now);
     Ok(())
 }
@@ -111,13 +122,33 @@ pub fn gaps(topic: &Topic, name: &str) -> Vec<Range<Offset>> {
     topic.places.get(key_of(name)).map_or_else(|| super::latest::gaps(topic), |place| place.gaps().to_vec())
 }
 
+/// What it leaves out if it reads compacted.
+pub fn gaps_of_view(topic: &Topic, name: &str) -> Result<Vec<Range<Offset>>, Refusal> {
+    let Some(bookmark) = topic.places.get(key_of(name)) else {
+        return super::latest::gaps_of_new_view(topic);
+    };
+    let saved = topic.places.get(key_of_view(name)).map(|place| place.gaps().to_vec());
+    saved.or_else(|| super::latest::gaps_of_view(topic, latest(topic, name), bookmark.gaps().to_vec())).ok_or_else(|| {
+        RefusalKind::NotAllowed.because(
+            "this subscription began at the latest behind transactions whose keys the broker did not know, so its view \
+             could be wrong; subscribe at the earliest message",
+        )
+    })
+}
+
 /// Forgets the bookmark of a subscription that is being made or deleted.
 pub fn forget(shard: &mut Shard, ledger: LedgerId, name: &str, now: Now) {
-    let (places, key) = (&mut shard.table[ledger].places, key_of(name));
-    if places.get(key).is_some() {
-        places.forget(key);
-        shard.writer.touch(ledger, now);
+    let places = &mut shard.table[ledger].places;
+    for key in [key_of(name), key_of_view(name)] {
+        if places.get(key).is_some() {
+            places.forget(key);
+            shard.writer.touch(ledger, now);
+        }
     }
+}
+
+fn key_of_view(name: &str) -> ReaderKey {
+    key_of((name, 1))
 }
 
 fn key_of(name: impl Serialize) -> ReaderKey {

@@ -9,6 +9,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now, Payload, Position};
 use records::Retention;
 
+use super::earlier_tables;
 use super::retention;
 use crate::api::Events;
 use crate::api::admin::Outcome;
@@ -44,6 +45,7 @@ pub fn request(
 
 /// Has passes made until all that can be read now is compacted, if need be by the next owner.
 fn begin(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+    let is_first = shard.table[ledger].compaction.is_none();
     let mut compaction = shard.table[ledger].compaction.take().unwrap_or_else(|| {
         let mut compaction = Box::new(Compaction::new(add_shelf(shard, ledger, cx)));
         compaction.work.awaits_shelf = true;
@@ -54,6 +56,9 @@ fn begin(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Ev
     compaction.work.lacked_bytes = 0;
     record(shard, ledger, compaction.wanted(), cx.now);
     shard.table[ledger].compaction = Some(compaction);
+    if is_first {
+        earlier_tables::vouch(shard, ledger, cx);
+    }
     shard.agenda.wake(ledger);
 }
 
@@ -134,7 +139,8 @@ pub fn put_in_force(
 }
 
 /// A takeover does not read a shelf. It only learns whose that is.
-pub fn take_over(shard: &mut Shard, now: Now) {
+pub fn take_over(shard: &mut Shard, cx: &Context<impl Log, impl Events>) {
+    let now = cx.now;
     for ledger in shard.table.ledgers() {
         for subscription in shard.table[ledger].subscriptions.iter_mut() {
             if subscription.convert_prepared() {
@@ -142,6 +148,7 @@ pub fn take_over(shard: &mut Shard, now: Now) {
                 shard.writer.record(ledger, &Record::Compaction(record), now);
             }
         }
+        earlier_tables::judge(shard, ledger, cx);
         for shelf in shelves_of(shard, ledger) {
             shard.table[shelf].name = shard.table[ledger].name.clone();
             let place = &mut shard.table[shelf];

@@ -10,7 +10,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use message::Body;
 
-use crate::api::Events;
+use crate::api::{Events, Refusal, RefusalKind};
 use crate::entries::{Offset, metadata_of};
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -87,16 +87,18 @@ pub fn note_keys(
     }
 }
 
-/// What a view from `start` on has of these gaps. It must get all that [overwrites](crate::overwrites) a key that it gets,
-/// so it has none if that is not known.
-pub fn gaps_of_view(topic: &Topic, start: Offset, gaps: Vec<Range<Offset>>) -> Vec<Range<Offset>> {
+/// Why a view cannot start at the latest for now.
+pub const KEYS_UNKNOWN: &str = "a view cannot start at the latest until the topic's open transactions have ended, since \
+     the broker does not know all the keys behind them; try again, or start at the earliest message";
+
+/// What a view from `start` on has of these gaps. It must get all that [overwrites](crate::overwrites) a key that it gets.
+/// `None` if that is not known.
+pub fn gaps_of_view(topic: &Topic, start: Offset, gaps: Vec<Range<Offset>>) -> Option<Vec<Range<Offset>>> {
     if gaps.is_empty() || !topic.can_be_compacted() {
-        return gaps;
+        return Some(gaps);
     }
-    let Some(withheld) = &topic.withheld else { return Vec::new() };
-    let Some(overwriting) = withheld.overwrites().and_then(|all| all.among(start, &gaps)) else {
-        return Vec::new();
-    };
+    let withheld = topic.withheld.as_ref()?;
+    let overwriting = withheld.overwrites()?.among(start, &gaps)?;
     let mut overwriting =
         overwriting.into_iter().filter(|&offset| !withheld.void().contains(offset)).peekable();
     let mut left = Vec::new();
@@ -108,7 +110,13 @@ pub fn gaps_of_view(topic: &Topic, start: Offset, gaps: Vec<Range<Offset>>) -> V
         left.push(gap);
     }
     left.retain(|gap| !gap.is_empty());
-    left
+    Some(left)
+}
+
+/// The gaps of a view that starts at the latest now, or the refusal that has it wait.
+pub fn gaps_of_new_view(topic: &Topic) -> Result<Vec<Range<Offset>>, Refusal> {
+    let gaps = gaps_of_view(topic, topic.entries.chain.readable_end(), gaps(topic));
+    gaps.ok_or_else(|| RefusalKind::TryAgain.because(KEYS_UNKNOWN))
 }
 
 /// Keeps these entries from a subscription that has just been made or moved.

@@ -14,6 +14,7 @@ pub mod detach;
 pub mod device_subscriptions;
 pub mod devices;
 pub mod dispatch;
+pub mod earlier_tables;
 pub mod feed;
 pub mod feed_life;
 pub mod handover;

@@ -345,7 +345,7 @@ fn subscribe(
     let key = create::create_subscription(shard, ledger, name, true, offset, cx);
     super::latest::pass(shard, key, &gaps, cx.now);
     super::prepared::set(shard, key, Some(with_tables), cx.now);
-    super::prepared::set_gaps(shard, key, offset, gaps, cx.now);
+    super::prepared::set_gaps(shard, key, offset, gaps, cx);
     super::prepared::pass_aborted(&mut shard.table[ledger], key.id, &mut shard.writer, cx.now);
     create::adopt_properties(shard, key, properties, cx);
     Ok(())

@@ -5,17 +5,20 @@
 
 use std::ops::Range;
 
-use ledger::Now;
+use ledger::log::Log;
+use ledger::{Level, Now};
 use message::TransactionId;
 
 use super::latest;
-use crate::api::MessageId;
+use crate::api::{Events, MessageId};
 use crate::cursor::Cursor;
 use crate::entries::Offset;
 use crate::shard::Shard;
-use crate::shared::SubscriptionKey;
+use crate::shared::{Context, SubscriptionKey};
 use crate::state::Writer;
-use crate::stored::{Acks, CompactionRecord, Record, SubscriptionId, TransactionRecord, ViewStart};
+use crate::stored::{
+    Acks, CompactionRecord, Record, SubscriptionId, TransactionRecord, ViewDoubt, ViewStart,
+};
 use crate::subscription::left_by;
 use crate::topic::Topic;
 
@@ -30,10 +33,53 @@ pub fn set(shard: &mut Shard, key: SubscriptionKey, start: Option<ViewStart>, no
 }
 
 /// Its cursor has just been put at `start`, with these [gaps](latest). A view may have fewer, and limits may blur them.
-pub fn set_gaps(shard: &mut Shard, key: SubscriptionKey, start: Offset, gaps: Vec<Range<Offset>>, now: Now) {
-    let topic = &shard.table[key.ledger];
-    let ranges = (!gaps.is_empty()).then(|| latest::gaps_of_view(topic, start, gaps));
-    set_acks(shard, key, ranges.map(|ranges| Acks { ranges, ..Acks::default() }), now);
+pub fn set_gaps(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    start: Offset,
+    gaps: Vec<Range<Offset>>,
+    cx: &Context<impl Log, impl Events>,
+) {
+    let of_view = latest::gaps_of_view(&shard.table[key.ledger], start, gaps.clone());
+    let doubt = gaps.last().and_then(|last| match &of_view {
+        None => Some(ViewDoubt::UnknownKeys(last.end)),
+        Some(own) => (*own != gaps).then_some(ViewDoubt::Overwrites(last.end)),
+    });
+    set_doubt(shard, key, doubt, cx);
+    let acks = (!gaps.is_empty()).then(|| Acks { ranges: of_view.unwrap_or_default(), ..Acks::default() });
+    set_acks(shard, key, acks, cx.now);
+}
+
+/// Keeps a subscription from getting a view that might not be exact, or ends that.
+pub fn set_doubt(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    doubt: Option<ViewDoubt>,
+    cx: &Context<impl Log, impl Events>,
+) {
+    let subscription = shard.table.subscription(key).0;
+    let doubt = doubt.filter(|_| subscription.durable && subscription.view().is_none());
+    if subscription.view_doubt() != doubt {
+        let is_saved = cx.shared.level >= Level::TWO || subscription.saved_view_doubt().is_some();
+        subscription.set_view_doubt(doubt, is_saved);
+        if is_saved {
+            shard.writer.record(
+                key.ledger,
+                &Record::Compaction(CompactionRecord::ViewDoubt(key.id, doubt)),
+                cx.now,
+            );
+        }
+    }
+}
+
+/// A consumer without a view has acked, so a view would go on from the cursor.
+#[cold]
+pub fn on_plain_ack(shard: &mut Shard, key: SubscriptionKey, cx: &Context<impl Log, impl Events>) {
+    set(shard, key, None, cx.now);
+    let subscription = shard.table.subscription(key).0;
+    if subscription.view_doubt() == Some(ViewDoubt::Start) || !subscription.is_view_in_doubt() {
+        set_doubt(shard, key, None, cx);
+    }
 }
 
 /// A consumer without a view has just put it at the latest. A view may follow, and must not have all its gaps.
@@ -42,12 +88,12 @@ pub fn on_plain_start(
     key: SubscriptionKey,
     start: Offset,
     gaps: Vec<Range<Offset>>,
-    now: Now,
+    cx: &Context<impl Log, impl Events>,
 ) {
     if !gaps.is_empty() {
-        set(shard, key, Some(ViewStart::At(start)), now);
-        set_gaps(shard, key, start, gaps, now);
-        pass_aborted(&mut shard.table[key.ledger], key.id, &mut shard.writer, now);
+        set(shard, key, Some(ViewStart::At(start)), cx.now);
+        set_gaps(shard, key, start, gaps, cx);
+        pass_aborted(&mut shard.table[key.ledger], key.id, &mut shard.writer, cx.now);
     }
 }
 

@@ -9,7 +9,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 
 use super::latest;
-use crate::api::{Ack, ClientId, EntryPart, Events, Handle, MessageId, StartAt};
+use crate::api::{Ack, ClientId, EntryPart, Events, Handle, MessageId, Refusal, StartAt};
 use crate::entries::Offset;
 use crate::places::{PLACE_BYTES, Place};
 use crate::quirks::{ArrivingReader, ConsumerQuirks, Settlement};
@@ -21,12 +21,15 @@ use crate::subscription::Consumer;
 use crate::topic::Topic;
 
 /// What a reader that attaches leaves out.
-pub fn gaps_of(reader: &ArrivingReader, topic: &Topic) -> Vec<Range<Offset>> {
+pub fn gaps_of(reader: &ArrivingReader, topic: &Topic) -> Result<Vec<Range<Offset>>, Refusal> {
     if reader.starts_at_end(topic.known()) {
-        let (start, gaps) = (topic.entries.chain.readable_end(), latest::gaps(topic));
-        return if reader.reads_compacted() { latest::gaps_of_view(topic, start, gaps) } else { gaps };
+        return if reader.reads_compacted() {
+            latest::gaps_of_new_view(topic)
+        } else {
+            Ok(latest::gaps(topic))
+        };
     }
-    reader.continued(topic.known()).map(|place| place.gaps().to_vec()).unwrap_or_default()
+    Ok(reader.continued(topic.known()).map(|place| place.gaps().to_vec()).unwrap_or_default())
 }
 
 /// Saves a reader's place, now that it has a subscription. Its attach is answered only once that is durable.
@@ -38,7 +41,8 @@ pub fn settle(
     quirks: &mut ConsumerQuirks,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let mut gaps = gaps_of(reader, &shard.table[key.ledger]);
+    // Only a reader that has joined a subscription gets here without knowing, and it starts nothing.
+    let mut gaps = gaps_of(reader, &shard.table[key.ledger]).unwrap_or_default();
     let Topic { name, subscriptions, places, entries, .. } = &mut shard.table[key.ledger];
     let subscription = subscriptions.with_id(key.id).expect("it has just been given it");
     let settlement = Settlement {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use ledger::log::Log;
 use ledger::{Time, WallTime};
 
-use super::{detach, kept_start, quiet_eviction, readers};
+use super::{detach, kept_start, latest, quiet_eviction, readers};
 use crate::api::admin::{Outcome, ResetStep};
 use crate::api::{
     Address, DropReason, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request,
@@ -190,20 +190,76 @@ pub fn move_cursor(
     step: ResetStep,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
-    if let Asker::Relay(id) | Asker::Operator(id) = asker {
-        let offset = landing.offset;
-        let verdict = check_reset(shard, key, asker, offset, step, cx);
-        if verdict.is_err() || step == ResetStep::Check {
-            shard.agenda.wake(key.ledger);
-            shard.writer.when_durable(Action::Outcome(id, verdict.err().unwrap_or(Outcome::Done)));
-            return false;
+    let (Asker::Relay(id) | Asker::Operator(id)) = asker else {
+        return move_knowingly(shard, key, landing, asker, None, cx);
+    };
+    let mut verdict = check_reset(shard, key, asker, landing.offset, step, cx);
+    if step == ResetStep::Check && verdict.is_ok() {
+        verdict = place(shard, key, &landing, asker, None).map(drop).ok_or_else(keys_unknown);
+    }
+    if verdict.is_err() || step == ResetStep::Check {
+        shard.agenda.wake(key.ledger);
+        shard.writer.when_durable(Action::Outcome(id, verdict.err().unwrap_or(Outcome::Done)));
+        return false;
+    }
+    move_knowingly(shard, key, landing, asker, None, cx)
+}
+
+/// Where a cursor comes to lie.
+struct Placing {
+    offset: Offset,
+    gaps: Vec<Range<Offset>>,
+    is_at_end: bool,
+}
+
+/// `None` if the subscription has a view, and it is not known which gaps that may have.
+fn place(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    landing: &Landing,
+    asker: Asker,
+    target: Option<MessageId>,
+) -> Option<Placing> {
+    let (subscription, chain) = shard.table.subscription(key);
+    // The end lies before the messages of open transactions, as for a new subscription.
+    let is_at_end = landing.offset >= chain.stored_end()
+        && (subscription.durable || matches!(asker, Asker::Operator(_)) || target == Some(MessageId::LATEST));
+    let offset = if is_at_end { chain.readable_end() } else { landing.offset };
+    let has_view = subscription.view().is_some();
+    let topic = &shard.table[key.ledger];
+    let gaps = if is_at_end { latest::gaps(topic) } else { landing.gaps.clone() };
+    let gaps = if has_view { latest::gaps_of_view(topic, offset, gaps)? } else { gaps };
+    Some(Placing { offset, gaps, is_at_end })
+}
+
+fn keys_unknown() -> Outcome {
+    Outcome::Refused(latest::KEYS_UNKNOWN.into())
+}
+
+/// Refuses a seek to the latest, whose view must wait for the open transactions.
+fn refuse_view(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    asker: Asker,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    shard.table.subscription(key).0.seek.replace_absent_seeker(None);
+    shard.agenda.wake(key.ledger);
+    match asker {
+        Asker::Client(address, request_id) => {
+            // The error for a passing obstacle would make the client close its connection.
+            let refusal = RefusalKind::ConsumerBusy.because(latest::KEYS_UNKNOWN);
+            let seeker = shard.table.subscription(key).0.consumers.at(address);
+            if seeker.is_some_and(|it| it.quirks.keeps_start()) {
+                send_back(shard, key, address, request_id, refusal, cx);
+            } else {
+                cx.events.emit(address, Event::Refused(request_id, refusal));
+            }
         }
-        if let Asker::Operator(_) = asker {
-            super::skip::to(shard, key, offset, cx);
+        Asker::Relay(id) | Asker::Operator(id) => {
+            shard.writer.when_durable(Action::Outcome(id, keys_unknown()))
         }
     }
-    move_knowingly(shard, key, landing, asker, None, cx);
-    true
 }
 
 /// Counts what an operator's reset to `offset` drops beyond the stable end, where no skip reaches, and in its `gaps`.
@@ -274,26 +330,24 @@ fn check_reset(
     Ok(topic.check_rewind(subscription, offset, retention, cx.now.wall)?)
 }
 
-/// `known` is the id that the client has sought to, which it will name when it comes back.
+/// `known` is the id that the client has sought to, which it will name when it comes back. Returns whether it has moved.
 fn move_knowingly(
     shard: &mut Shard,
     key: SubscriptionKey,
-    Landing { offset, unacked, gaps }: Landing,
+    landing: Landing,
     asker: Asker,
     known: Option<(MessageId, Option<u32>)>,
     cx: &mut Context<impl Log, impl Events>,
-) {
-    let (subscription, chain) = shard.table.subscription(key);
-    let is_operators = matches!(asker, Asker::Operator(_));
-    // The end lies before the messages of open transactions, as for a new subscription.
-    let is_at_end = offset >= chain.stored_end()
-        && (subscription.durable || is_operators || known.is_some_and(|(id, _)| id == MessageId::LATEST));
-    let offset = if is_at_end { chain.readable_end() } else { offset };
-    let has_view = subscription.view().is_some();
-    let topic = &shard.table[key.ledger];
-    let gaps = if is_at_end { super::latest::gaps(topic) } else { gaps };
-    let gaps = if has_view { super::latest::gaps_of_view(topic, offset, gaps) } else { gaps };
+) -> bool {
+    let Some(Placing { offset, gaps, is_at_end }) =
+        place(shard, key, &landing, asker, known.map(|(id, _)| id))
+    else {
+        refuse_view(shard, key, asker, cx);
+        return false;
+    };
+    let (is_operators, unacked) = (matches!(asker, Asker::Operator(_)), landing.unacked);
     if is_operators {
+        super::skip::to(shard, key, landing.offset, cx);
         count_withheld_drops(shard, key, offset, &gaps, cx);
     }
     let subscription = shard.table.subscription(key).0;
@@ -364,16 +418,18 @@ fn move_knowingly(
         shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
         shard.writer.touch(key.ledger, cx.now);
     }
-    super::latest::pass(shard, key, &gaps, cx.now);
+    latest::pass(shard, key, &gaps, cx.now);
     // Whatever lies before the log has been moved up to its start.
     let is_earliest = offset == shard.table[key.ledger].entries.chain.start();
     let start = if is_earliest { ViewStart::Earliest } else { ViewStart::At(offset) };
     let wants_all = target.map_or(is_earliest && !is_at_end, |id| id == MessageId::EARLIEST);
     super::prepared::set(shard, key, (is_operators || wants_all).then_some(start), cx.now);
+    super::prepared::set_doubt(shard, key, None, cx);
     if is_operators || wants_all {
-        super::prepared::set_gaps(shard, key, offset, gaps, cx.now);
+        super::prepared::set_gaps(shard, key, offset, gaps, cx);
     } else {
-        super::prepared::on_plain_start(shard, key, offset, gaps, cx.now);
+        super::prepared::on_plain_start(shard, key, offset, gaps, cx);
     }
     shard.writer.when_durable(asker.success());
+    true
 }

@@ -187,7 +187,7 @@ impl Phase {
         shard.writer = writer;
         shard.page_waiters.has_volumes = cx.log.closed().iter().any(|it| it.volume.is_some());
         *self = Phase::Replaying(Tails::default());
-        super::compaction::take_over(shard, cx.now);
+        super::compaction::take_over(shard, cx);
         for ledger in shard.table.ledgers() {
             let topic = &mut shard.table[ledger];
             topic.entries.chain.set_tag(topic.ordinal, shard.id, cx.shared.shards);

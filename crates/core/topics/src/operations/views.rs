@@ -75,6 +75,13 @@ pub fn of_joiner(
     let (earlier, floor) = (subscription.view(), subscription.cursor.floor());
     let is_alone = subscription.consumers.is_empty();
     if request.reads_compacted && (is_alone || earlier.is_some()) {
+        if subscription.is_view_in_doubt() {
+            return Err(RefusalKind::NotAllowed.because(format!(
+                "{} was placed for consumers without read_compacted, and a view from there could lack keys or deletions; \
+                 move it with `subscriptions seek`, or use a new subscription",
+                subscription.name
+            )));
+        }
         let start = subscription.prepared_start(&topic.entries.chain);
         // A prepared start may have been moved up past entries that are gone.
         let place = subscription.view_start();
@@ -136,6 +143,7 @@ pub fn adopt(
         shard.table[key.ledger].keeps_keys_under(&cx.shared.policies),
         cx.now,
     );
+    super::prepared::set_doubt(shard, key, None, cx);
     let subscription = shard.table.subscription(key).0;
     let is_afresh = subscription.view().is_none_or(|earlier| earlier == View::Undecided);
     let reader = quirks.place().filter(|_| !subscription.durable);

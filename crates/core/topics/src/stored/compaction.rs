@@ -41,6 +41,10 @@ pub enum CompactionRecord {
     TableOn(LedgerId, SavedTable),
     /// The acks that such a view would begin with, if there are any beyond its start, or the cursor has gaps.
     ViewAcks(SubscriptionId, Option<Acks>),
+    /// Follows `Wanted`. The topic's deletions and its subscriptions' starts are known in full, or their doubts are saved.
+    Vouched,
+    /// Why a subscription that has no view may not get one yet.
+    ViewDoubt(SubscriptionId, Option<ViewDoubt>),
 }
 
 /// The tombstones that compaction has left out. Only the log can still tell a view of them.
@@ -97,7 +101,18 @@ impl ViewStart {
     }
 }
 
-/// The same, from an earlier build.
+/// Why a view that began in a subscription now might not be exact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ViewDoubt {
+    /// A limit has moved its cursor, and a build that saved no [`ViewStart`] may have prepared it.
+    Start,
+    /// Its gaps end here, and the owner did not know which of their entries overwrite what a view would get.
+    UnknownKeys(u64),
+    /// Its gaps end here, and some of their entries do that. Only a view from its [`ViewStart`] would get those.
+    Overwrites(u64),
+}
+
+/// A [`ViewStart`], as an earlier build saved it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prepared {
     /// It may lie before the log.

@@ -1,9 +1,9 @@
 //! Which table a subscription reads, if it reads compacted.
 
 use super::reading::Reading;
-use super::{Preparation, Subscription};
+use super::{Doubt, Preparation, Subscription};
 use crate::entries::{Chain, Offset};
-use crate::stored::{Acks, Prepared, View, ViewStart};
+use crate::stored::{Acks, Prepared, View, ViewDoubt, ViewStart};
 
 impl Subscription {
     /// `None` unless it reads compacted. Only with a view may its cursor lie before the chain's start.
@@ -38,6 +38,35 @@ impl Subscription {
         if let Some(prepared) = &mut self.prepared {
             prepared.acks = acks;
         }
+    }
+
+    /// Whether it has a start or a doubt for a view, which a plain consumer's ack may end.
+    #[inline]
+    pub fn awaits_view(&self) -> bool {
+        self.prepared.is_some() || self.view_doubt.is_some()
+    }
+
+    pub fn view_doubt(&self) -> Option<ViewDoubt> {
+        self.view_doubt.as_ref().map(|doubt| doubt.reason)
+    }
+
+    /// The doubt, if the state ledger has it.
+    pub fn saved_view_doubt(&self) -> Option<ViewDoubt> {
+        self.view_doubt.as_ref().filter(|doubt| doubt.is_saved).map(|doubt| doubt.reason)
+    }
+
+    pub fn set_view_doubt(&mut self, reason: Option<ViewDoubt>, is_saved: bool) {
+        self.view_doubt = reason.map(|reason| Box::new(Doubt { reason, is_saved }));
+    }
+
+    /// Whether a view that began now might not be exact.
+    pub fn is_view_in_doubt(&self) -> bool {
+        let start = self.view_start().map(ViewStart::offset);
+        self.view_doubt().is_some_and(|doubt| match doubt {
+            ViewDoubt::Start => start.is_none(),
+            ViewDoubt::UnknownKeys(end) => start.unwrap_or(self.cursor.floor()) < end,
+            ViewDoubt::Overwrites(end) => start.is_none() && self.cursor.floor() < end,
+        })
     }
 
     pub fn load_prepared(&mut self, saved: Option<Prepared>) {

@@ -201,6 +201,7 @@ impl Topic {
         for subscription in self.subscriptions.iter_mut() {
             subscription.dispatcher.reading = None;
             subscription.prepare(None);
+            subscription.set_view_doubt(None, false);
             subscription.dispatcher.update_charges(&subscription.cursor);
         }
     }
@@ -218,9 +219,14 @@ impl Topic {
             .subscriptions
             .iter()
             .filter_map(|each| Some(CompactionRecord::ViewAcks(each.id, Some(each.view_acks()?.clone()))));
+        let doubts = self
+            .subscriptions
+            .iter()
+            .filter_map(|each| Some(CompactionRecord::ViewDoubt(each.id, Some(each.saved_view_doubt()?))));
         own.chain(views)
             .chain(prepared)
             .chain(acks)
+            .chain(doubts)
             .chain((self.life == Life::Shelf).then_some(CompactionRecord::Shelf))
     }
 
@@ -251,6 +257,10 @@ impl Topic {
             }
             CompactionRecord::ViewStart(id, start) => self.subscriptions.with_id(id)?.prepare(start),
             CompactionRecord::ViewAcks(id, acks) => self.subscriptions.with_id(id)?.set_view_acks(acks),
+            CompactionRecord::Vouched => self.compaction.as_mut()?.is_vouched = true,
+            CompactionRecord::ViewDoubt(id, doubt) => {
+                self.subscriptions.with_id(id)?.set_view_doubt(doubt, true)
+            }
             CompactionRecord::ReaderView(reader, view) => {
                 self.places.get_mut(ReaderKey(reader))?.view = Some(view.into())
             }

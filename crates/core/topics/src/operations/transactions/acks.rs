@@ -157,7 +157,7 @@ fn try_hold(
             cx.now,
         );
     }
-    crate::operations::prepared::set(shard, key, None, cx.now);
+    crate::operations::prepared::on_plain_ack(shard, key, cx);
     shard.table[key.ledger].charge_transactions(&mut cx.shared.budgets.transactions);
     shard.participant(cx.log).share(id, cx.now).add_ledger(key.ledger);
     Ok(())
