@@ -146,7 +146,7 @@ fn headers_of(
         }
         // HTTP takes blanks off both ends of a value.
         let is_intact = text.trim_matches([' ', '\t']) == text;
-        let value = HeaderValue::try_from(text).ok().filter(|_| is_intact);
+        let value = HeaderValue::from_bytes(text.as_bytes()).ok().filter(|_| is_intact);
         let value = value.ok_or_else(|| format!("HTTP cannot carry its characters in the header {name}"))?;
         headers.insert(HeaderName::try_from(name).expect("each is a header's name"), value);
     }
