@@ -39,7 +39,10 @@ fn what_a_device_is_not_sent_is_counted() {
     expired.properties.message_expiry_interval = Some(0);
     publish(&mut rig, expired);
     let drops = rig.server.lane.stats().dropped.iter().next().unwrap().1;
-    assert_eq!((drops[topics::DropReason::Undeliverable], drops[topics::DropReason::Expired]), (1, 1));
+    assert_eq!(
+        (drops.entries[topics::DropReason::Undeliverable], drops.entries[topics::DropReason::Expired]),
+        (1, 1)
+    );
 }
 
 #[test]
