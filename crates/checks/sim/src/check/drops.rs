@@ -43,7 +43,8 @@ impl Checker {
         }
         let Some(counted) = report.dropped_entries.map(sum) else { return };
         ensure!(
-            counted >= least,
+            // Entries are counted only from when the owner hears of level 2.
+            counted >= least || self.began_at_level_1,
             RightAnswer,
             "{name}: {own} has dropped {least} entries, and counts {counted}"
         );

@@ -104,6 +104,7 @@ pub struct Checker {
     /// A restore suspends the limits, until an operator has confirmed them and the brokers have heard of that.
     limits_hold_from: u64,
     has_true_clocks: bool,
+    began_at_level_1: bool,
     /// How far the brokers' wall clocks have jumped, all together and in either direction.
     pub wall_jumps_millis: u64,
     ledgers: Ledgers,
@@ -162,6 +163,7 @@ impl Checker {
         let Scenario { settings, topics, .. } = scenario;
         Self {
             bucket: Default::default(),
+            began_at_level_1: scenario.level == formats::Level::ONE,
             now: 0,
             wall_millis: 0,
             limits_hold_from: 0,
