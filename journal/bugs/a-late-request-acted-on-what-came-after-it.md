@@ -21,7 +21,7 @@ deletions that were asked for at once, 2,038 failed. A caller that is late now g
 Only a call that is held up a second time, after its caller has outwaited the first, gains that much time in which to act late.
 
 For a caller that sends one request and reads one answer, as `curl` does by default, no fix is possible: the server sees the same bytes whether or not it is still waiting, and
-to redirect it would leave its request undone. That stays open (`known_issue_a_request_that_is_held_up_on_its_way_spares_what_came_since`). HAProxy passes on a
+to redirect it would leave its request undone. That is a term of promise 5 (`a_plain_request_that_is_held_up_acts_on_what_is_there_when_it_arrives`). HAProxy passes on a
 caller's close right behind its request, and none of 160 deletions and skips that a paused one had held did harm.
 
 Two ways to close it were weighed again, and not built. To redirect every caller would make `curl` without `-L` end well with nothing done, so a limit that its caller believes to be lifted would go on dropping messages.

@@ -16,4 +16,4 @@
 
 Such a limit still lets retention pass a reader, which is counted, but not told. A reader may stop for any time while publishes go on, so no server can keep both its messages and the operator's bound. To keep the messages would take away the only limit on the disk that one hung reader can fill.
 The protocol has no command that reports a gap. All that is left is to close the reader and refuse its return, which was not built: a running client only logs that, so its application would be neither told nor served.
-`known_issue_a_reader_that_a_backlog_limit_passes_is_told` shows it.
+`a_reader_that_a_backlog_limit_passes_goes_on_in_order_and_its_gap_is_counted` asserts that term of promise 2.

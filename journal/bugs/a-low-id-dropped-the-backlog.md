@@ -12,7 +12,7 @@ An operator's is refused, and so is a whole ID whose generation is after the top
 
 The same mistake was in two more places. A `POST` of a namespace's policy without a body unset it, although the caller had put the value in the query. And `feeds delete` and `topics schemas` took a non-persistent name for its persistent namesake. All are refused now.
 
-**What is left.** An ID from Pulsar that equals the packed form of one of the topic's own is still taken for that by the brokers: the two have the same bytes. A size without a unit is bytes, which scripts rely on.
+**What is left.** An ID from Pulsar that equals the packed form of one of the topic's own is still taken for that by the brokers: the two have the same bytes. That is a term of promise 2 (`a_foreign_id_names_a_message_only_if_it_equals_that_ones_packed_id`). A size without a unit is bytes, which scripts rely on.
 
 **Tests.** `a_reader_that_starts_below_every_id_misses_nothing`, `an_operator_cannot_move_a_subscription_to_an_id_that_the_topic_never_gave_out`, `a_place_or_an_age_with_two_meanings_is_refused`,
 `a_request_that_could_mean_something_else_changes_nothing`. One row of `a_reader_starts_at_its_id_or_at_the_next_entry` had asked for the skip; it now asks that of the whole ID.

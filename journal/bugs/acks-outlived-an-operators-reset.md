@@ -17,4 +17,4 @@ To take each such consumer's first acks for a nack was weighed too, and not buil
 **The command refuses.** Kafka does not reset a group that has members, and `ledgerline subscriptions seek` now does the same unless it is forced. The owner checks in the same step as it moves the cursor.
 Pulsar's tools have no such flag, so a plain `resetcursor` is still carried out, and promise 4 says what can happen then.
 
-**Tests.** `our_command_resets_a_subscription_that_has_consumers_only_by_force`, `an_operators_reset_voids_the_acks_that_java_has_gathered` and those after it.
+**Tests.** `our_command_resets_a_subscription_that_has_consumers_only_by_force`, `an_operators_reset_voids_the_acks_that_java_has_gathered` and those after it. `acks_that_come_long_after_an_operators_reset_count_for_the_replay_and_take_nothing_else` asserts the term.

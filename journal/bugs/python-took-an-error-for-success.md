@@ -12,7 +12,7 @@ the seeks, unsubscribes and questions that the client still waits for (`pulsar/s
 
 **Such a broker cannot answer instead.** It cannot learn whether a successor has taken more messages, so whichever last ID it names is false in some run. No other broker hears of the question, since the client does
 not repeat it. To wait helps only if the cut ends before the client's timeout, and keeps all of that connection's producers and consumers from the successor meanwhile. So for a cut that lasts, an error is the only true
-answer (`known_issue_a_question_is_answered_although_its_broker_is_cut_off`). A client that has no connection gives its question up without any broker's having seen it.
+answer (`a_question_gets_an_error_and_no_stale_answer_if_its_broker_is_cut_off`). A client that has no connection gives its question up without any broker's having seen it.
 
 **No fix is possible when the connection breaks.** The client then fails its pending requests itself, with the same result. So `seek` and `unsubscribe` return, `has_message_available` answers no,
 and `get_last_message_id` gives -1:-1. If the broker was killed before it read the request, no other broker ever learns of it, and the call has returned before the client reconnects.

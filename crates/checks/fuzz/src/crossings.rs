@@ -172,14 +172,13 @@ fn what_python_waits_for_is_refused_before_its_connection_is_closed() {
 
 /// A broker that is cut off from the cluster sends its clients away. None of them repeats a question by itself.
 #[test]
-#[should_panic(expected = "the question has failed")]
-fn known_issue_a_question_is_answered_although_its_broker_is_cut_off() {
+fn a_question_gets_an_error_and_no_stale_answer_if_its_broker_is_cut_off() {
     let mut scene = Scene::new("Pulsar-CPP-v4.1.0");
     let Rig { server, port, now, .. } = &mut scene.rig;
     server.handle(*now, Input::Client(scene.client, GetLastMessageId::default().into()), port);
     server.dismiss(scene.client, lane::Dismissal::TooMany, "it must go", port);
-    let is_error = |command: &Command| matches!(command, Command::Error(_));
-    assert!(!port.heard.iter().any(is_error), "the question has failed");
+    assert!(port.heard.iter().any(|command| matches!(command, Command::Error(_))));
+    assert!(!port.heard.iter().any(|command| matches!(command, Command::GetLastMessageIdResponse(_))));
 }
 
 /// Its client drops a close that it reads just after the answer to its subscribe.

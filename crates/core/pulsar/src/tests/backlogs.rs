@@ -98,7 +98,8 @@ impl Books {
     /// The entries that have been dropped, for each reason that has dropped any.
     pub fn dropped(&self) -> Vec<(DropReason, u64)> {
         let (report, mut of_lane) = (self.report(), self.rig.shared.dropped.iter());
-        let entries = report.dropped_entries.unwrap();
+        // Level 1 has only the estimate.
+        let entries = report.dropped_entries.unwrap_or(report.dropped);
         assert!(of_lane.all(|(_, totals)| (totals.entries, totals.messages) == (entries, report.dropped)));
         entries.iter().filter(|&(_, count)| count > 0).collect()
     }

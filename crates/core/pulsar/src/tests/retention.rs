@@ -249,15 +249,15 @@ fn a_time_to_live_hides_nothing_from_a_reader_that_the_retention_keeps() {
 }
 
 #[test]
-#[should_panic(expected = "it goes on unaware")]
-fn known_issue_a_reader_that_a_backlog_limit_passes_is_told() {
+fn a_reader_that_a_backlog_limit_passes_goes_on_in_order_and_its_gap_is_counted() {
     let mut rig =
         retaining(Retention { age_seconds: Some(60), backlog_bytes: Some(1), ..Retention::default() });
     fill_three_generations(&mut rig);
     rig.consume(B, reader(MessageId::EARLIEST), 0);
     rig.wait(70_000);
     rig.flow(B, 10);
-    assert!(rig.received(B).first().is_none_or(|&first| first == 0), "it goes on unaware");
+    let dropped = rig.inspect().subscriptions[1].dropped_entries.unwrap();
+    assert_eq!((rig.received(B), dropped[topics::DropReason::Retention]), (vec![4, 5], 4));
 }
 
 #[test]
