@@ -13,6 +13,7 @@ use crate::check::ensure;
 use crate::client::Client;
 use crate::fault::Fault;
 use crate::host::Host;
+use crate::late_rack::Lateness;
 use crate::network::Cut;
 use crate::overload::Bottleneck;
 use crate::sickness::Sickness;
@@ -37,12 +38,14 @@ pub enum Drill {
     Overload(Bottleneck),
     /// Some machine is slow under a steady load. No seed draws this either.
     Sickness(Sickness),
+    /// One rack of three is late under a steady load, while the others confirm at once. No seed draws it.
+    LateRack(Lateness),
 }
 
 impl Drill {
     /// Whether some topics have producers that send all the time.
     pub(crate) fn has_steady_load(self) -> bool {
-        matches!(self, Self::Growth | Self::Overload(_) | Self::Sickness(_))
+        matches!(self, Self::Growth | Self::Overload(_) | Self::Sickness(_) | Self::LateRack(_))
     }
 }
 
@@ -84,6 +87,7 @@ impl World {
             Drill::Growth => self.drill_growth(),
             Drill::Overload(bottleneck) => self.drill_overload(bottleneck),
             Drill::Sickness(sickness) => self.drill_sickness(sickness),
+            Drill::LateRack(lateness) => self.drill_late_rack(lateness),
             Drill::Lease => self.drill_lease(),
             Drill::Changes => self.drill_changes(),
             Drill::Separation(separation) => self.drill_separation(separation),

@@ -88,6 +88,8 @@ pub struct Network {
     /// The links that a drill measures or limits. Without any, no packet's size is worked out.
     links: BTreeMap<Host, Pipe>,
     requested_bytes: u64,
+    /// The hosts that a drill has put far from all others, each with the time that a packet takes on its way.
+    distances: BTreeMap<Host, Duration>,
 }
 
 impl Socket {
@@ -131,7 +133,12 @@ impl Network {
             parked: Vec::new(),
             links: BTreeMap::new(),
             requested_bytes: 0,
+            distances: BTreeMap::new(),
         }
+    }
+
+    pub fn set_distance(&mut self, host: Host, one_way: Duration) {
+        self.distances.insert(host, one_way);
     }
 
     pub fn link_of(&mut self, host: Host) -> &mut Pipe {
@@ -224,7 +231,9 @@ impl Network {
     fn enqueue(&mut self, agenda: &mut Agenda<Event>, to: Socket, packet: Packet) {
         let link = self.links.get_mut(&self.ends[to.peer().0].address.host);
         let sending = link.map_or(Duration::ZERO, |link| link.carry(agenda.now(), to.0, packet.bytes()));
-        let due = agenda.now() + sending + self.latency();
+        let distance_of = |end: Socket| self.distances.get(&self.address(end).host).copied().unwrap_or_default();
+        let distance = distance_of(to).abs_diff(distance_of(to.peer()));
+        let due = agenda.now() + sending + distance + self.latency();
         let end = &mut self.ends[to.0];
         end.incoming.push_back((due, packet));
         if !std::mem::replace(&mut end.announced, true) {

@@ -42,6 +42,7 @@ struct Totals {
     appended_bytes: u64,
     generations: u64,
     claims: u64,
+    missed_copies: u64,
 }
 
 impl World {
@@ -88,6 +89,8 @@ impl World {
         let stored_share = (hit_entries(self) - hit_when_quiet) / (CAPACITY_SHARE * offered);
         let sent_growth = end.bytes_per_entry_since(quiet) / quiet.bytes_per_entry_since(start);
         let (generations, claims) = (end.generations - quiet.generations, end.claims - quiet.claims);
+        let missed_copies = end.missed_copies - quiet.missed_copies;
+        if std::env::var("FIG").is_ok() { eprintln!("FIG {bottleneck:?} stored {stored_share:.2} sent {sent_growth:.2} gens {generations} claims {claims} missed {missed_copies}"); }
         let shards = u64::from(self.scenario.settings.shards);
         // A broker that alone is slow may give its shards up.
         let claims_max = if bottleneck == Bottleneck::OneBrokersLink { shards } else { 0 };
@@ -130,6 +133,7 @@ impl World {
             appended_bytes: self.env.network.requested_bytes(),
             generations: records.iter().flat_map(|(_, record)| &record.open).map(|open| open.id.0).sum(),
             claims: records.iter().map(|(_, record)| record.epoch.0).sum(),
+            missed_copies: self.sum_over_lanes(|lane| lane.counters.missed_copies),
         }
     }
 }

@@ -180,7 +180,12 @@ impl Scenario {
         if hits_rack {
             (self.layout.racks, self.settings.shards, self.topics) = (3, 16, topics(6));
         }
-        let spares = if matches!(drill, Drill::Sickness(_)) { 2 } else { 1 };
+        let mut spares = if matches!(drill, Drill::Sickness(_)) { 2 } else { 1 };
+        if matches!(drill, Drill::LateRack(_)) {
+            self.layout = Layout { racks: 3, ..Layout::default() };
+            (self.reconcile.repair_after_seconds, self.reconcile.repair_bytes_per_second) = (60, 1 << 30);
+            spares = dice.pick(&[1, 4, 13]);
+        }
         let replication = Replication::new(dice.within(3..=5), 3, 2).expect("these are in order");
         Self {
             settings: ClusterSettings { replication, ..self.settings },
@@ -329,7 +334,7 @@ pub fn topics(count: usize) -> Vec<String> {
 
 /// A storage node draws these anew at each start, since an operator may change any of them.
 pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engine::Settings {
-    if matches!(scenario.drill, Some(Drill::Overload(_) | Drill::Sickness(_))) {
+    if matches!(scenario.drill, Some(Drill::Overload(_) | Drill::Sickness(_) | Drill::LateRack(_))) {
         // Tiny ones would be the bottleneck. These hold about as many seconds of the load as a real node's do.
         return storage_engine::Settings {
             journal_bytes: 2 << 20,

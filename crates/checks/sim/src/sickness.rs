@@ -3,6 +3,7 @@
 //! Work must leave those that are much slower than their peers, stay away while they are, and come back afterwards. It
 //! must leave no other.
 
+use std::iter::Sum;
 use std::time::Duration;
 
 use crate::check::ensure;
@@ -142,6 +143,10 @@ impl World {
     }
 
     fn links_to_the_sick(&self) -> usize {
-        self.brokers.iter().flat_map(|broker| broker.own().lanes).map(|lane| lane.storage_nodes_sick).sum()
+        self.sum_over_lanes(|lane| lane.storage_nodes_sick)
+    }
+
+    pub(crate) fn sum_over_lanes<T: Sum>(&self, of: impl Fn(lane::LaneStats) -> T) -> T {
+        self.brokers.iter().flat_map(|broker| broker.own().lanes).map(of).sum()
     }
 }

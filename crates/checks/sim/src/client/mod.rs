@@ -142,6 +142,15 @@ impl Client {
         }
     }
 
+    /// When the oldest send of any of its producers left that has no receipt.
+    pub fn waits_since(&self) -> Option<Time> {
+        let of = |handler: &Handler| match &handler.role {
+            Role::Producer(producer) => producer.waits_since(),
+            Role::Consumer(_) => None,
+        };
+        self.handlers.iter().filter_map(of).min()
+    }
+
     pub fn add(&mut self, id: u64, topic: String, role: Role, from: Time) {
         self.handlers.push(Handler {
             id,

@@ -170,6 +170,11 @@ impl Producer {
         self.namesake = Some(std::mem::replace(&mut self.instance, next));
     }
 
+    /// When the oldest send left that has no receipt.
+    pub fn waits_since(&self) -> Option<Time> {
+        self.instance.pending.front().map(|oldest| oldest.since)
+    }
+
     pub fn unfinished(&self) -> Option<String> {
         match self.instance.pending.front() {
             _ if self.is_turned_away => None,

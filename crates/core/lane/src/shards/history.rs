@@ -103,6 +103,8 @@ pub struct Counters {
     pub shards_lost: u64,
     /// The generations that it has closed without a change of owner.
     pub rolls: u64,
+    /// The copies of entries that a seat has not been sent, or has not answered for.
+    pub missed_copies: u64,
 }
 
 #[derive(Default)]

@@ -192,6 +192,11 @@ impl ShardLog {
         self.reader.awaited_holders()
     }
 
+    /// Whether some seat may lack entries of the open generation. It fetches them once that is closed.
+    pub fn has_holes(&self) -> bool {
+        self.writer.has_holes()
+    }
+
     /// Whether the swap that closes the open generation is under way. Nothing is sent or confirmed meanwhile.
     pub fn is_rolling(&self) -> bool {
         self.roller.is_swapping()
@@ -332,7 +337,7 @@ impl ShardLog {
                 self.writer.on_stored(tickets);
                 self.confirm(events);
             }
-            Notice::Missed(node) => self.writer.on_missed(&node),
+            Notice::Missed(node, _) => self.writer.on_missed(&node),
             Notice::Refused(_, Refusal::Fenced) => return Err(Loss::Fenced),
             Notice::Refused(node, Refusal::OtherRollCall) => self.writer.on_barred(&node),
             Notice::Refused(_, Refusal::WrongIncarnation | Refusal::Full | Refusal::Damaged) => {}

@@ -337,6 +337,10 @@ impl Writer {
         self.with_holes = self.with_holes.or(self.seat_of(node));
     }
 
+    pub fn has_holes(&self) -> bool {
+        !self.with_holes.is_empty()
+    }
+
     pub fn on_barred(&mut self, node: &str) {
         self.barred = self.barred.or(self.seat_of(node));
     }

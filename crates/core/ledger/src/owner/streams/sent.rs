@@ -192,7 +192,8 @@ impl Sent {
     fn report_missed(&self, seat: usize, stream: &Stream, notices: &mut Vec<(Key, Notice)>) {
         for run in &self.runs {
             if !run.taken_by.contains(seat) && !run.is_needed && run.payload_bytes.is_some() {
-                notices.push((run.key, Notice::Missed(stream.seats[seat].node.clone())));
+                let entries = run.tickets.end.0 - run.tickets.start.0;
+                notices.push((run.key, Notice::Missed(stream.seats[seat].node.clone(), entries)));
             }
         }
     }

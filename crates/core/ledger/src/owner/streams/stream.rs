@@ -13,8 +13,8 @@ use crate::{EntryRef, Extent, Key, LedgerId, NodeName, RollCallId, Seat};
 pub enum Notice {
     /// An ack quorum of their write set has synced these tickets' entries, and none of those seats was fenced.
     Stored(Range<Ticket>),
-    /// This node may lack some entries, and will not be sent them again.
-    Missed(NodeName),
+    /// This node may lack so many entries, and will not be sent them again.
+    Missed(NodeName, u64),
     /// This node did not take an append.
     Refused(NodeName, Refusal),
 }
