@@ -142,7 +142,7 @@ impl Links {
             Reply::Behind => {
                 // It says so even after a short pause, which is no sign of a shortage.
                 let (now, long) = (env.now.time, env.timeouts.slow() / 2);
-                if env.nodes.get(&link.node).is_some_and(|node| node.delay(now) >= long) {
+                if env.nodes.get(&link.node).is_some_and(|node| node.wait(now) >= long) {
                     env.nodes.mark_behind(&link.node, now);
                 }
             }
@@ -192,7 +192,7 @@ impl Links {
         }
     }
 
-    /// Sends the heartbeats, pings the other links that are due, and gives up on those that have been silent for too long.
+    /// Gives up on the links that have been silent for too long, and reviews the nodes. A flush must follow, for the pings.
     pub fn tick(&mut self, env: &mut Env, out: &mut impl Peers) {
         let now = env.now.time;
         for id in self.by_node.values().flatten().flatten().copied().collect::<Vec<_>>() {
@@ -207,12 +207,7 @@ impl Links {
                 self.disconnect_node(&node, env, out);
             }
         }
-        for name in env.nodes.review(now) {
-            let node = env.nodes.get_mut(&name).expect("a reviewed node is known");
-            node.pinged(now);
-            let id = self.open(&name, node, Class::Write, now, out);
-            self.send(id, Request::Ping, now, out);
-        }
+        env.nodes.review(now);
     }
 
     /// Tells each connected node which shards to report on, where that has changed.
@@ -236,6 +231,11 @@ impl Links {
             for (name, node) in env.nodes.iter() {
                 self.open(name, node, Class::Write, now, out);
             }
+        }
+        for name in env.nodes.take_pings(now) {
+            let node = env.nodes.get(&name).expect("a pinged node is known");
+            let id = self.open(&name, node, Class::Write, now, out);
+            self.send(id, Request::Ping, now, out);
         }
         let rack = env.rack.as_ref();
         env.nodes.send_outgoing(|name, node, outgoing| {

@@ -238,6 +238,7 @@ impl Lane {
                 out,
             );
             self.sort_letters(out);
+            seats::give_turns(&mut self.shards.table, &mut self.cluster.env);
             if self.shards.table.touched().is_empty() && self.shards.shared.hang_up.is_empty() {
                 break;
             }

@@ -8,7 +8,7 @@ use ledger::owner::Env;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::owned::Open;
+use super::owned::{Open, OwnedShard};
 use super::table::ShardTable;
 
 /// Every broker hears of every roll, and all copysets change at once. So at each tick only about this many of
@@ -59,6 +59,15 @@ pub fn gather(table: &mut ShardTable, env: &mut Env) {
     if env.nodes.iter().any(|(name, node)| node.seats > 0 && !only.contains(name)) {
         let chosen = table.iter().find(|owned| owned.open().is_some_and(is_astray)).map(|owned| owned.id);
         request_roll(table, chosen);
+    }
+}
+
+/// Lets the shards that have waited longest begin their rolls, as far as turns are free.
+pub fn give_turns(table: &mut ShardTable, env: &mut Env) {
+    while let Some((shard, turn)) = env.next_roll() {
+        if let Some(open) = table.touch(shard).and_then(OwnedShard::open_mut) {
+            open.log.take_turn(turn);
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use smol_str::SmolStr;
 
+use super::rolls::Rolls;
 use super::streams::{Notice, Pacing, Streams};
 use super::uploads::Uploads;
 use super::{Nodes, Rank};
@@ -116,6 +117,7 @@ pub struct Env {
     pub archive_requests: Vec<(MetaId, ShardId, ArchiveRequest)>,
     pub(super) uploads: Uploads,
     pub(super) streams: Streams,
+    pub(super) rolls: Rolls,
     /// Each merge that is under way holds a clone.
     pub(super) merge_permits: Arc<()>,
     next_id: u64,
@@ -141,6 +143,7 @@ impl Env {
             meta_requests: Vec::new(),
             archive_requests: Vec::new(),
             uploads: Uploads::default(),
+            rolls: Rolls::default(),
             merge_permits: Arc::default(),
             next_id: 0,
         }
@@ -170,11 +173,7 @@ impl Env {
     /// How many more bytes the links' windows let the lane admit. Call it after [`Self::flush_streams`].
     pub fn room_on_links(&mut self) -> u64 {
         let pacing = self.pacing();
-        let room = self.streams.room(&mut self.nodes, pacing);
-        if room == 0 {
-            self.nodes.throttled_at = Some(self.now.time);
-        }
-        room
+        self.streams.room(&mut self.nodes, pacing)
     }
 
     fn pacing(&self) -> Pacing {

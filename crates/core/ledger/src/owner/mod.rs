@@ -12,7 +12,6 @@ mod copies;
 mod copying;
 mod copyset;
 mod decision;
-mod delays;
 mod env;
 mod gathering;
 mod merge;
@@ -24,6 +23,7 @@ mod reader;
 mod recovery;
 mod report;
 mod roll;
+mod rolls;
 mod seating;
 mod shard_log;
 mod streams;
@@ -43,6 +43,7 @@ pub use env::{ArchiveTuning, Env, LogTuning};
 pub use nodes::{Health, Node, Nodes, Outgoing};
 pub use report::{GenerationEnd, LedgerEnd, SeatReport, TakeoverReport, TestimonyKind};
 pub use roll::ENTRIES_MAX;
+pub use rolls::RollTurn;
 pub use shard_log::ShardLog;
 pub use streams::Notice;
 pub use takeover::{Progress, Takeover};
@@ -50,6 +51,7 @@ pub use writer::unconfirmed_weight;
 
 use crate::{ShardRecord, Versioned};
 
+pub(crate) fn knob(name: &'static str, default: f64) -> f64 { static K: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect()); K.iter().find(|it| it.0 == name).map_or(default, |it| it.1) }
 /// Why a broker no longer has a shard, or never got it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Loss {

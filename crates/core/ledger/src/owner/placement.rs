@@ -23,6 +23,8 @@ struct Candidate {
     seat: Seat,
     rack: Option<SmolStr>,
     health: Health,
+    /// It has not just answered, so it may have gone unnoticed.
+    is_unheard: bool,
     is_substitute: bool,
     crowding: f64,
 }
@@ -104,11 +106,12 @@ impl Env {
         self.nodes.racks().admits(self.replication, node.record.rack.as_ref(), [])
     }
 
-    /// How well a node would take a new generation. Only a member takes one, and only under the roll call it signed.
+    /// How well a node would take a new generation. Only a member takes one, only under the roll call it signed, and not
+    /// while it is silent.
     fn health_for_seats(&self, node: &Node) -> Health {
         let Standing { is_member, signed, .. } = node.record.standing;
         let is_eligible = self.roll_call.is_over && is_member && signed == self.roll_call.id;
-        if is_eligible { self.health_if_staying(node) } else { Health::Down }
+        if is_eligible && !node.is_silent() { self.health_if_staying(node) } else { Health::Down }
     }
 
     /// A draining node takes nothing new, however few others are left. Once no generation names it, an operator is told that
@@ -122,7 +125,8 @@ impl Env {
     pub fn is_out_of_room(&self) -> bool {
         let quorum = self.replication.ack_quorum();
         let best = self.best_seats(quorum, |node| {
-            if node.has_stopped(self.now.time) { Health::Down } else { self.health_if_staying(node) }
+            let is_gone = node.is_silent() || node.window.has_stopped(self.now.time);
+ if is_gone { Health::Down } else { self.health_if_staying(node) }
         });
         let is_full = |(_, node): (_, &Node)| node.health(self.now.time) == Health::Full;
         best.contains(&Health::Full) || (best.len() < quorum && self.nodes.iter().any(is_full))
@@ -242,7 +246,7 @@ impl Env {
     }
 
     /// Every node that can take entries: the copyset, least crowded first; then the substitutes that the
-    /// lane already uses; then the rest.
+    /// lane already uses; then the rest. All that have just answered come before any that has not.
     fn candidates(&mut self) -> Vec<Candidate> {
         let shares = self.shares();
         let roomiest = self.roomiest();
@@ -264,13 +268,14 @@ impl Env {
                     seat: seat.clone(),
                     rack: node.record.rack.clone(),
                     health,
+                    is_unheard: !node.has_just_spoken(self.now.time),
                     is_substitute: share.is_none(),
                     crowding,
                 });
             }
         }
-        candidates
-            .sort_by(|a, b| a.is_substitute.cmp(&b.is_substitute).then(a.crowding.total_cmp(&b.crowding)));
+        let class = |it: &Candidate| (it.is_unheard, it.is_substitute);
+        candidates.sort_by(|a, b| class(a).cmp(&class(b)).then(a.crowding.total_cmp(&b.crowding)));
         candidates
     }
 

@@ -16,7 +16,7 @@ use rand::RngExt;
 use super::merge::MergeStep;
 use super::swap::{Besides, Outcome, PendingSwap};
 use super::writer::Writer;
-use super::{Env, Health, Loss};
+use super::{Env, Health, Loss, RollTurn};
 use crate::meta::{MetaId, MetaReply, MetaRequest};
 use crate::timeouts::RETRY_SWAP;
 use crate::{ClosedGeneration, RollCallId, ShardId, ShardRecord, Time, Versioned};
@@ -43,6 +43,10 @@ pub(super) struct Roller {
     record: Versioned<ShardRecord>,
     phase: Phase,
     requested: bool,
+    /// It is in the lane's [queue](super::rolls).
+    is_queued: bool,
+    /// Held from the probe until the swap is over.
+    turn: Option<RollTurn>,
     notice: Option<Box<Versioned<ShardRecord>>>,
     /// The next generation's number skips ahead, because a loss has been accepted.
     follows_loss: bool,
@@ -82,6 +86,8 @@ impl Roller {
             record,
             phase,
             requested: false,
+            is_queued: false,
+            turn: None,
             notice: None,
             follows_loss: false,
             last_attempt: now,
@@ -164,20 +170,17 @@ impl Roller {
                     self.phase = Phase::Rereading(id, notice);
                     return;
                 }
-                let size = writer.confirmed();
-                let is_affordable = || {
-                    size.bytes >= CLOSED_PER_REWRITTEN * writer.pending_bytes() as u64
-                        || has_short_queues(writer, env)
-                };
-                let is_big = (size.bytes >= env.tuning.roll_bytes
-                    && size.bytes / u64::from(writer.stretch(env)) >= env.tuning.roll_bytes
-                    && is_affordable())
-                    || size.entries >= ENTRIES_MAX;
-                let now = env.now.time;
-                let may_retry = env.roll_call.is_over && self.last_attempt + RETRY_SWAP <= now;
-                if self.next_attempt <= now || (is_big && may_retry) {
+                let turn = self.turn.take();
+                if !self.is_due(writer, env) {
+                    return;
+                }
+                // A shard without a good quorum has nothing to gain by waiting.
+                if turn.is_some() || !writer.has_quorums_of(Health::Good, env) || probe::planted(Bug::RollAllAtOnce) {
+                    self.turn = turn;
                     self.phase =
                         Phase::Probing(env.ask_meta(Some(self.shard), MetaRequest::ReadShard(self.shard)));
+                } else if !std::mem::replace(&mut self.is_queued, true) {
+                    env.rolls.join(self.shard);
                 }
             }
             Phase::Probing(_) | Phase::Rereading(..) => {}
@@ -185,8 +188,30 @@ impl Roller {
         }
     }
 
+    fn is_due(&self, writer: &Writer, env: &Env) -> bool {
+        let size = writer.confirmed();
+        let is_affordable = || {
+            size.bytes >= CLOSED_PER_REWRITTEN * writer.pending_bytes() as u64 || has_short_queues(writer, env)
+        };
+        let is_big = (size.bytes >= env.tuning.roll_bytes
+            && size.bytes / u64::from(writer.stretch(env)) >= env.tuning.roll_bytes
+            && is_affordable())
+            || size.entries >= ENTRIES_MAX;
+        let now = env.now.time;
+        let may_retry = env.roll_call.is_over && self.last_attempt + RETRY_SWAP <= now;
+        self.next_attempt <= now || (is_big && may_retry)
+    }
+
+    /// The next flush begins the roll, or gives the turn up if the reason has passed.
+    pub fn take_turn(&mut self, turn: RollTurn) {
+        self.is_queued = false;
+        self.turn = Some(turn);
+    }
+
     pub fn deadline(&self) -> Time {
         match &self.phase {
+            // Its turn will wake it, or the change of health that makes the roll urgent.
+            Phase::Idle if self.is_queued => Time::NEVER,
             Phase::Idle => self.next_attempt,
             Phase::Probing(_) | Phase::Rereading(..) => Time::NEVER,
             Phase::Swapping(swap) => swap.deadline(),

@@ -12,7 +12,7 @@ use super::reader::{Generations, Reader};
 use super::roll::{Rolled, Roller};
 use super::trim::Trimmer;
 use super::writer::Writer;
-use super::{Env, Loss, Notice};
+use super::{Env, Loss, Notice, RollTurn};
 use crate::archive::ArchiveReply;
 use crate::contents::{self, Contents};
 use crate::cut::Cut;
@@ -252,6 +252,11 @@ impl ShardLog {
         if probe::planted(Bug::NoBarrier) {
             self.confirm(events);
         }
+    }
+
+    /// Takes the turn that [`Env::next_roll`] has for this shard. A flush must follow.
+    pub fn take_turn(&mut self, turn: RollTurn) {
+        self.roller.take_turn(turn);
     }
 
     /// When [`ShardLog::flush`] must next be called, if nothing else happens first.

@@ -73,6 +73,8 @@ impl Takeover {
     pub fn start(shard: ShardId, current: Option<&Versioned<ShardRecord>>, me: Owner, env: &mut Env) -> Self {
         let before = current.map_or_else(|| ShardRecord::unused(me.clone()), |record| record.value.clone());
         let epoch = before.epoch.next();
+        // The answers should be in by the time that seats are chosen. A takeover does not wait for them.
+        env.nodes.call_all(env.now.time);
         let claim = ShardRecord { epoch, owner: me, ..before };
         let phase = Phase::Claiming(PendingSwap::start(shard, current, claim, None, None, &[], env));
         Self { shard, epoch, phase, report: TakeoverReport::default() }

@@ -14,8 +14,8 @@ const HORIZON_MIN: Duration = Duration::from_millis(250);
 const HORIZON_SYNCS: u32 = 3;
 /// On a disk that is short of bandwidth, a longer queue makes longer syncs, and those would make a longer queue.
 const HORIZON_MAX: Duration = Duration::from_secs(4);
-/// A node that has answered nothing for this much longer than its horizon is not merely slow.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// A node that has answered nothing for this much longer than its horizon is not merely far behind.
+const STOPPED_AFTER: Duration = Duration::from_secs(5);
 /// A link that answers promptly has this many times the least slack, so that an ordinary burst is not held back.
 const PROMPT_SLACK_FACTOR: u64 = 256;
 /// A full window holds at least this many frames, unless their entries are too large.
@@ -85,31 +85,21 @@ impl Window {
         self.sent.front().map_or(Duration::ZERO, |&(sent, _)| now - sent)
     }
 
-    /// For how long no frame has been answered although some wait.
-    pub fn stalled_for(&self, now: Time) -> Duration {
-        self.age(now).min(now - self.answered_at)
-    }
-
     /// Whether frames wait, and none has been answered for long.
-    pub fn is_stuck(&self, now: Time) -> bool {
-        self.stalled_for(now) > self.horizon + STUCK_AFTER
+    pub fn has_stopped(&self, now: Time) -> bool {
+        self.age(now).min(now - self.answered_at) > self.horizon + Duration::from_secs_f64(crate::owner::knob("STOP", STOPPED_AFTER.as_secs_f64()))
     }
 
-    /// Whether its queue is as long as a prompt disk's may get.
-    pub fn is_long(&self, now: Time) -> bool {
-        self.age(now) > HORIZON_MIN
-    }
-
-    pub fn tick(&mut self, sync: Duration, now: Time) {
-        self.horizon = (HORIZON_MIN + HORIZON_SYNCS * sync).min(HORIZON_MAX);
+    pub fn tick(&mut self, sync: Duration, distance: Duration, now: Time) {
+        self.horizon = (HORIZON_MIN + HORIZON_SYNCS * sync + distance).min(HORIZON_MAX);
         self.forget(now);
-        let is_prompt = self.age(now) < HORIZON_MIN / 2;
+        let is_prompt = self.age(now) < HORIZON_MIN / 2 + distance;
         let least = self.least_slack_factor();
         self.slack_factor =
             if is_prompt { (2 * self.slack_factor).clamp(least, PROMPT_SLACK_FACTOR) } else { least };
     }
 
-    /// In a shortage a link is prompt only because its lane was held back, and all that has waited would come at once.
+    /// While its lane is held back, a link may be prompt only for that reason, and all that has waited would come at once.
     pub fn allow_no_burst(&mut self) {
         self.slack_factor = self.least_slack_factor();
     }
@@ -166,7 +156,7 @@ mod tests {
                 carried += if millis >= 30_000 { syncing } else { 0 };
             }
             if millis % 100 == 0 {
-                window.tick(Duration::from_millis(sync_millis), now);
+                window.tick(Duration::from_millis(sync_millis), Duration::ZERO, now);
             }
             let room = window.room(SLACK, now);
             window.on_sent(room, now);
@@ -189,9 +179,9 @@ mod tests {
     fn a_burst_passes_a_prompt_link_but_not_one_that_is_late() {
         let mut window = Window::default();
         window.on_sent(1, Time(0));
-        window.tick(Duration::ZERO, Time(100_000));
+        window.tick(Duration::ZERO, Duration::ZERO, Time(100_000));
         assert_eq!(window.room(SLACK, Time(100_000)), 256 * SLACK - 1);
-        window.tick(Duration::ZERO, Time(200_000));
+        window.tick(Duration::ZERO, Duration::ZERO, Time(200_000));
         assert_eq!(window.room(SLACK, Time(200_000)), SLACK - 1);
     }
 }

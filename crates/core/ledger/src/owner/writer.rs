@@ -416,9 +416,9 @@ impl Writer {
             && (self.seat_health(seat, env) != Health::Full || env.is_out_of_room())
     }
 
-    /// Whether the process that got some seat is out of reach or gone, so that a recovery might have to wait.
+    /// Whether the process that got some seat is silent, out of reach or gone, so that a recovery might have to wait.
     pub fn has_absent_seat(&self, env: &Env) -> bool {
-        let is_absent = |seat: &Seat| !env.nodes.get(&seat.node).is_some_and(|node| node.occupies(seat));
+        let is_absent = |seat: &Seat| env.nodes.get(&seat.node).is_none_or(|node| !node.occupies(seat) || node.is_silent());
         self.generation.seats.iter().flatten().any(is_absent)
     }
 

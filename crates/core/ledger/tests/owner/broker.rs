@@ -18,6 +18,8 @@ pub struct Broker {
     pub events: Vec<LogEvent>,
     /// Its metadata requests that have had no answer.
     pub unanswered: Vec<MetaId>,
+    /// The nodes that answer none of its pings.
+    pub unanswering: Vec<&'static str>,
 }
 
 impl Broker {
@@ -35,7 +37,20 @@ impl Broker {
             }
             Phase::Lost(_) => {}
         }
+        self.give_turns();
+        if self.answer_pings() {
+            self.give_turns();
+        }
         self.env.flush_streams();
+    }
+
+    fn give_turns(&mut self) {
+        while let Some((_, turn)) = self.env.next_roll() {
+            if let Phase::Serving(log) = &mut self.phase {
+                log.take_turn(turn);
+                log.flush(&mut self.env, &mut self.events);
+            }
+        }
     }
 
     fn pass_notices(&mut self) {
@@ -58,15 +73,22 @@ impl Broker {
 
     pub fn tick(&mut self) {
         self.env.tick_streams();
-        let now = self.env.now.time;
-        for name in self.env.nodes.review(now) {
-            let node = self.env.nodes.get_mut(&name).unwrap();
-            node.pinged(now);
-            node.ponged(Default::default(), now);
-        }
+        self.env.nodes.review(self.env.now.time);
+        self.answer_pings();
         if let Phase::Serving(log) = &mut self.phase {
             log.tick(&mut self.env);
         }
+    }
+
+    /// Returns whether any was answered.
+    fn answer_pings(&mut self) -> bool {
+        let now = self.env.now.time;
+        let mut pinged = self.env.nodes.take_pings(now);
+        pinged.retain(|name| !self.unanswering.contains(&name.as_str()));
+        for name in &pinged {
+            self.env.nodes.get_mut(name).unwrap().ponged(Default::default(), now);
+        }
+        !pinged.is_empty()
     }
 
     pub fn on_storage(&mut self, from: &Seat, reply: Reply) {

@@ -45,6 +45,8 @@ pub(super) struct Streams {
     pub frame_bytes: usize,
     /// [`Nodes::link_changes`] at the last flush.
     link_changes: u64,
+    /// Whether the windows have held the lane back since the last tick.
+    has_held_back: bool,
     /// What the shards have yet to be told.
     pub notices: Vec<(Key, Notice)>,
 }
@@ -61,6 +63,7 @@ impl Streams {
             next_frame: FrameId(random / 2 + 1),
             frame_bytes: usize::MAX,
             link_changes: 0,
+            has_held_back: false,
             notices,
         }
     }
@@ -146,9 +149,11 @@ impl Streams {
         }
     }
 
-    pub fn room(&self, nodes: &mut Nodes, pacing: Pacing) -> u64 {
+    pub fn room(&mut self, nodes: &mut Nodes, pacing: Pacing) -> u64 {
         let in_use = self.streams.iter().filter(|stream| stream.generations > 0);
-        in_use.map(|stream| pacing.room(stream, nodes)).min().unwrap_or(u64::MAX)
+        let room = in_use.map(|stream| pacing.room(stream, nodes)).min().unwrap_or(u64::MAX);
+        self.has_held_back |= room == 0;
+        room
     }
 
     pub fn flush(&mut self, nodes: &mut Nodes, pacing: Pacing) {
@@ -214,10 +219,10 @@ impl Streams {
     /// queue of a disk that is behind.
     pub fn tick(&mut self, nodes: &mut Nodes, now: Time) {
         nodes.forget_waits();
-        let are_strained = nodes.are_strained(now);
+        let has_held_back = std::mem::take(&mut self.has_held_back);
         for (_, node) in nodes.iter_mut() {
-            node.window.tick(node.sync_time(), now);
-            if are_strained {
+            node.window.tick(node.sync_time(), node.distance(), now);
+            if has_held_back {
                 node.window.allow_no_burst();
             }
         }

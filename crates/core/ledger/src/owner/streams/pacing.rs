@@ -1,9 +1,9 @@
 //! Which seats' [windows](crate::owner::window) hold a lane back.
 //!
-//! A stream goes at the pace of its slowest seat, so that every entry gets all its copies. But a seat that *lags* far
-//! behind an ack quorum must not slow the clients down. It holds nobody back, and if its queue grows long it is left out
-//! of frames. It fetches what it has missed once the generation is closed. While most nodes are slow, queues differ widely by
-//! chance, and only a seat that has stopped answering lags.
+//! A stream goes at the pace of its ack quorum, which is its promptest seats. A further seat has a say only while it is
+//! neither silent nor late, by [the nodes' norm](crate::owner::nodes) or by that quorum's wait. Under an overload all
+//! wait long, so none is late, and every entry gets all its copies. A seat that has no say is left out of frames once its
+//! queue is long. It fetches what it has missed when the generation is closed.
 //!
 //! A full seat is left out too, while an ack quorum has room. The roll that spares its reserve may be long in coming.
 
@@ -13,17 +13,13 @@ use probe::Bug;
 use smallvec::SmallVec;
 
 use super::stream::Stream;
+use crate::gauge::Reference;
 use crate::owner::Nodes;
 use crate::protocol::Room;
 use crate::{SeatSet, Time};
 
-/// A seat lags if its oldest frame has waited this many times as long as the quorum's, and [`LAG_MIN`] more.
-const LAG_FACTOR: u32 = 4;
-const LAG_MIN: Duration = Duration::from_millis(10);
 /// A pause that is shorter than this, beyond the horizon, costs a seat no entries.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// A stream that has had no quorum for this long no longer holds its lane back. Sooner would flood nodes that are far behind.
-const GIVEN_UP_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub struct Pacing {
@@ -34,73 +30,57 @@ pub struct Pacing {
 
 struct Link {
     seat: usize,
-    age: Duration,
+    /// For how long its oldest frame has been on its way, beyond its distance.
+    wait: Duration,
     room: u64,
+    /// Whether its window may hold the lane back.
+    has_say: bool,
     is_overdue: bool,
-    is_stuck: bool,
+    has_stopped: bool,
     is_full: bool,
-    stalled_for: Duration,
 }
 
 impl Pacing {
     /// How many more bytes the stream may be given. One that can confirm nothing must not stop the lane's others for long.
     pub(super) fn room(self, stream: &Stream, nodes: &mut Nodes) -> u64 {
-        let links = self.links(stream, nodes);
-        let Some(age_max) = self.age_max(&links, nodes) else {
-            let is_hoped_for = |link: &&Link| link.stalled_for < GIVEN_UP_AFTER;
-            return links
-                .iter()
-                .filter(is_hoped_for)
-                .nth(self.ack_quorum - 1)
-                .map_or(u64::MAX, |link| link.room);
-        };
-        let in_step = links.iter().filter(|link| link.age <= age_max && !link.is_stuck);
-        in_step.map(|link| link.room).min().filter(|_| !probe::planted(Bug::NoWindow)).unwrap_or(u64::MAX)
+        let links = self.links(stream, nodes).filter(|_| !probe::planted(Bug::NoWindow));
+        links.iter().flatten().filter(|link| link.has_say).map(|link| link.room).min().unwrap_or(u64::MAX)
     }
 
     /// The seats that are not to get the stream's next frame.
     pub(super) fn left_out(self, stream: &Stream, nodes: &mut Nodes) -> SeatSet {
-        let links = self.links(stream, nodes);
-        let Some(age_max) = self.age_max(&links, nodes) else { return SeatSet::EMPTY };
-        let is_hopeless =
-            |link: &&Link| (link.age > age_max || link.is_stuck) && link.is_overdue && link.room == 0;
+        let Some(links) = self.links(stream, nodes) else { return SeatSet::EMPTY };
+        let is_hopeless = |link: &&Link| !link.has_say && link.is_overdue && link.room == 0;
         let with_room =
-            || links.iter().filter(|link| !link.is_full && !link.is_stuck && !is_hopeless(link)).count();
+            || links.iter().filter(|link| !link.is_full && !link.has_stopped && !is_hopeless(link)).count();
         let is_spared = |link: &Link| link.is_full && with_room() >= self.ack_quorum;
         links.iter().filter(|link| is_hopeless(link) || is_spared(link)).map(|link| link.seat).collect()
     }
 
-    /// The age beyond which a seat lags, if the stream has an ack quorum that answers.
-    fn age_max(self, links: &[Link], nodes: &Nodes) -> Option<Duration> {
-        let slowest_of_quorum = links.iter().filter(|link| !link.is_stuck).nth(self.ack_quorum - 1)?;
-        Some(if nodes.are_strained(self.now) {
-            Duration::MAX
-        } else {
-            LAG_FACTOR * slowest_of_quorum.age + LAG_MIN
-        })
-    }
-
-    /// The connected seats, the promptest first.
-    fn links(self, stream: &Stream, nodes: &mut Nodes) -> SmallVec<[Link; 3]> {
+    /// The connected seats. `None` if too few of them answer for an ack quorum.
+    fn links(self, stream: &Stream, nodes: &mut Nodes) -> Option<SmallVec<[Link; 3]>> {
         let mut links = SmallVec::<[Link; 3]>::new();
         for seat in (0..stream.seats.len()).filter(|&seat| stream.connections[seat].is_some()) {
             let Some(node) = nodes.get_mut(&stream.seats[seat].node) else { continue };
-            let is_stuck = node.has_stopped(self.now);
-            let is_full = node.status().room < Room::Ample;
-            let window = &mut node.window;
-            let (age, patience) = (window.age(self.now), window.horizon() + PATIENCE);
-            let room = window.room(self.slack_min, self.now);
+            let (age, has_stopped) = (node.window.age(self.now), node.window.has_stopped(self.now));
             links.push(Link {
                 seat,
-                age,
-                room,
-                is_overdue: age > patience,
-                is_stuck,
-                is_full,
-                stalled_for: window.stalled_for(self.now),
+                wait: age.saturating_sub(node.distance()),
+                room: node.window.room(self.slack_min, self.now),
+                has_say: !has_stopped && (!node.is_silent() || probe::planted(Bug::ThirdSeatHoldsLane)),
+                is_overdue: age > node.window.horizon() + PATIENCE,
+                has_stopped,
+                is_full: node.status().room < Room::Ample,
             });
         }
-        links.sort_unstable_by_key(|link| link.age);
-        links
+        links.sort_unstable_by_key(|link| (link.has_stopped, link.wait));
+        let slowest_of_quorum = links.get(self.ack_quorum - 1).filter(|link| !link.has_stopped)?;
+        let mut tolerance = nodes.norm().max(Reference(slowest_of_quorum.wait)).tolerance();
+        if crate::owner::knob("PURE", 0.0) > 0.0 { tolerance = Duration::ZERO; }
+        for (place, link) in links.iter_mut().enumerate() {
+            let is_late = link.wait > tolerance && !probe::planted(Bug::ThirdSeatHoldsLane);
+            link.has_say = place < self.ack_quorum || (link.has_say && !is_late);
+        }
+        Some(links)
     }
 }

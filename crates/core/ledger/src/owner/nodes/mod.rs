@@ -2,6 +2,9 @@
 //!
 //! Health only steers placement and reads. No decision about what is stored depends on it.
 
+mod review;
+mod vitals;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -9,19 +12,13 @@ use indexmap::IndexMap;
 use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
-use super::delays::{self, Delays, Peers};
+use self::review::Review;
+use self::vitals::Vitals;
 use super::window::Window;
 use crate::protocol::{Class, Copy, Frame, Gather, Hold, Room, Status, TailRead, Welcome};
 use crate::racks::{Rack, Racks};
 use crate::read_time::ReadTime;
 use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time};
-
-/// A lane that is held back goes on in bursts, which are less far apart than this.
-const THROTTLE_LASTS: Duration = Duration::from_secs(5);
-/// A node that answers no frames is taken to be only behind for this long after any word from it, up to a limit.
-const EXCUSE_LASTS: Duration = Duration::from_secs(2);
-const EXCUSED_MAX: Duration = crate::LEASE;
-const VERDICT_LASTS_MAX: Duration = Duration::from_millis(150);
 
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +67,8 @@ pub struct Node {
     /// Numbers write connections. What was sent on an earlier one may never have arrived.
     connection: u64,
     status: Status,
-    delays: Delays,
+    vitals: Vitals,
+    is_ping_due: bool,
     pub(super) window: Window,
     /// When it was last not sent a frame, because it could not keep up.
     pub(super) left_out_at: Option<Time>,
@@ -94,17 +92,12 @@ pub struct Nodes {
     addressed: Vec<NodeName>,
     racks: Racks,
     connected: usize,
-    /// When the windows last held the lane back.
-    pub(super) throttled_at: Option<Time>,
     link_changes: u64,
     record_changes: u64,
     changed: bool,
-    peers: Peers,
-    reviewed_at: Option<Time>,
-    /// Counts the reviews, and so picks the idle node that is pinged.
-    reviews: usize,
-    /// Whether some node in use was silent at the last review.
-    has_silent: bool,
+    review: Review,
+    /// Whether any node may have a ping due.
+    has_pings_due: bool,
 }
 
 impl Outgoing {
@@ -140,42 +133,56 @@ impl Node {
 
     /// How long a sync of its journal takes, as it last reported it.
     pub fn sync_time(&self) -> Duration {
-        self.delays.sync
+        self.vitals.sync
     }
 
-    /// The wait for its disk and a round trip, as far as this lane can tell.
-    pub fn delay(&self, now: Time) -> Duration {
-        self.delays.total(now)
+    /// The time that its disk and its link add to a write beyond its distance, as far as this lane can tell.
+    pub fn wait(&self, now: Time) -> Duration {
+        self.vitals.wait(now).total()
+    }
+
+    /// The least round trip to its rack.
+    pub(super) fn distance(&self) -> Duration {
+        self.vitals.distance
+    }
+
+    /// Whether it has a connection, but has stopped answering pings, or most likely has.
+    pub(super) fn is_silent(&self) -> bool {
+        self.vitals.is_silent
+    }
+
+    /// Whether it has said anything so recently that it cannot be silent.
+    pub(super) fn has_just_spoken(&self, now: Time) -> bool {
+        self.vitals.has_just_spoken(now)
     }
 
     /// Whether it has been [much slower than its peers](crate::gauge) of late.
     pub fn is_sick(&self, now: Time) -> bool {
-        self.delays.gauge.is_sick(now)
+        self.vitals.gauge.is_sick(now)
     }
 
-    /// A ping is leaving on its write connection.
-    pub fn pinged(&mut self, now: Time) {
-        self.delays.on_ping(now);
-    }
-
-    /// It has answered the oldest of those, and said how long its syncs take.
+    /// It has answered its oldest ping, and said how long its syncs take.
     pub fn ponged(&mut self, sync: Duration, now: Time) {
-        self.delays.on_pong(sync, now);
+        self.vitals.on_pong(sync, now);
     }
 
     /// Something has come from it.
     pub fn heard(&mut self, now: Time) {
-        self.delays.heard_at = now;
+        self.vitals.on_heard(now);
     }
 
     /// An append has waited this long for its answer, so far.
     pub(super) fn note_wait(&mut self, waited: Duration) {
-        self.delays.waited = self.delays.waited.max(waited);
+        self.vitals.waited = self.vitals.waited.max(waited);
     }
 
     /// For how long its oldest unanswered append had waited at the last tick.
     pub(super) fn waited(&self) -> Duration {
-        self.delays.waited
+        self.vitals.waited
+    }
+
+    fn is_linked(&self) -> bool {
+        self.occupant.is_some()
     }
 
     fn is_in_use(&self) -> bool {
@@ -208,13 +215,6 @@ impl Node {
             Some(_) if self.is_sick(now) => Health::Poor,
             Some(_) => Health::Good,
         }
-    }
-
-    /// Whether it answers no frames. One that is far behind stops reading for some seconds, but goes on saying so.
-    pub(super) fn has_stopped(&self, now: Time) -> bool {
-        let is_excused =
-            now - self.delays.heard_at < EXCUSE_LASTS && self.window.stalled_for(now) < EXCUSED_MAX;
-        self.window.is_stuck(now) && !is_excused
     }
 
     /// Whether it has lately been left out of frames, and so would most likely miss entries of a new generation too.
@@ -372,7 +372,7 @@ impl Nodes {
         match (record, self.by_name.get_mut(&name)) {
             (Some(record), Some(node)) => {
                 if node.record.incarnation != record.incarnation {
-                    node.delays.gauge = Delays::default().gauge;
+                    node.vitals.gauge = Vitals::default().gauge;
                 }
                 node.record = record;
             }
@@ -385,7 +385,8 @@ impl Nodes {
                     occupant: None,
                     connection: 0,
                     status: Status::default(),
-                    delays: Delays::default(),
+                    vitals: Vitals::default(),
+                    is_ping_due: false,
                     window: Window::default(),
                     left_out_at: None,
                     behind_at: None,
@@ -418,7 +419,7 @@ impl Nodes {
     pub fn disconnected(&mut self, name: &str) {
         self.change(name, |node| {
             node.occupant = None;
-            node.delays.on_disconnected();
+            node.vitals.on_disconnected();
             node.window = Window::default();
             // They were addressed to that incarnation, and must not reach the next one.
             node.outgoing.frames.clear();
@@ -441,71 +442,22 @@ impl Nodes {
     pub fn mark_slow(&mut self, name: &str, now: Time) {
         if let Some(node) = self.by_name.get_mut(name) {
             self.changed |= !node.is_sick(now);
-            node.delays.gauge.condemn(now);
-        }
-    }
-
-    /// Compares each node with its peers. Call it at every tick, and ping the nodes that it returns.
-    pub fn review(&mut self, now: Time) -> Vec<NodeName> {
-        self.judge(now);
-        self.reviews += 1;
-        // A power cut or a switch takes many nodes at once, and no shard should roll to another of them. Otherwise the idle
-        // nodes take turns, or pings would grow with the square of the cluster.
-        let has_silent = self.linked().any(|(_, node)| node.is_in_use() && node.delays.is_silent(now));
-        let pings_all = !std::mem::replace(&mut self.has_silent, has_silent) && has_silent;
-        let is_due = |index, node: &Node| {
-            pings_all
-                || node.is_in_use()
-                || node.delays.gauge.is_in_doubt(now)
-                || index == self.reviews % self.connected
-        };
-        let due = self.linked().enumerate().filter(|&(index, (_, node))| is_due(index, node));
-        due.map(|(_, (name, _))| name.clone()).collect()
-    }
-
-    /// Whether the lane is held back while most nodes are slow. No node can then be spared for being slower than the others.
-    pub(super) fn are_strained(&self, now: Time) -> bool {
-        self.peers.were_loaded(now) && self.throttled_at.is_some_and(|at| now - at < THROTTLE_LASTS)
-    }
-
-    fn judge(&mut self, now: Time) {
-        // One late tick must not be a whole debt.
-        let elapsed = (now - self.reviewed_at.replace(now).unwrap_or(now)).min(VERDICT_LASTS_MAX);
-        let linked = self.linked().map(|(_, node)| (&node.delays, node.is_in_use()));
-        let Some(reference) = delays::reference(linked, now) else { return };
-        self.peers.update(reference, elapsed, now);
-        let linked = self.by_name.values_mut().filter(|node| node.occupant.is_some());
-        self.peers.count_stalls(linked.map(|node| &mut node.delays), now);
-        let are_strained = self.are_strained(now);
-        // Longer syncs widen the windows, which ends no shortage.
-        if are_strained && self.linked().any(|(_, node)| node.window.is_long(now)) {
-            self.throttled_at = Some(now);
-        }
-        for (name, node) in self.by_name.iter_mut().filter(|(_, node)| node.occupant.is_some()) {
-            let (was_sick, is_behind) = (node.is_sick(now), node.delays.is_behind(&self.peers, now));
-            let is_needed = are_strained && !node.has_stopped(now);
-            node.delays.gauge.judge(is_behind && !is_needed, elapsed, now);
-            if node.is_sick(now) && !was_sick {
-                probe::reached("nodes: one is sick");
-                let (delay, peers) = (node.delays.total(now), self.peers.lately.0);
-                tracing::warn!(node = %name, ?delay, ?peers, "avoiding a slow storage node");
-                self.changed = true;
-            }
+            node.vitals.gauge.condemn(now);
         }
     }
 
     /// The round trip to the nearest node that answers. If even that is long, the fault is the lane's own.
     pub fn shortest_trip(&self, now: Time) -> Duration {
-        self.linked().filter_map(|(_, node)| node.delays.fresh_trip(now)).min().unwrap_or_default()
+        self.linked().filter_map(|(_, node)| node.vitals.fresh_trip(now)).min().unwrap_or_default()
     }
 
     /// Begins a new round of [`Node::note_wait`].
     pub(super) fn forget_waits(&mut self) {
-        self.by_name.values_mut().for_each(|node| node.delays.waited = Duration::ZERO);
+        self.by_name.values_mut().for_each(|node| node.vitals.waited = Duration::ZERO);
     }
 
     fn linked(&self) -> impl Iterator<Item = (&NodeName, &Node)> {
-        self.by_name.iter().filter(|(_, node)| node.occupant.is_some())
+        self.by_name.iter().filter(|(_, node)| node.is_linked())
     }
 
     /// The node says that it has stopped reading, because its disk is behind.

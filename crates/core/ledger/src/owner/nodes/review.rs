@@ -1,0 +1,119 @@
+//! The review of the nodes at each tick, by [the model](super::vitals), and the pings that feed it.
+//!
+//! Nodes in use are pinged at every tick. The idle ones take turns, or pings would grow with the square of the cluster.
+//! All are pinged before seats are chosen, and while any is silent, because a power cut or a switch takes many at once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::vitals::{self, Peer};
+use super::{Node, Nodes};
+use crate::gauge::Reference;
+use crate::{NodeName, Time};
+
+/// One late tick must not be a whole debt.
+const VERDICT_LASTS_MAX: Duration = Duration::from_millis(150);
+/// With so many silent nodes, a rack's others are taken for silent too until they speak.
+const SILENT_IN_RACK: usize = 2;
+
+/// What the last review has left.
+#[derive(Debug, Default)]
+pub(super) struct Review {
+    at: Option<Time>,
+    /// Counts the reviews, and so picks the idle node that is pinged.
+    count: usize,
+    /// The norm by the nodes' means alone.
+    norm: Reference,
+}
+
+#[derive(Default)]
+struct RackState {
+    least_trip: Option<Duration>,
+    ignoring_pings: usize,
+}
+
+impl Nodes {
+    /// Judges each node. Call it at every tick, and then [`Self::take_pings`].
+    pub fn review(&mut self, now: Time) {
+        let elapsed = (now - self.review.at.replace(now).unwrap_or(now)).min(VERDICT_LASTS_MAX);
+        self.review_racks(now);
+        self.judge(elapsed, now);
+        self.review.count += 1;
+        let has_silent = self.linked().any(|(_, node)| node.is_silent());
+        let turn = self.review.count.checked_rem(self.connected);
+        for (index, node) in self.by_name.values_mut().filter(|node| node.is_linked()).enumerate() {
+            node.is_ping_due |=
+                has_silent || node.is_in_use() || node.vitals.gauge.is_in_doubt(now) || turn == Some(index);
+        }
+        self.has_pings_due = true;
+    }
+
+    /// Pings the nodes that have been quiet. Returns whether each has just spoken, or is known to be silent.
+    pub(in crate::owner) fn call_all(&mut self, now: Time) -> bool {
+        let mut are_known = true;
+        for node in self.by_name.values_mut().filter(|node| node.is_linked()) {
+            are_known &= node.has_just_spoken(now) || node.is_silent();
+            node.is_ping_due |= node.vitals.needs_ping(now);
+            self.has_pings_due |= node.is_ping_due;
+        }
+        are_known
+    }
+
+    /// The nodes to which a ping must now be sent, on their write connections.
+    pub fn take_pings(&mut self, now: Time) -> Vec<NodeName> {
+        let mut due = Vec::new();
+        if std::mem::take(&mut self.has_pings_due) {
+            for (name, node) in &mut self.by_name {
+                if std::mem::take(&mut node.is_ping_due) && node.is_linked() {
+                    node.vitals.on_ping(now);
+                    due.push(name.clone());
+                }
+            }
+        }
+        due
+    }
+
+    /// The wait that has been usual over the last seconds.
+    pub(in crate::owner) fn norm(&self) -> Reference {
+        self.review.norm
+    }
+
+    /// Finds each node's distance, and whether it is silent.
+    fn review_racks(&mut self, now: Time) {
+        let mut racks = BTreeMap::<_, RackState>::new();
+        for (_, node) in self.linked() {
+            let rack = racks.entry(node.record.rack.clone()).or_default();
+            rack.least_trip = rack.least_trip.into_iter().chain(node.vitals.least_trip()).min();
+            rack.ignoring_pings += usize::from(node.vitals.ignores_pings(now));
+        }
+        for node in self.by_name.values_mut().filter(|node| node.is_linked()) {
+            let rack = &racks[&node.record.rack];
+            let is_suspected = node.record.rack.is_some() && rack.ignoring_pings >= SILENT_IN_RACK;
+            let is_silent = node.vitals.ignores_pings(now) || (is_suspected && !node.has_just_spoken(now));
+            node.vitals.distance = rack.least_trip.unwrap_or_default();
+            self.changed |= std::mem::replace(&mut node.vitals.is_silent, is_silent) != is_silent;
+        }
+    }
+
+    fn judge(&mut self, elapsed: Duration, now: Time) {
+        for node in self.by_name.values_mut().filter(|node| node.is_linked() && !node.is_silent()) {
+            node.vitals.remember(elapsed, now);
+        }
+        let norm_by = |peer: fn(&_, _, _) -> Option<Peer>| {
+            let of = |(_, node): (_, &Node)| peer(&node.vitals, node.is_in_use(), now);
+            vitals::norm(self.linked().filter_map(of))
+        };
+        let Some((lately, norm)) = norm_by(Peer::lately).zip(norm_by(Peer::at_worst)) else { return };
+        self.review.norm = lately;
+        if crate::owner::knob("DBG", 0.0) > 0.0 { println!("DBG {:p} {} lately {} norm {} {}", self, now.0 / 1000 % 1000000, lately.0.as_millis(), norm.0.as_millis(), self.linked().map(|(_, n)| format!("{:>5}/{:<4}{}{}{}", n.wait(now).as_millis(), n.sync_time().as_millis(), if n.seats > 0 { "*" } else { " " }, if n.is_sick(now) { "S" } else { " " }, if n.is_silent() { "_" } else { " " })).collect::<String>()); }
+        for (name, node) in self.by_name.iter_mut().filter(|(_, node)| node.is_linked()) {
+            let (was_sick, wait) = (node.is_sick(now), node.wait(now));
+            node.vitals.gauge.judge(wait > norm.tolerance(), elapsed, now);
+            if node.is_sick(now) && !was_sick {
+                probe::reached("nodes: one is sick");
+                tracing::warn!(node = %name, ?wait, peers = ?norm.0, "avoiding a slow storage node");
+                self.changed = true;
+            }
+        }
+    }
+}

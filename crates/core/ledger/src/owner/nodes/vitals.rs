@@ -1,0 +1,181 @@
+//! A lane's one model of a storage node's health.
+//!
+//! A node's *wait* is the time that its disk and its link add to a write, beyond the distance of its rack. The *norm* is
+//! the wait of the prompter half of the nodes, each counted as it is now or by its mean over the last seconds, whichever
+//! is longer. A node is *late* while its wait is several times the norm, by the rule of [the gauge](crate::gauge). It
+//! is *silent* while it owes a ping an answer and says nothing, or while two nodes of its rack are. A late or silent node
+//! [holds no stream back](crate::owner::streams), a silent one gets no new seat, and one that stays late is sick and loses its seats.
+//!
+//! So trouble that is common, such as an overload or a lossy network, raises the norm and is blamed on nobody. One short
+//! pause of all the disks hardly moves a mean, and excuses no node afterwards. No promise depends on any of this.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Time;
+use crate::gauge::{Gauge, Reference};
+
+/// A node is sick once it has been late for this long.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// A node that runs says something far sooner after a ping, even if its disk has hung.
+const SILENT_AFTER: Duration = Duration::from_millis(300);
+/// The time over which a wait is averaged. Under an overload the nodes take turns to be far behind, for seconds each.
+const MEMORY: Duration = Duration::from_secs(10);
+
+/// The two parts of a node's wait.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Wait {
+    disk: Duration,
+    link: Duration,
+}
+
+/// What a lane has measured of one node.
+#[derive(Debug)]
+pub(super) struct Vitals {
+    pub gauge: Gauge,
+    /// How long its syncs take, as it last said.
+    pub sync: Duration,
+    /// For how long its oldest unanswered append had waited at the last tick.
+    pub waited: Duration,
+    /// The least round trip to any node of its rack.
+    pub distance: Duration,
+    /// The verdict of the last review, until the node is heard.
+    pub is_silent: bool,
+    mean: Wait,
+    /// The last round trips. Only the lesser counts, because any network loses a packet now and then.
+    trips: [Duration; 2],
+    /// The least round trip on this connection.
+    least_trip: Option<Duration>,
+    /// When each ping left that has no answer yet, oldest first.
+    pings: VecDeque<Time>,
+    ponged_at: Option<Time>,
+    heard_at: Time,
+}
+
+impl Default for Vitals {
+    fn default() -> Self {
+        let (sync, waited, distance, is_silent, mean, trips, least_trip, pings, ponged_at, heard_at) =
+            Default::default();
+        let gauge = Gauge::new(PATIENCE);
+        Self { gauge, sync, waited, distance, is_silent, mean, trips, least_trip, pings, ponged_at, heard_at }
+    }
+}
+
+impl Vitals {
+    pub fn on_ping(&mut self, now: Time) {
+        self.pings.push_back(now);
+    }
+
+    pub fn on_pong(&mut self, sync: Duration, now: Time) {
+        let Some(sent) = self.pings.pop_front() else { return };
+        let trip = now - sent;
+        self.trips = [self.trips[1], trip];
+        self.least_trip = Some(self.least_trip.map_or(trip, |least| least.min(trip)));
+        self.sync = sync;
+        self.ponged_at = Some(now);
+        self.heard_at = now;
+    }
+
+    pub fn on_heard(&mut self, now: Time) {
+        self.heard_at = now;
+    }
+
+    pub fn on_disconnected(&mut self) {
+        self.pings.clear();
+        (self.ponged_at, self.least_trip, self.is_silent) = (None, None, false);
+    }
+
+    /// Whether only a ping now would keep it among those that have [just spoken](Self::has_just_spoken).
+    pub fn needs_ping(&self, now: Time) -> bool {
+        self.pings.is_empty() && now - self.heard_at >= SILENT_AFTER / 2
+    }
+
+    pub fn least_trip(&self) -> Option<Duration> {
+        self.least_trip
+    }
+
+    /// Its round trip, if it has answered a ping so recently that it has had no time to fall sick.
+    pub fn fresh_trip(&self, now: Time) -> Option<Duration> {
+        self.ponged_at.filter(|&at| now - at < PATIENCE).map(|_| self.last_trip())
+    }
+
+    /// Whether it has said anything so recently that it cannot be silent.
+    pub fn has_just_spoken(&self, now: Time) -> bool {
+        now - self.heard_at < SILENT_AFTER + self.distance
+    }
+
+    /// Whether it has left a ping without any word for longer than a running node does.
+    pub fn ignores_pings(&self, now: Time) -> bool {
+        let is_old = |&sent: &Time| now - sent >= SILENT_AFTER + self.distance;
+        self.pings.front().is_some_and(is_old) && !self.has_just_spoken(now)
+    }
+
+    pub fn wait(&self, now: Time) -> Wait {
+        // A ping that is on its way counts too.
+        let trip = self.last_trip().max(now - self.pings.front().copied().unwrap_or(now));
+        Wait { disk: self.sync.max(self.waited.saturating_sub(trip)), link: trip.saturating_sub(self.distance) }
+    }
+
+    /// Adds the time that has `elapsed` since the last review to its mean.
+    pub fn remember(&mut self, elapsed: Duration, now: Time) {
+        let (wait, weight) = (self.wait(now), elapsed.as_secs_f64() / crate::owner::knob("MEM", MEMORY.as_secs_f64()));
+ let cap = Duration::from_secs_f64(crate::owner::knob("CAP", 100.0)); let wait = Wait { disk: wait.disk.min(cap), link: wait.link.min(cap) };
+        let blend = |mean: Duration, wait: Duration| mean.mul_f64(1.0 - weight) + wait.mul_f64(weight);
+        self.mean = Wait { disk: blend(self.mean.disk, wait.disk), link: blend(self.mean.link, wait.link) };
+    }
+
+    fn last_trip(&self) -> Duration {
+        self.trips[0].min(self.trips[1])
+    }
+}
+
+impl Wait {
+    pub fn total(self) -> Duration {
+        self.disk + self.link
+    }
+}
+
+/// A node by which the others may be measured.
+pub(super) struct Peer {
+    wait: Wait,
+    is_sick: bool,
+    is_in_use: bool,
+}
+
+impl Peer {
+    /// The node by its mean. `None` if it is silent, or if its figures are old.
+    pub fn lately(node: &Vitals, is_in_use: bool, now: Time) -> Option<Self> {
+        let counts = (is_in_use || node.fresh_trip(now).is_some()) && !node.is_silent;
+        counts.then(|| Self { wait: node.mean, is_sick: node.gauge.is_sick(now), is_in_use })
+    }
+
+    /// The node by its mean or as it is now, whichever is worse.
+    pub fn at_worst(node: &Vitals, is_in_use: bool, now: Time) -> Option<Self> {
+        let (peer, Wait { disk, link }) = (Self::lately(node, is_in_use, now)?, node.wait(now));
+        Some(Self { wait: Wait { disk: disk.max(peer.wait.disk), link: link.max(peer.wait.link) }, ..peer })
+    }
+}
+
+/// The wait of the prompter half of the peers. `None` without any: the lane is then cut off itself.
+///
+/// Disks are compared among all, so that a few sick seats are not the measure. Links are compared only among the nodes
+/// in use, so that a lane whose own link is full accuses nobody.
+pub(super) fn norm(peers: impl Iterator<Item = Peer>) -> Option<Reference> {
+    let mut peers = Vec::from_iter(peers);
+    let of_all = Reference::of(peers.iter().map(|peer| peer.wait.disk))?;
+    // A sick node is idle, and must not make the others look slow.
+    narrow(&mut peers, |peer| !peer.is_sick);
+    let disks = of_all.max(Reference::of(peers.iter().map(|peer| peer.wait.disk))?);
+    // A node whose disk is far behind may leave pings unread.
+    narrow(&mut peers, |peer| peer.wait.disk <= disks.tolerance());
+    narrow(&mut peers, |peer| peer.is_in_use);
+    let links = Reference::of(peers.iter().map(|peer| peer.wait.link))?;
+    Some(Reference(disks.0 + links.0))
+}
+
+/// Keeps only the peers that are `preferred`, unless none is.
+fn narrow<T>(peers: &mut Vec<T>, preferred: impl Fn(&T) -> bool) {
+    if peers.iter().any(&preferred) {
+        peers.retain(preferred);
+    }
+}
