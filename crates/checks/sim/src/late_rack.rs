@@ -21,7 +21,8 @@ const WAIT_MAX: Duration = Duration::from_millis(100);
 /// Longer than a link to a silent node is kept.
 const LASTS: Duration = Duration::from_secs(16);
 const REFILLED_WITHIN: Duration = Duration::from_secs(20);
-const GENERATIONS_PER_SHARD_MAX: u64 = 3;
+/// A shard may try each node of the rack, and roll so many times besides.
+const FURTHER_ROLLS_MAX: u64 = 2;
 const HUNG_SYNC: Duration = Duration::from_secs(8);
 const FAR_ONE_WAY: Duration = Duration::from_millis(35);
 
@@ -58,7 +59,7 @@ impl World {
         self.make_late(&rack, lateness);
         let everyone = Vec::from_iter(0..self.storage.len());
         self.paused.extend(everyone.iter().map(|&node| (Host::Storage(node), Vec::new())));
-        self.run_for(COMMON_PAUSE);
+        if let Ok(h) = std::env::var("HANG") { let h: f64 = h.parse().unwrap(); everyone.iter().for_each(|&n| self.resume(Host::Storage(n))); let w: Vec<_> = self.storage.iter().map(|n| n.write_time).collect(); self.storage.iter_mut().for_each(|n| n.write_time = n.write_time.max(Duration::from_secs_f64(h))); self.run_for(Duration::from_millis(100)); self.storage.iter_mut().zip(w).for_each(|(n, w)| n.write_time = w); self.run_for(Duration::from_secs_f64(h)); } else { self.run_for(std::env::var("PAUSE").map_or(COMMON_PAUSE, |p| Duration::from_secs_f64(p.parse().unwrap()))); }
         let stays_paused = |node: &usize| lateness == Lateness::Silent && rack.contains(node);
         everyone.into_iter().filter(|it| !stays_paused(it)).for_each(|it| self.resume(Host::Storage(it)));
         self.run_for(WAIT_MAX);
@@ -82,7 +83,7 @@ impl World {
             "two racks are prompt, but a publish waits {while_late:?} while the third is {lateness:?}, and {after:?} afterwards"
         );
         ensure!(
-            generations <= GENERATIONS_PER_SHARD_MAX * u64::from(self.scenario.settings.shards),
+            generations <= (rack.len() as u64 + FURTHER_ROLLS_MAX) * u64::from(self.scenario.settings.shards),
             Progress,
             "a rack that is {lateness:?} causes {generations} new generations"
         );

@@ -192,7 +192,7 @@ impl Links {
         }
     }
 
-    /// Gives up on the links that have been silent for too long, and reviews the nodes. A flush must follow, for the pings.
+    /// Gives up on the links that have been silent for too long.
     pub fn tick(&mut self, env: &mut Env, out: &mut impl Peers) {
         let now = env.now.time;
         for id in self.by_node.values().flatten().flatten().copied().collect::<Vec<_>>() {
@@ -207,7 +207,6 @@ impl Links {
                 self.disconnect_node(&node, env, out);
             }
         }
-        env.nodes.review(now);
     }
 
     /// Tells each connected node which shards to report on, where that has changed.

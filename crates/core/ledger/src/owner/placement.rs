@@ -125,7 +125,7 @@ impl Env {
     pub fn is_out_of_room(&self) -> bool {
         let quorum = self.replication.ack_quorum();
         let best = self.best_seats(quorum, |node| {
-            let is_gone = node.is_silent() || node.window.has_stopped(self.now.time);
+            let is_gone = node.is_silent() || node.has_stopped(self.now.time);
  if is_gone { Health::Down } else { self.health_if_staying(node) }
         });
         let is_full = |(_, node): (_, &Node)| node.health(self.now.time) == Health::Full;

@@ -14,8 +14,6 @@ const HORIZON_MIN: Duration = Duration::from_millis(250);
 const HORIZON_SYNCS: u32 = 3;
 /// On a disk that is short of bandwidth, a longer queue makes longer syncs, and those would make a longer queue.
 const HORIZON_MAX: Duration = Duration::from_secs(4);
-/// A node that has answered nothing for this much longer than its horizon is not merely far behind.
-const STOPPED_AFTER: Duration = Duration::from_secs(5);
 /// A link that answers promptly has this many times the least slack, so that an ordinary burst is not held back.
 const PROMPT_SLACK_FACTOR: u64 = 256;
 /// A full window holds at least this many frames, unless their entries are too large.
@@ -85,9 +83,9 @@ impl Window {
         self.sent.front().map_or(Duration::ZERO, |&(sent, _)| now - sent)
     }
 
-    /// Whether frames wait, and none has been answered for long.
-    pub fn has_stopped(&self, now: Time) -> bool {
-        self.age(now).min(now - self.answered_at) > self.horizon + Duration::from_secs_f64(crate::owner::knob("STOP", STOPPED_AFTER.as_secs_f64()))
+    /// For how long no frame has been answered although some wait.
+    pub fn stalled_for(&self, now: Time) -> Duration {
+        self.age(now).min(now - self.answered_at)
     }
 
     pub fn tick(&mut self, sync: Duration, distance: Duration, now: Time) {

@@ -73,7 +73,6 @@ impl Broker {
 
     pub fn tick(&mut self) {
         self.env.tick_streams();
-        self.env.nodes.review(self.env.now.time);
         self.answer_pings();
         if let Phase::Serving(log) = &mut self.phase {
             log.tick(&mut self.env);

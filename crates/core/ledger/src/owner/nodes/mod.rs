@@ -20,6 +20,9 @@ use crate::racks::{Rack, Racks};
 use crate::read_time::ReadTime;
 use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time};
 
+/// A node that is far behind stops reading for seconds, and goes on saying so. A silent one gets half of this.
+const STOPPED_AFTER: Duration = crate::LEASE;
+
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
@@ -151,6 +154,16 @@ impl Node {
         self.vitals.is_silent
     }
 
+    /// Whether it has often had a queue over the last seconds.
+    pub(super) fn is_backed_up(&self) -> bool {
+        self.vitals.is_backed_up()
+    }
+
+    /// Whether its queue, however long, is the fault of a shortage.
+    pub(super) fn is_excused(&self) -> bool {
+        self.vitals.is_excused
+    }
+
     /// Whether it has said anything so recently that it cannot be silent.
     pub(super) fn has_just_spoken(&self, now: Time) -> bool {
         self.vitals.has_just_spoken(now)
@@ -215,6 +228,11 @@ impl Node {
             Some(_) if self.is_sick(now) => Health::Poor,
             Some(_) => Health::Good,
         }
+    }
+
+    /// Whether it has answered no frame for so long that nobody should wait for it.
+    pub(super) fn has_stopped(&self, now: Time) -> bool {
+        self.window.stalled_for(now) >= if self.is_silent() { STOPPED_AFTER / 2 } else { STOPPED_AFTER }
     }
 
     /// Whether it has lately been left out of frames, and so would most likely miss entries of a new generation too.

@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::vitals::{self, Peer};
-use super::{Node, Nodes};
-use crate::gauge::Reference;
+use super::Nodes;
 use crate::{NodeName, Time};
 
 /// One late tick must not be a whole debt.
@@ -22,8 +21,7 @@ pub(super) struct Review {
     at: Option<Time>,
     /// Counts the reviews, and so picks the idle node that is pinged.
     count: usize,
-    /// The norm by the nodes' means alone.
-    norm: Reference,
+    shortage_ends: Time,
 }
 
 #[derive(Default)]
@@ -34,10 +32,12 @@ struct RackState {
 
 impl Nodes {
     /// Judges each node. Call it at every tick, and then [`Self::take_pings`].
-    pub fn review(&mut self, now: Time) {
+    pub(in crate::owner) fn review(&mut self, is_shortage: bool, now: Time) {
         let elapsed = (now - self.review.at.replace(now).unwrap_or(now)).min(VERDICT_LASTS_MAX);
         self.review_racks(now);
-        self.judge(elapsed, now);
+        if is_shortage { self.review.shortage_ends = now + Duration::from_secs_f64(crate::owner::knob("HOLD", 0.01)); }
+        let is_shortage = now < self.review.shortage_ends;
+        self.judge(is_shortage, elapsed, now);
         self.review.count += 1;
         let has_silent = self.linked().any(|(_, node)| node.is_silent());
         let turn = self.review.count.checked_rem(self.connected);
@@ -73,11 +73,6 @@ impl Nodes {
         due
     }
 
-    /// The wait that has been usual over the last seconds.
-    pub(in crate::owner) fn norm(&self) -> Reference {
-        self.review.norm
-    }
-
     /// Finds each node's distance, and whether it is silent.
     fn review_racks(&mut self, now: Time) {
         let mut racks = BTreeMap::<_, RackState>::new();
@@ -95,20 +90,18 @@ impl Nodes {
         }
     }
 
-    fn judge(&mut self, elapsed: Duration, now: Time) {
+    fn judge(&mut self, is_shortage: bool, elapsed: Duration, now: Time) {
         for node in self.by_name.values_mut().filter(|node| node.is_linked() && !node.is_silent()) {
             node.vitals.remember(elapsed, now);
         }
-        let norm_by = |peer: fn(&_, _, _) -> Option<Peer>| {
-            let of = |(_, node): (_, &Node)| peer(&node.vitals, node.is_in_use(), now);
-            vitals::norm(self.linked().filter_map(of))
-        };
-        let Some((lately, norm)) = norm_by(Peer::lately).zip(norm_by(Peer::at_worst)) else { return };
-        self.review.norm = lately;
-        if crate::owner::knob("DBG", 0.0) > 0.0 { println!("DBG {:p} {} lately {} norm {} {}", self, now.0 / 1000 % 1000000, lately.0.as_millis(), norm.0.as_millis(), self.linked().map(|(_, n)| format!("{:>5}/{:<4}{}{}{}", n.wait(now).as_millis(), n.sync_time().as_millis(), if n.seats > 0 { "*" } else { " " }, if n.is_sick(now) { "S" } else { " " }, if n.is_silent() { "_" } else { " " })).collect::<String>()); }
+        let peers = self.linked().filter_map(|(_, node)| Peer::of(&node.vitals, node.is_in_use(), now));
+        let Some(norm) = vitals::norm(peers) else { return };
+        if crate::owner::knob("DBG", 0.0) > 0.0 { println!("DBG {:p} {} lately {} norm {} {}", self, now.0 / 1000 % 1000000, is_shortage, norm.0.as_millis(), self.linked().map(|(_, n)| format!("{:>5}/{:<4}{}{}{}", n.wait(now).as_millis(), n.sync_time().as_millis(), if n.seats > 0 { "*" } else { " " }, if n.is_sick(now) { "S" } else { " " }, if n.is_silent() { "_" } else { " " })).collect::<String>()); }
         for (name, node) in self.by_name.iter_mut().filter(|(_, node)| node.is_linked()) {
             let (was_sick, wait) = (node.is_sick(now), node.wait(now));
-            node.vitals.gauge.judge(wait > norm.tolerance(), elapsed, now);
+            node.vitals.is_excused = is_shortage && !node.is_silent() && !node.has_stopped(now) && (norm.is_loaded() || node.sync_time() <= norm.tolerance());
+            let tolerance = norm.tolerance() + if norm.is_loaded() { Duration::from_secs(1) } else { Duration::ZERO };
+            node.vitals.gauge.judge(wait > tolerance && !node.vitals.is_excused, elapsed, now);
             if node.is_sick(now) && !was_sick {
                 probe::reached("nodes: one is sick");
                 tracing::warn!(node = %name, ?wait, peers = ?norm.0, "avoiding a slow storage node");

@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// A node that runs says something far sooner after a ping, even if its disk has hung.
 const SILENT_AFTER: Duration = Duration::from_millis(300);
 /// The time over which a wait is averaged. Under an overload the nodes take turns to be far behind, for seconds each.
-const MEMORY: Duration = Duration::from_secs(10);
+const MEMORY: Duration = Duration::from_secs(5);
 
 /// The two parts of a node's wait.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,7 +41,11 @@ pub(super) struct Vitals {
     pub distance: Duration,
     /// The verdict of the last review, until the node is heard.
     pub is_silent: bool,
+    /// The verdict of the last review: its queue, however long, is the fault of a shortage.
+    pub is_excused: bool,
     mean: Wait,
+    /// For what part of the last seconds it has had a queue.
+    queued_share: f64,
     /// The last round trips. Only the lesser counts, because any network loses a packet now and then.
     trips: [Duration; 2],
     /// The least round trip on this connection.
@@ -54,10 +58,7 @@ pub(super) struct Vitals {
 
 impl Default for Vitals {
     fn default() -> Self {
-        let (sync, waited, distance, is_silent, mean, trips, least_trip, pings, ponged_at, heard_at) =
-            Default::default();
-        let gauge = Gauge::new(PATIENCE);
-        Self { gauge, sync, waited, distance, is_silent, mean, trips, least_trip, pings, ponged_at, heard_at }
+        Self { gauge: Gauge::new(PATIENCE), sync: Duration::ZERO, waited: Duration::ZERO, distance: Duration::ZERO, is_silent: false, is_excused: false, mean: Wait::default(), queued_share: 0.0, trips: Default::default(), least_trip: None, pings: VecDeque::new(), ponged_at: None, heard_at: Time::default() }
     }
 }
 
@@ -122,6 +123,12 @@ impl Vitals {
  let cap = Duration::from_secs_f64(crate::owner::knob("CAP", 100.0)); let wait = Wait { disk: wait.disk.min(cap), link: wait.link.min(cap) };
         let blend = |mean: Duration, wait: Duration| mean.mul_f64(1.0 - weight) + wait.mul_f64(weight);
         self.mean = Wait { disk: blend(self.mean.disk, wait.disk), link: blend(self.mean.link, wait.link) };
+        let has_queue = self.wait(now).total() > 2 * self.sync + Duration::from_secs_f64(crate::owner::knob("QUEUE", 0.05));
+        self.queued_share += (f64::from(u8::from(has_queue)) - self.queued_share) * weight;
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.queued_share > crate::owner::knob("SHARE", 0.1)
     }
 
     fn last_trip(&self) -> Duration {
@@ -143,16 +150,12 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    /// The node by its mean. `None` if it is silent, or if its figures are old.
-    pub fn lately(node: &Vitals, is_in_use: bool, now: Time) -> Option<Self> {
+    /// `None` if the node is silent, or if its figures are old.
+    pub fn of(node: &Vitals, is_in_use: bool, now: Time) -> Option<Self> {
+        let Wait { disk, link } = node.wait(now);
+        let wait = Wait { disk: disk.max(node.mean.disk), link: link.max(node.mean.link) };
         let counts = (is_in_use || node.fresh_trip(now).is_some()) && !node.is_silent;
-        counts.then(|| Self { wait: node.mean, is_sick: node.gauge.is_sick(now), is_in_use })
-    }
-
-    /// The node by its mean or as it is now, whichever is worse.
-    pub fn at_worst(node: &Vitals, is_in_use: bool, now: Time) -> Option<Self> {
-        let (peer, Wait { disk, link }) = (Self::lately(node, is_in_use, now)?, node.wait(now));
-        Some(Self { wait: Wait { disk: disk.max(peer.wait.disk), link: link.max(peer.wait.link) }, ..peer })
+        counts.then(|| Self { wait, is_sick: node.gauge.is_sick(now), is_in_use })
     }
 }
 

@@ -19,7 +19,7 @@ pub use self::pacing::Pacing;
 use self::sent::{Run, Sent};
 use self::stream::Stream;
 pub use self::stream::{Notice, Pace, Parcel, StreamId};
-use super::{Health, Nodes};
+use super::{Health, Node, Nodes};
 use crate::protocol::{Appended, Appends, FrameId, Room};
 use crate::{Key, NodeName, RollCallId, Seat, SeatSet, Time};
 
@@ -154,6 +154,16 @@ impl Streams {
         let room = in_use.map(|stream| pacing.room(stream, nodes)).min().unwrap_or(u64::MAX);
         self.has_held_back |= room == 0;
         room
+    }
+
+    /// Whether most seats of some stream are backed up, so that no one node is to blame.
+    pub fn has_shortage(&self, nodes: &Nodes) -> bool {
+        let used = || nodes.iter().filter(|it| it.1.seats > 0);
+        if crate::owner::knob("HALF", 0.0) > 0.0 && 2 * used().filter(|it| it.1.is_backed_up()).count() < used().count() { return false; }
+        self.streams.iter().filter(|stream| stream.generations > 0).any(|stream| {
+            let is_backed_up = |seat: &&Seat| nodes.get(&seat.node).is_some_and(Node::is_backed_up);
+            2 * stream.seats.iter().filter(is_backed_up).count() > stream.seats.len()
+        })
     }
 
     pub fn flush(&mut self, nodes: &mut Nodes, pacing: Pacing) {

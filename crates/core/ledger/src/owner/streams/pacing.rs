@@ -35,6 +35,7 @@ struct Link {
     room: u64,
     /// Whether its window may hold the lane back.
     has_say: bool,
+    is_excused: bool,
     is_overdue: bool,
     has_stopped: bool,
     is_full: bool,
@@ -62,12 +63,13 @@ impl Pacing {
         let mut links = SmallVec::<[Link; 3]>::new();
         for seat in (0..stream.seats.len()).filter(|&seat| stream.connections[seat].is_some()) {
             let Some(node) = nodes.get_mut(&stream.seats[seat].node) else { continue };
-            let (age, has_stopped) = (node.window.age(self.now), node.window.has_stopped(self.now));
+            let (age, has_stopped) = (node.window.age(self.now), node.has_stopped(self.now));
             links.push(Link {
                 seat,
                 wait: age.saturating_sub(node.distance()),
                 room: node.window.room(self.slack_min, self.now),
                 has_say: !has_stopped && (!node.is_silent() || probe::planted(Bug::ThirdSeatHoldsLane)),
+                is_excused: node.is_excused() && crate::owner::knob("PURE", 0.0) == 0.0,
                 is_overdue: age > node.window.horizon() + PATIENCE,
                 has_stopped,
                 is_full: node.status().room < Room::Ample,
@@ -75,10 +77,10 @@ impl Pacing {
         }
         links.sort_unstable_by_key(|link| (link.has_stopped, link.wait));
         let slowest_of_quorum = links.get(self.ack_quorum - 1).filter(|link| !link.has_stopped)?;
-        let mut tolerance = nodes.norm().max(Reference(slowest_of_quorum.wait)).tolerance();
+        let mut tolerance = Reference(slowest_of_quorum.wait).tolerance();
         if crate::owner::knob("PURE", 0.0) > 0.0 { tolerance = Duration::ZERO; }
         for (place, link) in links.iter_mut().enumerate() {
-            let is_late = link.wait > tolerance && !probe::planted(Bug::ThirdSeatHoldsLane);
+            let is_late = link.wait > tolerance && !link.is_excused && !probe::planted(Bug::ThirdSeatHoldsLane);
             link.has_say = place < self.ack_quorum || (link.has_say && !is_late);
         }
         Some(links)
