@@ -59,7 +59,7 @@ impl World {
         self.make_late(&rack, lateness);
         let everyone = Vec::from_iter(0..self.storage.len());
         self.paused.extend(everyone.iter().map(|&node| (Host::Storage(node), Vec::new())));
-        if let Ok(h) = std::env::var("HANG") { let h: f64 = h.parse().unwrap(); everyone.iter().for_each(|&n| self.resume(Host::Storage(n))); let w: Vec<_> = self.storage.iter().map(|n| n.write_time).collect(); self.storage.iter_mut().for_each(|n| n.write_time = n.write_time.max(Duration::from_secs_f64(h))); self.run_for(Duration::from_millis(100)); self.storage.iter_mut().zip(w).for_each(|(n, w)| n.write_time = w); self.run_for(Duration::from_secs_f64(h)); } else { self.run_for(std::env::var("PAUSE").map_or(COMMON_PAUSE, |p| Duration::from_secs_f64(p.parse().unwrap()))); }
+        self.run_for(COMMON_PAUSE);
         let stays_paused = |node: &usize| lateness == Lateness::Silent && rack.contains(node);
         everyone.into_iter().filter(|it| !stays_paused(it)).for_each(|it| self.resume(Host::Storage(it)));
         self.run_for(WAIT_MAX);
@@ -76,7 +76,6 @@ impl World {
         let generations = self.generations() - generations;
         let missed = self.sum_over_lanes(|lane| lane.counters.missed_copies);
         let with_holes = self.sum_over_lanes(|lane| lane.shards_with_holes);
-        if std::env::var("FIG").is_ok() { eprintln!("FIG {lateness:?} late {} after {} gens {generations} missed {missed} holes {with_holes} avoided {avoided} unrep {}", while_late.as_millis(), after.as_millis(), u8::from(self.unrepaired().is_some())); }
         ensure!(
             while_late.max(after) <= WAIT_MAX,
             Progress,
@@ -127,7 +126,7 @@ impl World {
         longest
     }
 
-    fn generations(&self) -> u64 {
+    pub(crate) fn generations(&self) -> u64 {
         self.records().iter().flat_map(|(_, record)| &record.open).map(|open| open.id.0).sum()
     }
 }

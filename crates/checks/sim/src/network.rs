@@ -231,7 +231,8 @@ impl Network {
     fn enqueue(&mut self, agenda: &mut Agenda<Event>, to: Socket, packet: Packet) {
         let link = self.links.get_mut(&self.ends[to.peer().0].address.host);
         let sending = link.map_or(Duration::ZERO, |link| link.carry(agenda.now(), to.0, packet.bytes()));
-        let distance_of = |end: Socket| self.distances.get(&self.address(end).host).copied().unwrap_or_default();
+        let distance_of =
+            |end: Socket| self.distances.get(&self.address(end).host).copied().unwrap_or_default();
         let distance = distance_of(to).abs_diff(distance_of(to.peer()));
         let due = agenda.now() + sending + distance + self.latency();
         let end = &mut self.ends[to.0];

@@ -90,7 +90,6 @@ impl World {
         let sent_growth = end.bytes_per_entry_since(quiet) / quiet.bytes_per_entry_since(start);
         let (generations, claims) = (end.generations - quiet.generations, end.claims - quiet.claims);
         let missed_copies = end.missed_copies - quiet.missed_copies;
-        if std::env::var("FIG").is_ok() { eprintln!("FIG {bottleneck:?} stored {stored_share:.2} sent {sent_growth:.2} gens {generations} claims {claims} missed {missed_copies}"); }
         let shards = u64::from(self.scenario.settings.shards);
         // A broker that alone is slow may give its shards up.
         let claims_max = if bottleneck == Bottleneck::OneBrokersLink { shards } else { 0 };
@@ -102,6 +101,12 @@ impl World {
             Progress,
             "with {bottleneck:?} at half, the cluster collapses: it stores {stored_share:.2} of what can be carried, sends \
              {sent_growth:.2} times as much for each entry, and has {generations} new generations and {claims} claims"
+        );
+        // A seat that a new owner has fenced refuses what the old one still sends.
+        ensure!(
+            missed_copies == 0 || claims > 0,
+            Progress,
+            "with {bottleneck:?} at half and no fault, the seats miss {missed_copies} copies"
         );
         for &host in &hosts {
             self.pipe_of(host).bytes_per_second = None;

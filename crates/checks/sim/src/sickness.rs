@@ -16,6 +16,9 @@ use crate::world::World;
 const PAYLOAD_BYTES_MAX: u64 = 100;
 const PENDING_MAX: usize = 100;
 const SLOW_SYNC: Duration = Duration::from_millis(200);
+/// As long as TCP waits before it repeats a packet that nothing follows.
+const STALL: Duration = Duration::from_millis(200);
+const STALLS: usize = 150;
 const DISKS_LEFT_WITHIN: Duration = Duration::from_secs(3);
 const BROKER_LEFT_WITHIN: Duration = Duration::from_secs(15);
 /// Longer than a first probation, with the looks that begin and end it.
@@ -28,6 +31,8 @@ pub enum Sickness {
     TwoDisks,
     /// Every disk. No shard may keep rolling.
     AllDisks,
+    /// Every storage node stalls now and then, as its link does where packets are lost. No shard may keep rolling.
+    FitfulNodes,
     /// A broker runs a tenth of the time. It must leave its shards.
     StarvedBroker,
     /// A broker is as late, because it works all the time. It must keep them.
@@ -55,6 +60,7 @@ impl World {
                 self.slow_disks(&Vec::from_iter(seats.take(2).map(|seat| Host::named(&seat.node))))
             }
             Sickness::AllDisks => self.slow_all_disks(),
+            Sickness::FitfulNodes => self.stall_nodes_at_random(),
             Sickness::StarvedBroker => self.delay_broker(owner, false),
             Sickness::BusyBroker => self.delay_broker(owner, true),
             Sickness::CrowdedBrokers => self.pause_each_in_turn(),
@@ -89,6 +95,25 @@ impl World {
         // An idle disk looks prompt until it is tried.
         self.run_for(PROBATION);
         ensure!(self.links_to_the_sick() == 0, Detection, "a disk is avoided although all are as slow");
+    }
+
+    fn stall_nodes_at_random(&mut self) {
+        let share = self.nemesis.dice.within(0.1..=0.5);
+        let before = self.generations();
+        for _ in 0..STALLS {
+            let nodes = (0..self.storage.len()).map(Host::Storage);
+            let stalled = Vec::from_iter(nodes.filter(|_| self.nemesis.dice.chance(share)));
+            self.paused.extend(stalled.iter().map(|&node| (node, Vec::new())));
+            self.run_for(STALL);
+            stalled.into_iter().for_each(|node| self.resume(node));
+            self.run_for(STALL / 20);
+        }
+        let generations = self.generations() - before;
+        ensure!(
+            generations <= 2 * u64::from(self.scenario.settings.shards),
+            Detection,
+            "all nodes stall for {share:.2} of the time, and that causes {generations} new generations"
+        );
     }
 
     fn delay_broker(&mut self, victim: Host, is_working: bool) {

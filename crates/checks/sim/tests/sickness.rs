@@ -13,7 +13,9 @@ fn drill(sickness: Sickness, seed: u64, bug: Option<Bug>) -> Option<Violation> {
 #[test]
 fn work_leaves_a_machine_that_is_slower_than_its_peers_and_no_other() {
     std::thread::scope(|scope| {
-        for sickness in [TwoDisks, AllDisks, StarvedBroker, BusyBroker, PausingBroker, CrowdedBrokers] {
+        for sickness in
+            [TwoDisks, AllDisks, FitfulNodes, StarvedBroker, BusyBroker, PausingBroker, CrowdedBrokers]
+        {
             let check =
                 move |seed| assert_eq!(drill(sickness, seed, None), None, "{sickness:?}, seed {seed}");
             scope.spawn(move || (0..SEEDS).for_each(check));

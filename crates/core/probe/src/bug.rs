@@ -129,9 +129,6 @@ pub enum Bug {
     /// A seat outside the ack quorum holds its lane back until it has stopped answering altogether.
     #[strum(props(caught_by = "a_third_seat_that_holds_its_lane_back_is_caught"))]
     ThirdSeatHoldsLane,
-    /// A lane rolls all its shards at once, to nodes that it has not heard for seconds.
-    #[strum(props(caught_by = "shards_that_can_confirm_take_turns_to_roll"))]
-    RollAllAtOnce,
     /// Recovery ends a ledger although as many seats admit losses as an entry had copies.
     TwoLossesOk,
     /// The balancer evens out the number of shards, whatever their traffic.

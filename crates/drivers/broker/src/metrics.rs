@@ -55,7 +55,7 @@ const GAUGES: &[Row<usize>] = &[
     ("shards",            "Shards claimed or served",                    |r| r.lane.owned_shards),
     ("lagging_storage_links", "Links to storage nodes that are too far behind to get every entry", |r| r.lane.storage_nodes_left_out),
     ("sick_storage_links", "Links to storage nodes that are avoided as slow", |r| r.lane.storage_nodes_sick),
-    ("shards_with_holes", "Shards whose open generation has a seat that lacks entries", |r| r.lane.shards_with_holes),
+    ("shards_with_holes", "Shards whose open generation has a seat that is empty or lacks entries", |r| r.lane.shards_with_holes),
     ("shards_starting",   "Shards claimed but not served yet",           |r| r.lane.starting_shards),
     ("shards_stuck",      "Shards that need an operator; see the log",   |r| r.lane.alerts.len() - usize::from(!r.lane.absent_nodes.is_empty())),
     ("shards_forked",     "Those of them whose history etcd has lost",   |r| r.lane.forked_shards),

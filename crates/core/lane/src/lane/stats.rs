@@ -49,7 +49,7 @@ pub struct LaneStats {
     pub storage_nodes_sick: usize,
     /// Those that have lately not been sent some entries, because they could not keep up.
     pub storage_nodes_left_out: usize,
-    /// The shards whose open generation has a seat that may lack entries.
+    /// The shards whose open generation has a seat that is empty, or may lack entries.
     pub shards_with_holes: usize,
     /// How promptly it runs.
     pub promptness: Promptness,
@@ -141,7 +141,12 @@ impl Lane {
                 .iter()
                 .filter(|(_, node)| node.is_sick(self.cluster.env.now.time))
                 .count(),
-            shards_with_holes: shards.table.iter().filter_map(|it| it.open()).filter(|it| it.log.has_holes()).count(),
+            shards_with_holes: shards
+                .table
+                .iter()
+                .filter_map(|it| it.open())
+                .filter(|it| it.log.has_holes())
+                .count(),
             promptness: self.pulse.promptness,
             unconfirmed_bytes: shards.room.unconfirmed_bytes(),
             following: self.cluster.directory.is_following(),

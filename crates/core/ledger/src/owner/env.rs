@@ -187,7 +187,7 @@ impl Env {
     /// Reviews the streams and the nodes. Call it at every heartbeat, and then send [the pings](Nodes::take_pings).
     pub fn tick_streams(&mut self) {
         self.streams.tick(&mut self.nodes, self.now.time);
-        self.nodes.review(self.streams.has_shortage(&self.nodes), self.now.time);
+        self.nodes.review(self.streams.has_quorum_queue(&self.nodes, self.now.time), self.now.time);
         let windows = self.nodes.iter().filter(|(_, node)| node.seats > 0).map(|(_, node)| &node.window);
         let widest = windows.map(|window| window.frame_bytes(self.tuning.window_bytes_min)).max();
         self.streams.frame_bytes = widest.map_or(usize::MAX, |bytes| bytes as usize);

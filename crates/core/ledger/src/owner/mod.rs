@@ -51,7 +51,6 @@ pub use writer::unconfirmed_weight;
 
 use crate::{ShardRecord, Versioned};
 
-pub(crate) fn knob(name: &'static str, default: f64) -> f64 { static K: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect()); K.iter().find(|it| it.0 == name).map_or(default, |it| it.1) }
 /// Why a broker no longer has a shard, or never got it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Loss {

@@ -126,7 +126,7 @@ impl Env {
         let quorum = self.replication.ack_quorum();
         let best = self.best_seats(quorum, |node| {
             let is_gone = node.is_silent() || node.has_stopped(self.now.time);
- if is_gone { Health::Down } else { self.health_if_staying(node) }
+            if is_gone { Health::Down } else { self.health_if_staying(node) }
         });
         let is_full = |(_, node): (_, &Node)| node.health(self.now.time) == Health::Full;
         best.contains(&Health::Full) || (best.len() < quorum && self.nodes.iter().any(is_full))

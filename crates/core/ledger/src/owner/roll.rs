@@ -175,7 +175,7 @@ impl Roller {
                     return;
                 }
                 // A shard without a good quorum has nothing to gain by waiting.
-                if turn.is_some() || !writer.has_quorums_of(Health::Good, env) || probe::planted(Bug::RollAllAtOnce) {
+                if turn.is_some() || !writer.has_quorums_of(Health::Good, env) {
                     self.turn = turn;
                     self.phase =
                         Phase::Probing(env.ask_meta(Some(self.shard), MetaRequest::ReadShard(self.shard)));
@@ -191,7 +191,8 @@ impl Roller {
     fn is_due(&self, writer: &Writer, env: &Env) -> bool {
         let size = writer.confirmed();
         let is_affordable = || {
-            size.bytes >= CLOSED_PER_REWRITTEN * writer.pending_bytes() as u64 || has_short_queues(writer, env)
+            size.bytes >= CLOSED_PER_REWRITTEN * writer.pending_bytes() as u64
+                || has_short_queues(writer, env)
         };
         let is_big = (size.bytes >= env.tuning.roll_bytes
             && size.bytes / u64::from(writer.stretch(env)) >= env.tuning.roll_bytes

@@ -47,3 +47,25 @@ impl Env {
         Some((self.rolls.waiting.pop_front()?, RollTurn { _counted: self.rolls.turns.clone() }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::Rank;
+    use super::*;
+
+    #[test]
+    fn shards_take_turns_in_order_and_a_lane_of_a_large_cluster_has_fewer() {
+        for (lanes, at_once) in [(1, 16), (6, 8), (160, 2)] {
+            let mut env =
+                Env::new(Default::default(), Default::default(), Default::default(), Default::default(), 0);
+            env.rank = Rank { index: 0, lanes };
+            (0..100).for_each(|shard| env.rolls.join(ShardId(shard)));
+            let mut turns = Vec::from_iter(std::iter::from_fn(|| env.next_roll()));
+            assert_eq!(turns.len(), at_once);
+            turns.pop();
+            let next = env.next_roll();
+            assert_eq!(next.as_ref().map(|(shard, _)| shard.0), Some(at_once as u32));
+            assert!(env.next_roll().is_none());
+        }
+    }
+}

@@ -192,7 +192,7 @@ impl ShardLog {
         self.reader.awaited_holders()
     }
 
-    /// Whether some seat may lack entries of the open generation. It fetches them once that is closed.
+    /// Whether some seat of the open generation is empty, or may lack entries. Repair mends both once that is closed.
     pub fn has_holes(&self) -> bool {
         self.writer.has_holes()
     }

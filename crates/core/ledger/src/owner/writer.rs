@@ -338,7 +338,7 @@ impl Writer {
     }
 
     pub fn has_holes(&self) -> bool {
-        !self.with_holes.is_empty()
+        !self.with_holes.is_empty() || self.generation.seats.contains(&None)
     }
 
     pub fn on_barred(&mut self, node: &str) {
@@ -418,7 +418,9 @@ impl Writer {
 
     /// Whether the process that got some seat is silent, out of reach or gone, so that a recovery might have to wait.
     pub fn has_absent_seat(&self, env: &Env) -> bool {
-        let is_absent = |seat: &Seat| env.nodes.get(&seat.node).is_none_or(|node| !node.occupies(seat) || node.is_silent());
+        let is_absent = |seat: &Seat| {
+            env.nodes.get(&seat.node).is_none_or(|node| !node.occupies(seat) || node.is_silent())
+        };
         self.generation.seats.iter().flatten().any(is_absent)
     }
 

@@ -215,7 +215,10 @@ impl Cluster {
         env.roll_call = self.roll_call().call;
         let me = Owner { name: name.into(), incarnation: Incarnation(self.starts) };
         let phase = Phase::TakingOver(Box::new(Takeover::start(SHARD, self.record().as_ref(), me, &mut env)));
-        self.brokers.insert(name, Broker { env, phase, events: Vec::new(), unanswered: Vec::new(), unanswering: Vec::new() });
+        self.brokers.insert(
+            name,
+            Broker { env, phase, events: Vec::new(), unanswered: Vec::new(), unanswering: Vec::new() },
+        );
         self.storage
             .keys()
             .copied()

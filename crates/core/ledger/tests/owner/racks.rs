@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledger::StorageState;
+use ledger::log::Log;
 use ledger::protocol::{Room, Status};
 
 use crate::cluster::{COPIES, Cluster, META, Name, READS};
@@ -212,4 +213,57 @@ fn a_read_goes_to_the_brokers_own_rack_while_that_runs() {
         cluster.wait(100);
         assert_eq!(cluster.take_read("old"), ["a"]);
     }
+}
+
+/// The seats are in the racks x, y and z, and z has three nodes more.
+fn with_a_large_rack() -> (Cluster, &'static str) {
+    const RACK: [&str; 4] = ["z/1", "z/2", "z/3", "z/4"];
+    let mut cluster = Cluster::new(3, &[&["x/1", "y/1"], &RACK[..]].concat());
+    cluster.claim("old");
+    let seated = RACK.into_iter().find(|name| cluster.seats().contains(&name.to_string())).unwrap();
+    (cluster, seated)
+}
+
+#[test]
+fn a_roll_seats_no_node_that_has_fallen_silent_while_it_was_idle() {
+    let (mut cluster, seated) = with_a_large_rack();
+    cluster.wait(2_000);
+    let idle = Vec::from_iter(["z/1", "z/2", "z/3", "z/4"].into_iter().filter(|&name| name != seated));
+    cluster.broker("old").unanswering.extend(&idle);
+    cluster.kill(seated);
+    cluster.log("old").request_roll();
+    cluster.wait(1_000);
+    assert_eq!(cluster.open_generation(), 2);
+    assert!(cluster.seats().contains(&"-".into()), "{:?}", cluster.seats());
+
+    cluster.broker("old").unanswering.retain(|&name| name != idle[1]);
+    cluster.wait(1_500);
+    assert!(cluster.seats().contains(&idle[1].into()), "{:?}", cluster.seats());
+}
+
+#[test]
+fn two_silent_nodes_bring_their_whole_rack_under_suspicion_until_each_speaks() {
+    let mut cluster = Cluster::new(3, &["x/1", "y/1", "z/1", "z/2", "z/3"]);
+    cluster.claim("old");
+    cluster.wait(2_000);
+    let broker = cluster.broker("old");
+    broker.unanswering.extend(["z/1", "z/2", "z/3"]);
+    // Only the first two are pinged, and the third has had no chance to be found out.
+    for (name, node) in broker.env.nodes.iter_mut() {
+        node.seats = u32::from(name != "z/3");
+    }
+    let silent = |broker: &crate::broker::Broker| {
+        Vec::from_iter(broker.env.nodes.iter().filter(|it| it.1.is_silent()).map(|it| it.0.to_string()))
+    };
+    while silent(broker).is_empty() {
+        broker.env.now.time.0 += 100_000;
+        broker.tick();
+    }
+    assert_eq!(silent(broker), ["z/1", "z/2", "z/3"]);
+    broker.unanswering.pop();
+    for _ in 0..2 {
+        broker.env.now.time.0 += 100_000;
+        broker.tick();
+    }
+    assert_eq!(silent(broker), ["z/1", "z/2"]);
 }

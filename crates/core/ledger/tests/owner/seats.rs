@@ -242,6 +242,7 @@ fn a_lane_is_held_back_once_its_quorum_is_late() {
 #[test]
 fn a_stream_without_a_quorum_that_answers_holds_its_lane_back_only_for_a_while() {
     let mut cluster = Cluster::serving();
+    cluster.broker("old").unanswering.extend(SEATS);
     send_megabyte(&mut cluster);
     tick_after(&mut cluster, 3_000);
     assert_eq!(cluster.broker("old").env.room_on_links(), 0);

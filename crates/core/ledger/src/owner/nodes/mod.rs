@@ -3,6 +3,7 @@
 //! Health only steers placement and reads. No decision about what is stored depends on it.
 
 mod review;
+mod shortage;
 mod vitals;
 
 use std::collections::VecDeque;
@@ -150,13 +151,13 @@ impl Node {
     }
 
     /// Whether it has a connection, but has stopped answering pings, or most likely has.
-    pub(super) fn is_silent(&self) -> bool {
+    pub fn is_silent(&self) -> bool {
         self.vitals.is_silent
     }
 
-    /// Whether it has often had a queue over the last seconds.
-    pub(super) fn is_backed_up(&self) -> bool {
-        self.vitals.is_backed_up()
+    /// Whether its wait is longer than its syncs explain.
+    pub(super) fn has_queue(&self, now: Time) -> bool {
+        self.vitals.has_queue(now)
     }
 
     /// Whether its queue, however long, is the fault of a shortage.

@@ -6,12 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::vitals::{self, Peer};
 use super::Nodes;
+use super::shortage::Shortage;
+use super::vitals::{self, Peer};
 use crate::{NodeName, Time};
 
 /// One late tick must not be a whole debt.
 const VERDICT_LASTS_MAX: Duration = Duration::from_millis(150);
+/// Peers that are slow themselves could relieve a node of little, so among them it is late only by this much more.
+const LOADED_MARGIN: Duration = Duration::from_secs(1);
 /// With so many silent nodes, a rack's others are taken for silent too until they speak.
 const SILENT_IN_RACK: usize = 2;
 
@@ -21,7 +24,7 @@ pub(super) struct Review {
     at: Option<Time>,
     /// Counts the reviews, and so picks the idle node that is pinged.
     count: usize,
-    shortage_ends: Time,
+    shortage: Shortage,
 }
 
 #[derive(Default)]
@@ -31,13 +34,12 @@ struct RackState {
 }
 
 impl Nodes {
-    /// Judges each node. Call it at every tick, and then [`Self::take_pings`].
-    pub(in crate::owner) fn review(&mut self, is_shortage: bool, now: Time) {
+    /// Judges each node. Call it at every tick, with whether most seats of some stream have queues.
+    pub(in crate::owner) fn review(&mut self, has_quorum_queue: bool, now: Time) {
         let elapsed = (now - self.review.at.replace(now).unwrap_or(now)).min(VERDICT_LASTS_MAX);
         self.review_racks(now);
-        if is_shortage { self.review.shortage_ends = now + Duration::from_secs_f64(crate::owner::knob("HOLD", 0.01)); }
-        let is_shortage = now < self.review.shortage_ends;
-        self.judge(is_shortage, elapsed, now);
+        self.review.shortage.note(has_quorum_queue, elapsed, now);
+        self.judge(elapsed, now);
         self.review.count += 1;
         let has_silent = self.linked().any(|(_, node)| node.is_silent());
         let turn = self.review.count.checked_rem(self.connected);
@@ -73,6 +75,10 @@ impl Nodes {
         due
     }
 
+    pub(in crate::owner) fn shortage(&self) -> &Shortage {
+        &self.review.shortage
+    }
+
     /// Finds each node's distance, and whether it is silent.
     fn review_racks(&mut self, now: Time) {
         let mut racks = BTreeMap::<_, RackState>::new();
@@ -90,17 +96,20 @@ impl Nodes {
         }
     }
 
-    fn judge(&mut self, is_shortage: bool, elapsed: Duration, now: Time) {
+    fn judge(&mut self, elapsed: Duration, now: Time) {
+        let is_shortage = self.review.shortage.is_on(now);
         for node in self.by_name.values_mut().filter(|node| node.is_linked() && !node.is_silent()) {
             node.vitals.remember(elapsed, now);
         }
         let peers = self.linked().filter_map(|(_, node)| Peer::of(&node.vitals, node.is_in_use(), now));
         let Some(norm) = vitals::norm(peers) else { return };
-        if crate::owner::knob("DBG", 0.0) > 0.0 { println!("DBG {:p} {} lately {} norm {} {}", self, now.0 / 1000 % 1000000, is_shortage, norm.0.as_millis(), self.linked().map(|(_, n)| format!("{:>5}/{:<4}{}{}{}", n.wait(now).as_millis(), n.sync_time().as_millis(), if n.seats > 0 { "*" } else { " " }, if n.is_sick(now) { "S" } else { " " }, if n.is_silent() { "_" } else { " " })).collect::<String>()); }
+        let tolerance = norm.tolerance() + if norm.is_loaded() { LOADED_MARGIN } else { Duration::ZERO };
         for (name, node) in self.by_name.iter_mut().filter(|(_, node)| node.is_linked()) {
             let (was_sick, wait) = (node.is_sick(now), node.wait(now));
-            node.vitals.is_excused = is_shortage && !node.is_silent() && !node.has_stopped(now) && (norm.is_loaded() || node.sync_time() <= norm.tolerance());
-            let tolerance = norm.tolerance() + if norm.is_loaded() { Duration::from_secs(1) } else { Duration::ZERO };
+            // Two slow disks of one write set make a shortage too, but prompt peers can end it.
+            let has_slow_disk = !norm.is_loaded() && node.sync_time() > tolerance;
+            let has_fault = node.is_silent() || node.has_stopped(now) || has_slow_disk;
+            node.vitals.is_excused = is_shortage && !has_fault;
             node.vitals.gauge.judge(wait > tolerance && !node.vitals.is_excused, elapsed, now);
             if node.is_sick(now) && !was_sick {
                 probe::reached("nodes: one is sick");

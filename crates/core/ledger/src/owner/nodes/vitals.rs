@@ -1,13 +1,14 @@
 //! A lane's one model of a storage node's health.
 //!
-//! A node's *wait* is the time that its disk and its link add to a write, beyond the distance of its rack. The *norm* is
-//! the wait of the prompter half of the nodes, each counted as it is now or by its mean over the last seconds, whichever
-//! is longer. A node is *late* while its wait is several times the norm, by the rule of [the gauge](crate::gauge). It
-//! is *silent* while it owes a ping an answer and says nothing, or while two nodes of its rack are. A late or silent node
-//! [holds no stream back](crate::owner::streams), a silent one gets no new seat, and one that stays late is sick and loses its seats.
+//! A node's *wait* is the time that its disk and its link add to a write, beyond the distance of its rack. It is *silent*
+//! while it says nothing to a ping, or while two nodes of its rack do. It is *late* while its wait is several times the
+//! *norm*, which is the wait of the prompter half of the nodes, each as it is now or by its recent mean, whichever is longer.
+//! A silent node gets no new seat, and one that stays late is [sick](crate::gauge) and loses its seats. Neither holds a
+//! lane back. The one excuse is a [shortage](super::shortage), in which whole ack quorums have queues: a node that still
+//! answers is then not blamed for its own.
 //!
-//! So trouble that is common, such as an overload or a lossy network, raises the norm and is blamed on nobody. One short
-//! pause of all the disks hardly moves a mean, and excuses no node afterwards. No promise depends on any of this.
+//! The mean is what keeps a lossy network, whose links stall in turn, from being blamed on each node in turn. One short
+//! pause of all the disks hardly moves it. No promise depends on any of this.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use crate::gauge::{Gauge, Reference};
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A node that runs says something far sooner after a ping, even if its disk has hung.
 const SILENT_AFTER: Duration = Duration::from_millis(300);
-/// The time over which a wait is averaged. Under an overload the nodes take turns to be far behind, for seconds each.
+/// The time over which a wait is averaged.
 const MEMORY: Duration = Duration::from_secs(5);
 
 /// The two parts of a node's wait.
@@ -44,8 +45,6 @@ pub(super) struct Vitals {
     /// The verdict of the last review: its queue, however long, is the fault of a shortage.
     pub is_excused: bool,
     mean: Wait,
-    /// For what part of the last seconds it has had a queue.
-    queued_share: f64,
     /// The last round trips. Only the lesser counts, because any network loses a packet now and then.
     trips: [Duration; 2],
     /// The least round trip on this connection.
@@ -58,7 +57,20 @@ pub(super) struct Vitals {
 
 impl Default for Vitals {
     fn default() -> Self {
-        Self { gauge: Gauge::new(PATIENCE), sync: Duration::ZERO, waited: Duration::ZERO, distance: Duration::ZERO, is_silent: false, is_excused: false, mean: Wait::default(), queued_share: 0.0, trips: Default::default(), least_trip: None, pings: VecDeque::new(), ponged_at: None, heard_at: Time::default() }
+        Self {
+            gauge: Gauge::new(PATIENCE),
+            sync: Duration::ZERO,
+            waited: Duration::ZERO,
+            distance: Duration::ZERO,
+            is_silent: false,
+            is_excused: false,
+            mean: Wait::default(),
+            trips: Default::default(),
+            least_trip: None,
+            pings: VecDeque::new(),
+            ponged_at: None,
+            heard_at: Time::default(),
+        }
     }
 }
 
@@ -114,21 +126,22 @@ impl Vitals {
     pub fn wait(&self, now: Time) -> Wait {
         // A ping that is on its way counts too.
         let trip = self.last_trip().max(now - self.pings.front().copied().unwrap_or(now));
-        Wait { disk: self.sync.max(self.waited.saturating_sub(trip)), link: trip.saturating_sub(self.distance) }
+        Wait {
+            disk: self.sync.max(self.waited.saturating_sub(trip)),
+            link: trip.saturating_sub(self.distance),
+        }
     }
 
     /// Adds the time that has `elapsed` since the last review to its mean.
     pub fn remember(&mut self, elapsed: Duration, now: Time) {
-        let (wait, weight) = (self.wait(now), elapsed.as_secs_f64() / crate::owner::knob("MEM", MEMORY.as_secs_f64()));
- let cap = Duration::from_secs_f64(crate::owner::knob("CAP", 100.0)); let wait = Wait { disk: wait.disk.min(cap), link: wait.link.min(cap) };
+        let (wait, weight) = (self.wait(now), elapsed.div_duration_f64(MEMORY));
         let blend = |mean: Duration, wait: Duration| mean.mul_f64(1.0 - weight) + wait.mul_f64(weight);
         self.mean = Wait { disk: blend(self.mean.disk, wait.disk), link: blend(self.mean.link, wait.link) };
-        let has_queue = self.wait(now).total() > 2 * self.sync + Duration::from_secs_f64(crate::owner::knob("QUEUE", 0.05));
-        self.queued_share += (f64::from(u8::from(has_queue)) - self.queued_share) * weight;
     }
 
-    pub fn is_backed_up(&self) -> bool {
-        self.queued_share > crate::owner::knob("SHARE", 0.1)
+    /// Whether its wait is longer than its syncs explain. A write waits for up to two.
+    pub fn has_queue(&self, now: Time) -> bool {
+        !self.is_silent && Reference(self.wait(now).total().saturating_sub(2 * self.sync)).is_loaded()
     }
 
     fn last_trip(&self) -> Duration {

@@ -19,7 +19,7 @@ pub use self::pacing::Pacing;
 use self::sent::{Run, Sent};
 use self::stream::Stream;
 pub use self::stream::{Notice, Pace, Parcel, StreamId};
-use super::{Health, Node, Nodes};
+use super::{Health, Nodes};
 use crate::protocol::{Appended, Appends, FrameId, Room};
 use crate::{Key, NodeName, RollCallId, Seat, SeatSet, Time};
 
@@ -156,14 +156,11 @@ impl Streams {
         room
     }
 
-    /// Whether most seats of some stream are backed up, so that no one node is to blame.
-    pub fn has_shortage(&self, nodes: &Nodes) -> bool {
-        let used = || nodes.iter().filter(|it| it.1.seats > 0);
-        if crate::owner::knob("HALF", 0.0) > 0.0 && 2 * used().filter(|it| it.1.is_backed_up()).count() < used().count() { return false; }
-        self.streams.iter().filter(|stream| stream.generations > 0).any(|stream| {
-            let is_backed_up = |seat: &&Seat| nodes.get(&seat.node).is_some_and(Node::is_backed_up);
-            2 * stream.seats.iter().filter(is_backed_up).count() > stream.seats.len()
-        })
+    /// Whether most seats of some stream have queues, so that no one node is to blame.
+    pub fn has_quorum_queue(&self, nodes: &Nodes, now: Time) -> bool {
+        let has_queue = |seat: &&Seat| nodes.get(&seat.node).is_some_and(|node| node.has_queue(now));
+        let mut in_use = self.streams.iter().filter(|stream| stream.generations > 0);
+        in_use.any(|stream| 2 * stream.seats.iter().filter(has_queue).count() > stream.seats.len())
     }
 
     pub fn flush(&mut self, nodes: &mut Nodes, pacing: Pacing) {

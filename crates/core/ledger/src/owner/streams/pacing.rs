@@ -1,9 +1,9 @@
 //! Which seats' [windows](crate::owner::window) hold a lane back.
 //!
-//! A stream goes at the pace of its ack quorum, which is its promptest seats. A further seat has a say only while it is
-//! neither silent nor late, by [the nodes' norm](crate::owner::nodes) or by that quorum's wait. Under an overload all
-//! wait long, so none is late, and every entry gets all its copies. A seat that has no say is left out of frames once its
-//! queue is long. It fetches what it has missed when the generation is closed.
+//! A stream goes at the pace of its ack quorum, which is its promptest seats. A further seat has a say only while it is not
+//! silent and waits about as long as they do, or while [a shortage](crate::owner::nodes) is acute. So an overload costs no
+//! entry a copy, and one late seat costs no client any time. A seat that has neither a say nor an excuse is left out of
+//! frames once its queue is long. It fetches what it has missed when the generation is closed.
 //!
 //! A full seat is left out too, while an ack quorum has room. The roll that spares its reserve may be long in coming.
 
@@ -51,7 +51,8 @@ impl Pacing {
     /// The seats that are not to get the stream's next frame.
     pub(super) fn left_out(self, stream: &Stream, nodes: &mut Nodes) -> SeatSet {
         let Some(links) = self.links(stream, nodes) else { return SeatSet::EMPTY };
-        let is_hopeless = |link: &&Link| !link.has_say && link.is_overdue && link.room == 0;
+        let is_hopeless =
+            |link: &&Link| !link.has_say && !link.is_excused && link.is_overdue && link.room == 0;
         let with_room =
             || links.iter().filter(|link| !link.is_full && !link.has_stopped && !is_hopeless(link)).count();
         let is_spared = |link: &Link| link.is_full && with_room() >= self.ack_quorum;
@@ -69,7 +70,7 @@ impl Pacing {
                 wait: age.saturating_sub(node.distance()),
                 room: node.window.room(self.slack_min, self.now),
                 has_say: !has_stopped && (!node.is_silent() || probe::planted(Bug::ThirdSeatHoldsLane)),
-                is_excused: node.is_excused() && crate::owner::knob("PURE", 0.0) == 0.0,
+                is_excused: node.is_excused(),
                 is_overdue: age > node.window.horizon() + PATIENCE,
                 has_stopped,
                 is_full: node.status().room < Room::Ample,
@@ -77,10 +78,12 @@ impl Pacing {
         }
         links.sort_unstable_by_key(|link| (link.has_stopped, link.wait));
         let slowest_of_quorum = links.get(self.ack_quorum - 1).filter(|link| !link.has_stopped)?;
-        let mut tolerance = Reference(slowest_of_quorum.wait).tolerance();
-        if crate::owner::knob("PURE", 0.0) > 0.0 { tolerance = Duration::ZERO; }
+        let tolerance = Reference(slowest_of_quorum.wait).tolerance();
+        let is_acute = nodes.shortage().is_acute(self.now);
         for (place, link) in links.iter_mut().enumerate() {
-            let is_late = link.wait > tolerance && !link.is_excused && !probe::planted(Bug::ThirdSeatHoldsLane);
+            let is_late = link.wait > tolerance
+                && !(link.is_excused && is_acute)
+                && !probe::planted(Bug::ThirdSeatHoldsLane);
             link.has_say = place < self.ack_quorum || (link.has_say && !is_late);
         }
         Some(links)
