@@ -11,7 +11,7 @@ Begin with [the ten key decisions](../docs/internals/decisions.md), which gives 
 
 | About | Files |
 |---|---|
-| The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md), [sick machines](gauge.md), [false verdicts](false-verdicts.md), [silent zones](silent-zones.md) |
+| The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md), [sick machines](gauge.md), [false verdicts](false-verdicts.md), [a node's health](node-health.md), [silent zones](silent-zones.md) |
 | Disks | [storage layout](storage-layout.md), [shared chunks](shared-chunks.md), [one sync for each beat](one-sync-a-beat.md), [a node's memory](storage-memory.md), [stored formats](stored-formats.md), [an entry's kind](entry-kinds.md), [the upgrade to format 3](upgrade-to-format-3.md), [repair](repair.md), [racks](racks.md), [retention](retention.md), [one backlog](one-backlog.md), [counting drops](counting-drops.md), [lag by name](lag-by-name.md), [caps](caps.md) |
 | Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [etcd's starts](etcd-starts.md), [etcd's release](etcd-release.md), [two histories](histories.md), [the roll call](roll-call.md), [the rebuild](rebuild.md), [one catalogue](one-catalogue.md), [merges](merges.md), [the archive](archive.md), [backups](backup.md) |
 | The catalogue | [isolation](catalogue-isolation.md), [quotas](quotas.md), [one gate for control work](control-work.md), [the topic watcher](topic-watcher.md), [overlapping growths](bugs/overlapping-growths.md), [schema stopped the control thread](bugs/schema-stopped-the-control-thread.md), [schema names copied their namespace](bugs/schema-names-copied-their-namespace.md), [schema read fetched every version](bugs/schema-read-fetched-every-version.md), [namespace could fill etcd](bugs/namespace-could-fill-etcd.md), [listing spelled out every partition](bugs/listing-spelled-out-every-partition.md), [slow questions delayed failover](bugs/slow-questions-delayed-failover.md), [pattern missed a new topic](bugs/pattern-missed-a-new-topic.md) |

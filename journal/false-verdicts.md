@@ -1,6 +1,6 @@
 # Storage nodes that only seem sick
 
-**Verdict.** A lane leaves no node for slowness while the cause is common: while most nodes have lately been slow and it is held back, or while links stall in turn. A node that has all but stopped is still left. **This stands.**
+**Verdict.** A lane leaves no node for slowness while the cause is common: while most nodes have lately been slow and it is held back, or while links stall in turn. A node that has all but stopped is still left. **[One model of a node's health](node-health.md) has replaced these rules.**
 
     cargo test --profile soak -p sim --test overload --test sickness
     make drills DRILLS='packet-loss two-slow-disks'

@@ -61,6 +61,12 @@ pub enum Scene {
     StorageFreeze,
     /// A storage node runs only 20 ms in every 400, for 10 s
     StorageSlow,
+    /// A storage node is killed among 1,024 busy shards on two lanes, and comes back
+    StorageCrashAmongShards,
+    /// Each storage node is stopped and started in turn, among as many
+    StorageRestarts,
+    /// One rack of storage falls silent for 15 s, just as all disks pause for 0.4 s
+    SilentRack,
     /// Every node is stopped and started in turn
     RollingRestart,
     /// A broker and a storage node join, and the load evens out
@@ -124,6 +130,9 @@ impl Scene {
             Self::StorageCrash => storage::trouble(stage, storage::crash),
             Self::StorageFreeze => storage::trouble(stage, storage::freeze),
             Self::StorageSlow => storage::trouble(stage, storage::slow),
+            Self::StorageCrashAmongShards => storage::crash_among_shards(stage),
+            Self::StorageRestarts => storage::restarts(stage),
+            Self::SilentRack => storage::silent_rack(stage),
             Self::RollingRestart => maintenance::rolling_restart(stage),
             Self::Growth => maintenance::growth(stage),
             Self::CatchUp => backlogs::catch_up(stage),

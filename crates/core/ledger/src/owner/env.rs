@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use smol_str::SmolStr;
 
-use super::rolls::Rolls;
+use super::rolls::{RollTurn, Rolls};
 use super::streams::{Notice, Pacing, Streams};
 use super::uploads::Uploads;
 use super::{Nodes, Rank};
@@ -162,6 +162,11 @@ impl Env {
         let id = MetaId(self.fresh_id());
         self.archive_requests.push((id, shard, request));
         id
+    }
+
+    /// The next shard that may roll. Hand it [its turn](super::ShardLog::take_turn) and flush it, until there is none.
+    pub fn next_roll(&mut self) -> Option<(ShardId, RollTurn)> {
+        self.rolls.next(self.rank.lanes, &mut self.nodes, self.now.time)
     }
 
     /// Queues this turn's frames for their nodes. Call it after the shards' flushes.

@@ -7,8 +7,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::Env;
-use crate::ShardId;
+use super::Nodes;
+use crate::{ShardId, Time};
 
 /// How many turns all the cluster's lanes have together, and the least and the most that one has.
 const TURNS_IN_CLUSTER: usize = 48;
@@ -33,39 +33,33 @@ impl Rolls {
     pub fn join(&mut self, shard: ShardId) {
         self.waiting.push_back(shard);
     }
-}
 
-impl Env {
-    /// The next shard that may roll. Hand it [its turn](super::ShardLog::take_turn) and flush it, until there is none. Call
-    /// it after the shards' flushes.
-    pub fn next_roll(&mut self) -> Option<(ShardId, RollTurn)> {
-        let turns_max = (TURNS_IN_CLUSTER / self.rank.lanes).clamp(TURNS_MIN, TURNS_MAX);
-        let is_free = !self.rolls.waiting.is_empty() && Arc::strong_count(&self.rolls.turns) <= turns_max;
-        if !is_free || !self.nodes.call_all(self.now.time) {
+    /// The shard whose turn it is, if one is free in a cluster of so many `lanes`.
+    pub fn next(&mut self, lanes: usize, nodes: &mut Nodes, now: Time) -> Option<(ShardId, RollTurn)> {
+        let turns_max = || (TURNS_IN_CLUSTER / lanes).clamp(TURNS_MIN, TURNS_MAX);
+        if self.waiting.is_empty() || Arc::strong_count(&self.turns) > turns_max() || !nodes.call_all(now) {
             return None;
         }
-        Some((self.rolls.waiting.pop_front()?, RollTurn { _counted: self.rolls.turns.clone() }))
+        Some((self.waiting.pop_front()?, RollTurn { _counted: self.turns.clone() }))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::Rank;
     use super::*;
 
     #[test]
     fn shards_take_turns_in_order_and_a_lane_of_a_large_cluster_has_fewer() {
         for (lanes, at_once) in [(1, 16), (6, 8), (160, 2)] {
-            let mut env =
-                Env::new(Default::default(), Default::default(), Default::default(), Default::default(), 0);
-            env.rank = Rank { index: 0, lanes };
-            (0..100).for_each(|shard| env.rolls.join(ShardId(shard)));
-            let mut turns = Vec::from_iter(std::iter::from_fn(|| env.next_roll()));
+            let (mut rolls, mut nodes) = (Rolls::default(), Nodes::default());
+            (0..100).for_each(|shard| rolls.join(ShardId(shard)));
+            let mut next_roll = || rolls.next(lanes, &mut nodes, Time(0));
+            let mut turns = Vec::from_iter(std::iter::from_fn(&mut next_roll));
             assert_eq!(turns.len(), at_once);
             turns.pop();
-            let next = env.next_roll();
+            let next = next_roll();
             assert_eq!(next.as_ref().map(|(shard, _)| shard.0), Some(at_once as u32));
-            assert!(env.next_roll().is_none());
+            assert!(next_roll().is_none());
         }
     }
 }

@@ -17,7 +17,12 @@ impl Report {
         self.latencies(seconds, |tally| &tally.publish).percentile_ms(99.0)
     }
 
-    /// The same, without the producers that lost their broker after the warm-up.
+    /// The longest wait for one of them.
+    pub fn longest_publish_ms(&self, seconds: Range<u64>) -> f64 {
+        self.latencies(seconds, |tally| &tally.publish).percentile_ms(100.0)
+    }
+
+    /// The p99, without the producers that lost their broker after the warm-up.
     pub fn undisturbed_p99_ms(&self, seconds: Range<u64>) -> f64 {
         self.latencies(seconds, |tally| &tally.undisturbed_publish).percentile_ms(99.0)
     }

@@ -13,7 +13,7 @@ use indexmap::IndexMap;
 use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
-use self::review::Review;
+use self::shortage::Shortage;
 use self::vitals::Vitals;
 use super::window::Window;
 use crate::protocol::{Class, Copy, Frame, Gather, Hold, Room, Status, TailRead, Welcome};
@@ -99,7 +99,10 @@ pub struct Nodes {
     link_changes: u64,
     record_changes: u64,
     changed: bool,
-    review: Review,
+    shortage: Shortage,
+    reviewed_at: Option<Time>,
+    /// Counts the reviews, and so picks the idle node that is pinged.
+    reviews: usize,
     /// Whether any node may have a ping due.
     has_pings_due: bool,
 }

@@ -18,15 +18,6 @@ const LOADED_MARGIN: Duration = Duration::from_secs(1);
 /// With so many silent nodes, a rack's others are taken for silent too until they speak.
 const SILENT_IN_RACK: usize = 2;
 
-/// What the last review has left.
-#[derive(Debug, Default)]
-pub(super) struct Review {
-    at: Option<Time>,
-    /// Counts the reviews, and so picks the idle node that is pinged.
-    count: usize,
-    shortage: Shortage,
-}
-
 #[derive(Default)]
 struct RackState {
     least_trip: Option<Duration>,
@@ -36,13 +27,13 @@ struct RackState {
 impl Nodes {
     /// Judges each node. Call it at every tick, with whether most seats of some stream have queues.
     pub(in crate::owner) fn review(&mut self, has_quorum_queue: bool, now: Time) {
-        let elapsed = (now - self.review.at.replace(now).unwrap_or(now)).min(VERDICT_LASTS_MAX);
+        let elapsed = (now - self.reviewed_at.replace(now).unwrap_or(now)).min(VERDICT_LASTS_MAX);
         self.review_racks(now);
-        self.review.shortage.note(has_quorum_queue, elapsed, now);
+        self.shortage.note(has_quorum_queue, elapsed, now);
         self.judge(elapsed, now);
-        self.review.count += 1;
+        self.reviews += 1;
         let has_silent = self.linked().any(|(_, node)| node.is_silent());
-        let turn = self.review.count.checked_rem(self.connected);
+        let turn = self.reviews.checked_rem(self.connected);
         for (index, node) in self.by_name.values_mut().filter(|node| node.is_linked()).enumerate() {
             node.is_ping_due |=
                 has_silent || node.is_in_use() || node.vitals.gauge.is_in_doubt(now) || turn == Some(index);
@@ -76,7 +67,7 @@ impl Nodes {
     }
 
     pub(in crate::owner) fn shortage(&self) -> &Shortage {
-        &self.review.shortage
+        &self.shortage
     }
 
     /// Finds each node's distance, and whether it is silent.
@@ -97,7 +88,7 @@ impl Nodes {
     }
 
     fn judge(&mut self, elapsed: Duration, now: Time) {
-        let is_shortage = self.review.shortage.is_on(now);
+        let is_shortage = self.shortage.is_on(now);
         for node in self.by_name.values_mut().filter(|node| node.is_linked() && !node.is_silent()) {
             node.vitals.remember(elapsed, now);
         }
