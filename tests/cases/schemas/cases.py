@@ -20,6 +20,7 @@ from members import Cluster, small_cluster, stock_client
 from pairs import OTHER, Generator, Schema, places, stem
 from pulsar.schema import AvroSchema
 from wire import encode
+from without_etcd import consumer_without_etcd, python_asks_only_a_cut_off_broker, version_from_another_broker
 
 Verdict = tuple[bool, str]
 PAIRS = int(os.environ.get("PAIRS", "600"))
@@ -220,4 +221,13 @@ def enforced_policies(folder: Path) -> Verdict:
 
 
 SECONDS = 280
-CASES = by_name(generated_pairs, union_of_events, changes_of_meaning, many_event_types, enforced_policies)
+CASES = by_name(
+    generated_pairs,
+    union_of_events,
+    changes_of_meaning,
+    many_event_types,
+    enforced_policies,
+    consumer_without_etcd,
+    version_from_another_broker,
+    python_asks_only_a_cut_off_broker,
+)

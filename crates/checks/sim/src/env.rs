@@ -31,6 +31,8 @@ pub enum Event {
     Change(Box<changes::Step>),
     Backup(Box<crate::backup::Step>),
     Lease(Box<limits_lease::Step>),
+    /// The watch of this broker's mirror delivers.
+    Mirror(usize),
     Question(Box<Question>),
     Answer(Box<Answer>),
     Work(usize, Box<Work>),

@@ -31,6 +31,7 @@ mod layout;
 mod lease;
 mod limits_lease;
 mod metadata;
+mod mirrors;
 mod network;
 mod operator;
 mod overload;

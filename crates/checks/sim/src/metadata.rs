@@ -19,6 +19,7 @@ use crate::check::ensure;
 use crate::dice::Dice;
 use crate::env::{Env, Event, Moment};
 use crate::host::{Address, Host};
+use crate::mirrors::Mirrors;
 use crate::network::{Packet, Socket};
 use crate::trace::{abridge, note};
 
@@ -91,6 +92,10 @@ pub struct Metadata {
     pub is_cold: bool,
     /// Since when cold starts have kept it from taking swaps.
     pub restarted_at: Option<Time>,
+    /// The brokers' mirrors of the schemas, if clients bring any.
+    pub mirrors: Option<Mirrors>,
+    /// How often it has restarted, perhaps with other contents.
+    pub stores_replaced: u64,
     /// How far each watch has been told.
     watches: BTreeMap<Socket, Revision>,
 }
@@ -142,6 +147,8 @@ impl Metadata {
             rehearsing: None,
             is_cold: false,
             restarted_at: None,
+            mirrors: None,
+            stores_replaced: 0,
             watches: BTreeMap::new(),
         }
     }
@@ -197,9 +204,15 @@ impl Metadata {
             "metadata runs for {host}: {}",
             abridge(&format!("{:?} -> {finding:?}", question.inquiry))
         );
-        if question.is_awaited {
-            let latency = env.network.latency();
-            env.agenda.after(latency, Event::Answer(Box::new(Answer { caller, finding })));
+        match (&mut self.mirrors, &question.inquiry) {
+            _ if !question.is_awaited => {}
+            (Some(mirrors), Inquiry::Catalogue(_, asked)) if asked.admits_a_schema() => {
+                mirrors.hold(Answer { caller, finding }, store, env.now());
+            }
+            _ => {
+                let latency = env.network.latency();
+                env.agenda.after(latency, Event::Answer(Box::new(Answer { caller, finding })));
+            }
         }
         (self.store.revision() > revision).then(|| self.on_written(env, host, question.inquiry))?
     }
@@ -276,6 +289,7 @@ impl Metadata {
             at_once(metadata_core::level::raise(&store));
         }
         self.store = store;
+        self.stores_replaced += 1;
         for socket in std::mem::take(&mut self.watches).into_keys() {
             env.close(socket);
         }

@@ -17,6 +17,7 @@ use crate::devices::Fleet;
 use crate::dice::Dice;
 use crate::drill::Drill;
 use crate::fault::{Fault, Script};
+use crate::mirrors::Mirrors;
 use crate::routing::Routing;
 use crate::scenario::Scenario;
 use crate::trace::Fingerprint;
@@ -190,6 +191,8 @@ impl Run {
         let mut world = World::new(scenario, &mut dice, self.traced);
         world.env.checker.bucket = bucket.as_ref().map(|bucket| bucket.objects.clone()).unwrap_or_default();
         world.env.bucket = bucket;
+        world.metadata.mirrors =
+            world.scenario.has_schemas.then(|| Mirrors::new(Dice::new(self.seed.rotate_left(40))));
         world.billing = billing.flatten();
         world.routing = routing.flatten();
         if world.billing.is_some() && world.env.bucket.is_some() {

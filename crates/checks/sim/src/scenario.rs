@@ -246,6 +246,11 @@ impl Scenario {
         }
     }
 
+    /// Whether the storage nodes keep their copies of the catalogue, which only a run that needs them pays for.
+    pub fn copies_catalogue(&self) -> bool {
+        self.loses_metadata()
+    }
+
     pub fn loses_metadata(&self) -> bool {
         self.faults.contains(&Fault::LoseMetadata)
     }

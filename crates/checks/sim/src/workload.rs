@@ -52,14 +52,17 @@ const TICKS: u64 = 80;
 pub struct Workload {
     dice: Dice,
     handlers: u64,
+    /// Whether consumers may bring a schema.
+    has_schemas: bool,
 }
 
 impl Workload {
     pub fn new(dice: Dice) -> Self {
-        Self { dice, handlers: 0 }
+        Self { dice, handlers: 0, has_schemas: false }
     }
 
     pub fn populate(&mut self, env: &mut Env, scenario: &Scenario) -> Vec<Client> {
+        self.has_schemas = scenario.has_schemas;
         let count = self.dice.within(1..=3);
         let mut clients: Vec<_> = (0..count).map(|number| self.client(number, env, scenario)).collect();
         for topic in 0..scenario.steady_topics().start {
@@ -292,6 +295,7 @@ impl Workload {
             may_unsubscribe: false,
             is_forgetful: false,
             is_of_feed: false,
+            shape: (self.has_schemas && dice.chance(0.6)).then(|| Shape(dice.within(0..=3))),
             habits: Habits {
                 receipt: dice.pick(&[0.0, 0.5, 1.0, 1.0]),
                 cumulative: dice.pick(&[0.0, 0.2, 1.0]),

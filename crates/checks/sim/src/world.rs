@@ -270,7 +270,10 @@ impl World {
                 Some(waiting) => waiting.push(event),
                 None => self.dispatch(event),
             }
-            self.env.checker.check_versions(&self.metadata.store);
+            if let Some(mirrors) = &self.metadata.mirrors {
+                self.env.checker.check_versions(&self.metadata.store, mirrors);
+            }
+            self.tend_mirrors();
             if addressee.is_some() && addressee == self.nemesis.bad_disk.map(Host::Storage) {
                 self.renew_budget();
             }
@@ -285,7 +288,7 @@ impl World {
             Event::Lease(step) => step.addressee(),
             Event::Change(step) => step.addressee(),
             Event::Look(look) => Some(Host::Broker(look.broker)),
-            Event::Bucket(broker) => Some(Host::Broker(*broker)),
+            Event::Bucket(broker) | Event::Mirror(broker) => Some(Host::Broker(*broker)),
             Event::Work(node, _) => Some(Host::Storage(*node)),
             _ => None,
         }
@@ -320,6 +323,7 @@ impl World {
                 Host::Metadata => self.renew_leases(),
             },
             Event::Bucket(broker) => self.brokers[broker].on_bucket(env),
+            Event::Mirror(broker) => self.advance_mirror(broker),
             Event::Start(host) => self.start(host),
             Event::Lease(step) => self.on_lease_step(*step),
             Event::Change(step) => self.on_change_step(*step),

@@ -248,6 +248,11 @@ impl Directory {
         self.members.values().find(|member| member.record.incarnation == run)
     }
 
+    /// Every broker that has a record, in the order of their names.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.members.values()
+    }
+
     /// The present run of each broker.
     pub fn incarnations(&self) -> impl Iterator<Item = ledger::Incarnation> {
         self.members.values().map(|member| member.record.incarnation)

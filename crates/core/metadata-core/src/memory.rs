@@ -108,6 +108,11 @@ impl MemoryStore {
         changes
     }
 
+    /// Every write after `revision`, up to the present.
+    pub fn events_after(&self, revision: Revision) -> Vec<Event> {
+        self.0.borrow().events_after(revision).cloned().collect()
+    }
+
     /// What a broker's watch hears after `revision`, up to the present.
     pub fn changes_after(&self, revision: Revision) -> Vec<Change> {
         feed::changes(self.0.borrow().events_after(revision)).expect("this program wrote the records")

@@ -300,6 +300,9 @@ pub enum Bug {
     /// A change of the catalogue is reported as done once one storage node has saved it.
     #[strum(props(caught_by = "a_change_is_saved_once_two_disks_in_two_racks_have_it"))]
     OneCopyOfCatalogue,
+    /// A broker admits a client's schema before its own copy of the schemas has that version.
+    #[strum(props(needs = "schemas"))]
+    AdmitBeforeMirrored,
     /// A storage node replaces its copy of the catalogue with that of a restored store.
     #[strum(props(caught_by = "the_catalogue_needs_each_of_its_rules"))]
     CopyRestoredStore,

@@ -254,7 +254,7 @@ fn lookup_response(request_id: u64, found: &Destination, must_ask_again: bool, u
 fn catalogue_response(request_id: u64, question: &Question, answer: Option<Answer>) -> Command {
     let expected = match question {
         Question::Partitions { .. } => Expected::Partitions,
-        Question::Schema { .. } => Expected::Schema,
+        Question::Schema { .. } | Question::MirroredSchema { .. } => Expected::Schema,
         Question::Admit(_) | Question::Recognise(_) => Expected::SchemaVersion,
         Question::Topics(_) | Question::Changes { .. } => Expected::Other,
     };

@@ -8,9 +8,9 @@ use ledger::protocol::Request;
 use ledger::{ClusterId, ClusterSettings, Incarnation, Now, Owner, Replication, Revision};
 use message::Body;
 use pulsar::{Clients, Input, Pulsar};
-use pulsar_wire::{Command, Connect, PartitionedMetadata, UnwatchTopics, WatchTopics};
-use records::Change;
+use pulsar_wire::{Command, Connect, GetSchema, PartitionedMetadata, UnwatchTopics, WatchTopics};
 use records::catalogue::{Answer, Question, TopicChanges};
+use records::{Change, Schema};
 
 const CLIENT: ClientId = ClientId(1);
 
@@ -62,6 +62,10 @@ impl Rig {
 
     /// It has heard nothing from the metadata store yet.
     fn starting() -> Self {
+        Self::starting_with(Connect::default())
+    }
+
+    fn starting_with(connect: Connect) -> Self {
         let replication = Replication::new(1, 1, 1).unwrap();
         let settings = ClusterSettings { id: ClusterId(1), shards: 1, replication };
         let me = Owner { name: "me".into(), incarnation: Incarnation(1) };
@@ -73,7 +77,7 @@ impl Rig {
             now: Now::default(),
         };
         rig.feed(Input::ClientOpened(CLIENT));
-        rig.send(Connect::default());
+        rig.send(connect);
         rig.port.sent.clear();
         rig
     }
@@ -99,6 +103,36 @@ impl Rig {
             namespace: namespace.into(),
             pattern: ".*".into(),
         });
+    }
+
+    fn hear(&mut self, change: Change) {
+        self.feed(Input::Cluster(lane::Input::Change(change)));
+    }
+
+    fn ask_for_schema(&mut self) {
+        self.send(GetSchema { request_id: 1, topic: "t".into(), schema_version: Some(vec![0; 8].into()) });
+    }
+
+    /// Replies to the only question, and says whom that has asked for a schema.
+    #[track_caller]
+    fn reply_about_schema(&mut self, knows: bool) -> String {
+        let questions = std::mem::take(&mut self.port.questions);
+        let (id, asked) = match &questions[..] {
+            [(id, Question::Schema { .. })] => (id, "store"),
+            [(id, Question::MirroredSchema { peer, .. })] => (id, peer.as_deref().unwrap_or("mirror")),
+            _ => panic!("{questions:?}"),
+        };
+        let schema = Schema { kind: 1, definition: Default::default(), name: "".into(), properties: vec![] };
+        self.feed(Input::Cluster(lane::Input::Catalogue(*id, knows.then_some(Answer::Schema(0, schema)))));
+        asked.into()
+    }
+
+    /// Whether the client has been given the schema, if it has had any answer.
+    fn has_schema(&mut self) -> Option<bool> {
+        self.port.sent.iter().find_map(|command| match command {
+            Command::GetSchemaResponse(response) => Some(response.schema.is_some()),
+            _ => None,
+        })
     }
 
     /// Replies to the only question, which must ask for the changes after this revision.
@@ -176,4 +210,54 @@ fn a_lane_that_has_just_started_does_not_call_a_topic_plain() {
         let Some(Command::PartitionedMetadataResponse(response)) = rig.port.sent.pop() else { panic!() };
         assert_eq!(response.error.is_none().then_some(response.partitions), told);
     }
+}
+
+#[test]
+fn a_schema_that_the_store_does_not_give_is_sought_in_the_mirror_until_somebody_has_it() {
+    let mut rig = Rig::new();
+    rig.ask_for_schema();
+    assert_eq!([false, false].map(|knows| rig.reply_about_schema(knows)), ["store", "mirror"]);
+    rig.tick();
+    assert_eq!(rig.has_schema(), None);
+    assert_eq!([false, true].map(|knows| rig.reply_about_schema(knows)), ["store", "mirror"]);
+    assert_eq!(rig.has_schema(), Some(true));
+}
+
+#[test]
+fn a_lane_that_loses_the_store_asks_each_other_broker_in_turn_once_the_level_allows() {
+    let mut rig = Rig::new();
+    for (name, http_port) in [("me", 1), ("one", 2), ("two", 3)] {
+        let record = ledger::BrokerRecord {
+            incarnation: Incarnation(http_port.into()),
+            host: name.into(),
+            port: 0,
+            lanes: 1,
+            http_port,
+            leaving: true,
+            build: "".into(),
+            rack: None,
+        };
+        rig.hear(Change::Broker(name.into(), Some(record)));
+    }
+    rig.ask_for_schema();
+    rig.port.questions.clear();
+    rig.hear(Change::Following(false));
+    assert_eq!(rig.reply_about_schema(false), "mirror");
+    rig.hear(Change::Level(ledger::Level::TWO));
+    let asked = [false, false, true].map(|knows| {
+        rig.tick();
+        rig.reply_about_schema(knows)
+    });
+    assert_eq!(asked, ["one:2", "two:3", "one:2"]);
+    assert_eq!(rig.has_schema(), Some(true));
+}
+
+#[test]
+fn a_client_that_asks_other_brokers_for_a_schema_is_not_kept_waiting() {
+    let connect =
+        Connect { client_version: "Pulsar-CPP-v4.0.1".into(), protocol_version: 20, ..Default::default() };
+    let mut rig = Rig::starting_with(connect);
+    rig.ask_for_schema();
+    assert_eq!([false, false].map(|knows| rig.reply_about_schema(knows)), ["store", "mirror"]);
+    assert_eq!(rig.has_schema(), Some(false));
 }

@@ -40,15 +40,38 @@ pub enum Question {
         /// The version that is wanted.
         version: Option<SchemaVersion>,
     },
+    /// The same, but only this broker's own copy of the schemas is asked, and never the store. It is not refused.
+    MirroredSchema {
+        /// The topic that is asked about.
+        topic: TopicPath,
+        /// The version that is wanted.
+        version: Option<SchemaVersion>,
+        /// The HTTP `host:port` of another broker, whose copy is asked if this one's lacks the version.
+        peer: Option<SmolStr>,
+    },
 }
 
 impl Question {
+    /// Whether a client will write or read messages with a schema, once this is answered.
+    pub fn admits_a_schema(&self) -> bool {
+        match self {
+            Self::Admit(admission) => admission.schema.is_some() || admission.wants_translation,
+            Self::Recognise(_) => true,
+            Self::Partitions { .. }
+            | Self::Topics(_)
+            | Self::Changes { .. }
+            | Self::Schema { .. }
+            | Self::MirroredSchema { .. } => false,
+        }
+    }
+
     /// The namespace whose share of the catalogue's time and memory this question uses.
     pub fn namespace(&self) -> &str {
         match self {
             Self::Partitions { topic, .. }
             | Self::Admit(Admission { topic, .. })
-            | Self::Schema { topic, .. } => namespace_of(topic),
+            | Self::Schema { topic, .. }
+            | Self::MirroredSchema { topic, .. } => namespace_of(topic),
             Self::Recognise(recognition) => &recognition.namespace,
             Self::Topics(selection) | Self::Changes { selection, .. } => &selection.namespace,
         }

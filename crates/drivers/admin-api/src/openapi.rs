@@ -8,7 +8,7 @@ use serde_json::{Map, Value, json};
 use crate::route::{Operation, Routes, get};
 
 /// What brokers ask of each other.
-const INTERNAL: [&str; 3] = ["owner", "owners", "limitsHeard"];
+const INTERNAL: [&str; 4] = ["owner", "owners", "limitsHeard", "mirroredSchema"];
 
 /// Adds the route that describes them.
 pub fn described(routes: Routes) -> Routes {

@@ -19,8 +19,8 @@ use topics::admin::Verb;
 use crate::api::{Answer, Api, Broker};
 use crate::failure::Failure;
 use crate::input::{Body, Query};
-use crate::path::Names;
-use crate::route::{Routes, get, post};
+use crate::path::{NAMESPACE, Names};
+use crate::route::{Routes, get, lookup, post};
 use crate::topics::Force;
 
 /// Its definition is binary, and Pulsar translates it for HTTP.
@@ -36,6 +36,7 @@ pub fn routes() -> Routes {
         .route(&at("compatibility"), post(check))
         .route(&at("schema/{version}"), get(by_version))
         .route(&at("schemas"), get(history))
+        .route(&format!("{NAMESPACE}/mirroredSchema"), lookup(mirrored))
 }
 
 async fn latest(api: Api, names: Names) -> Answer {
@@ -49,6 +50,21 @@ async fn by_version(api: Api, names: Names) -> Answer {
 async fn history(api: Api, names: Names) -> Answer {
     let all = schemas::versions(&api.store, &names.topic.path()).await?.into_iter().map(describe);
     Ok(Json(json!({ "getSchemaResponses": all.collect::<Result<Value, _>>()? })))
+}
+
+#[derive(Deserialize)]
+struct Wanted {
+    /// Its name within the namespace.
+    topic: String,
+    version: Option<SchemaVersion>,
+}
+
+/// What one broker asks of another while it cannot reach etcd.
+async fn mirrored(api: Api, names: Names, Query(wanted): Query<Wanted>) -> Result<String, Failure> {
+    let topic = format!("{}/{}", names.namespace(), wanted.topic);
+    let found = api.store.mirrored_schema(&topic, wanted.version);
+    let missing = || Failure::missing(format!("this broker has no copy of that schema of {topic}"));
+    found.as_ref().map(transport::json::encode).ok_or_else(missing)
 }
 
 #[derive(Deserialize)]
@@ -171,4 +187,14 @@ pub async fn forget_those_of_deleted_topics(broker: &dyn Broker) {
         }
         earlier = deletions::now(&store).await.ok().or(earlier);
     }
+}
+
+#[test]
+fn golden_mirrored_schema() {
+    let mut golden = golden::Golden::new(formats::NODE_API, "mirrored-schema");
+    golden.heading("A schema from another broker's mirror");
+    golden.json::<(SchemaVersion, Schema)>(transport::json::encode, |json| {
+        transport::json::decode(json).unwrap()
+    });
+    golden.check();
 }

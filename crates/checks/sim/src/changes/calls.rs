@@ -7,15 +7,17 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use control::changes::{Failure, Kind, RETRY};
-use ledger::Time;
+use ledger::{Revision, Time};
 use metadata_core::catalogue::{self, intents};
+use metadata_core::reinstate::last_change;
+use metadata_core::{at_once, copy};
 use records::intents::Call;
 use topics::admin::{Outcome, Request, RequestId};
 
-use super::task::{PATIENCE, Wish};
+use super::task::{PATIENCE, Slot, Wish};
 use crate::env::Event;
 use crate::host::Host;
-use crate::metadata::is_in_touch;
+use crate::metadata::{catalogue_of, is_in_touch};
 use crate::trace::note;
 use crate::world::World;
 
@@ -43,6 +45,8 @@ pub enum Step {
     LateCall(String, Call),
     LateRequest(Request),
     Call(usize, Host, Wish),
+    /// The author looks whether the catalogue is saved up to this revision.
+    AwaitCopies(usize, Host, Revision, Slot<()>),
     Request(RequestId, Host),
     Outcome(RequestId, Outcome),
     GiveUp(RequestId),
@@ -86,6 +90,12 @@ impl World {
         for wish in wishes {
             match wish {
                 Wish::Sleep(duration, slot) => self.answer(duration, number, author, move || slot.fill(())),
+                Wish::Saved(slot) => {
+                    let catalogue = catalogue_of(&self.metadata.store);
+                    let revision =
+                        last_change(&catalogue).map_or(Revision::ABSENT, |(_, write)| write.revision);
+                    self.send_change_step(Step::AwaitCopies(number, author, revision, slot));
+                }
                 Wish::Catalogue(..) => self.send_change_step(Step::Call(number, author, wish)),
                 Wish::Owner(topic, verb, slot) => {
                     let (request, until) = (Request { topic, verb }, self.env.now() + PATIENCE);
@@ -116,6 +126,16 @@ impl World {
                 self.hold_up(Step::LateCall(path, call));
                 let delay = self.nemesis.dice.millis(1..=2_000);
                 self.answer(delay, number, author, move || slot.fill(Err(unanswered())));
+            }
+            Step::AwaitCopies(number, ..) if !self.changes.tasks.contains_key(&number) => {}
+            Step::AwaitCopies(number, author, revision, slot) => {
+                let saved = at_once(copy::saved(&self.metadata.store, self.scenario.settings.replication));
+                if saved >= revision && is_in_touch(&self.env, author) {
+                    return self.answer(Duration::ZERO, number, author, move || slot.fill(()));
+                }
+                self.env
+                    .agenda
+                    .after(RETRY, Event::Change(Box::new(Step::AwaitCopies(number, author, revision, slot))));
             }
             Step::Call(..) => unreachable!("only the catalogue's calls travel so"),
             Step::LateCall(path, call) => {

@@ -157,7 +157,10 @@ impl World {
         changes.clock += 1;
         changes.history.push(Record { change, began: changes.clock, ended: None });
         let incarnation = self.brokers[broker].process().expect("the broker runs").incarnation;
-        changes.tasks.insert(number, Task::new(number, broker, incarnation, change, changes.audit.clone()));
+        // Only the numbers of schemas show whether a lost store has undone a change that was confirmed.
+        let awaits_copies = self.scenario.has_schemas && self.scenario.copies_catalogue();
+        let task = Task::new(number, broker, incarnation, change, changes.audit.clone(), awaits_copies);
+        changes.tasks.insert(number, task);
         self.advance_change(number);
         number
     }

@@ -31,6 +31,8 @@ pub enum Wish {
     Catalogue(String, Call, Slot<Result<Reply, Failure>>),
     Owner(TopicName, Verb, Slot<Result<Outcome, Failure>>),
     Sleep(Duration, Slot<()>),
+    /// To hear when the catalogue's present state is saved, as the admin API does before it answers.
+    Saved(Slot<()>),
 }
 
 pub struct Slot<T>(Arc<Mutex<(Option<T>, Waker)>>);
@@ -51,11 +53,18 @@ impl Task {
         incarnation: Incarnation,
         change: Change,
         audit: Audit,
+        awaits_copies: bool,
     ) -> Self {
         let is_alone = change == Change::Janitor;
         let desk = Arc::new(Desk { is_alone, next_id: ((number as u64) << 32).into(), ..Desk::default() });
         let own = desk.clone();
-        let machine = Box::pin(async move { change.make(Author(&*own), audit).await });
+        let machine = Box::pin(async move {
+            change.make(Author(&*own), audit).await?;
+            if awaits_copies {
+                own.wish(Wish::Saved).await;
+            }
+            Ok(())
+        });
         Self { broker, incarnation, is_alone, desk, machine }
     }
 

@@ -35,10 +35,10 @@ impl Checker {
             );
             return;
         }
-        if self.take_feeds_answer(socket, command, body) {
+        let line = Line { broker, socket };
+        if self.take_feeds_answer(line, command, body) {
             return;
         }
-        let line = Line { broker, socket };
         let shard = self.topic_in(socket, command).map(|topic| self.topics[topic].shard);
         if let Some(shard) = shard {
             self.check_history(broker, shard, command);
@@ -74,7 +74,7 @@ impl Checker {
         {
             let id = message.message_id;
             self.check_id(index, id, body);
-            self.note_version(None, body);
+            self.note_version(line, message.consumer_id, None, body);
             let topic = &mut self.topics[index];
             topic.highest_delivered = topic.highest_delivered.max((id.ledger, id.entry));
             if topic.is_forgotten

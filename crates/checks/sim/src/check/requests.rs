@@ -17,6 +17,7 @@ impl Checker {
             return self.refused_acks.observe(socket, &frame.command);
         }
         let now = self.step();
+        self.versions_named.on_request(socket, &frame.command);
         if self.feed.take_request(socket, &frame.command) {
             return;
         }

@@ -12,6 +12,7 @@ use pulsar_wire::{
 };
 
 use super::{Kind, Session, Wish};
+use crate::check::Shape;
 use crate::check::{DRAWN_NAME, ensure, is_early_chunk, position_of};
 use crate::env::Env;
 
@@ -33,6 +34,8 @@ pub struct ConsumerPlan {
     pub is_forgetful: bool,
     /// It reads a partition of the feed, and `topic` means nothing.
     pub is_of_feed: bool,
+    /// The schema with which it reads.
+    pub shape: Option<Shape>,
     pub habits: Habits,
 }
 
@@ -179,6 +182,7 @@ impl Consumer {
             consumer_epoch: Some(self.epoch),
             priority_level: self.plan.priority,
             key_shared: self.plan.keys.clone(),
+            schema: self.plan.shape.map(Shape::schema),
             ..Default::default()
         };
         request.into()

@@ -62,7 +62,8 @@ impl World {
     /// The node brings its copy of the catalogue up to date.
     pub fn keep_catalogue(&mut self, node: usize) {
         let store = &self.metadata.store;
-        let Some(seat) = self.storage[node].seat().filter(|_| self.scenario.loses_metadata()).cloned() else {
+        let Some(seat) = self.storage[node].seat().filter(|_| self.scenario.copies_catalogue()).cloned()
+        else {
             return;
         };
         let Some(version) = if_known(roll_call::version(store)) else { return };
@@ -104,16 +105,6 @@ impl World {
         let is_promised = members >= replication.ack_quorum() && saved_up_to != Revision::ABSENT;
         (is_promised && self.nemesis.rebuilding.saved.is_none()).then_some(())?;
         let mut saved = catalogue_of(store);
-        let is_schema = |key: &str| {
-            [metadata_core::key::SCHEMAS, metadata_core::key::SCHEMA_INDEXES, metadata_core::key::FEEDS]
-                .iter()
-                .any(|it| key.starts_with(it))
-        };
-        // A real broker tells no schema's version before that and any feed that it counts by are saved, and a simulated one does not wait.
-        let is_behind = saved.iter().any(|(key, write)| is_schema(key) && write.revision > saved_up_to);
-        if self.scenario.has_schemas && is_behind {
-            return None;
-        }
         note!(self.env, "THE STORE IS LOST, saved up to {saved_up_to}");
         saved.retain(|key, write| copy::is_catalogue(key) && write.revision <= saved_up_to);
         self.nemesis.rebuilding.saved = Some(saved);

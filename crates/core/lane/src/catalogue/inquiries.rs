@@ -26,9 +26,17 @@ const PROPERTY_OVERHEAD: usize = size_of::<(String, String)>();
 pub struct Inquiry<A> {
     pub asker: A,
     pub question: Question,
+    /// Whether this attempt at a schema goes to the broker's mirror, and not to the store.
+    pub is_for_mirror: bool,
     /// The client to which the answer goes, if that may be large.
     reader: Option<ClientId>,
     _charge: Charge,
+}
+
+impl<A> Inquiry<A> {
+    pub fn for_mirror(self) -> Self {
+        Self { is_for_mirror: true, ..self }
+    }
 }
 
 /// One client's questions with large answers.
@@ -78,7 +86,7 @@ impl<A> Inquiries<A> {
             Some(client) => &mut self.readers.entry(client).or_insert_with(no_reads).waiting,
             None => &mut self.unsent,
         };
-        queue.push_back(Inquiry { asker, question, reader, _charge: charge });
+        queue.push_back(Inquiry { asker, question, is_for_mirror: false, reader, _charge: charge });
         Ok(())
     }
 
@@ -105,7 +113,7 @@ impl<A> Inquiries<A> {
     /// Keeps a read until [`Self::ask_again`], or drops it if its client has gone.
     pub fn put_off(&mut self, inquiry: Inquiry<A>) {
         if inquiry.reader.is_some_and(|client| self.readers.contains_key(&client)) {
-            self.put_off.push(inquiry);
+            self.put_off.push(Inquiry { is_for_mirror: false, ..inquiry });
         }
     }
 
@@ -122,11 +130,23 @@ impl<A> Inquiries<A> {
         self.in_flight.insert(id, inquiry);
     }
 
-    /// Stops waiting for the answers about partitions, and queues those questions again.
-    pub fn recall_partitions(&mut self) {
-        let recalled =
-            self.in_flight.extract_if(.., |_, it| matches!(it.question, Question::Partitions { .. }));
+    /// Stops waiting for the answers about partitions and schemas, and queues those questions again.
+    pub fn recall_what_memory_may_answer(&mut self) {
+        let recalled = self.in_flight.extract_if(.., |_, it| {
+            matches!(it.question, Question::Partitions { .. } | Question::Schema { .. })
+        });
         self.unsent.extend(recalled.map(|(_, inquiry)| inquiry));
+    }
+
+    /// Queues the request for a schema again that the store has left unanswered, this time for the mirror. Returns false
+    /// if this reply is to any other question.
+    pub fn turn_to_mirror(&mut self, id: MetaId) -> bool {
+        let is_due = |it: &Inquiry<A>| matches!(it.question, Question::Schema { .. }) && !it.is_for_mirror;
+        let Some((_, inquiry)) = self.in_flight.extract_if(id..=id, |_, it| is_due(it)).next() else {
+            return false;
+        };
+        self.unsent.push_back(inquiry.for_mirror());
+        true
     }
 
     /// Puts off the read that has had this reply, if it `may_wait`. Returns whether it did.
@@ -164,7 +184,9 @@ impl<A> Inquiries<A> {
 
 fn bytes_of(question: &Question) -> usize {
     match question {
-        Question::Partitions { topic, .. } | Question::Schema { topic, .. } => topic.len(),
+        Question::Partitions { topic, .. }
+        | Question::Schema { topic, .. }
+        | Question::MirroredSchema { topic, .. } => topic.len(),
         Question::Admit(admission) => {
             let schema = admission.schema.as_ref().map(|(schema, _)| schema);
             // The lane, its list of admissions and the catalogue each have a copy of the properties.
@@ -222,13 +244,16 @@ mod tests {
     }
 
     #[test]
-    fn only_questions_about_partitions_are_recalled_and_their_late_answers_are_dropped() {
+    fn only_questions_about_partitions_and_schemas_are_recalled_and_their_late_answers_are_dropped() {
         let mut inquiries = Inquiries::new(BYTES);
-        inquiries.push(0, question("a/a"), None).unwrap();
+        inquiries
+            .push(0, Question::Admit(records::catalogue::Admission::plain("a/a/t".into())), None)
+            .unwrap();
         inquiries.push(1, Question::Partitions { topic: "a/a/t".into(), may_create: true }, None).unwrap();
+        inquiries.push(2, question("a/a"), None).unwrap();
         ask_all(&mut inquiries);
-        inquiries.recall_partitions();
-        assert!(inquiries.next().is_some_and(|inquiry| inquiry.asker == 1) && inquiries.next().is_none());
+        inquiries.recall_what_memory_may_answer();
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| Some(inquiries.next()?.asker))), [1, 2]);
         assert!(inquiries.answered(MetaId(1)).is_none() && inquiries.answered(MetaId(0)).is_some());
     }
 

@@ -4,6 +4,9 @@
 //! asked. While it does not answer, partitions are given as last seen, so that clients can still reach the topics
 //! that exist. A lane that cannot know that it has heard of every growth gives none. A list of topics cannot be
 //! given from memory, so it waits for the store, unless its client would rather ask another broker.
+//!
+//! A schema that the store does not give comes from the broker's mirror of all schemas, or else from another broker's. If
+//! none has it, that question waits too, since some clients never repeat it.
 
 mod bookmarks;
 mod head_starts;
@@ -15,9 +18,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::meta::MetaId;
-use ledger::{ShardId, Time};
+use ledger::{Level, ShardId, Time};
 use records::catalogue::{Admission, Answer, Question};
 use records::{SchemaVersion, TopicPath};
+use smol_str::{SmolStr, format_smolstr};
 use topics::ClientId;
 
 use self::bookmarks::Bookmarks;
@@ -60,6 +64,8 @@ pub struct Catalogue {
     was_following: bool,
     /// Whether it ever was. Until then it has not seen the partitioned topics, and says nothing from memory.
     has_followed: bool,
+    /// How often another broker has been named as the next to ask for a schema.
+    peers_named: usize,
     /// Whether it has the lease of the limits, which covers growths too. Set it before anything that may respond.
     pub is_current: bool,
     pub recognitions: Recognitions,
@@ -92,6 +98,7 @@ impl Catalogue {
             next_admission: AdmissionId(0),
             was_following: false,
             has_followed: false,
+            peers_named: 0,
             is_current: false,
             recognitions: Recognitions::default(),
             watchers: Watchers::new(WATCHERS_MAX),
@@ -114,7 +121,7 @@ impl Catalogue {
         };
     }
 
-    /// Queues a client's question. If it is for a list, it may wait `until` then for the metadata store.
+    /// Queues a client's question. If it is for a list or a schema, it may wait `until` then for an answer.
     pub fn ask(
         &mut self,
         client: ClientId,
@@ -123,8 +130,8 @@ impl Catalogue {
         until: Option<Time>,
         out: &mut impl Protocol,
     ) {
-        let until = until.filter(|_| matches!(question, Question::Topics(_)));
         let has_large_answer = matches!(question, Question::Topics(_) | Question::Schema { .. });
+        let until = until.filter(|_| has_large_answer);
         match self.inquiries.push(
             Asker::Client { client, request_id, until },
             question,
@@ -186,10 +193,21 @@ impl Catalogue {
         self.has_followed |= is_following;
         if std::mem::replace(&mut self.was_following, is_following) && !is_following {
             // In the catalogue's queue they would wait for each timeout ahead of them, and keep clients from attaching.
-            self.inquiries.recall_partitions();
+            self.inquiries.recall_what_memory_may_answer();
         }
         let has_lost_store = self.has_lost_store();
         while let Some(inquiry) = self.inquiries.next() {
+            if let Question::Schema { topic, version } = &inquiry.question
+                && (has_lost_store || inquiry.is_for_mirror)
+            {
+                let (id, peer) = (MetaId(cluster.env.fresh_id()), self.next_peer(cluster));
+                out.peers().catalogue(
+                    id,
+                    Question::MirroredSchema { topic: topic.clone(), version: *version, peer },
+                );
+                self.inquiries.asked(id, inquiry.for_mirror());
+                continue;
+            }
             match inquiry.asker {
                 asker if has_lost_store && asker.may_wait(cluster.env.now.time) => {
                     self.inquiries.put_off(inquiry)
@@ -215,7 +233,9 @@ impl Catalogue {
         cluster: &mut Cluster,
         out: &mut impl Protocol,
     ) -> Option<ForAttaches> {
-        if answer.is_none() && self.inquiries.put_off_if(id, |asker| asker.may_wait(cluster.env.now.time)) {
+        let may_wait = |asker: &Asker| asker.may_wait(cluster.env.now.time);
+        if answer.is_none() && (self.inquiries.turn_to_mirror(id) || self.inquiries.put_off_if(id, may_wait))
+        {
             return None;
         }
         match self.inquiries.answered(id) {
@@ -258,6 +278,15 @@ impl Catalogue {
         self.inquiries.check_invariants();
     }
 
+    /// The other brokers take turns. Nearly all have any schema, and a question that waits comes to each in the end.
+    fn next_peer(&mut self, cluster: &Cluster) -> Option<SmolStr> {
+        let directory = &cluster.directory;
+        let others = || directory.members().filter(|member| member.name != directory.me().name);
+        self.peers_named += 1;
+        let peer = &others().nth(self.peers_named.checked_rem(others().count())?)?.record;
+        (cluster.env.level >= Level::TWO).then(|| format_smolstr!("{}:{}", peer.host, peer.http_port))
+    }
+
     fn respond(
         &mut self,
         client: ClientId,
@@ -292,7 +321,8 @@ impl Catalogue {
             | Question::Recognise(_)
             | Question::Topics(_)
             | Question::Changes { .. }
-            | Question::Schema { .. } => None,
+            | Question::Schema { .. }
+            | Question::MirroredSchema { .. } => None,
         }
     }
 }

@@ -174,7 +174,7 @@ impl Lane {
     /// Asks the catalogue. The answer is a [`Response::Catalogue`](crate::Response::Catalogue).
     pub fn ask(&mut self, client: ClientId, request_id: u64, question: Question, out: &mut impl Protocol) {
         self.review_catalogue_lease();
-        let asks_again = self.shards.shared.connections.client(client).asks_again_for_a_list();
+        let asks_again = self.shards.shared.connections.client(client).repeats(&question);
         let until = (!asks_again).then(|| self.hold_until());
         self.catalogue.ask(client, request_id, question, until, out);
     }

@@ -18,6 +18,9 @@ pub async fn answer(store: &impl CatalogueStore, question: Question) -> Result<A
         Question::Changes { selection, after } => {
             listing::changes(store, &selection, after).await.map(Answer::Changes)
         }
+        Question::MirroredSchema { .. } => {
+            return Err(Error::Unknown("only a mirror is asked for that".into()));
+        }
         Question::Schema { topic, version } => schemas::get(store, &topic, version)
             .await
             .map(|(version, schema)| Answer::Schema(version, schema)),

@@ -15,6 +15,7 @@ pub mod grants;
 pub mod growths;
 pub mod intents;
 pub mod listing;
+pub mod mirror;
 pub mod namespaces;
 pub mod quota;
 pub mod schemas;

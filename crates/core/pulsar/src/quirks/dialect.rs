@@ -85,6 +85,7 @@ impl Dialect {
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
                 asks_before_attaching: true,
+                asks_again_for_a_schema: true,
                 counts_acked_messages: true,
                 shares_size_max: true,
                 keeps_permit_of_start: true,

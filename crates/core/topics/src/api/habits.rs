@@ -100,6 +100,8 @@ pub struct Habits {
     pub ignores_eviction: bool,
     /// If a list of topics is refused for now, it asks again by itself, and at another broker if it knows one.
     pub asks_again_for_a_list: bool,
+    /// It does the same if a schema is refused for now.
+    pub asks_again_for_a_schema: bool,
     /// It has one producer at a time, each for another caller.
     pub serves_callers_in_turn: bool,
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use ledger::meta::LimitsVersion;
 use ledger::{ClusterId, ClusterSettings, DiskId, Revision, RollCallId, StorageRecord};
+use metadata_core::catalogue::mirror::Mirror;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::batch::Batch;
@@ -53,6 +54,8 @@ pub(super) struct Shared {
     has_written: AtomicBool,
     /// The revision of its latest write to the catalogue.
     catalogue_written: AtomicU64,
+    /// The same of the records that a [`Mirror`] keeps.
+    schemas_written: AtomicU64,
     curfew: Curfew,
     /// Since when the catalogue has been found closed.
     curfew_since: Mutex<Option<Instant>>,
@@ -93,6 +96,7 @@ impl Client {
             transactions: 0.into(),
             has_written: AtomicBool::new(false),
             catalogue_written: 0.into(),
+            schemas_written: 0.into(),
             curfew: Curfew::default(),
             curfew_since: Mutex::default(),
         });
@@ -112,6 +116,11 @@ impl Client {
     /// The revision that the [copies](super::Copies) must cover for all of its writes to the catalogue to be saved.
     pub fn catalogue_written(&self) -> Revision {
         Revision(self.shared.catalogue_written.load(Ordering::Relaxed))
+    }
+
+    /// The revision that a [`Mirror`] must reach to have all of its writes.
+    pub(crate) fn schemas_written(&self) -> Revision {
+        Revision(self.shared.schemas_written.load(Ordering::Relaxed))
     }
 
     /// The store's present revision.
@@ -210,10 +219,15 @@ impl Store for Client {
             return Queues(self).transact(txn).await;
         }
         let changes_catalogue = crate::copy::make_noticeable(&mut txn);
+        // A deletion of what is absent makes no event, for which a mirror would then wait in vain.
+        let puts_schemas = txn.then.iter().any(|op| matches!(op, Op::Put { key, .. } if Mirror::keeps(key)));
         let outcome = self.shared.curfew.transact(&Queues(self), txn, || self.shared.await_curfew()).await?;
         *self.shared.curfew_since.lock().expect("a panic ends the process") = None;
         if changes_catalogue && outcome.guards_held {
             self.shared.catalogue_written.fetch_max(outcome.revision.0, Ordering::Relaxed);
+        }
+        if puts_schemas && outcome.guards_held {
+            self.shared.schemas_written.fetch_max(outcome.revision.0, Ordering::Relaxed);
         }
         Ok(outcome)
     }

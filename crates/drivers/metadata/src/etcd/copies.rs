@@ -6,13 +6,12 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 
 use ledger::catalogue_copy::{Saved, Version, Write, saved_up_to};
-use ledger::roll_call::RollCall;
 use ledger::{NodeName, Revision, StorageRecord};
 use tokio::sync::watch;
 
 use super::Client;
 use super::client::Backend;
-use super::tail::{self, Tail};
+use super::tail::Tail;
 use crate::feed::Event;
 use crate::{Error, Record, copy, key};
 
@@ -53,6 +52,11 @@ impl Copies {
             });
         }
         Self { saved: receiver }
+    }
+
+    /// The revision up to which the catalogue is known to be saved.
+    pub fn saved(&self) -> Revision {
+        self.saved.borrow().unwrap_or(Revision::ABSENT)
     }
 
     /// Returns once the write at this revision would outlive etcd.
@@ -126,17 +130,12 @@ impl Tail {
             let mut writes = Vec::new();
             for event in events.into_iter().filter(|event| copy::is_copied(event.key())) {
                 writes.push(match event {
-                    Event::Put(item)
-                        if item.key == key::ROLL_CALL && item.decode::<RollCall>()?.id != roll_call =>
-                    {
-                        return Err(tail::restarted());
-                    }
                     Event::Put(item) => copy::write_of(item)?,
                     Event::Deleted(key) => (key, Write { revision, value: None }),
                 });
             }
             deliver(writes, Version { roll_call, revision })
         };
-        self.follow(key::ROOT, translate).await
+        self.follow_within_roll_call(key::ROOT..=key::ROOT, translate).await
     }
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod adviser;
+mod as_of;
 mod batch;
 mod client;
 mod copies;
@@ -13,6 +14,7 @@ mod watch;
 mod wire;
 
 pub use adviser::Adviser;
+pub(crate) use as_of::AsOf;
 pub use client::Client;
 pub use copies::Copies;
 pub use endpoints::Endpoints;

@@ -3,15 +3,17 @@
 //! It never follows from one history into another. So it ends at a cold start, after which the store may be a restored one.
 
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 
 use ledger::catalogue_copy::Version;
+use ledger::roll_call::RollCall;
 use ledger::{Revision, RollCallId};
 
 use super::client::Backend;
 use super::{Client, Endpoints, watch};
 use crate::embedded::Commits;
 use crate::feed::Event;
-use crate::{Error, roll_call};
+use crate::{Error, key, roll_call};
 
 /// A place in the store's history, from which the later writes can be read until they are compacted.
 pub(crate) struct Tail {
@@ -51,22 +53,26 @@ impl Tail {
         self.position
     }
 
-    /// Delivers every later write under `prefix`, in order, each time with the revision that it has reached. A
+    /// Delivers every later write under the `prefixes` and between them, in order, each time with the revision that it has reached. A
     /// watch that breaks is resumed. It fails once the store has forgotten what comes next.
     pub async fn follow(
         mut self,
-        prefix: &str,
+        prefixes: RangeInclusive<&str>,
         mut deliver: impl FnMut(Revision, Vec<Event>) -> Result<(), Error>,
     ) -> Result<Infallible, Error> {
         let client = self.client.clone();
         let Backend::Etcd(endpoints) = &client.shared.backend else {
-            return relay_commits(self.commits.expect("an embedded store's tail has them"), prefix, deliver)
-                .await;
+            return relay_commits(
+                self.commits.expect("an embedded store's tail has them"),
+                &prefixes,
+                deliver,
+            )
+            .await;
         };
         loop {
             let attempt = endpoints.attempt();
             tokio::select! {
-                outcome = self.relay(endpoints, prefix, &mut deliver) => outcome?,
+                outcome = self.relay(endpoints, &prefixes, &mut deliver) => outcome?,
                 fatal = client.probe(watch::PROBE_EVERY) => return Err(fatal.into()),
                 () = endpoints.given_up(attempt) => {}
             }
@@ -74,14 +80,36 @@ impl Tail {
         }
     }
 
+    /// The same, but it also fails at the start of another roll call, during which the catalogue may be replaced.
+    pub async fn follow_within_roll_call(
+        self,
+        prefixes: RangeInclusive<&str>,
+        mut deliver: impl FnMut(Revision, Vec<Event>) -> Result<(), Error>,
+    ) -> Result<Infallible, Error> {
+        assert!(prefixes.contains(&key::ROLL_CALL) || key::ROLL_CALL.starts_with(prefixes.end()));
+        let roll_call = self.roll_call;
+        let check = |revision, events: Vec<Event>| {
+            for event in &events {
+                if let Event::Put(item) = event
+                    && item.key == key::ROLL_CALL
+                    && item.decode::<RollCall>()?.id != roll_call
+                {
+                    return Err(restarted());
+                }
+            }
+            deliver(revision, events)
+        };
+        self.follow(prefixes, check).await
+    }
+
     /// Returns when the watch breaks and can be resumed.
     async fn relay(
         &mut self,
         endpoints: &Endpoints,
-        prefix: &str,
+        prefixes: &RangeInclusive<&str>,
         deliver: &mut impl FnMut(Revision, Vec<Event>) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let Ok(mut stream) = endpoints.watch(prefix.to_owned(), self.position).await else { return Ok(()) };
+        let Ok(mut stream) = endpoints.watch(prefixes, self.position).await else { return Ok(()) };
         // This comes second, or the store could be restored between the two.
         match self.is_same_history(endpoints).await {
             Ok(true) => {}
@@ -117,18 +145,19 @@ impl Tail {
     }
 }
 
-pub(super) fn restarted() -> Error {
+fn restarted() -> Error {
     Error::Unknown("it has restarted, perhaps from a backup".into())
 }
 
 async fn relay_commits(
     mut commits: Commits,
-    prefix: &str,
+    prefixes: &RangeInclusive<&str>,
     mut deliver: impl FnMut(Revision, Vec<Event>) -> Result<(), Error>,
 ) -> Result<Infallible, Error> {
     loop {
         let (revision, commit) = commits.recv().await.map_err(|error| Error::Unknown(error.to_string()))?;
-        let events: Vec<_> = commit.iter().filter(|event| event.key().starts_with(prefix)).cloned().collect();
+        let is_watched = |key: &str| prefixes.contains(&key) || key.starts_with(prefixes.end());
+        let events: Vec<_> = commit.iter().filter(|event| is_watched(event.key())).cloned().collect();
         if !events.is_empty() {
             deliver(revision, events)?;
         }

@@ -81,8 +81,7 @@ pub fn op(op: &Op) -> TxnOp {
         Op::Get(key) => TxnOp::get(key.as_str(), Some(read_options())),
         Op::List(prefix) => TxnOp::get(prefix.as_str(), Some(read_options().with_prefix())),
         Op::Page { prefix, from, limit } => {
-            let options = read_options().with_range(end_of(prefix)).with_limit(*limit as i64);
-            TxnOp::get(from.max(prefix).as_str(), Some(options))
+            TxnOp::get(from.max(prefix).as_str(), Some(page_options(prefix, *limit)))
         }
         Op::Put { key, value, lease } => TxnOp::put(
             key.as_str(),
@@ -93,8 +92,12 @@ pub fn op(op: &Op) -> TxnOp {
     }
 }
 
+pub fn page_options(prefix: &str, limit: usize) -> GetOptions {
+    read_options().with_range(end_of(prefix)).with_limit(limit as i64)
+}
+
 /// A key after all those under a prefix, and before any other. Keys are UTF-8, which has no byte 255.
-fn end_of(prefix: &str) -> Vec<u8> {
+pub fn end_of(prefix: &str) -> Vec<u8> {
     [prefix.as_bytes(), &[u8::MAX]].concat()
 }
 

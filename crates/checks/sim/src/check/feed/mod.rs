@@ -11,6 +11,7 @@ use pulsar_wire::{Command, Message, MessageId, SubType};
 use records::partitions::partition_of;
 
 use self::log::{Item, PartitionLog};
+use super::answers::Line;
 use super::ids::entry_of;
 use super::{Checker, Label, Step, ensure, is_early_chunk, violated};
 use crate::network::Socket;
@@ -110,7 +111,7 @@ impl Checker {
     /// Returns whether the answer is for a client of the feed.
     pub(super) fn take_feeds_answer(
         &mut self,
-        socket: Socket,
+        line @ Line { socket, .. }: Line,
         command: &Command,
         body: Option<&Body>,
     ) -> bool {
@@ -118,7 +119,9 @@ impl Checker {
             return false;
         }
         match command {
-            Command::Message(message) => self.on_feed_delivery(message, body.expect("a delivery has a body")),
+            Command::Message(message) => {
+                self.on_feed_delivery(line, message, body.expect("a delivery has a body"))
+            }
             Command::Success(success) => {
                 let key = self.feed.asked.remove(&(socket, success.request_id));
                 if let Some(subscription) = key.and_then(|key| self.feed.subscriptions.get_mut(&key)) {
@@ -143,7 +146,7 @@ impl Checker {
         self.feed.partitions[partition].expose(&mut self.ledgers, position)
     }
 
-    fn on_feed_delivery(&mut self, message: &Message, body: &Body) {
+    fn on_feed_delivery(&mut self, line: Line, message: &Message, body: &Body) {
         probe::reached("feed: a message is delivered");
         let (key, id) = (self.feed.consumers[&message.consumer_id].clone(), message.message_id);
         let (Some(label), Ok(shown)) = (Label::of(&body.bytes), body.metadata()) else {
@@ -154,7 +157,7 @@ impl Checker {
         else {
             violated!(RightAnswer, "the feed shows a message of {source} with {shown:?}")
         };
-        self.note_version(Some(FEED), body);
+        self.note_version(line, message.consumer_id, Some(FEED), body);
         // An early chunk may have a stand-in for its id.
         if is_early_chunk(&shown) || !self.knows_feed_in(key.0) {
             return;

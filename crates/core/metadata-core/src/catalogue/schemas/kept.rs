@@ -36,6 +36,11 @@ impl Kept {
     pub async fn own_of(store: &impl Store, topic: &str) -> Result<Self, Failure> {
         let Some((parent, _)) = partition_of(topic) else { return Self::read(store, topic).await };
         if !may_name_partition(topic) {
+            // A broker's mirror has the indexes, but not the list of topics.
+            let own = Self::read(store, topic).await?;
+            if own.revision != Revision::ABSENT {
+                return Ok(own);
+            }
             // An earlier version made such a topic without an index, and wrote its messages under its namesake's.
             let is_listed = store.get::<u32>(key::topic(topic)).await?.is_some();
             let own = Self::read(store, topic).await?;

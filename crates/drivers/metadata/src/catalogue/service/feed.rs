@@ -165,7 +165,8 @@ async fn follow(service: &Resources, namespace: &str, feed: &Feed) -> Result<(),
         });
         Ok(())
     };
-    let Err(error) = tail.follow(&key::topic(&scope), deliver).await;
+    let prefix = key::topic(&scope);
+    let Err(error) = tail.follow(&*prefix..=&*prefix, deliver).await;
     Err(error.into())
 }
 

@@ -10,6 +10,7 @@ mod committer;
 mod feed;
 mod gate;
 mod limits;
+mod mirroring;
 mod resources;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,21 +20,24 @@ use std::time::Duration;
 use ledger::{ClusterSettings, Revision};
 use records::catalogue::{Answer, Question, Selection};
 use records::listing::Recent;
+use records::{Schema, SchemaVersion};
 use smol_str::SmolStr;
 
 use self::committer::Committers;
 use self::feed::Feeds;
 pub use self::gate::Pass;
 pub use self::limits::Limits;
+use self::mirroring::Mirroring;
 use self::resources::Resources;
 pub use self::resources::Work;
 use super::listing::is_long;
+use super::mirror::Mirror;
 use super::usage::Change;
 use super::{CatalogueStore, Failure};
-use crate::kv::{Op, Outcome, Store, Txn};
+use crate::kv::{Item, Op, Outcome, Store, Txn};
 use crate::{Client, Copies, Error, Membership, copy, key};
 
-/// How long an answer to a lane waits for the storage nodes' copies. The lane then takes it as unanswered.
+/// How long an answer to a lane waits for the storage nodes' copies and for the mirror. The lane then takes it as unanswered.
 const SAVING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A handle on a broker's catalogue, which any thread may use.
@@ -43,6 +47,7 @@ pub struct Service {
     committers: Committers,
     feeds: Feeds,
     copies: Copies,
+    mirroring: Mirroring,
 }
 
 /// The catalogue's store as one namespace may use it.
@@ -54,6 +59,8 @@ pub struct Share {
     kept: Option<Arc<OnceLock<Arc<Pass>>>>,
     /// The newest write to the catalogue that it has made or read.
     rests_on: Arc<AtomicU64>,
+    /// The same of the records that the mirror keeps.
+    schemas_rest_on: Arc<AtomicU64>,
     /// Asked before each write.
     is_abandoned: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
@@ -67,10 +74,10 @@ pub struct Room {
 impl Service {
     /// Serves on the present runtime, which should have no other work, as `client` should have no other user.
     pub fn new(client: Client, limits: Limits) -> Self {
-        let copies = Copies::follow(&client);
+        let (copies, mirroring) = (Copies::follow(&client), Mirroring::start(&client));
         let resources = Arc::new(Resources::new(client, limits));
         tokio::spawn(Arc::clone(&resources).measure_store());
-        Self { resources, committers: Committers::default(), feeds: Feeds::default(), copies }
+        Self { resources, committers: Committers::default(), feeds: Feeds::default(), copies, mirroring }
     }
 
     /// Says which broker this is, so that the owners of new topics can learn of its watchers.
@@ -85,6 +92,7 @@ impl Service {
             namespace: namespace.into(),
             kept: None,
             rests_on: Arc::default(),
+            schemas_rest_on: Arc::default(),
             is_abandoned: None,
         }
     }
@@ -95,6 +103,16 @@ impl Service {
         let kept = Arc::new(OnceLock::new());
         let share = Share { kept: Some(Arc::clone(&kept)), ..self.share(question.namespace()) };
         self.resources.runtime.spawn(async move {
+            let Service { mirroring, copies, .. } = &share.service;
+            if let Some(answer) = mirroring.read(|mirror| mirror.answer(&question, copies.saved())) {
+                return reply(Some(answer), Room::default());
+            }
+            if let Question::MirroredSchema { .. } = question {
+                // The namespace's other questions may all be waiting for the store.
+                let _pass = share.enter(Work::Lookup).await;
+                return reply(Box::pin(mirroring::ask_peer(&question)).await, Room::default());
+            }
+            let admits_a_schema = question.admits_a_schema();
             // A watcher waits for news first, so a list takes its pass only when it is gathered.
             let is_list = matches!(question, Question::Topics(_) | Question::Changes { .. });
             let pass = if is_list { None } else { Some(share.enter(Work::Question).await) };
@@ -102,7 +120,13 @@ impl Service {
             let answer = Box::pin(super::answer(&share, question)).await;
             let mut answer = answer.inspect_err(|error| share.service.client().report(error)).ok();
             drop(pass);
-            if !is_list && tokio::time::timeout(SAVING_PATIENCE, share.saved()).await.is_err() {
+            let is_safe = async {
+                share.saved().await;
+                if admits_a_schema {
+                    mirroring.cover(Revision(share.schemas_rest_on.load(Ordering::Relaxed))).await;
+                }
+            };
+            if !is_list && tokio::time::timeout(SAVING_PATIENCE, is_safe).await.is_err() {
                 answer = None;
             }
             let room = Room { _pass: kept.get().filter(|_| answer.as_ref().is_some_and(is_long)).cloned() };
@@ -137,8 +161,28 @@ impl Share {
         self.service.copies.cover(Revision(self.rests_on.load(Ordering::Relaxed))).await;
     }
 
-    fn rest_on(&self, revision: Revision) {
-        self.rests_on.fetch_max(revision.0, Ordering::Relaxed);
+    /// A schema from this broker's mirror, for another broker that lacks it.
+    pub fn mirrored_schema(
+        &self,
+        topic: &str,
+        version: Option<SchemaVersion>,
+    ) -> Option<(SchemaVersion, Schema)> {
+        self.service.mirroring.read(|mirror| mirror.schema(topic, version, self.service.copies.saved()))
+    }
+
+    /// Notes the records that it has read, and that it may have made the client's latest writes.
+    fn rest_on<'a>(&self, read: impl Iterator<Item = &'a Item>, has_written: bool) {
+        let client = self.service.client();
+        for item in read.filter(|item| copy::is_kept(&item.key)) {
+            self.rests_on.fetch_max(item.revision.0, Ordering::Relaxed);
+            if Mirror::keeps(&item.key) {
+                self.schemas_rest_on.fetch_max(item.revision.0, Ordering::Relaxed);
+            }
+        }
+        if has_written {
+            self.rests_on.fetch_max(client.catalogue_written().0, Ordering::Relaxed);
+            self.schemas_rest_on.fetch_max(client.schemas_written().0, Ordering::Relaxed);
+        }
     }
 
     fn check_wanted(&self) -> Result<(), Error> {
@@ -162,13 +206,10 @@ impl Store for Share {
             txn.otherwise.insert(0, Op::Get(key::CATALOGUE_TOUCHED.into()));
         }
         let mut outcome = client.transact(txn).await?;
+        self.rest_on(outcome.reads.iter().flatten(), writes);
         if reads {
-            self.rest_on(outcome.revision_at(0));
             outcome.reads.remove(0);
         }
-        let read = outcome.reads.iter().flatten().filter(|item| copy::is_kept(&item.key));
-        let written = writes.then(|| client.catalogue_written());
-        self.rest_on(read.map(|item| item.revision).chain(written).max().unwrap_or_default());
         Ok(outcome)
     }
 }
@@ -190,7 +231,7 @@ impl CatalogueStore for Share {
     async fn commit(&self, namespace: &str, change: Change) -> Result<bool, Failure> {
         self.check_wanted()?;
         let verdict = self.service.committers.commit(&self.service.resources, namespace, change).await;
-        self.rest_on(self.service.client().catalogue_written());
+        self.rest_on(std::iter::empty(), true);
         verdict
     }
 
