@@ -29,7 +29,7 @@ def type_in(folder, page, blocks):
     environment = {**os.environ, "HOME": folder, "XDG_CONFIG_HOME": folder / ".config", "PATH": f"{folder / 'bin'}:{os.environ['PATH']}"}
     with open(place / "output", "a") as output:
         script = ["bash", "-e", "-x", "-o", "pipefail", "-c", "".join(blocks)]
-        status = subprocess.run(script, cwd=place, env=environment, stdout=output, stderr=output).returncode
+        status = subprocess.run(script, check=False, cwd=place, env=environment, stdout=output, stderr=output).returncode
     return status and f"a command of {page.relative_to(ROOT)} ends with {status}: {(place / 'output').read_text()[-600:]}"
 
 
