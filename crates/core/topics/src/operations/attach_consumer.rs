@@ -260,7 +260,7 @@ fn go_back(shard: &mut Shard, key: SubscriptionKey, wanted: Offset, cx: &mut Con
     shard.table.subscription(key).0.kept_until = cx.now.time + RECONNECTION;
     detach::evict_consumers(shard, key, cx);
     let subscription = shard.table.subscription(key).0;
-    subscription.reset(wanted);
+    subscription.rewind(wanted);
     subscription.dispatcher.set_began_at(wanted);
 }
 

@@ -79,7 +79,7 @@ pub fn create_subscription(
     let (durable, start) =
         if topic.name.is_persistent() { (durable, start) } else { (false, topic.entries.chain.stored_end()) };
     let mut subscription = Subscription::new(id, name.into(), durable);
-    subscription.reset(start);
+    subscription.rewind(start);
     subscription.quirks.on_creation();
     subscription.changed_at = shard.changes.note();
     subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);

@@ -72,8 +72,7 @@ fn reach_back(
     close_subscription(shard, ledger, name, cx);
     let key = create::create_subscription(shard, ledger, name, true, start, cx);
     let subscription = shard.table.subscription(key).0;
-    subscription.cursor.apply(acks);
-    subscription.dispatcher.update_charges(&subscription.cursor);
+    subscription.rewind_keeping(start, acks);
     shard.writer.record(ledger, &Record::Acked(key.id, subscription.cursor.acks()), cx.now);
 }
 

@@ -60,8 +60,6 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         alarm: Time::NEVER,
         deliveries: 0,
         has_expired_any: false,
-        lost: Default::default(),
-        beheaded: 0,
         passed_chunk: None,
         chunks_from: topic
             .producers

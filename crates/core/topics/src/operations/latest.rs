@@ -15,6 +15,7 @@ use crate::entries::{Offset, metadata_of};
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{Record, TransactionRecord};
+use crate::subscription::{Cause, Span};
 use crate::topic::Topic;
 
 /// Those of one who starts now, in order.
@@ -128,10 +129,9 @@ pub fn pass(shard: &mut Shard, key: SubscriptionKey, gaps: &[Range<Offset>], now
     for gap in gaps {
         let ahead = gap.start.max(subscription.cursor.floor())..gap.end.min(chain.stored_end());
         if !ahead.is_empty() {
-            subscription.cursor.pass(ahead);
+            subscription.settle(Span::Unsent(ahead), Cause::BeforeStart);
         }
     }
-    subscription.dispatcher.update_charges(&subscription.cursor);
     if subscription.durable {
         shard.writer.record(key.ledger, &Record::Acked(key.id, subscription.cursor.acks()), now);
     }

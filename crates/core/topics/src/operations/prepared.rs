@@ -214,8 +214,7 @@ fn rewind(shard: &mut Shard, key: SubscriptionKey, start: Offset, acks: Acks, no
     let subscription = shard.table.subscription(key).0;
     let has_holds = !subscription.dispatcher.holds().is_empty();
     let holds = has_holds.then(|| std::mem::take(subscription.dispatcher.holds_mut()));
-    subscription.reset(start);
-    subscription.cursor.apply(acks);
+    subscription.rewind_keeping(start, acks);
     shard.writer.record(key.ledger, &Record::Rewound(key.id), now);
     shard.writer.record(key.ledger, &Record::Acked(key.id, subscription.cursor.acks()), now);
     if let Some(holds) = holds {

@@ -152,7 +152,7 @@ pub fn note_given_back(
     let consumer = subscription.consumers.with_handle(handle);
     let place = consumer.quirks.place().filter(|_| is_served && consumer.quirks.keeps_its_queue());
     if place.and_then(|reader| places.get(reader)).is_some_and(|place| offset < place.origin) {
-        subscription.reset(offset);
+        subscription.rewind(offset);
         note_start(shard, key, cx);
     }
 }

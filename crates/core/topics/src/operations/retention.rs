@@ -54,6 +54,8 @@ pub fn drop_unacked(
     end_of: impl Fn(&Topic, &Subscription) -> Offset,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    let is_a_limits = matches!(reason, DropReason::Expired | DropReason::BacklogLimit);
+    assert!(!is_a_limits || may_drop(shard, ledger, cx), "only a limit that holds now drops anything");
     for index in 0..shard.table[ledger].subscriptions.len() {
         let topic = &mut shard.table[ledger];
         let end = end_of(topic, &topic.subscriptions[index]).min(topic.entries.chain.readable_end());
@@ -68,8 +70,7 @@ pub fn drop_unacked(
             }
             let loss = topic.loss_in(subscription, &(subscription.cursor.floor()..end));
             let subscription = &mut topic.subscriptions[index];
-            subscription.note_drop(reason, loss, &topic.name, cx.shared, cx.now.time);
-            subscription.ack_before(end);
+            subscription.drop_before(end, (reason, loss), &topic.name, cx.shared, cx.now.time);
             shard.writer.touch(ledger, cx.now);
             shard.agenda.wake(ledger);
         }

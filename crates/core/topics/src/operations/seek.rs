@@ -24,7 +24,7 @@ use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{Record, ViewStart};
 
-use crate::subscription::{Asker, Search};
+use crate::subscription::{Asker, Cause, Search, Span};
 
 /// Where a cursor is to go.
 #[derive(Default)]
@@ -174,7 +174,7 @@ pub fn finish_search(
             }
         }
         None => {
-            shard.table.subscription(key).0.reset(offset);
+            shard.table.subscription(key).0.rewind(offset);
             readers::note_start(shard, key, cx);
             shard.agenda.wake(key.ledger);
         }
@@ -409,10 +409,10 @@ fn move_knowingly(
         shard.table.subscription(key).0.quirks.on_start_kept(id);
     }
     let (subscription, chain) = shard.table.subscription(key);
-    subscription.reset(offset);
+    subscription.rewind(offset);
     subscription.quirks.on_seek(offset, chain.stored_end(), laden);
     if !unacked.is_empty() {
-        subscription.ack(offset, unacked);
+        subscription.settle(Span::AllBut(offset, unacked), Cause::BeforeStart);
     }
     if is_durable {
         shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);

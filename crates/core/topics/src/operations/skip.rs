@@ -46,8 +46,7 @@ pub fn on_counted(
         topic.subscriptions.iter().find(|each| each.id == key.id).expect("its search has just ended");
     let loss = Loss { messages: rows.messages, ..topic.loss_in(subscription, &(0..rows.end)) };
     let subscription = topic.subscriptions.with_id(key.id).expect("its search has just ended");
-    subscription.note_drop(DropReason::Skipped, loss, &topic.name, cx.shared, cx.now.time);
-    subscription.ack_before(rows.end);
+    subscription.drop_before(rows.end, (DropReason::Skipped, loss), &topic.name, cx.shared, cx.now.time);
     shard.writer.touch(key.ledger, cx.now);
     shard.agenda.wake(key.ledger);
     in_log(shard, key, rows.left, rows.limit, cx);

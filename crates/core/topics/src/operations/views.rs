@@ -13,7 +13,7 @@ use crate::quirks::ConsumerQuirks;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{CompactionRecord, ReaderKey, Record, View, ViewStart};
-use crate::subscription::Subscription;
+use crate::subscription::{Cause, Span, Subscription};
 use crate::topic::Topic;
 
 /// The view of a consumer whose subscription is made at `start`.
@@ -191,7 +191,7 @@ fn end(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl 
     let (subscription, chain) = shard.table.subscription(key);
     let Some(mut reading) = subscription.dispatcher.reading.take() else { return };
     reading.walk.fetcher.cancel(&mut shard.reads, cx);
-    subscription.ack_before(chain.start());
+    subscription.settle(Span::Before(chain.start()), Cause::Compacted);
     if subscription.durable {
         shard.writer.record(
             key.ledger,

@@ -336,7 +336,7 @@ fn rewind(topic: &mut Topic, start: Offset) {
     topic.producers.names.forget_entries();
     topic.places.rewind(topic.entries.chain.start());
     topic.producers.uploads.get_or_insert_default().forget_progress();
-    topic.subscriptions.iter_mut().for_each(|subscription| subscription.reset(topic.entries.chain.start()));
+    topic.subscriptions.iter_mut().for_each(|subscription| subscription.rewind(topic.entries.chain.start()));
 }
 
 /// A topic whose ordinal is lost goes by its ledger id. If that is another topic's ordinal, the two would share ids.

@@ -1,6 +1,6 @@
 //! Applying a consumer's ack to its subscription.
 
-use super::Subscription;
+use super::{Cause, Span, Subscription};
 use crate::api::{Ack, BatchIndex, EntryPart, Handle};
 use crate::cursor::ACK_SET_WORDS_MAX;
 use crate::entries::{Chain, Offset};
@@ -83,7 +83,7 @@ impl Subscription {
                 }
                 // Entry -1 is how clients name the place before a ledger.
                 Err(next) if ack.is_cumulative && id.entry < 0 && next < chain.stored_end() => {
-                    self.ack_before(next)
+                    self.settle(Span::Before(next), Cause::Acked)
                 }
                 // The entry has been trimmed, so there is nothing left to ack.
                 Err(_) if chain.has_trimmed(id) => {}
@@ -107,7 +107,7 @@ impl Subscription {
             && probe::takes_flat_path()
         {
             self.begin_ack(offset, meaning);
-            self.ack(offset, &[]);
+            self.settle(Span::Entry(offset), Cause::Acked);
             return true;
         }
         false
@@ -120,7 +120,7 @@ impl Subscription {
             self.consumers[sender].quirks.on_ack(offset);
         }
         if ack.is_cumulative {
-            self.ack_before(offset);
+            self.settle(Span::Before(offset), Cause::Acked);
         }
     }
 
@@ -161,12 +161,13 @@ impl Subscription {
         }
         let has_room =
             dispatcher.has_room_for_ack(parts.cursor, offset, index.map_or(unacked.len(), BatchIndex::words));
-        match index {
-            _ if !has_room => {}
-            Some(index) => {
-                dispatcher.ack_messages(&mut parts, offset, index.acked(ack.is_cumulative), index.size)
-            }
-            None => dispatcher.ack(&mut parts, offset, unacked),
+        if has_room {
+            let span = index.map_or(Span::AllBut(offset, unacked), |index| Span::Messages {
+                offset,
+                indexes: index.acked(ack.is_cumulative),
+                size: index.size,
+            });
+            dispatcher.settle(&mut parts, span, Cause::Acked);
         }
         has_room
     }

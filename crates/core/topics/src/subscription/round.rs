@@ -9,7 +9,7 @@ use ledger::protocol::Span;
 use ledger::{LedgerId, ShardId, Time};
 use records::TopicName;
 
-use crate::api::{ClientId, Events, Loss, PingNumber};
+use crate::api::{ClientId, Events, PingNumber};
 use crate::cursor::Acked;
 use crate::entries::{Chain, Offset, Spot, Timeline, Window};
 use crate::feed::FeedPartition;
@@ -50,10 +50,6 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     pub alarm: Time,
     pub deliveries: u64,
     pub has_expired_any: bool,
-    /// What the subscription that is being served has passed over, because an operator has given it up.
-    pub lost: Loss,
-    /// How many messages it has passed over, because their first chunks are gone.
-    pub beheaded: u64,
     /// The oldest chunk that has been acked because others follow it.
     pub passed_chunk: Option<Offset>,
     /// No chunk lies before this.

@@ -4,7 +4,7 @@ use ledger::log::Log;
 
 use super::Subscription;
 use super::round::Round;
-use crate::api::{DropReason, Events, Loss};
+use crate::api::Events;
 use crate::entries::Offset;
 
 /// A subscription further behind than this will not reach the tail cache before its entries expire.
@@ -64,13 +64,8 @@ impl Subscription {
             let (dispatcher, mut parts) = self.split();
             dispatcher.dispatch(&mut parts, round);
         }
-        if round.lost.entries > 0 {
-            let lost = std::mem::take(&mut round.lost);
-            self.note_drop(DropReason::Lost, lost, round.name, round.cx.shared, round.cx.now.time);
-        }
-        if round.beheaded > 0 {
-            let loss = Loss::of_single(std::mem::take(&mut round.beheaded));
-            self.note_drop(DropReason::Retention, loss, round.name, round.cx.shared, round.cx.now.time);
+        if self.cursor.dropped().is_some() {
+            self.report_drops(round.name, round.cx.shared, round.cx.now.time);
         }
         None
     }

@@ -1,7 +1,7 @@
 //! Which table a subscription reads, if it reads compacted.
 
 use super::reading::Reading;
-use super::{Doubt, Preparation, Subscription};
+use super::{Cause, Doubt, Preparation, Span, Subscription};
 use crate::entries::{Chain, Offset};
 use crate::stored::{Acks, Prepared, View, ViewDoubt, ViewStart};
 
@@ -101,9 +101,9 @@ impl Subscription {
         if let Some(View::Table { horizon, rows_end }) = reading.map(|reading| reading.view)
             && (self.cursor.is_acked(offset) || self.cursor.ack_set(offset).is_some())
         {
-            self.ack_before(offset.min(horizon).min(self.dispatcher.next()));
+            self.settle(Span::Before(offset.min(horizon).min(self.dispatcher.next())), Cause::Acked);
             if self.cursor.floor() >= rows_end {
-                self.ack_before(horizon);
+                self.settle(Span::Before(horizon), Cause::Compacted);
             }
         }
     }

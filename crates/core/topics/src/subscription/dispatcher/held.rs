@@ -15,6 +15,7 @@ use crate::api::transactions::Ending;
 use crate::entries::Offset;
 use crate::stored::SavedHold as Hold;
 use crate::subscription::holds::{Holds, left_by};
+use crate::subscription::progress::{Cause, Span};
 use crate::subscription::round::Round;
 
 impl Dispatcher {
@@ -65,9 +66,9 @@ impl Dispatcher {
                         retries.on_commit();
                     }
                     if hold.is_cumulative {
-                        self.ack_before(parts, hold.offset);
+                        self.settle(parts, Span::Before(hold.offset), Cause::Committed);
                     }
-                    self.ack(parts, hold.offset, &left_by(&hold));
+                    self.settle(parts, Span::AllBut(hold.offset, &left_by(&hold)), Cause::Committed);
                 }
                 Ending::Abort if hold.is_cumulative || parts.cursor.is_acked(hold.offset) => {}
                 Ending::Abort => self.retry(parts, &hold),

@@ -12,7 +12,6 @@
 //! - `acks.rs` settles entries and takes them back.
 //! - `footprint.rs` charges for all this, and says when there is no room for more.
 
-mod acks;
 mod choose;
 mod dispatch;
 mod emit;
@@ -24,7 +23,9 @@ mod send;
 mod send_chunks;
 mod send_delayed;
 mod send_table;
+mod settle;
 mod stalled_keys;
+mod take_back;
 
 use std::borrow::Cow;
 
@@ -82,7 +83,7 @@ pub struct Dispatcher {
 
 impl Dispatcher {
     /// Forgets where all entries are, because the cursor has been moved.
-    pub(super) fn reset(&mut self) {
+    fn reset(&mut self) {
         assert!(self.delays.is_none(), "delays go with the last consumer");
         self.sharing = Sharing::default();
         self.postponed = Postponed::default();

@@ -4,13 +4,13 @@ use budget::SMALL_BYTES;
 use ledger::log::Log;
 
 use crate::api::{Event, Events, SubscriptionKind};
-use crate::cursor::Cursor;
 use crate::entries::{CachedEntry, Offset, metadata_of};
 use crate::quirks::SubscriptionQuirks;
 use crate::shared::{BYTES_PER_STEP, VISITS_PER_STEP};
 use crate::stored::SubscriptionId;
 use crate::subscription::consumer::Consumer;
 use crate::subscription::consumers::Consumers;
+use crate::subscription::progress::Progress;
 use crate::subscription::round::Round;
 use crate::subscription::sharing::Slot;
 
@@ -22,7 +22,7 @@ const FEED_READ_AHEAD_MIN: u64 = 1024;
 pub struct Parts<'a> {
     pub id: SubscriptionId,
     pub durable: bool,
-    pub cursor: &'a mut Cursor,
+    pub cursor: &'a mut Progress,
     pub consumers: &'a mut Consumers,
     pub quirks: &'a mut SubscriptionQuirks,
 }

@@ -4,10 +4,11 @@ use ledger::log::Log;
 
 use super::Dispatcher;
 use super::parts::Parts;
-use crate::api::{Events, Loss};
+use crate::api::{DropReason, Events, Loss};
 use crate::entries::{CachedEntry, Offset};
 use crate::quirks::Taken;
 use crate::subscription::chunks::piece_of;
+use crate::subscription::progress::{Cause, Span};
 use crate::subscription::round::Round;
 use crate::subscription::sharing::Slot;
 
@@ -96,7 +97,7 @@ impl Dispatcher {
         }
         self.emit(parts, taker, offset, round.chain.id(offset), entry, round);
         if !round.is_persistent {
-            self.ack(parts, offset, &[]);
+            self.settle(parts, Span::Entry(offset), Cause::NeedsNoAck);
         }
     }
 
@@ -109,8 +110,7 @@ impl Dispatcher {
             if end == next {
                 return;
             }
-            parts.cursor.pass(next..end);
-            self.update_charges(parts.cursor);
+            self.settle(parts, Span::Unsent(next..end), Cause::Void);
             round.has_expired_any = true;
         }
     }
@@ -125,12 +125,12 @@ impl Dispatcher {
         round: &mut Round<impl Log, impl Events>,
     ) -> bool {
         if round.void.is_some_and(|void| void.contains(offset)) {
-            self.ack(parts, offset, &[]);
+            self.settle(parts, Span::Entry(offset), Cause::Void);
             return true;
         }
         if entry.is_lost() {
-            self.ack(parts, offset, &[]);
-            round.lost += Loss::of_single((!entry.is_vacancy()).into());
+            let lost = Cause::Dropped(DropReason::Lost, Loss::of_single(1));
+            self.settle(parts, Span::Entry(offset), if entry.is_vacancy() { Cause::Void } else { lost });
             round.has_expired_any = true;
         }
         entry.is_lost() || self.pass_chunk(parts, offset, entry, round)
@@ -147,8 +147,10 @@ impl Dispatcher {
     ) -> bool {
         let Some(taken) = parts.consumers[taker].quirks.taken_of(offset, entry) else { return false };
         match taken {
-            Taken::All => self.ack(parts, offset, &[]),
-            Taken::Messages { count, of } => self.ack_messages(parts, offset, 0..count, of),
+            Taken::All => self.settle(parts, Span::Entry(offset), Cause::BeforeStart),
+            Taken::Messages { count, of } => {
+                self.settle(parts, Span::Messages { offset, indexes: 0..count, size: of }, Cause::BeforeStart)
+            }
             Taken::Nothing => {}
         }
         parts.cursor.is_acked(offset)

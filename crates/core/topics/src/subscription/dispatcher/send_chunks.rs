@@ -15,7 +15,7 @@ use ledger::log::Log;
 
 use super::Dispatcher;
 use super::parts::Parts;
-use crate::api::{Events, MessageId};
+use crate::api::{DropReason, Events, Loss, MessageId};
 use crate::deduplication::Piece;
 use crate::entries::{CachedEntry, Offset};
 use crate::subscription::chunks::{
@@ -23,6 +23,7 @@ use crate::subscription::chunks::{
 };
 use crate::subscription::consumer::Consumer;
 use crate::subscription::consumers::Consumers;
+use crate::subscription::progress::{Cause, Span};
 use crate::subscription::round::Round;
 
 /// Why work on a parcel has stopped.
@@ -80,7 +81,7 @@ impl Dispatcher {
                 trail.places.push_back(offset);
             }
         }
-        self.ack(parts, offset, &[]);
+        self.settle(parts, Span::Entry(offset), Cause::NeedsNoAck);
         round.passed_chunk = Some(offset.min(round.passed_chunk.unwrap_or(offset)));
         round.has_expired_any = true;
         true
@@ -202,8 +203,12 @@ impl Dispatcher {
                     let id = round.chain.id(last);
                     tracing::warn!(topic = %round.name, %id, "passing over a chunked message whose earlier chunks are not all in the topic");
                 }
-                self.ack(parts, last, &[]);
-                round.beheaded += u64::from(round.is_persistent);
+                let lost = Cause::Dropped(DropReason::Retention, Loss::of_single(1));
+                self.settle(
+                    parts,
+                    Span::Entry(last),
+                    if round.is_persistent { lost } else { Cause::NeedsNoAck },
+                );
                 round.has_expired_any = true;
                 self.sharing.may_unpark = true;
             }
@@ -261,7 +266,7 @@ impl Dispatcher {
                     parcel.pace.note_chunk(now);
                     if wanted.is_last() {
                         if !round.is_persistent {
-                            self.ack(parts, parcel.last, &[]);
+                            self.settle(parts, Span::Entry(parcel.last), Cause::NeedsNoAck);
                         }
                         return Err(Halt::Done);
                     }

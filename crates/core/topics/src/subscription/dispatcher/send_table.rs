@@ -3,15 +3,18 @@
 //! Only Exclusive and Failover subscriptions read compacted, so one consumer gets all the rows, in order. What the table
 //! leaves out counts as acked once it has been passed, and that is also what hides a batch's placeholders.
 
+use std::ops::Range;
+
 use ledger::log::Log;
 
 use super::send_chunks::{new_uuid, renew_uuid};
 use super::{Dispatcher, Parts};
-use crate::api::{Events, Loss, MessageId};
+use crate::api::{DropReason, Events, Loss, MessageId};
 use crate::entries::{CachedEntry, Offset};
 use crate::shelf::Row;
 use crate::stored::{RowForm, View};
 use crate::subscription::chunks::{Pace, piece_of};
+use crate::subscription::progress::{Cause, Span};
 use crate::subscription::reading::{ChunkedRow, Reading};
 use crate::subscription::round::Round;
 use crate::subscription::walk::Step;
@@ -40,7 +43,7 @@ impl Dispatcher {
         let View::Table { horizon, rows_end } = reading.view else { return None };
         let offset = Some(parts.cursor.next_unacked(self.next)).filter(|&offset| offset < horizon)?;
         let Some(table) = round.shelves?.table_of(reading.view).filter(|_| offset < rows_end) else {
-            self.leave_out(offset, horizon, reading, parts, round);
+            self.leave_out(offset..horizon, Cause::Compacted, reading, parts, round);
             return Some(());
         };
         reading.under_way.take_if(|row| row.offset != offset);
@@ -52,13 +55,13 @@ impl Dispatcher {
             reading.walk.restart();
         }
         match reading.walk.peek(table, offset, parts.id, round)? {
-            Step::End => self.leave_out(offset, horizon, reading, parts, round),
+            Step::End => self.leave_out(offset..horizon, Cause::Compacted, reading, parts, round),
             Step::Lost(end) => {
-                round.lost += Loss { entries: parts.cursor.unacked_in(&(offset..end)), messages: 1 };
-                self.leave_out(offset, end, reading, parts, round);
+                let loss = Loss { entries: parts.cursor.unacked_in(&(offset..end)), messages: 1 };
+                self.leave_out(offset..end, Cause::Dropped(DropReason::Lost, loss), reading, parts, round);
             }
             Step::Row(row) if row.offset > offset => {
-                self.leave_out(offset, row.offset, reading, parts, round)
+                self.leave_out(offset..row.offset, Cause::Compacted, reading, parts, round)
             }
             Step::Row(row) => {
                 let entry = row.entry();
@@ -94,34 +97,37 @@ impl Dispatcher {
         }
     }
 
-    /// Passes the entries from `start` to `end`, of which the table has none.
+    /// Passes the entries at `offsets`, of which the table has none.
     fn leave_out(
         &mut self,
-        start: Offset,
-        end: Offset,
+        offsets: Range<Offset>,
+        cause: Cause,
         reading: &Reading,
         parts: &mut Parts,
         round: &mut Round<impl Log, impl Events>,
     ) {
-        if !reading.is_in_order || start == parts.cursor.floor() {
-            parts.cursor.pass(start..end);
+        self.next = offsets.end;
+        if !reading.is_in_order || offsets.start == parts.cursor.floor() {
+            self.settle(parts, Span::Unsent(offsets), cause);
             round.has_expired_any |= parts.durable;
+        } else if let Cause::Dropped(reason, loss) = cause {
+            // The reader's next ack will take the cursor past them.
+            parts.cursor.count(reason, loss);
         }
-        self.next = end;
     }
 
     /// Acks what the row leaves out of its entry. Returns whether anything is left to send.
     fn is_wanted(&mut self, row: &Row, entry: &CachedEntry, taker: usize, parts: &mut Parts) -> bool {
         let offset = row.offset;
         if piece_of(entry).is_some_and(|piece| piece.index > 0) {
-            // Its first chunks were in a block that is lost.
-            self.ack(parts, offset, &[]);
+            // Its first chunks were in a block that is lost, and that has been counted.
+            self.settle(parts, Span::Entry(offset), Cause::Void);
         }
         self.pass_taken(parts, taker, offset, entry);
         if (row.hides_messages() || parts.cursor.ack_set(offset).is_some())
             && let Some(survivors) = row.survivor_bits()
         {
-            self.ack(parts, offset, &survivors);
+            self.settle(parts, Span::AllBut(offset, &survivors), Cause::Compacted);
         }
         !(parts.cursor.is_acked(offset) || parts.is_filtered_out(entry) || self.is_held(offset))
     }
@@ -166,7 +172,7 @@ impl Dispatcher {
         }
         if reading.is_in_order {
             // Some clients never ack a batch of which a part is hidden, and a large table's would fill the memory.
-            parts.cursor.take_ack_set(row.offset);
+            parts.cursor.forget_hidden(row.offset);
         }
     }
 }

@@ -1,7 +1,6 @@
-//! Settling the entries that are acked, and taking back those that are not.
+//! Taking back the entries that are not acked, so that they are sent again.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use super::Dispatcher;
 use super::parts::Parts;
@@ -10,70 +9,6 @@ use crate::entries::Offset;
 use crate::subscription::consumer::Consumer;
 
 impl Dispatcher {
-    /// Acks all of an entry but the messages in `unacked`.
-    #[inline]
-    pub fn ack(&mut self, parts: &mut Parts, offset: Offset, unacked: &[i64]) {
-        let is_complete = parts.cursor.ack(offset, unacked);
-        self.note_ack(parts, offset, is_complete);
-    }
-
-    /// Acks some messages of a batch that holds `size`.
-    pub fn ack_messages(&mut self, parts: &mut Parts, offset: Offset, messages: Range<u32>, size: u32) {
-        let is_complete = parts.cursor.ack_messages(offset, messages, size);
-        self.note_ack(parts, offset, is_complete);
-    }
-
-    fn note_ack(&mut self, parts: &mut Parts, offset: Offset, is_complete: bool) {
-        if is_complete {
-            self.settle(parts, offset);
-        } else {
-            self.review_retry(parts, offset);
-        }
-        if !parts.durable {
-            parts.cursor.discard_changes();
-        }
-        self.update_charges(parts.cursor);
-    }
-
-    pub fn ack_before(&mut self, parts: &mut Parts, end: Offset) {
-        if end > parts.cursor.floor()
-            && let Some(delays) = &mut self.delays
-        {
-            delays.remove_before(end);
-        }
-        parts.cursor.ack_before(end);
-        if let Some(reading) = &mut self.reading {
-            reading.settle_oldest(parts.cursor);
-        }
-        self.retries.take_if(|retries| {
-            retries.settle_before(end);
-            retries.is_spent()
-        });
-        while let Some(offset) = self.sharing.oldest().filter(|&offset| offset < end) {
-            self.settle(parts, offset);
-        }
-        self.update_charges(parts.cursor);
-    }
-
-    fn settle(&mut self, parts: &mut Parts, offset: Offset) {
-        if let Some(delays) = &mut self.delays {
-            delays.settle(offset);
-        }
-        if let Some(reading) = &mut self.reading {
-            reading.settle(offset);
-        }
-        self.retries.take_if(|retries| {
-            retries.settle(offset);
-            retries.is_spent()
-        });
-        let Some(borrower) = self.sharing.settle(offset) else { return };
-        if let Some(index) = parts.consumers.position(borrower) {
-            let consumer = &mut parts.consumers[index];
-            self.sharing.may_unpark |= consumer.is_blocked();
-            consumer.unacked -= 1;
-        }
-    }
-
     /// Takes back the entries at `offsets` from the consumer at `index`, or all that it has.
     pub fn redeliver(&mut self, parts: &mut Parts, index: usize, mut offsets: Option<Vec<Offset>>) {
         let consumer = &mut parts.consumers[index];
@@ -93,7 +28,7 @@ impl Dispatcher {
             }
         }
         if parts.consumers.active() == Some(handle) {
-            self.rewind(parts);
+            self.restart(parts);
             if let Some(retries) = self.retries.as_mut().filter(|_| offsets.is_none()) {
                 retries.on_rewind();
             }
@@ -122,7 +57,7 @@ impl Dispatcher {
         if offset >= self.next {
             // It has yet to be offered.
         } else if !parts.consumers.are_shared() {
-            self.rewind(parts);
+            self.restart(parts);
         } else if let Some(index) = borrower {
             self.sharing.take_back(offset, parts.consumers[index].handle, true);
             parts.consumers[index].unacked -= 1;
@@ -137,29 +72,6 @@ impl Dispatcher {
             .is_some_and(|retries| retries.on_progress(offset, parts.cursor.ack_set(offset)))
         {
             self.give_back(parts, offset);
-        }
-    }
-
-    /// Has an entry from before the subscription's beginning sent again, since a consumer has had it from an earlier one
-    /// of this name and gives it back.
-    fn take_up(&mut self, parts: &mut Parts, offset: Offset) {
-        let has_room = !self.is_overdrawn() && self.may_lend(self.sharing.parked());
-        if offset < self.began_at && parts.cursor.is_acked(offset) && has_room {
-            parts.cursor.unack(offset);
-            if offset < self.next {
-                self.sharing.park(offset, None);
-                self.sharing.may_unpark = true;
-            }
-            self.update_charges(parts.cursor);
-        }
-    }
-
-    /// Has an Exclusive or Failover subscription that is not durable begin at `offset`, and keep the acks that it has had.
-    pub fn begin_earlier(&mut self, parts: &mut Parts, offset: Offset) {
-        if offset < self.began_at && self.began_at <= parts.cursor.floor() {
-            parts.cursor.lower_floor(offset..self.began_at);
-            self.began_at = offset;
-            self.update_charges(parts.cursor);
         }
     }
 
@@ -204,7 +116,7 @@ impl Dispatcher {
     }
 
     /// Has an Exclusive or Failover subscription start again from its oldest unacked entry.
-    pub fn rewind(&mut self, parts: &mut Parts) {
+    pub fn restart(&mut self, parts: &mut Parts) {
         self.start_over();
         parts.consumers.iter_mut().for_each(|consumer| consumer.parcel = None);
     }
