@@ -92,6 +92,7 @@ class Cluster:
         self.url, self.nodes = manifest["service_url"], {node["name"]: node for node in manifest["nodes"]}
         self.meta, self.storage, self.brokers = ([n for n in self.nodes if n.startswith(role)] for role in ("meta", "storage", "broker"))
         self.mqtt = {name: port for port, name in enumerate(self.brokers, MQTT_PORT)}
+        self.builds = dict.fromkeys(self.nodes, binary)  # The operator's commands use `binary`.
         self.running, self.flags, self.lock, self.cuts = {}, {}, threading.RLock(), []
         for name in self.storage + self.meta:
             self.data(name).mkdir(exist_ok=True)
@@ -145,7 +146,7 @@ class Cluster:
                     environment.update(DISK_HITS="/dev/null", SYNC_RECORD=str(self.record / f"{name}.syncs"))
                 with open(self.record / "logs" / f"{name}.log", "a") as log:
                     self.running[name] = subprocess.Popen(
-                        [self.binary, *self.nodes[name]["command"][1:], *flags], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                        [self.builds[name], *self.nodes[name]["command"][1:], *flags], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                         env=environment, start_new_session=True, group=self.group[name],
                     )
 

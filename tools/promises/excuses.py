@@ -56,6 +56,8 @@ OPERATION_TIMEOUT, CLOSING_MAX = 5, 20
 STOCK_TIMEOUT = 30  # Seconds for which a client with default settings waits for an answer.
 RUST_QUEUE_MAX = 1000
 SERVICE_NOT_READY, CONSUMER_NOT_FOUND = 6, 13
+# Java's client passes on the broker's words, and not the error's name.
+CONSUMER_NOT_FOUND_TOLD_AS = ("ConsumerNotFound", "not attached", "the topic has moved, and this may not have been done")
 # What a client logs when it gives a call up.
 FAILED_CALLS = {
     ("python", "seek"): "Failed to seek",
@@ -285,7 +287,7 @@ def final_error(r: Record, event: Event) -> Excuse | None:
         return go_met_a_closed_connection(r, event)
     if "once sought to a message id" in error or "consumer closed" in error:
         return go_sought_back(r, event)
-    if not any(words in error for words in ("ConsumerNotFound", "not attached")):
+    if not any(words in error for words in CONSUMER_NOT_FOUND_TOLD_AS):
         return None
     if event["e"] == "failed" and call["e"] == "seek":
         has_moved = changed_hands(r, r.topic_of(event), call["t"], event["t"]) or was_cut_short(r, call, event, "seek")

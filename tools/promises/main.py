@@ -59,7 +59,7 @@ def play(binary, folder, scenario, seed, seconds, earlier=None):
     first = os.path.abspath(earlier) if scenario == "upgrade" else binary
     command = [*NAMESPACES, sys.executable, HERE / "run.py", first, folder, scenario, str(seed), str(seconds)]
     try:
-        return subprocess.run(command, timeout=seconds + 900, stdin=subprocess.DEVNULL, env=dict(os.environ, LEDGERLINE=binary)).returncode == 0
+        return subprocess.run(command, timeout=2 * seconds + 900, stdin=subprocess.DEVNULL, env=dict(os.environ, LEDGERLINE=binary)).returncode == 0
     except subprocess.TimeoutExpired:
         return False
 
@@ -103,7 +103,7 @@ def main():
     parser.add_argument("--seed", type=int, default=random.randrange(1, 1_000_000))
     parser.add_argument("--minutes", type=float, default=2, help="for how long each scenario deals faults (2)")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="how many scenarios run at once (one for three cores)")
-    parser.add_argument("--earlier", metavar="PATH", help="an earlier build of the same formats, on which the scenario upgrade begins")
+    parser.add_argument("--earlier", metavar="PATH", help="the last release, on which the scenario upgrade begins")
     parser.add_argument("--answers-only", action="store_true", help="report long waits, but do not fail for them")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass too")
     parser.add_argument("--judge", nargs="+", metavar="RECORD", type=Path, help="judge these records again, and run nothing")

@@ -60,11 +60,15 @@ def confirm_limits(cluster: Cluster, restored: int) -> Complaint:
 
 
 def upgrade(cluster: Cluster) -> Complaint:
-    """All nodes together, from an earlier build of the same formats to the one that is being checked."""
-    for name in [*cluster.brokers, *cluster.storage, *cluster.meta]:
-        cluster.stop(name, 30)
-    cluster.binary = os.environ["LEDGERLINE"]
-    return bring_up(cluster, [*cluster.nodes])
+    """Restarts each node that still runs the earlier build, and then raises the cluster's level."""
+    cluster.binary, complaints = os.environ["LEDGERLINE"], []
+    for name in [*cluster.storage, *cluster.meta, *cluster.brokers]:
+        if cluster.builds[name] != cluster.binary:
+            cluster.stop(name, 30)
+            cluster.builds[name] = cluster.binary
+            complaints.append(bring_up(cluster, [name]))
+    complaints.append(complaint_of(cluster.command("cluster", "finalize")))
+    return next(filter(None, complaints), None)
 
 
 # etcd

@@ -202,11 +202,20 @@ def fail_a_question(r: Record, has_cause: bool) -> None:
 
 @both_ways(excuses.SEEK_AT_A_MOVE, "no-fatal-error")
 def fail_a_seek(r: Record, has_cause: bool) -> None:
+    refuse_javas_seek(r, has_cause, "ConsumerNotFound")
+
+
+@both_ways(excuses.SEEK_AT_A_MOVE, "no-fatal-error")
+def interrupt_a_seek(r: Record, has_cause: bool) -> None:
+    refuse_javas_seek(r, has_cause, "the topic has moved, and this may not have been done; repeat it")
+
+
+def refuse_javas_seek(r: Record, has_cause: bool, error: str) -> None:
     def is_quiet(sought: Event) -> bool:
         return not excuses.changed_hands(r, r.topic_of(sought), sought["t"] - 2 * SECOND, sought["t"])
 
     sought = middle(event for event in r.by_kind["sought"] if "java" in event["a"] and is_quiet(event))
-    sought |= {"e": "failed", "error": "ConsumerNotFound"}
+    sought |= {"e": "failed", "error": error}
     if has_cause:
         producer = next(attach for attach in r.producers if attach.request["topic"] == r.topic_of(sought) and attach.ended > sought["t"])
         close = {"e": "close-producer", "t": sought["t"], "c": producer.request["c"], "who": producer.request["who"], "down": 1}
