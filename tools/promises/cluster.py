@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import ssl
+import struct
 import subprocess
 import threading
 import time
@@ -98,6 +99,8 @@ class Cluster:
             self.data(name).mkdir(exist_ok=True)
             shell("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "none", self.data(name))
             self.delay_syncs(name)
+        for name in self.nodes:
+            (self.folder / f"{name}.clock").write_bytes(bytes(8))
 
         # Each party has a group ID of its own, which marks the connections that it opens.
         self.group = {name: 3_000_000 + number for number, name in enumerate([*self.nodes, "clients"])}
@@ -141,8 +144,10 @@ class Cluster:
         with self.lock:
             for name in set(names) - set(self.running):
                 environment, self.flags[name] = dict(os.environ, NO_COLOR="1"), flags
+                environment.update(LD_PRELOAD=os.environ["CLOCK_SHIM"], CLOCK_FAULT=str(self.folder / f"{name}.clock"))
                 if name in self.storage:
-                    environment.update(LD_PRELOAD=os.environ["DISK_SHIMS"], DISK_FAULT=str(self.folder / f"{name}.fault"))
+                    environment["LD_PRELOAD"] += " " + os.environ["DISK_SHIMS"]
+                    environment.update(DISK_FAULT=str(self.folder / f"{name}.fault"))
                     environment.update(DISK_HITS="/dev/null", SYNC_RECORD=str(self.record / f"{name}.syncs"))
                 with open(self.record / "logs" / f"{name}.log", "a") as log:
                     self.running[name] = subprocess.Popen(
@@ -202,6 +207,11 @@ class Cluster:
         for hog in hogs:
             hog.kill()
             hog.wait()
+
+    def set_clock(self, name, hours_ahead):
+        """Only whole hours, so that the true time of a line in its log can be told."""
+        with open(self.folder / f"{name}.clock", "r+b") as file:
+            file.write(struct.pack("q", hours_ahead * 3600))
 
     def page(self, name, path):
         return http(self.opener, self.nodes[name]["ready_url"].replace("/ready", path))

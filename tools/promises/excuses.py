@@ -132,9 +132,10 @@ def was_cut_short(r: Record, asked: Event, answered: Event, kind: str) -> bool:
     replies = [command["answer"] for command in commands if "answer" in command and command["answer"]["t"] < answered["t"]]
     if replies:
         return was_unheard(r, replies[-1], ended)
-    # Through a door the tap sees an attach twice. The first is the client's, and the door's own connection may outlast that.
+    # Through a door the tap sees an attach twice. The first to be asked for is the client's, and the door's own connection may outlast that.
     # A door may end a connection only for a fault or a move.
-    own = next((attach for attach in attaches_of(r, asked) if attach.request["t"] < began < attach.ended), None)
+    live = [attach for attach in attaches_of(r, asked) if attach.request["t"] < began < attach.ended]
+    own = min(live, key=lambda attach: attach.request["i"], default=None)
     if own and r.ends[own.request["c"]] <= ended:
         return has_cause
     lasting = [attach for attach in attaches_of(r, asked) if attach.request["answer"]["t"] < began and ended < attach.ended]
@@ -270,10 +271,11 @@ def changed_hands(r: Record, topic: str, began: float, ended: float) -> bool:
 
 
 def go_met_a_closed_connection(r: Record, event: Event) -> Excuse | None:
-    """Its first attach failed, and a connection ended during that call, or just before it, for a fault or a move."""
+    """Its first attach failed, and a connection of Go's ended during that call, or just before it, for a fault or a move."""
     last = session_until(r, event, "open", "opened")[-1]
     began = last["t"] - SECOND // 10
-    has_ended = any(began < end < event["t"] for end in r.ends.values())
+    own = r.ends if r.is_blind else [each["c"] for each in r.wire if each["e"] == "connect" and "-Go-" in each["client"]]
+    has_ended = any(began < r.ends[connection] < event["t"] for connection in own)
     has_cause = had_a_fault(r, began, event["t"]) or changed_hands(r, r.topic_of(event), began, event["t"])
     return GO_FIRST_ATTACH if language_of(r, event) == "go" and last["e"] == "open" and has_ended and has_cause else None
 

@@ -253,12 +253,14 @@ def let_go_drop_a_message(r: Record, has_cause: bool) -> None:
 
 @both_ways(excuses.GO_FIRST_ATTACH, "no-fatal-error")
 def fail_gos_first_subscribe(r: Record, has_cause: bool) -> None:
-    """Without its cause, no connection has ended."""
+    """Without its cause, the connection that has ended is another client's."""
     got, _ = on_a_sound_attach(r, "got", "go", lambda event: r.kind(r.topic_of(event)) == "plain")
     add(r, got | {"s": 999}, "open", got["t"])
     add(r, got | {"s": 999}, "failed", got["t"] + 2, error="unable add consumer handler when con closed")
     add_fault(r, "kill-broker", got["t"], got["t"] + SECOND)
-    r.wire[:] = [event for event in r.wire if event["e"] != "end"] + [{"e": "end", "c": -1, "t": got["t"] + 1}] * has_cause
+    r.wire[:] = [event for event in r.wire if event["e"] != "end"]
+    r.wire.append({"e": "connect", "c": -1, "t": 0, "client": "Pulsar-Go-v0.21.0" if has_cause else "Pulsar-Java-v4.2.4"})
+    r.wire.append({"e": "end", "c": -1, "t": got["t"] + 1})
 
 
 @both_ways(excuses.RUST_STREAM, "rust-client")

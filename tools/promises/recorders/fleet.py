@@ -128,22 +128,35 @@ def dispatch(client: pulsar.Client, number: int, batches: bool) -> None:
             answers.acquire()
 
 
-def visit() -> None:
-    """Connects once with a will, and then says goodbye or vanishes."""
-    will = compose("will")
-    client = paho.Client(paho.CallbackAPIVersion.VERSION2, label_of(will), reconnect_on_failure=False)
+def let_in(name: str, will: bytes | None = None) -> paho.Client | None:
+    client = paho.Client(paho.CallbackAPIVersion.VERSION2, name, clean_session=random.random() < 0.5, reconnect_on_failure=False)
     client.username_pw_set(NAMESPACE, ORDERS["token"])
-    client.will_set("trucks/lost/visitor", will, qos=1)
+    if will:
+        client.will_set("trucks/lost/visitor", will, qos=1)
     if ORDERS["authority"]:
         client.tls_set(ORDERS["authority"])
     client.connect("127.0.0.1", random.choice(ORDERS["mqtt"]), KEEP_ALIVE)
     while not client.is_connected():
         if client.loop(0.2) != paho.MQTT_ERR_SUCCESS:
-            return
-    if random.random() < 0.5:
+            return None
+    return client
+
+
+def visit() -> None:
+    """Connects once with a will, and then says goodbye or vanishes. It may also call again, before that or just after."""
+    will = compose("will")
+    name, says_goodbye, calls_again = label_of(will), random.random() < 0.5, random.random() < 0.5
+    if not (client := let_in(name, will)):
+        return
+    if says_goodbye:
         client.disconnect()
-        HISTORY.note("goodbye", m=label_of(will))
-    else:
+        HISTORY.note("goodbye", m=name)
+    # Release 0.1.0 leaves no will for a connection that another replaces.
+    if calls_again and not ORDERS["has_earlier_build"]:
+        with contextlib.suppress(OSError):
+            if successor := let_in(name):
+                successor.disconnect()
+    if not says_goodbye:
         client.socket().close()
         confirm(will)
 
