@@ -38,3 +38,4 @@ In one run that worker had 319 batches refused, and the worker with the declarat
 | One publish waited 45 s after a cold start with two storage nodes absent. | 14 short cold starts showed it once: a shard with two live seats served nothing until 60 ms after the roll call, and went on with new seats under the same owner. That fits [a roll that meets the loss of etcd](bugs/a-roll-waits-for-etcd.md), which has its test. It is the server's stall, so it gets no excuse. |
 | A reader of pulsar-rs failed for good with an error about a closed channel. | It is [the end of its stream](bugs/pulsar-rs-ends-its-stream.md) in other words. `clients/rust-reader-is-told-of-an-outage` provokes those words every time. |
 | A consumer of Go's failed with an error about a closed connection. | Struck, by reading. The client has just two such errors that the check did not know, both ending in "when con closed". It returns them from a first attach, which it never repeats, as its page says. The excuse needs a connection that ended during that call. |
+| A starved broker once ended itself. | The new scenario `starved` gives a broker about 2% of a core for 20 s at a time. Its shards moved, no publish waited 3 s, and it never ended itself. The watchdog needs one thread to stand still while another runs, and a broker then logs where it stood. |

@@ -32,9 +32,9 @@ class Excuse:
 PROMISES = "concepts/promises.md"
 LATE_RECEIPT = Excuse("a late receipt completed another send with the same ID", PROMISES, "late-receipt-completed-another-send.md")
 ABSENT_AT_A_COLD_START = Excuse("shards waited for a node that was absent at a cold start", PROMISES, "hangs/power-cut-loses-a-node")
-CUT_OFF_QUESTION = Excuse("a question failed, as no broker could answer", PROMISES, "a_question_is_answered_although_its_broker_is_cut_off")
+CUT_OFF_QUESTION = Excuse("a question failed, as no broker could answer", PROMISES, "Such a question gets an error")
 UNCONFIRMED_LIMIT = Excuse("a restored time to live had yet to be confirmed", PROMISES, "runbooks.md#limitsunconfirmed")
-KEEP_ALIVE = Excuse("it waited for its own keep-alive", "develop/clients.md", "clients wait for their own keep-alive")
+KEEP_ALIVE = Excuse("it waited for its own keep-alive", "develop/clients.md", "wait for their own keep-alive")
 SEEK_AT_A_MOVE = Excuse("a seek failed as its topic moved", "develop/clients.md", "question-crosses-a-move.md")
 FIRST_SUBSCRIBE = Excuse("it never repeated its first subscribe to a new topic", "develop/clients.md", "a-new-topics-subscribe-timed-out.md")
 BEGUN_BATCH = Excuse("it never acked a batch that another had begun", "develop/clients.md", "a-begun-batch-was-never-acked.md")
