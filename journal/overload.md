@@ -38,3 +38,19 @@ The plain drill comes to between 341 and 350. We have not traced the rest, or tr
 Turns are fair between sockets and not between producers. A socket that carries many producers gets no more than one that carries
 few, so under overload its topics wait longest. And publishes outrun deliveries, so subscriptions leave an overload with a backlog,
 which they then read at the pace that spares the publishes.
+
+## A larger share for a socket that has been behind for long: no sure gain
+
+A broker that inherits 10,000 topics with no capacity to spare keeps some of them waiting for many seconds. A trace showed why. All shards were loaded after 1.2 s, and all but 118 of 25,000 producers were back after 3.5 s. Those 118 took 8 s, and by reading their attaches lay behind publishes on the busiest sockets, which get the same bytes in a turn as any other.
+
+So we weighed each backlogged socket by how many reads in a row had left bytes in it. The commit "Try giving a socket that has been behind for long a larger share of a turn" has the code. These are the longest stalls of a topic in seconds, in three runs on a quiet EPYC. Two brokers had one core each and 20,000 topics on 192 sockets, and one was killed. The survivor carries about 90,000 messages a second.
+
+| Offered a second | Equal shares | Weight up to 64 | Its square, and a least share of 1 KiB |
+|--:|---|---|---|
+| 50,000 | 1.6, 1.7, 1.5 | 1.6, 1.7, 1.7 | 1.9, 1.8, 1.7 |
+| 90,000 | 5.6, 9.3, 3.1 | 5.0, 6.2, 7.3 | 9.0, 9.0, 9.5 |
+| 120,000, for 12 s | 16, 16, 16 | 13, 14, 17 | 17, 14, 16 |
+
+The weights change less than the runs differ. The count of reads is a poor measure of a socket's delay, because every socket that is behind soon reaches the largest weight. The third variant also lowered throughput, probably by its small reads. It was taken out.
+
+**What stands in the way of 1 s with capacity to spare** is work, not order. In one trace at 50,000 a second, the survivor's thread was nearly always busy. It had loaded 10,000 topics after 0.85 s, and then needed until 2.1 s for 56,000 lookups and attaches and the 100,000 publishes that had fallen due meanwhile. Its profile is flat. An attach cannot pass the publishes before it on its own socket, so putting attaches first means either making loading and attaching cheaper, or leaving established topics' sockets unread for a second.

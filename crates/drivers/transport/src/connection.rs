@@ -191,8 +191,6 @@ pub(crate) struct Reading {
     pub queued: bool,
     /// See [`Network::read_to_the_end`](crate::Network::read_to_the_end).
     pub outlasts_writing: bool,
-    /// How many reads in a row have left bytes in the kernel.
-    pub reads_behind: u16,
 }
 
 impl<T> Connection<T> {

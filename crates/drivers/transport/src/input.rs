@@ -4,7 +4,7 @@
 
 use std::{io, mem};
 
-use crate::connection::{Connection, Reading};
+use crate::connection::Connection;
 use crate::network::SCRATCH_BYTES;
 use crate::{ConnectionId, Network};
 
@@ -31,8 +31,8 @@ impl<T> Network<T> {
         buffered_max: usize,
         reader: impl FnOnce(&mut Self, &[u8]) -> usize,
     ) {
-        let Some(Connection { unread, reading, .. }) = self.connections.get_mut(id) else { return };
-        let share = (BACKLOG_BYTES_PER_TURN * weight(reading) / self.backlogged.max(1)).clamp(knob(2), SCRATCH_BYTES);
+        let share = (BACKLOG_BYTES_PER_TURN / self.backlogged.max(1)).clamp(SHARE_BYTES_MIN, SCRATCH_BYTES);
+        let Some(Connection { unread, .. }) = self.connections.get_mut(id) else { return };
         // A read of no bytes would look like the end of the stream.
         let room = buffered_max.saturating_sub(unread.len()).max(1);
         // A buffer that grows by doubling leaves as much again behind it, just when memory is short.
@@ -40,11 +40,6 @@ impl<T> Network<T> {
             unread.reserve_exact(room);
         }
         self.read_at_most(share.min(room), id, reader);
-    }
-
-    pub(crate) fn weigh_backlog(&self) -> usize {
-        let left_over = self.readable.iter().chain(&self.postponed);
-        left_over.filter_map(|&id| self.connections.get(id)).map(|it| weight(&it.reading)).sum()
     }
 
     /// Answers [`Event::Readable`](crate::Event::Readable) by leaving the read for the next turn.
@@ -143,16 +138,6 @@ impl<T> Connection<T> {
         // A short read has emptied the socket, which saves the read that would only say so.
         self.reading.arrived =
             count == buffer.len() || socket.was_cut_short() || (self.reading.ended && count > 0);
-        self.reading.reads_behind = if self.reading.arrived { self.reading.reads_behind.saturating_add(1) } else { 0 };
         Ok(count)
     }
-}
-
-fn knob(i: usize) -> usize {
-    static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| std::env::var("KNOB").unwrap_or("1,0,4096".into()).split(',').map(|it| it.parse().unwrap()).collect());
-    let _ = SHARE_BYTES_MIN;
-    K[i]
-}
-fn weight(reading: &Reading) -> usize {
-    (1 + usize::from(reading.reads_behind)).pow(knob(1) as u32).min(knob(0))
 }

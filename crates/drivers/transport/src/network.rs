@@ -235,7 +235,7 @@ impl<T> Network<T> {
 
     /// Begins a turn. Sleeps until something happens, a waker is woken or `timeout` passes.
     pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
-        self.backlogged = self.weigh_backlog();
+        self.backlogged = self.readable.len() + self.postponed.len();
         let mut readiness = self.readiness.take().unwrap_or_else(|| Events::with_capacity(EVENTS_PER_TURN));
         match self.poll.poll(&mut readiness, self.shorten(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
