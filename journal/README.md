@@ -45,5 +45,5 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 | Syncs and checks | [open seeds](bugs/open-seeds.md), [no test saw a missing sync](bugs/no-test-saw-a-missing-sync.md), [directory name never synced](bugs/directory-name-never-synced.md), [sync believed after a failed one](bugs/sync-believed-after-a-failed-one.md), [restart trusted the page cache](bugs/restart-trusted-the-page-cache.md), [tests that judged nothing](bugs/tests-that-judged-nothing.md) |
 | One tenant against another | [partial acks killed every owner](bugs/partial-acks-killed-every-owner.md), [held requests kept their properties](bugs/held-requests-kept-their-properties.md), [subscriptions stalled a lane](bugs/subscriptions-stalled-a-lane.md), [buffers had no sum](bugs/buffers-had-no-sum.md), [silent sockets blocked a port](bugs/silent-sockets-blocked-a-port.md), [large entry overran the read budget](bugs/large-entry-overran-the-read-budget.md), [dispatch had no end](bugs/dispatch-had-no-end.md), [consumers left one by one](bugs/consumers-left-one-by-one.md), [memory that no budget saw](bugs/memory-that-no-budget-saw.md), [topics could crowd one shard](bugs/topics-could-crowd-one-shard.md), [one backlog starved the others](bugs/one-backlog-starved-the-others.md), [answers outgrew their questions](bugs/answers-outgrew-their-questions.md), [a byte bought a roll](bugs/a-byte-bought-a-roll.md), [defaults too small for one lane](bugs/defaults-too-small-for-one-lane.md) |
 | Out of room | [compactions filled the disks together](bugs/compactions-filled-the-disks-together.md), [a hung disk beside a full one](bugs/a-hung-disk-beside-a-full-one.md), [a table was sized by the mean](bugs/a-table-was-sized-by-the-mean.md), [burst overran the reserve](bugs/burst-overran-the-reserve.md), [full cluster locks out consumers](bugs/full-cluster-locks-out-consumers.md), [catch up exhausts a node](bugs/catch-up-exhausts-a-node.md) |
-| Restores and rebuilds of etcd | [an early broker denied granted rights](bugs/an-early-broker-denied-granted-rights.md), [a salvage shows aborted messages](bugs/a-salvage-shows-aborted-messages.md), [a substitute hid a second bad disk](bugs/a-substitute-hid-a-second-bad-disk.md), [one bad node counted twice](bugs/one-bad-node-counted-twice.md), [a rebuild dropped the disks copies](bugs/a-rebuild-dropped-the-disks-copies.md), [a rebuild lacked unopened shards](bugs/a-rebuild-lacked-unopened-shards.md), [a rebuild believed an old disk](bugs/a-rebuild-believed-an-old-disk.md), [running nodes missed a restore](bugs/running-nodes-missed-a-restore.md), [a backup finished a deletion](bugs/a-backup-finished-a-deletion.md), [a plain topic was made anew](bugs/a-plain-topic-was-made-anew.md), [a deleted schema came back](bugs/a-deleted-schema-came-back.md), [a late node undid deletions](bugs/a-late-node-undid-deletions.md), [an old copy went first](bugs/an-old-copy-went-first.md), [going back gave a right back](bugs/going-back-gave-a-right-back.md), [a 404 rested on an unsaved deletion](bugs/a-404-rested-on-an-unsaved-deletion.md), [an interrupted rebuild was refused](bugs/an-interrupted-rebuild-was-refused.md), [a torn catalogue stopped a rebuild](bugs/a-torn-catalogue-stopped-a-rebuild.md), [a rebuild forgot the site and the bucket](bugs/a-rebuild-forgot-the-site-and-the-bucket.md) |
+| Restores and rebuilds of etcd | [a rebuild forgot a rack](bugs/a-rebuild-forgot-a-rack.md), [an early broker denied granted rights](bugs/an-early-broker-denied-granted-rights.md), [a salvage shows aborted messages](bugs/a-salvage-shows-aborted-messages.md), [a substitute hid a second bad disk](bugs/a-substitute-hid-a-second-bad-disk.md), [one bad node counted twice](bugs/one-bad-node-counted-twice.md), [a rebuild dropped the disks copies](bugs/a-rebuild-dropped-the-disks-copies.md), [a rebuild lacked unopened shards](bugs/a-rebuild-lacked-unopened-shards.md), [a rebuild believed an old disk](bugs/a-rebuild-believed-an-old-disk.md), [running nodes missed a restore](bugs/running-nodes-missed-a-restore.md), [a backup finished a deletion](bugs/a-backup-finished-a-deletion.md), [a plain topic was made anew](bugs/a-plain-topic-was-made-anew.md), [a deleted schema came back](bugs/a-deleted-schema-came-back.md), [a late node undid deletions](bugs/a-late-node-undid-deletions.md), [an old copy went first](bugs/an-old-copy-went-first.md), [going back gave a right back](bugs/going-back-gave-a-right-back.md), [a 404 rested on an unsaved deletion](bugs/a-404-rested-on-an-unsaved-deletion.md), [an interrupted rebuild was refused](bugs/an-interrupted-rebuild-was-refused.md), [a torn catalogue stopped a rebuild](bugs/a-torn-catalogue-stopped-a-rebuild.md), [a rebuild forgot the site and the bucket](bugs/a-rebuild-forgot-the-site-and-the-bucket.md) |
 | etcd | [a rebuild dropped restored shards](bugs/a-rebuild-dropped-restored-shards.md), [resumed etcd had no roll call](bugs/resumed-etcd-had-no-roll-call.md), [etcd alone lost its last write](bugs/etcd-alone-lost-its-last-write.md), [recover alone left in a unit file](bugs/recover-alone-left-in-a-unit-file.md), [restored metadata reused ids](bugs/restored-metadata-reused-ids.md), [a majority missed a restore](bugs/a-majority-missed-a-restore.md), [a late member vouched for a restore](bugs/a-late-member-vouched-for-a-restore.md), [copy of etcd wrote to production](bugs/copy-of-etcd-wrote-to-production.md), [copy of a member took the quorum](bugs/copy-of-a-member-took-the-quorum.md), [forgotten repair dropped the copy](bugs/forgotten-repair-dropped-the-copy.md) |

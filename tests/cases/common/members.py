@@ -119,8 +119,8 @@ class Cluster(harness.Cluster):
         if source:
             PROCESSES.run(["cp", "-a", "--sparse=always", source, self.data(name)], 60)
 
-    def rebuild_etcd(self, *flags, lost=()):
-        """The manual's steps up to the brokers' start. Returns whether it succeeds, and what it says."""
+    def rebuild_etcd(self, *flags, lost=(), late=()):
+        """The manual's steps up to the brokers' start. Returns whether it succeeds, and what it says. The `late` nodes stop once they have answered."""
         left = [name for name in self.names("storage") if name not in lost]
         self.kill()
         self.replace_disk("meta-0")
@@ -131,8 +131,10 @@ class Cluster(harness.Cluster):
         nodes = ",".join(self.nodes[name]["ready_url"].removesuffix("/ready") for name in left)
         flags += ("--lost", ",".join(lost)) if lost else ()
         outcome = ledgerline("cluster", "rebuild-metadata", "--etcd", etcd, "--storage", nodes, "--yes", *flags, seconds=90)
+        for name in late:
+            self.kill(name)
         if outcome[0]:
-            self.up(*left)
+            self.up(*(name for name in left if name not in late))
         return outcome
 
 

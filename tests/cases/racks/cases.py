@@ -6,6 +6,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import members
 from harness import CONTROL, by_name, http, ledgerline, require, wait_until
 from network import Stage, topics
 
@@ -288,7 +289,39 @@ def own_zone(folder):
         return 2 <= crossed < 2.1 and read == pulled == 0, f"{crossed:.2f} copies crossed; then {read} bytes by reads, {pulled} by repair"
 
 
+def joined_just_before_etcd_is_lost(folder):
+    """The third rack joins too late for any copy of the catalogue, answers the rebuild, and starts late. Control: the copies are current."""
+    racks = {"storage-0": "a", "storage-1": "a", "storage-2": "b", "storage-3": "c"}
+    early = [*racks][:3]
+    with members.Cluster(folder, meta=1, storage=4, brokers=1, shards=8) as cluster:
+        for name, rack in racks.items():
+            label(cluster, name, rack)
+        cluster.up("meta")
+        cluster.start(*early)
+        cluster.up(*early, "broker")
+        require(cluster.publish([("scans", "first")], 60), "nothing is published")
+        # No generation has rolled to the new node yet, so no takeover waits for it.
+        cluster.kill("broker")
+        copies = {path: path.read_bytes() for name in early for path in cluster.data(name).rglob("catalogue")}
+        require(len(copies) == 3, "the copies are not found")
+        cluster.up("storage-3")
+        cluster.kill()
+        if not CONTROL:
+            # This stands for the moment by which copies lag.
+            for path, old in copies.items():
+                path.write_bytes(old)
+            for path in cluster.data("storage-3").rglob("catalogue"):
+                path.unlink()
+        require(*cluster.rebuild_etcd(late=["storage-3"]))
+        cluster.start("broker")
+        require(cluster.publish([("scans", "second")], 60), "nothing is published after the rebuild")
+        cluster.pause("storage-2")
+        receipts = cluster.publish([("scans", "lonely")], 10)
+        return not receipts, f"rack a alone gave {len(receipts)} receipts"
+
+
 CASES = by_name(
+    joined_just_before_etcd_is_lost,
     after_restart, after_outage, striped, second_zone, zone_after_zone, zone_full, zone_full_for_long, zone_full_of_four, labelled_late, last_of_its_rack,
     own_zone, lost_at_a_cold_start, lost_with_its_member, lost_just_before_a_member_restarts, lost_before_both_members_restart, wide_drain,
 )

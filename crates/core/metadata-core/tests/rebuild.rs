@@ -14,7 +14,7 @@ use metadata_core::backup::site::{self, Site};
 use metadata_core::kv::{Op, Outcome, Store, Txn};
 use metadata_core::rebuild::{self, Failure, Plan, Surveyor};
 use metadata_core::reinstate::{self, Held};
-use metadata_core::{Error, MemoryStore, at_once, copy, roll_call, without_waiting};
+use metadata_core::{Error, MemoryStore, at_once, copy, key, roll_call, without_waiting};
 use probe::Bug;
 use records::Retention;
 
@@ -97,10 +97,23 @@ impl Surveyor for Nodes {
     async fn ask(&self, questions: Vec<(usize, Survey)>) -> Result<Vec<Finding>, Failure> {
         let answer = |(node, survey)| match survey {
             Survey::Overview => Finding::Overview(self.overview(node).into()),
+            Survey::Rack => Finding::Rack(Some(NAMES[node].into())),
             _ => Finding::Catalogue(copy_of(&self.lost_store)),
         };
         Ok(questions.into_iter().map(answer).collect())
     }
+}
+
+#[test]
+fn a_node_is_in_its_own_rack_although_the_copy_is_older_than_its_join_or_its_label() {
+    let nodes = Nodes::new();
+    nodes.lost_store.register_storage("b", StorageRecord { rack: None, ..member("b") });
+    at_once(nodes.lost_store.transact(Txn::of([Op::Delete(key::storage("c"))])));
+    let mut overviews: Vec<_> = (0..3).map(|node| nodes.overview(node)).collect();
+    overviews[0].notes.nodes.insert("c".into(), DiskId(1));
+    let plan = without_waiting(rebuild::plan(&nodes, overviews, &[], 7)).unwrap();
+    let racks = Vec::from_iter(plan.attendance.nodes.values().map(|node| node.rack.as_deref()));
+    assert_eq!(racks, NAMES.map(Some));
 }
 
 /// A store that answers only so many more requests.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use ledger::protocol::{Class, Hello, Read, ReadId, Reply, Request, Span, VERSION};
 use ledger::rebuild::{Finding, Holding, Overview, Survey};
 use ledger::{Key, LedgerId, Time};
+use smol_str::SmolStr;
 
 use crate::catalogue_file;
 use crate::{
@@ -22,11 +23,12 @@ const NOW: Time = Time(0);
 pub struct Surveyed {
     node: Node,
     overview: Overview,
+    rack: Option<SmolStr>,
 }
 
 impl Surveyed {
-    /// Replays the journal, as any start does.
-    pub fn open(disk: &dyn Disk, setup: Setup) -> Result<Self, OpenError> {
+    /// Replays the journal, as any start does. `rack` is the one that the node's settings name.
+    pub fn open(disk: &dyn Disk, setup: Setup, rack: Option<SmolStr>) -> Result<Self, OpenError> {
         let cluster = setup.cluster;
         let hello = Hello { version: VERSION, cluster, node: setup.name.clone(), class: Class::Tail };
         let mut node = Node::open(disk, setup, NOW)?;
@@ -43,7 +45,7 @@ impl Surveyed {
             mark: crate::mark::read(disk, node.seat().disk),
             place: None,
         };
-        let mut surveyed = Self { node, overview };
+        let mut surveyed = Self { node, overview, rack };
         let MaintenanceResult::Listed(generations) = surveyed.run(disk, Maintenance::List)? else {
             unreachable!("a listing is answered with a list");
         };
@@ -62,6 +64,7 @@ impl Surveyed {
     pub fn answer(&mut self, disk: &dyn Disk, survey: Survey) -> Result<Finding> {
         Ok(match survey {
             Survey::Overview => Finding::Overview(self.overview.clone().into()),
+            Survey::Rack => Finding::Rack(self.rack.clone()),
             Survey::Catalogue => Finding::Catalogue(catalogue_file::read(disk)?.1),
             Survey::Generations(keys) => {
                 Finding::Holdings(keys.into_iter().map(|key| self.holding(disk, key)).collect::<Result<_>>()?)

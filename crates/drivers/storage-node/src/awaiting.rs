@@ -55,8 +55,9 @@ impl Desk {
         self.enter(match belongs_to.map(|cluster| config.setup(cluster)) {
             Some(setup) => {
                 let place = place::of(&path).ok();
+                let rack = ledger::racks::named(config.rack.as_deref());
                 let open = move || {
-                    Surveyed::open(&*directory, setup)
+                    Surveyed::open(&*directory, setup, rack)
                         .map(|node| Stage::Open(node.at(place).into(), directory))
                 };
                 let opened = tokio::task::spawn_blocking(open).await.expect("a panic ends the process");

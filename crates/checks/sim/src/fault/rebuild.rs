@@ -203,7 +203,9 @@ impl World {
             let (cluster, incarnation) = (self.scenario.settings.id, Incarnation(self.nemesis.dice.any()));
             let setup =
                 Setup { cluster, name, incarnation, fresh_disk: DiskId(0), settings: Settings::tiny() };
-            let surveyed = Surveyed::open(&storage.disk, setup).expect("a node starts on any disk with room");
+            let rack = storage.rack.map(crate::layout::rack_name);
+            let surveyed =
+                Surveyed::open(&storage.disk, setup, rack).expect("a node starts on any disk with room");
             nodes.0.push((surveyed.into(), &storage.disk));
         }
         let plan = loop {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use probe::Bug;
+use smol_str::SmolStr;
 
 use super::{Doubt, Overview};
 use crate::racks::Racks;
@@ -76,6 +77,14 @@ impl Attendance {
             }
         }
         Self { nodes, unheard, gone, doubt }
+    }
+
+    /// Gives a node's record the rack that the node itself names. The copy may be older than its join or its label, and
+    /// brokers that counted a rack too few would let one rack confirm alone.
+    pub fn set_rack(&mut self, node: &NodeName, rack: Option<SmolStr>) {
+        if let Some(record) = self.nodes.get_mut(node) {
+            record.rack = rack;
+        }
     }
 
     /// The new store's roll call, which the survey has stood in for. It is later than any that is known, and its

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 
 use crate::catalogue_copy::{Catalogue, Summary};
 use crate::roll_call::Notes;
@@ -18,6 +19,8 @@ pub enum Survey {
     Catalogue,
     /// Answered with [`Finding::Holdings`], one for each.
     Generations(Vec<Key>),
+    /// Answered with [`Finding::Rack`]. It is asked at any level, so release 0.1.0 cannot be surveyed by this build.
+    Rack,
 }
 
 /// The answer to a [`Survey`].
@@ -27,6 +30,7 @@ pub enum Finding {
     Overview(Box<Overview>),
     Catalogue(Catalogue),
     Holdings(Vec<Holding>),
+    Rack(Option<SmolStr>),
 }
 
 /// Who a node is, and what its disk has.

@@ -39,7 +39,8 @@ pub async fn plan(
     check_names(&overviews)?;
     let catalogue = newest_catalogue(surveyor, &overviews).await?;
     let settings: ClusterSettings = copy::record(&catalogue, key::CLUSTER)?.ok_or(Failure::NoCatalogue)?;
-    let attendance = take_attendance(&catalogue, &overviews, lost, settings.replication)?;
+    let mut attendance = take_attendance(&catalogue, &overviews, lost, settings.replication)?;
+    ask_racks(surveyor, &overviews, &mut attendance).await?;
     let last_call: RollCall = copy::record(&catalogue, key::ROLL_CALL)?.unwrap_or_default();
     let roll_call = Attendance::roll_call(&last_call, &overviews, random).ok_or(Failure::NoRoomToSkip)?;
     let always_described = copy::record::<RollCallId>(&catalogue, key::REBUILT)?.is_some();
@@ -143,6 +144,20 @@ fn take_attendance(
     }
     let attendance = Attendance::take(nodes, overviews, &lost_nodes, &old, replication);
     if attendance.unheard.is_empty() { Ok(attendance) } else { Err(Failure::Unheard(attendance.unheard)) }
+}
+
+async fn ask_racks(
+    surveyor: &impl Surveyor,
+    overviews: &[Overview],
+    attendance: &mut Attendance,
+) -> Result<(), Failure> {
+    let joined = || overviews.iter().enumerate().filter(|(_, overview)| overview.cluster.is_some());
+    let findings = surveyor.ask(joined().map(|(node, _)| (node, Survey::Rack)).collect()).await?;
+    for ((_, overview), finding) in joined().zip(findings) {
+        let Finding::Rack(rack) = finding else { return Err(wrong_answer(overview)) };
+        attendance.set_rack(&overview.node, rack);
+    }
+    Ok(())
 }
 
 async fn survey_shards(

@@ -96,6 +96,9 @@ async fn ask(url: &str, survey: &Survey) -> Result<Finding, Failure> {
             StatusCode::CONFLICT | StatusCode::INTERNAL_SERVER_ERROR => {
                 return Err(failed(&String::from_utf8_lossy(answer.body())));
             }
+            StatusCode::BAD_REQUEST => {
+                return Err(failed(&"it does not know this question; start it with this command's build"));
+            }
             status => {
                 return Err(failed(&format!(
                     "it answers {status}, so it may not be a storage node's HTTP port"
