@@ -84,12 +84,24 @@ fn a_node_that_was_forgotten_after_the_backup_takes_nothing_new() {
 
 /// To forget a node changes nothing in the catalogue, so the copy does not count as later.
 #[test]
-#[should_panic(expected = "it is in service again")]
-fn known_issue_a_node_that_was_forgotten_without_a_drain_takes_nothing_new() {
+fn a_node_that_was_forgotten_without_a_drain_takes_nothing_new() {
     let lost = store();
     set_in_turn(&lost, "b", StorageState::Active);
     let restored = lost.clone();
     at_once(cluster::set_storage_state(&lost, "a", StorageState::Lost));
-    reinstate(&lost, &restored);
+    assert!(!reinstate(&lost, &restored));
     assert_eq!(draining(&restored), [true, false, false], "it is in service again");
+}
+
+#[test]
+fn a_skipped_node_that_returns_takes_a_forgotten_disk_out_of_service_but_not_its_successor() {
+    let lost = store();
+    let restored = lost.clone();
+    for name in ["a", "c"] {
+        at_once(cluster::set_storage_state(&lost, name, StorageState::Lost));
+    }
+    restored.register_storage("c", record(2));
+    let copied_under = at_once(roll_call::read(&lost)).call.id;
+    at_once(metadata_core::latecomer::hand_in(&restored, copied_under, &at_once(copy::read_whole(&lost))));
+    assert_eq!(draining(&restored), [true, false, false]);
 }

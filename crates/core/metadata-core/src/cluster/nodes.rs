@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledger::catalogue_copy::Catalogue;
 use ledger::{
     BrokerRecord, ClusterSettings, DiskId, Level, NodeName, Revision, RollCallId, StorageRecord, StorageState,
 };
@@ -113,6 +114,14 @@ pub(crate) async fn reinstate_drains(
         }
     }
     Ok(())
+}
+
+/// Takes out of service each disk that a copy knows to have been forgotten. No forgetting is ever undone, so this holds
+/// whichever of the copy and the store is the later. The disk only drains, since the store's records may still need it.
+pub(crate) async fn reinstate_forgettings(store: &impl Store, copy: &Catalogue) -> Result<(), Error> {
+    let mut forgotten = crate::copy::storage_nodes(copy)?;
+    forgotten.retain(|_, node| node.state == StorageState::Lost);
+    reinstate_drains(store, &forgotten).await
 }
 
 async fn update_storage(

@@ -17,8 +17,8 @@ use crate::kv::{Op, Store, Txn};
 use crate::late_rights::LateCopy;
 use crate::origin::Origin;
 use crate::rebuild::batches;
-use crate::reinstate::changed_at;
-use crate::{Error, copy, key, level, starts};
+use crate::reinstate::{self, changed_at};
+use crate::{Error, copy, key, starts};
 
 /// The keys in which a late copy was ahead of the store.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -56,12 +56,12 @@ pub async fn note_vain_deletion(store: &impl Store) -> Result<(), Error> {
 /// Gives the store what it lacks of a copy that was made under `roll_call`, if a skip has passed that copy over. It can be
 /// interrupted, and made again.
 pub async fn hand_in(store: &impl Store, roll_call: RollCallId, ours: &Catalogue) -> Result<Returned, Error> {
+    reinstate::meet_what_is_final(store, ours).await?;
     let mut returned = Returned::default();
     let version = Version { roll_call, revision: changed_at(ours) };
     let Some(skip) = skip_over(store, version).await? else {
         return Ok(returned);
     };
-    level::catch_up(store, level::of_copy(ours)?).await?;
     let theirs = copy::read_whole(store).await?;
     let mut narrowed = ours.clone();
     returned.overruled = keep_mqtt_levels(&mut narrowed, &theirs);

@@ -55,7 +55,7 @@ pub async fn meet(store: &impl Store, call: RollCallId, held: Held<'_>, random: 
         reading.begin_after(store, held.roll_call, random).await?;
         return Err(overtaken());
     }
-    level::catch_up(store, level::of_copy(held.records)?).await?;
+    meet_what_is_final(store, held.records).await?;
     let origin = reading.origin();
     if let Some(writer) = origin.writer.as_ref().filter(|&writer| writer != held.node) {
         let present = &reading.roll.present;
@@ -81,6 +81,12 @@ pub async fn meet(store: &impl Store, call: RollCallId, held: Held<'_>, random: 
         replace(store, &reading, held, &found, [ours.min(theirs), ours]).await?;
     }
     Ok(is_newer)
+}
+
+/// Gives the store what a copy knows of the steps that are never taken back. They need no order among the copies.
+pub(crate) async fn meet_what_is_final(store: &impl Store, records: &Catalogue) -> Result<(), Error> {
+    level::catch_up(store, level::of_copy(records)?).await?;
+    cluster::reinstate_forgettings(store, records).await
 }
 
 /// After an ordinary cold start, this one read settles it.

@@ -8,11 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, anyhow, bail, ensure};
 use ledger::reconcile::Gap;
 use ledger::{Key, LedgerId, NodeName, StorageRecord, StorageState};
-use metadata::{Client, cluster};
+use metadata::kv::Store;
+use metadata::{Client, Copies, cluster, key, roll_call};
+use tokio::time::timeout;
 
 use super::reliance::{self, Reliance};
 use super::spread::Layout;
-use super::{Access, Liveness, check_liveness, ensure_no_lost_history, listed, storage_node};
+use super::{
+    Access, CONNECT_PATIENCE, Liveness, check_liveness, ensure_no_lost_history, listed, storage_node,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -66,8 +70,24 @@ pub fn run(args: &Args) -> Result<()> {
             "{name} is forgotten. Keep its disk as it is until `ledgerline cluster verify` passes: if the node \
              ever starts on it, the others copy from it what they lack of closed generations."
         );
+        if !is_saved(&etcd, name).await? {
+            println!(
+                "Too few storage nodes could save this now. If etcd is restored from an earlier backup before they \
+                 have, run this again."
+            );
+        }
         Ok(())
     })
+}
+
+/// Waits until the node's record would outlive etcd. The cluster may need this command to go on at all, so it does not
+/// fail while a roll call or absent nodes keep the record from being saved.
+async fn is_saved(etcd: &Client, name: &str) -> Result<bool> {
+    let roll = roll_call::read(etcd).await?;
+    let Some(record) = etcd.get::<StorageRecord>(key::storage(name)).await? else { return Ok(false) };
+    let can_be_saved =
+        roll.call.is_over && roll.present.iter().filter(|node| *node != name).count() >= roll.ack_quorum;
+    Ok(can_be_saved && timeout(CONNECT_PATIENCE, Copies::follow(etcd).cover(record.revision)).await.is_ok())
 }
 
 async fn ensure_down(etcd: &Client, name: &str) -> Result<()> {
