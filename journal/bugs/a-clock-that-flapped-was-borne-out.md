@@ -6,4 +6,4 @@
 
 **The fix.** Every answer is held against the setting with which its round began.
 
-**The test** is `an_answer_is_held_against_the_clock_as_it_was_set_when_the_round_began`.
+**Since then** answers are held against [the time since boot](../agreed-time.md), which nobody sets. The machine's wall clock is read once for each comparison, as one vote. The case `expiry/one-clock-is-fast` moves it in both directions.

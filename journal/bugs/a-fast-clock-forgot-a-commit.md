@@ -10,6 +10,6 @@
 
 **Cost.** After a takeover, old endings stay for up to an hour longer. Their bound of 4 MiB is as before.
 
-**Limit.** A clock that stays hours fast for over an hour still forgets early.
+**Limit.** Since a broker goes by [the agreed time](../agreed-time.md), this guards only where most clocks are wrong, as the single one of `standalone` can be. If they stay hours fast for over an hour, endings are forgotten early.
 
 **Test.** `a_clock_that_is_fast_for_some_minutes_forgets_no_ending`.

@@ -12,4 +12,4 @@ Another independent test then showed the same for a fast rack among fifteen node
 
 **Cost.** Each broker sends each node a request every 10 s. After its start or a jump of its clock, a broker's limits wait until half of the other nodes have answered on their HTTP ports.
 
-**Tests.** The cases `expiry/fast-machine-is-cut-off` and `expiry/fast-minority-is-not-borne-out`, and `a_minority_that_answers_changes_nothing`.
+**Tests.** The cases `expiry/fast-machine-is-cut-off` and `expiry/fast-minority-is-not-borne-out`, and `no_minority_of_clocks_moves_a_brokers_time`.

@@ -9,4 +9,4 @@
 **Fix.** A keeper whose clock is over a second behind the median of the nodes' dates its points by that median. It counts on from the last comparison by the monotonic clock, so a jump needs no new one.
 No date is ever made earlier: one that is too late only makes `--at` take an older point. If most clocks are as slow, or no node answers, nothing tells.
 
-**Test.** The case `backup/slow-clock-dates-no-point-early`, and `a_clock_lags_only_behind_half_of_all`.
+**Test.** The case `backup/slow-clock-dates-no-point-early`. The keeper now simply goes by [the agreed time](../agreed-time.md).

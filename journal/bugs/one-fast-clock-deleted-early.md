@@ -8,8 +8,8 @@
 
 **Tried, and taken back.** At first the broker went by the others' time. An independent test showed three new losses. A right clock followed two fast nodes while the rest were silent. And messages that were dated just before a correction, or just before its end, expired at once.
 
-**Cost.** Until its clock is mended, such a broker deletes nothing, its subscriptions wait at what it takes for expired, and a producer that repeats an ID reconnects.
+**What that left.** Until its clock was mended, such a broker deleted nothing. Delays need no lease, and went by the wrong clock. A slow clock dated messages too early, so they expired early once it was mended.
 
-**What is left.** Delays need no lease, and go by the wrong clock. A slow clock dates messages too early, so they expire early once it is mended (`expiry/slow-clock-is-mended`). If [most nodes](a-fast-machine-trusted-itself.md) are as fast, nothing tells.
+**Second fix.** A broker now reads no wall clock, and goes by [the time that most machines agree on](../agreed-time.md). Unlike the first attempt, it follows no minority, and dates nothing before it has that time.
 
-**Test.** The case `expiry/one-clock-is-fast`, and `a_clock_is_trusted_unless_half_of_all_are_behind_it`.
+**Tests.** The cases `expiry/one-clock-is-fast`, `expiry/slow-clock-is-mended`, `expiry/broker-starts-with-a-slow-clock` and `expiry/fast-clock-brings-no-delayed-message-forward`, and `no_minority_of_clocks_moves_a_brokers_time`.

@@ -1,6 +1,7 @@
 """Cases about when messages go: a time to live across an outage, and retention inside a ledger."""
 
 import contextlib
+import datetime
 import os
 import signal
 import struct
@@ -331,7 +332,7 @@ def broker_with_a_clock(folder):
 
 
 def device_meets_a_fast_clock(folder):
-    """A truck returns while its broker's clock is a day ahead. An order that has an hour to live waits until that is mended."""
+    """A truck returns while its broker's clock is a day ahead. An order that has an hour to live must still reach it."""
     with broker_with_a_clock(folder) as (cluster, set_clock):
         truck = Truck("truck")
         truck.subscribe("#")
@@ -365,6 +366,43 @@ def slow_clock_is_mended(folder):
         return len(came) == 1, f"{len(came)} of 1 young messages came"
 
 
+def fast_clock_brings_no_delayed_message_forward(folder):
+    """A message is due in an hour. Its broker's clock jumps a day ahead, and is still so at a restart."""
+    with broker_with_a_clock(folder) as (cluster, set_clock):
+        client = members.stock_client(cluster.url)
+        consumer = client.subscribe("orders", "depot", consumer_type=pulsar.ConsumerType.Shared, **members.EARLIEST)
+        client.create_producer("orders").send(b"delayed", deliver_after=datetime.timedelta(hours=1))
+        set_clock(86400)
+        came = []
+        for label in "after-the-jump", "after-the-restart":
+            require(cluster.publish([("orders", label)], 60), "nothing was stored")
+            while label not in came:
+                came.append(consumer.receive(60_000).data().decode())
+            cluster.kill("broker")
+            cluster.up("broker")
+        return "delayed" not in came, f"these came: {came}"
+
+
+def broker_starts_with_a_slow_clock(folder):
+    """It stores a message that has an hour to live, and is then replaced by one whose clock is right."""
+    with broker_with_a_clock(folder) as (cluster, set_clock):
+        cluster.must("POST", TTL, 3600)
+        attach = lambda: members.stock_client(cluster.url).subscribe("scans", "billing", **members.EARLIEST)
+        attach().close()
+        for seconds, label in (-86400, "young"), (0, "last"):
+            cluster.kill("broker")
+            set_clock(seconds)
+            cluster.up("broker")
+            require(cluster.publish([("scans", label)], 60), "nothing was stored")
+            # A new subscription is saved together with the dates of what came before it.
+            cluster.must("PUT", f"persistent/public/default/scans/subscription/after-{label}")
+        cluster.must("POST", "persistent/public/default/scans/subscription/billing/expireMessages/3600")
+        first = members.drain(attach(), 60, most=1)
+        return first == ["young"], f"the first to come was {first}"
+
+
+CASES |= {"fast-clock-brings-no-delayed-message-forward": fast_clock_brings_no_delayed_message_forward}
+CASES |= {"broker-starts-with-a-slow-clock": broker_starts_with_a_slow_clock}
 CASES |= {"device-meets-a-fast-clock": device_meets_a_fast_clock, "slow-clock-is-mended": slow_clock_is_mended}
 
 

@@ -1,63 +1,227 @@
-//! Whether a broker may drop messages by its wall clock.
+//! A broker's time, which no one clock can move.
 //!
-//! A clock that is fast would delete them early. No clock is ever corrected, since the others may be the wrong ones, and
-//! to keep a message too long loses nothing.
+//! A fast clock would delete messages early, and a slow one would date them so that they expire early later. So a broker
+//! reads no wall clock. Its time is the machine's steady clock plus an offset, and this file decides on the offset.
 //!
-//! Nodes that are silent count among all. A machine that is cut off would otherwise be borne out by its own other nodes.
+//! Each machine has one vote, and those that are silent count among all. Otherwise a machine that is cut off would be
+//! borne out by its own other nodes. See journal/agreed-time.md.
 
-/// A clock may be so many milliseconds ahead of another.
-const LEAD_MILLIS_MAX: i64 = 10_000;
+use std::collections::BTreeMap;
 
-/// Whether most clocks, with its own, are not far behind the machine's. It is given how many milliseconds each other node's
-/// is ahead, if that has answered. `None` if too few have, so that the last verdict stands.
-pub fn is_trusted(others_ahead: &[Option<i64>]) -> Option<bool> {
-    let answers = others_ahead.iter().flatten();
-    let (behind, agreeing): (Vec<i64>, Vec<i64>) = answers.partition(|&&ahead| ahead < -LEAD_MILLIS_MAX);
-    if behind.len() > agreeing.len() {
-        return Some(false);
-    }
-    (!agreeing.is_empty() && 2 * agreeing.len() >= others_ahead.len()).then_some(true)
+use probe::Bug;
+
+/// Clocks that are so many microseconds apart agree. An answer can be off by half of it.
+const TOLERANCE: i64 = 1_000_000;
+/// A time that may be further ahead than this drops no message, and clocks that leave more open give no first time.
+const DOUBT_MAX: i64 = 10_000_000;
+
+/// What one comparison has found. A clock is given as the offset that would make the broker's time equal to it.
+#[derive(Clone, Debug)]
+pub struct Readings {
+    own: i64,
+    /// The other machines, each with its clock if any of its nodes has answered.
+    others: BTreeMap<Machine, Option<i64>>,
+    storage_answers: usize,
 }
 
-/// How many milliseconds the machine's clock is behind at least half of all clocks, its own among them. It is negative if
-/// the clock is ahead. Of all that the silent nodes leave possible, it is the nearest to the `earlier` figure.
-pub fn lag_millis(others_ahead: &[Option<i64>], earlier: i64) -> i64 {
-    let mut all: Vec<_> = others_ahead.iter().map(|ahead| ahead.unwrap_or(earlier)).chain([0]).collect();
-    all.sort_unstable();
-    all[all.len() / 2]
+/// Nodes that are known to share a clock have the same one.
+pub type Machine = String;
+
+/// The offset that a broker goes by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Setting {
+    /// In microseconds.
+    pub offset: i64,
+    /// Whether most of all clocks have shown that it is not ahead. Until then no limit drops a message.
+    pub is_borne_out: bool,
+}
+
+/// Where the true time lies, if most of the voters' clocks are right.
+#[derive(Clone, Copy)]
+struct Bounds {
+    /// Most clocks show this or later.
+    earliest: i64,
+    /// Most clocks show this or earlier.
+    latest: i64,
+}
+
+impl Readings {
+    /// Nobody has answered yet.
+    pub fn new(own: i64, others: impl IntoIterator<Item = Machine>) -> Self {
+        Self { own, others: others.into_iter().map(|machine| (machine, None)).collect(), storage_answers: 0 }
+    }
+
+    /// Takes a node's answer. One from the broker's own machine, which is none of the others, has no vote.
+    pub fn add(&mut self, machine: &str, is_storage: bool, clock: i64) {
+        self.storage_answers += usize::from(is_storage);
+        if let Some(vote) = self.others.get_mut(machine) {
+            vote.get_or_insert(clock);
+        }
+    }
+
+    /// What most of all machines make of the `present` setting. It holds whatever the silent ones would say, so it can be
+    /// asked before they have had their time.
+    pub fn by_majority(&self, present: Option<Setting>) -> Option<Setting> {
+        let votes = self.votes();
+        let voters =
+            if probe::planted(Bug::SilentClocksDoNotCount) { votes.len() } else { self.others.len() + 1 };
+        let Some(bounds) = Bounds::of(votes, voters) else { return present };
+        // A broker that knows of no storage node yet is not alone in the world.
+        if present.is_none() && self.storage_answers == 0 {
+            return None;
+        }
+        let offset = match present {
+            // The machine's own clock is known more exactly than any answer.
+            _ if bounds.are_near(self.own) => self.own,
+            Some(present) if bounds.allow(present.offset) => present.offset,
+            Some(present) => bounds.nearest_to(present.offset),
+            None => bounds.settle(self.own)?,
+        };
+        let was_borne_out = present.is_some_and(|present| present.is_borne_out && present.offset == offset);
+        Some(Setting { offset, is_borne_out: was_borne_out || offset <= bounds.earliest + DOUBT_MAX })
+    }
+
+    /// A first setting by those that have answered, for when all have had their time and [most](Self::by_majority) have
+    /// given none. A cluster must serve with a large rack absent, so it asks only for the storage nodes that a write
+    /// needs. It is right unless several machines are wrong, and it drops nothing.
+    pub fn by_those_present(&self, ack_quorum: usize) -> Option<Setting> {
+        let mut votes = self.votes();
+        if self.storage_answers < ack_quorum || votes.len() < 2 {
+            return None;
+        }
+        // A tie is decided without this machine, whose nodes may have voted under several names.
+        if votes.len() > 2 && votes.len().is_multiple_of(2) {
+            votes.pop();
+        }
+        let voters = votes.len();
+        Some(Setting { offset: Bounds::of(votes, voters)?.settle(self.own)?, is_borne_out: false })
+    }
+
+    /// The machine's own comes last.
+    fn votes(&self) -> Vec<i64> {
+        self.others.values().flatten().copied().chain([self.own]).collect()
+    }
+}
+
+impl Bounds {
+    /// `None` unless most of the voters have answered.
+    fn of(mut votes: Vec<i64>, voters: usize) -> Option<Self> {
+        let most = voters / 2 + 1;
+        votes.sort_unstable();
+        Some(Self { earliest: votes[votes.len().checked_sub(most)?], latest: votes[most - 1] })
+    }
+
+    fn allow(self, offset: i64) -> bool {
+        (self.earliest - TOLERANCE..=self.latest + TOLERANCE).contains(&offset)
+    }
+
+    fn are_near(self, offset: i64) -> bool {
+        (self.latest - TOLERANCE..=self.earliest + TOLERANCE).contains(&offset)
+    }
+
+    fn nearest_to(self, offset: i64) -> i64 {
+        offset.clamp(self.earliest, self.latest)
+    }
+
+    /// A first offset, unless the clocks leave too much open.
+    fn settle(self, own: i64) -> Option<i64> {
+        let offset = if self.allow(own) { own } else { self.nearest_to(own) };
+        (self.latest - self.earliest <= DOUBT_MAX).then_some(offset)
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
-    fn answers(ahead: &[i64], silent: usize) -> Vec<Option<i64>> {
-        ahead.iter().copied().map(Some).chain(vec![None; silent]).collect()
+    const DAY: i64 = 86_400_000_000;
+    const RIGHT: Option<Setting> = Some(Setting { offset: 0, is_borne_out: true });
+
+    /// Each of the others is a storage node on a machine of its own. The true offset is zero.
+    fn readings(own: i64, others: &[Option<i64>]) -> Readings {
+        let mut readings = Readings::new(own, (0..others.len()).map(|number| number.to_string()));
+        for (number, clock) in others.iter().enumerate() {
+            clock.iter().for_each(|&clock| readings.add(&number.to_string(), true, clock));
+        }
+        readings
+    }
+
+    fn first(own: i64, others: &[Option<i64>]) -> Option<Setting> {
+        let readings = readings(own, others);
+        readings.by_majority(None).or_else(|| readings.by_those_present(2))
     }
 
     #[test]
-    fn a_clock_lags_only_behind_half_of_all() {
-        let lag = |ahead: &[i64]| lag_millis(&answers(ahead, 0), 0);
-        assert_eq!(lag(&[30_000, 30_010, 90_000]), 30_010);
-        assert_eq!([&[90_000, 0][..], &[-30_000, -30_000], &[]].map(lag), [0, -30_000, 0]);
+    fn a_broker_whose_clock_is_wrong_goes_by_the_others_from_its_start() {
+        for own in [DAY, -DAY] {
+            assert_eq!(first(own, &[Some(0); 3]), RIGHT);
+            assert_eq!(readings(own, &[Some(0); 3]).by_majority(RIGHT), RIGHT);
+            assert_eq!(readings(own, &[Some(own), None, None]).by_majority(RIGHT), RIGHT);
+            assert_eq!(first(own, &[Some(own), Some(0), Some(0)]).unwrap().offset, 0);
+        }
     }
 
     #[test]
-    fn a_clock_is_trusted_unless_half_of_all_are_behind_it() {
-        let verdict = |ahead: &[i64]| is_trusted(&answers(ahead, 0));
-        assert_eq!(verdict(&[-60_000, -60_100, 5]), Some(false));
-        assert_eq!(verdict(&[-60_000]), Some(false));
-        assert_eq!(verdict(&[-60_000, -2000]), Some(true));
-        assert_eq!(verdict(&[60_000, 60_000]), Some(true));
-        assert_eq!(verdict(&[]), None);
+    fn a_broker_starts_with_most_nodes_absent_but_drops_nothing() {
+        let others = [Some(5), Some(-5), None, None, None, None, None];
+        assert_eq!(first(0, &others), Some(Setting { offset: 0, is_borne_out: false }));
+        assert_eq!(first(DAY, &others), Some(Setting { offset: 5, is_borne_out: false }));
+        assert_eq!(first(0, &[Some(0), None, None]), None, "it could not write either");
     }
 
     #[test]
-    fn a_minority_that_answers_changes_nothing() {
-        assert_eq!(is_trusted(&answers(&[0], 2)), None);
-        assert_eq!(is_trusted(&answers(&[0, -60_000], 2)), None);
-        assert_eq!(is_trusted(&answers(&[0, 0], 2)), Some(true));
-        assert_eq!(lag_millis(&answers(&[0], 3), 30_000), 30_000);
-        assert_eq!(lag_millis(&answers(&[90_000], 3), 0), 0);
+    fn nodes_on_one_machine_have_one_vote() {
+        let mut readings = Readings::new(DAY, ["b".into(), "c".into()]);
+        readings.add("own", true, DAY);
+        readings.add("own", true, DAY);
+        assert_eq!((readings.by_majority(None), readings.by_those_present(2)), (None, None));
+        readings.add("b", true, 0);
+        assert_eq!((readings.by_majority(None), readings.by_those_present(2)), (None, None));
+        readings.add("c", true, 0);
+        assert_eq!(readings.by_majority(None), RIGHT);
+    }
+
+    #[test]
+    fn a_lone_machine_and_a_majority_are_followed() {
+        let later = Some(Setting { offset: DAY, is_borne_out: true });
+        assert_eq!(readings(DAY, &[]).by_majority(RIGHT), later);
+        assert_eq!(readings(0, &[Some(DAY); 3]).by_majority(RIGHT), later);
+    }
+
+    #[test]
+    fn clocks_that_nobody_keeps_in_step_give_their_median() {
+        assert_eq!(first(-DAY, &[Some(DAY), Some(20_000_000)]).unwrap().offset, 20_000_000);
+    }
+
+    /// A broker lives through comparisons in which any nodes are silent, and up to so many clocks are wrong.
+    fn stays_right(seed: u64, wrong_max: fn(usize) -> usize, mut setting: Option<Setting>) -> bool {
+        let mut dice = SmallRng::seed_from_u64(seed);
+        let machines = dice.random_range(3..12);
+        (0..20).all(|_| {
+            let mut clocks: Vec<i64> = (0..machines).map(|_| dice.random_range(-400_000..400_000)).collect();
+            let error = dice.random_range(-DAY..DAY);
+            (0..wrong_max(machines)).for_each(|_| clocks[dice.random_range(0..machines)] = error);
+            let others =
+                Vec::from_iter(clocks[1..].iter().map(|&clock| dice.random_bool(0.6).then_some(clock)));
+            let readings = readings(clocks[0], &others);
+            setting = readings.by_majority(setting).or_else(|| readings.by_those_present(2));
+            setting.is_none_or(|setting| setting.offset.abs() <= DOUBT_MAX + TOLERANCE)
+        })
+    }
+
+    #[test]
+    fn no_one_clock_gives_a_broker_a_wrong_first_time() {
+        assert!((0..5000).all(|seed| stays_right(seed, |_| 1, None)));
+    }
+
+    #[test]
+    fn no_minority_of_clocks_moves_a_brokers_time() {
+        let holds = || (0..5000).all(|seed| stays_right(seed, |machines| (machines - 1) / 2, RIGHT));
+        assert!(holds());
+        probe::plant(Some(Bug::SilentClocksDoNotCount));
+        assert!(!holds());
     }
 }

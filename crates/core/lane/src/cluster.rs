@@ -16,6 +16,8 @@ pub struct Cluster {
     pub lane: u16,
     /// Set whenever a shard may have got another owner, so that the lookups that wait are tried again.
     pub has_news: bool,
+    /// Whether the wall time may be used to date anything.
+    pub has_time: bool,
     pub sharding: Sharding,
     shards: u32,
 }
@@ -31,6 +33,7 @@ impl Cluster {
             directory: Directory::new(config.me.clone(), settings.shards, tuning.timeouts.shun()),
             lane: config.lane,
             has_news: false,
+            has_time: true,
             sharding: Sharding::new(settings.shards),
             shards: settings.shards,
         }
@@ -40,7 +43,7 @@ impl Cluster {
         self.sharding.shard_of(topic)
     }
 
-    /// Whether this lane could serve the shard but for a roll call, its links to storage, or its broker's joining.
+    /// Whether this lane could serve the shard but for a roll call, its time, its links to storage, or its broker's joining.
     pub fn may_soon_serve(&self, shard: ShardId) -> bool {
         self.directory.member(self.directory.me()).is_none()
             || self.directory.claimant().is_some_and(|me| shard.lane(me.record.lanes) == self.lane)
@@ -53,5 +56,6 @@ impl Cluster {
             && self.directory.claimant().is_some_and(|me| shard.lane(me.record.lanes) == self.lane)
             && self.env.nodes.connected() >= self.env.replication.ack_quorum()
             && self.env.roll_call.is_over
+            && self.has_time
     }
 }

@@ -46,6 +46,8 @@ pub enum Input {
     Beat(crate::beat::Step),
     /// Whether the cluster is being handed over. While it is, the lane hangs up on every client, and rolls after each cut.
     Seal(bool),
+    /// Whether other nodes have vouched for the wall time. Until they have, the lane takes no shard and no device.
+    HasTime(bool),
 }
 
 /// The way to the rest of the cluster.

@@ -511,6 +511,9 @@ pub enum Bug {
     /// A broker that has not heard of the cluster's level may still take a shard over.
     #[strum(props(caught_by = "a_broker_that_has_not_heard_of_the_level_takes_no_shard"))]
     SwapIgnoresLevel,
+    /// A broker's time follows most of the nodes that answer, and not most of all.
+    #[strum(props(caught_by = "no_minority_of_clocks_moves_a_brokers_time"))]
+    SilentClocksDoNotCount,
     /// A rebuilt store keeps the level of the blank cluster, which is the newest.
     #[strum(props(needs = "upgrade"))]
     RebuildFinalizes,

@@ -550,3 +550,14 @@ fn an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats() {
     batch(server, port, [Input::Cluster(answer)]);
     assert!(server.lane.deadline() < ledger::Time(0) + records::LIMITS_LEASE);
 }
+
+#[test]
+fn a_lane_claims_no_shard_until_its_broker_has_the_time() {
+    let port = &mut Port::default();
+    let server = &mut server_with_an_early_client(port);
+    let has_time = |has_time| Input::Cluster(lane::Input::HasTime(has_time));
+    batch(server, port, [has_time(false), roll_call(true)]);
+    assert!(port.sent.is_empty() && port.claims.is_empty(), "{:?}", port.sent);
+    batch(server, port, [has_time(true)]);
+    assert_eq!(port.claims.len(), 1);
+}

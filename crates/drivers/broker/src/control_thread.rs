@@ -155,8 +155,8 @@ async fn start(
     };
     let watched = Arc::clone(overview);
     let membership = client.join(config.name.clone(), record, move || !watched.has_hung_lane()).await?;
-    let clock_check =
-        overview.backup.clock_check.get_or_init(|| ClockCheck::start(config.name.clone())).clone();
+    let clock_check = start_clock(config, http_port, &client, handles.clone());
+    overview.backup.clock_check.get_or_init(|| clock_check.clone());
     overview.backup.lanes.get_or_init(|| handles.clone());
     if starts_sealed {
         backup::keep_clients_out(&overview.backup);
@@ -255,6 +255,20 @@ async fn start(
         console.observe(&changes);
     });
     Ok((client, catalogue, membership))
+}
+
+/// Has the lanes, which have yet to start, wait until the broker has its time.
+fn start_clock(config: &Config, http_port: u16, client: &Client, lanes: Vec<LaneHandle>) -> Arc<ClockCheck> {
+    let address = format!("{}:{http_port}", config.advertise.host);
+    let check = ClockCheck::start(config.name.clone(), &address, client.settings().replication.ack_quorum());
+    let tell = move |has_time| lanes.iter().for_each(|lane| lane.send(vec![Input::HasTime(has_time)]));
+    tell(false);
+    let waiting = check.clone();
+    tokio::spawn(async move {
+        waiting.until_set().await;
+        tell(true);
+    });
+    check
 }
 
 /// Waits a while for a roll call to end, since a broker that was ready before that would refuse its first client, and

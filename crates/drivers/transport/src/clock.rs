@@ -1,8 +1,17 @@
 //! The machine's clocks, read as the time that the deciding crates take as an argument.
+//!
+//! Once a broker has [set](Clock::set_offset) its time, the wall time of the whole process is the time since boot plus that
+//! offset. The machine's wall clock is then only one of the votes on it.
 
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use ledger::{Now, Time, WallTime};
+use rustix::time::{ClockId, clock_gettime};
+
+const UNSET: i64 = i64::MIN;
+/// In microseconds, so that a time which agrees with the machine's shows the same millisecond.
+static OFFSET: AtomicI64 = AtomicI64::new(UNSET);
 
 /// Copies of a clock agree with each other.
 #[derive(Clone, Copy, Debug)]
@@ -20,7 +29,36 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now {
-        Now { time: self.time(), wall: WallTime(Self::of_machine().as_millis() as u64) }
+        Now { time: self.time(), wall: WallTime(Self::wall().as_millis() as u64) }
+    }
+
+    fn wall() -> Duration {
+        match OFFSET.load(Relaxed) {
+            UNSET => Self::of_machine(),
+            offset => {
+                Duration::from_micros((Self::since_boot().as_micros() as u64).saturating_add_signed(offset))
+            }
+        }
+    }
+
+    /// A clock that nobody sets, and that goes on while the machine is suspended.
+    pub fn since_boot() -> Duration {
+        clock_gettime(ClockId::Boottime).try_into().expect("it is never negative")
+    }
+
+    /// How many microseconds the machine's wall clock is ahead of the time since boot.
+    pub fn offset_of_machine() -> i64 {
+        // A thread can be held up between two readings, so the quickest of a few is taken.
+        let read = |_| {
+            let (before, wall, after) = (Self::since_boot(), Self::of_machine(), Self::since_boot());
+            (after - before, wall.as_micros() as i64 - before.as_micros() as i64)
+        };
+        (0..3).map(read).min().expect("there were three").1
+    }
+
+    /// From now on the process's wall time is so many microseconds ahead of the time since boot.
+    pub fn set_offset(offset: i64) {
+        OFFSET.store(offset, Relaxed);
     }
 
     /// The time since 1970 by the machine's wall clock.
@@ -33,9 +71,9 @@ impl Clock {
         (self.started + (time - Time(0))).saturating_duration_since(then)
     }
 
-    /// When this clock started, by the wall clock as it is set now.
+    /// When this clock started, by the wall time as it is set now.
     pub fn started_since_1970(&self) -> Duration {
-        Self::of_machine().saturating_sub(self.started.elapsed())
+        Self::wall().saturating_sub(self.started.elapsed())
     }
 
     /// How long a loop may wait for `deadline`; `None` is for ever.

@@ -60,7 +60,7 @@ pub struct Survey {
 /// Why a broker stands aside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
-    /// Some lane is linked to too few storage nodes for a write.
+    /// Some lane is linked to too few storage nodes for a write, or lacks the time.
     CutOff,
     /// It reaches none of the storage nodes that hold some backlog.
     Outreached,
@@ -131,6 +131,11 @@ impl Aside {
             let refusal = lanes.iter().find_map(|lane| lane.refusal.as_ref());
             let cause = refusal.map(|refusal| format!(": {refusal}")).unwrap_or_default();
             Some(format!("linked to {linked} storage nodes, and a write needs {}{cause}", self.ack_quorum))
+        } else if lanes.iter().any(|lane| lane.lacks_time) {
+            Some(
+                "waiting for the time: the nodes' clocks disagree, or too few answer on their HTTP ports"
+                    .into(),
+            )
         } else {
             None
         }
@@ -199,6 +204,6 @@ impl Aside {
     }
 
     fn is_cut_off(&self, own: &Own) -> bool {
-        own.lanes.iter().any(|lane| lane.storage_nodes_up < self.ack_quorum)
+        own.lanes.iter().any(|lane| lane.storage_nodes_up < self.ack_quorum || lane.lacks_time)
     }
 }

@@ -144,6 +144,7 @@ impl Lane {
             Input::LinkProgressed(link) => self.links.progressed(link, self.cluster.env.now.time),
             Input::Mail(mail) => self.on_mail(mail, out),
             Input::Seal(is_sealed) => self.seal(is_sealed),
+            Input::HasTime(has_time) => (self.cluster.has_time, self.cluster.has_news) = (has_time, true),
             Input::Beat(step) => self.on_beat(step, out),
             Input::LinkClosed(link) if self.neighbours.closed(link) => {}
             Input::LinkClosed(link) => self.links.closed(link, &mut self.cluster.env),
@@ -311,6 +312,11 @@ impl Lane {
     /// The cluster's level, as far as this lane has heard. Nothing newer may be written or sent.
     pub fn level(&self) -> Level {
         self.shards.shared.level
+    }
+
+    /// Whether the wall time may be used to date anything.
+    pub fn has_time(&self) -> bool {
+        self.cluster.has_time
     }
 
     /// How many storage nodes must answer before an entry is confirmed.

@@ -19,6 +19,8 @@ pub struct LaneStats {
     pub unreported_queues: usize,
     /// The cluster's level, as far as it has heard.
     pub level: ledger::Level,
+    /// It takes no shard, because too few nodes have vouched for the time.
+    pub lacks_time: bool,
     /// The shards that it has claimed.
     pub owned_shards: usize,
     /// Those of them that are not served yet.
@@ -117,6 +119,7 @@ impl Lane {
             starting_shards: shards.table.iter().filter(|owned| !owned.is_ready()).count(),
             level: self.level(),
             isolated_shards: shards.table.iter().filter(|owned| owned.is_isolated).count(),
+            lacks_time: !self.has_time(),
             forked_shards: shards.table.iter().filter(|owned| owned.is_forked()).count(),
             unconfirmed_limits: shards.shared.policies.unconfirmed(),
             absent_nodes: shards.alerts.absent.clone(),

@@ -120,8 +120,8 @@ impl Applicant {
                 "a session that is kept needs a client ID, and none may have about 1,000 bytes or more";
             return Err(Refusal::at_connect(Code::ClientIdentifierNotValid, reason));
         }
-        // It would not know the namespace's levels, and another broker may serve the device better.
-        if !cx.lane.has_followed() {
+        // It would not know the namespace's levels, or might date messages wrongly, and another broker may serve the device better.
+        if !cx.lane.has_followed() || !cx.lane.has_time() {
             return Err(Refusal::at_connect(Code::ServerUnavailable, "this broker is starting; try again"));
         }
         let [fixed, elastic] = cx.lane.device_accounts(namespace);

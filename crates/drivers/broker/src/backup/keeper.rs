@@ -94,11 +94,11 @@ impl Keeper {
         self.station.clock_check.get().expect("the broker has joined")
     }
 
-    /// The present, unless most clocks say that it is later. A point that is dated too early would be restored for a time
-    /// at which its last changes had not been made.
+    /// The present, once the broker has its time. A point that is dated too early would be restored for a time at which
+    /// its last changes had not been made.
     async fn date(&self) -> WallTime {
-        let lag = self.clock_check().lag().await;
-        WallTime(now().0 + lag.as_millis() as u64)
+        self.clock_check().until_set().await;
+        now()
     }
 
     async fn until_first_is(&self, wanted: bool) {
