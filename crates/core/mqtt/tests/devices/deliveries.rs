@@ -271,9 +271,9 @@ fn retained_messages_that_are_owed_at_an_unsubscribe_do_not_come_at_the_next_sub
 #[test]
 fn no_device_is_admitted_until_the_broker_has_the_time() {
     let mut rig = Rig::new(Tuning::default());
-    rig.input(lane::server::Input::Cluster(lane::Input::HasTime(false)));
+    rig.input(pulsar::Input::Cluster(lane::Input::HasTime(false)));
     let (_, answers) = resumed(&mut rig, "truck");
     assert!(matches!(&answers[0], Packet::Connack(it) if it.reason_code as u8 == 0x88), "{answers:?}");
-    rig.input(lane::server::Input::Cluster(lane::Input::HasTime(true)));
+    rig.input(pulsar::Input::Cluster(lane::Input::HasTime(true)));
     connected(&mut rig, "truck", 0);
 }
