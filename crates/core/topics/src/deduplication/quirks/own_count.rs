@@ -2,7 +2,7 @@
 //!
 //! - Client: Go 0.21, C++ 4.2 (and so Python and Node.js) and pulsar-rs 6.9; [`Counting`] says how each counts.
 //! - Later releases: kept. It only has the broker remember or compare more.
-//! - Timers: a receipt is doubted after two housekeepings. An added partition drops a delayed message's exact repeat after 5 s.
+//! - Timers: a receipt is doubted after two housekeepings.
 //! - Bug: `journal/bugs/clients-own-numbers-were-dropped.md`, `journal/bugs/python-left-out-a-zero.md`, `journal/bugs/old-python-counted-again.md`.
 //!
 //! Pulsar's rule takes every such message for a duplicate. No application asks for that, since it never chose those
@@ -26,11 +26,6 @@ use crate::stored::{GivenUp, PossibleZero, QuirkRecord, Record, Recount, SavedCo
 /// come for one, and no batch hides its numbers, they are the application's own and are given up, but for the sends
 /// that were made before that.
 const GAPS_MAX: usize = 2_048;
-
-/// For how long even a delayed message's twin is taken to overtake an added partition's first batch, by the client's clock.
-const BATCH_OPEN_MILLIS_MAX: u64 = 5_000;
-/// Beyond so many, a repeat is not known for one, and is stored.
-const DELAYED_MAX: usize = 64;
 
 /// Where one producer's count stands.
 #[derive(Clone, Debug)]
@@ -63,10 +58,6 @@ pub struct Count {
     accepted: Gaps,
     /// The receipt of the first send that came after a pong, once there is one.
     flushed_by: Option<u64>,
-    /// A publish time by which any batch from before a recount had been begun.
-    batch_begun_by: Option<u64>,
-    /// The [likenesses](likeness_of) of the delayed messages that have come meanwhile.
-    delayed: Vec<u64>,
     /// The first receipt that was not late. The client ignores one whose send has timed out.
     timely_receipt: Option<u64>,
     /// Whether housekeeping has found that receipt unread.
@@ -224,8 +215,6 @@ impl Count {
             accepted: gaps.clone(),
             confirmed: gaps,
             flushed_by: None,
-            batch_begun_by: None,
-            delayed: Vec::new(),
             timely_receipt: None,
             is_receipt_overdue: false,
             recount_ends_in: None,
@@ -285,18 +274,13 @@ impl Count {
         self.counting == Counting::FromZero
             || self.accepted.may_be_unused(metadata)
             || self.accepted.begins_recount(metadata, body)
-            || self.may_overtake_recount(metadata, body)
+            || self.may_overtake_recount(metadata)
             || (messages > 1 && may_hold_new(body.batched_sequence_ids(metadata)))
     }
 
     /// Whether it may have passed the open batch that would show a recount.
-    fn may_overtake_recount(&self, metadata: &Metadata, body: &Body) -> bool {
-        self.accepted.is_overtaken_by(metadata)
-            && self.flushed_by.is_none()
-            && self.batch_begun_by.is_none_or(|begun| {
-                metadata.publish_time.saturating_sub(begun) <= BATCH_OPEN_MILLIS_MAX
-                    || !likeness_of(metadata, body).is_some_and(|own| self.delayed.contains(&own))
-            })
+    fn may_overtake_recount(&self, metadata: &Metadata) -> bool {
+        self.accepted.is_overtaken_by(metadata) && self.flushed_by.is_none()
     }
 
     /// Whether a send ends with the very message whose number was given back. The topic has that content under that
@@ -348,12 +332,6 @@ impl Count {
     /// Counts a send that is to be stored, and that makes `unconfirmed` such sends.
     pub fn accept(&mut self, metadata: &Metadata, body: &Body, receipts: Tally, unconfirmed: u32) {
         self.accepted.note_zero(metadata, body);
-        if self.accepted.recount == Recount::IfItSendsZero {
-            self.batch_begun_by = Some(metadata.publish_time);
-            if self.delayed.len() < DELAYED_MAX {
-                self.delayed.extend(likeness_of(metadata, body));
-            }
-        }
         // A pong follows all the resends. But a batch that was begun before the recount may be written later than that.
         if self.wants_ping() && receipts.read > 0 {
             let overtakes = self.accepted.is_overtaken_by(metadata);
@@ -477,7 +455,6 @@ impl Count {
     /// What it takes.
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
-            + size_of_val(&self.delayed[..])
             + (self.confirmed.ranges.len() + self.accepted.ranges.len()) * size_of::<Range<u64>>()
     }
 
@@ -549,10 +526,4 @@ impl Count {
 
 fn content_of(number: u64, metadata: &Metadata, body: &Body) -> Option<u64> {
     body.content_of(metadata, number).map(|content| HashKey([0; 16]).fingerprint(&[&content]).0)
-}
-
-/// A delayed message's number and content, which its repeat has too. Its time of delivery may be new.
-fn likeness_of(metadata: &Metadata, body: &Body) -> Option<u64> {
-    let number = metadata.deliver_at.map(|_| metadata.sequence_id)?;
-    Some(content_of(number, metadata, body)? ^ number)
 }
