@@ -308,6 +308,28 @@ def deduplication_not_heard(folder):
         )
 
 
+def deduplication_begins_unheard(folder):
+    """Pulsar's deduplication is turned on while a topic's owner reaches storage and clients, but not etcd."""
+    topic = "persistent://t/n/topic"
+    with small_cluster(folder, brokers=2, shards=1) as cluster, Firewall(cluster) as firewall:
+        cluster.up()
+        make_namespace(cluster)
+        client = stock_client(cluster.url)
+        producer = client.create_producer(topic, producer_name="p", batching_enabled=False, send_timeout_millis=0)
+        producer.send(b"old", sequence_id=100)
+        require(wait_until(lambda: cluster.metric("broker_shards", "broker") == 1, 10), "no broker reports the shard")
+        owner, other = sorted(cluster.names("broker"), key=lambda name: -cluster.metric("broker_shards", name))
+        if not CONTROL:
+            firewall.cut([owner], ["meta"])
+        is_on = lambda: cluster.admin("POST", "namespaces/t/n/deduplication", True, broker=other, timeout=60)[0] == 204
+        require(wait_until(is_on, 120), "the policy cannot be turned on")
+        threading.Timer(5, firewall.heal).start()
+        producer.send(b"repeat", sequence_id=100)
+        time.sleep(6)
+        stored = cluster.payloads(topic, 60)
+        return stored == ["old"], f"after the policy was turned on with 204, the topic has {stored}"
+
+
 def send_with_repeats(cluster, fault, seconds, mend):
     """One client's two producers send through a fault, and one of them repeats every fifth ID. Returns the longest
     wait of the one that repeats and of the other, and whether the topics have each ID once."""
@@ -460,6 +482,7 @@ def misspelt_policy(folder):
 CASES = (
     policy_not_heard,
     deduplication_not_heard,
+    deduplication_begins_unheard,
     repeats_without_etcd,
     repeats_ahead_of_the_seats,
     repeats_after_a_restore,

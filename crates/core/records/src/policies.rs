@@ -115,4 +115,11 @@ impl Settings {
         probe.policies.deduplication = Some(true);
         edit(&mut probe).is_ok() && probe.policies.deduplication != Some(true)
     }
+
+    /// Whether an edit of these settings turns Pulsar's deduplication on, or would if that were off.
+    pub fn is_deduplication_begun_by<E>(&self, edit: impl FnOnce(&mut Self) -> Result<(), E>) -> bool {
+        let mut probe = self.clone();
+        probe.policies.deduplication = None;
+        edit(&mut probe).is_ok() && probe.policies.deduplication == Some(true)
+    }
 }

@@ -5,7 +5,7 @@
 use metadata::catalogue::settings;
 use serde_json::json;
 
-use crate::api::{Api, Done, Reading, if_set};
+use crate::api::{Api, DONE, Done, Reading, if_set};
 use crate::input::{Body, Query};
 use crate::path::{Names, TOPIC};
 use crate::retention::{self, View};
@@ -26,9 +26,11 @@ async fn read(api: Api, names: Names, Query(View { applied }): Query<View>) -> R
 }
 
 async fn set(api: Api, names: Names, Body(enabled): Body<Option<bool>>) -> Done {
-    retention::update(api, names, |own| own.deduplication = enabled).await
+    retention::update(api.clone(), names.clone(), |own| own.deduplication = enabled).await?;
+    let inherited = settings::read(&api.store, names.namespace()).await?.policies.deduplication;
+    if enabled.or(inherited) == Some(true) { retention::await_owners(&api, &names).await } else { DONE }
 }
 
 async fn unset(api: Api, names: Names) -> Done {
-    retention::update(api, names, |own| own.deduplication = None).await
+    set(api, names, Body(None)).await
 }

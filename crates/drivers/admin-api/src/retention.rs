@@ -40,6 +40,14 @@ pub async fn await_change(api: &Api, names: &Names) -> Done {
     saved.map_or_else(|_| Err(Failure::unavailable(limits::NOT_SAVED)), |()| DONE)
 }
 
+/// Returns once no owner can store a message without having heard of the latest change.
+pub async fn await_owners(api: &Api, names: &Names) -> Done {
+    let owners = limits::await_owners(&api.store, names.namespace(), nearby(&*api.broker));
+    timeout(api.broker.patience(), owners)
+        .await
+        .map_or_else(|_| Err(Failure::unavailable(limits::NOT_AT_OWNERS)), |()| DONE)
+}
+
 /// Returns once the limits of a namespace or a topic that have just been read are those that act.
 pub async fn await_in_force(api: &Api, scope: &str) -> Result<(), Failure> {
     // A change that is under way waits for one lease at most.

@@ -3,9 +3,10 @@
 //! A broker may act by the old limits for a lease after etcd or its seats last said that they were current. So a change is
 //! reported as done only once both kinds of lease are over, or known not to be held.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledger::{BrokerRecord, ClusterSettings};
+use ledger::{BrokerRecord, ClusterSettings, GenerationId, Incarnation, ShardRecord};
 pub use metadata_core::limits::*;
 use records::{LIMITS_LEASE, LIMITS_LEASE_AT_MOST};
 
@@ -87,14 +88,6 @@ pub async fn await_brokers(
     wanted: Option<u64>,
     nearby: impl Fn(&BrokerRecord) -> Option<u64>,
 ) {
-    let heard = async |broker: &BrokerRecord| {
-        let BrokerRecord { host, http_port, .. } = broker;
-        let url = format!("http://{host}:{http_port}/admin/v2/namespaces/{namespace}/limitsHeard");
-        match nearby(broker) {
-            Some(heard) => Some(heard),
-            None => str::from_utf8(&transport::call::get(&url, LIMITS_LEASE).await.ok()?).ok()?.parse().ok(),
-        }
-    };
     let all_have_heard = async {
         let (Ok(changed), Ok(brokers)) = (changed(store).await, store.list(key::BROKERS.into()).await) else {
             return std::future::pending().await;
@@ -102,13 +95,88 @@ pub async fn await_brokers(
         for broker in brokers {
             let Ok(broker) = broker.decode() else { return std::future::pending().await };
             let mut pause = Duration::from_millis(1);
-            while heard(&broker).await < wanted.or(Some(changed.0)) {
+            while heard_by(&broker, namespace, &nearby).await < wanted.or(Some(changed.0)) {
                 tokio::time::sleep(pause).await;
                 pause *= 2;
             }
         }
     };
     let _ = tokio::time::timeout(LIMITS_LEASE_AT_MOST, all_have_heard).await;
+}
+
+/// What to tell the caller if [`await_owners`] takes too long.
+pub const NOT_AT_OWNERS: &str = "the policy is set, but a broker that may not have heard of it still owns topics, and could \
+                                 store repeats; repeat this once that broker runs again or has been replaced";
+
+/// Returns once the owner of every shard has heard of the latest change.
+///
+/// A lease will do for a rule that ends, since an owner without one drops nothing. But such an owner goes on storing, so a
+/// rule that begins holds only once it has heard, or once a successor has opened a generation of its own.
+pub async fn await_owners(
+    store: &impl Store,
+    namespace: &str,
+    nearby: impl Fn(&BrokerRecord) -> Option<u64>,
+) {
+    let mut wait = OwnerWait::default();
+    let mut pause = Duration::from_millis(2);
+    while !wait.is_over(store, namespace, &nearby).await.unwrap_or(false) {
+        tokio::time::sleep(pause).await;
+        pause = (pause * 3 / 2).min(Duration::from_millis(200));
+    }
+}
+
+#[derive(Default)]
+struct OwnerWait {
+    wanted: Option<u64>,
+    informed: BTreeSet<Incarnation>,
+    /// By a shard's key, the last owner that had not heard, and the generation in which it may be writing.
+    uninformed: BTreeMap<String, (Incarnation, GenerationId)>,
+}
+
+impl OwnerWait {
+    async fn is_over(
+        &mut self,
+        store: &impl Store,
+        namespace: &str,
+        nearby: impl Fn(&BrokerRecord) -> Option<u64>,
+    ) -> Result<bool, Error> {
+        if self.wanted.is_none() {
+            self.wanted = Some(changed(store).await?.0);
+        }
+        for broker in crate::cluster::brokers(store).await?.values() {
+            if !self.informed.contains(&broker.incarnation)
+                && heard_by(broker, namespace, &nearby).await >= self.wanted
+            {
+                self.informed.insert(broker.incarnation);
+            }
+        }
+        for item in store.list(key::SHARDS.into()).await? {
+            let ShardRecord { owner, open: Some(open), fork, .. } = item.decode()? else { continue };
+            let is_unfenced = |&(former, id): &(Incarnation, GenerationId)| {
+                id == open.id && !self.informed.contains(&former)
+            };
+            if fork.is_none() && !self.informed.contains(&owner.incarnation) {
+                self.uninformed.insert(item.key.to_string(), (owner.incarnation, open.id));
+            } else if fork.is_some() || !self.uninformed.get(&*item.key).is_some_and(is_unfenced) {
+                self.uninformed.remove(&*item.key);
+            }
+        }
+        Ok(self.uninformed.is_empty())
+    }
+}
+
+/// The latest change that a broker has heard of, unless it does not answer.
+async fn heard_by(
+    broker: &BrokerRecord,
+    namespace: &str,
+    nearby: impl Fn(&BrokerRecord) -> Option<u64>,
+) -> Option<u64> {
+    let BrokerRecord { host, http_port, .. } = broker;
+    let url = format!("http://{host}:{http_port}/admin/v2/namespaces/{namespace}/limitsHeard");
+    match nearby(broker) {
+        Some(heard) => Some(heard),
+        None => str::from_utf8(&transport::call::get(&url, LIMITS_LEASE).await.ok()?).ok()?.parse().ok(),
+    }
 }
 
 /// Returns the version that it has waited for.

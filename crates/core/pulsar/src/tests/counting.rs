@@ -997,17 +997,13 @@ fn python_s_repeat_of_a_delayed_message_is_dropped_once_it_has_read_a_receipt() 
 
 #[test]
 fn python_s_delayed_messages_are_spared_only_while_they_may_overtake_an_added_partitions_first_batch() {
-    for (publish_time, stored) in [(100, 2), (6_000, 1)] {
-        let mut rig = by_number();
-        rig.now.wall.0 = 0;
-        rig.connect(A, PYTHON);
-        rig.produce(A, Producer { topic: format!("{TOPIC}-partition-1"), ..producer("p") });
-        for publish_time in [0, publish_time] {
-            rig.tell(A, send_with(&Metadata { deliver_at: Some(1), publish_time, ..metadata("p", 1) }, 1));
-        }
-        rig.settle();
-        assert_eq!(rig.shared.stats().published_messages, stored);
+    let mut rig = by_number();
+    rig.connect(A, PYTHON);
+    rig.produce(A, Producer { topic: format!("{TOPIC}-partition-1"), ..producer("p") });
+    for (publish_time, number) in (0..).zip([1, 2, 2, 1]) {
+        send_delayed(&mut rig, number, publish_time);
     }
+    assert_eq!(rig.shared.stats().published_messages, 2);
 }
 
 /// How many are stored of two delayed messages with one number, which come a minute apart. The first has the payload 1.

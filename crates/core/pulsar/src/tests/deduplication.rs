@@ -13,7 +13,7 @@ const UNKNOWN: &str = "Another client";
 pub const HOUSEKEEPING: u64 = 5_000;
 /// What the name "p" is charged, its producer while it has one, and each of its fingerprints.
 pub const NAME: usize = 233;
-pub const SESSION: usize = 184;
+pub const SESSION: usize = 192;
 pub const FINGERPRINT: usize = 16;
 
 impl Rig {
@@ -655,24 +655,61 @@ fn resends_behind_many_dropped_repeats_get_their_ids() {
 }
 
 #[test]
-#[should_panic(expected = "a resend is stored once")]
-fn known_issue_resends_behind_a_dropped_repeat_are_stored_once_although_the_policy_is_turned_off() {
-    let (mut rig, sends) = with_unanswered_sends_behind_repeats();
-    rig.shared.policies.set_deduplication("public/default".into(), false);
-    rig.produce(A, again("p"));
-    rig.send_frames(A, sends);
-    assert_eq!(rig.stored().iter().filter(|&&number| number == 144).count(), 1, "a resend is stored once");
+fn resends_behind_a_dropped_repeat_are_stored_once_although_the_policy_is_turned_off() {
+    for pause in [0, 2 * HOUSEKEEPING] {
+        let (mut rig, sends) = with_unanswered_sends_behind_repeats();
+        rig.shared.policies.set_deduplication("public/default".into(), false);
+        rig.wait(pause);
+        // From the second attempt on, the repeats lie behind the messages that were sent after them.
+        for _ in 0..3 {
+            rig.produce(A, again("p"));
+            assert_eq!(rig.send_frames(A, sends.clone()).len(), 45);
+            assert_eq!(rig.stored()[40..], Vec::from_iter((140..145).chain(100..140)));
+            rig.crash_after_checkpoint();
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "a repeat is stored")]
-fn known_issue_an_owner_without_etcd_stores_no_repeat_after_the_policy_is_turned_on() {
+fn a_pong_for_the_receipt_of_a_stored_repeat_lets_go_of_no_message_behind_it() {
+    let mut rig = by_number();
+    let name = rig.produce(A, Producer { producer_name: None, ..producer("") }).producer_name;
+    let sends =
+        [(5, 0), (3, 1), (6, 2)].map(|(number, payload)| send_with(&metadata(&name, number), payload));
+    rig.send_frames(A, sends.clone());
+    rig.shared.policies.set_deduplication("public/default".into(), false);
+    rig.crash();
+    rig.produce(A, again(&name));
+    rig.send_frames(A, [sends[1].clone()]);
+    for _ in 0..3 {
+        rig.wait(HOUSEKEEPING);
+        rig.pong(A);
+    }
+    rig.crash_after_checkpoint();
+    rig.produce(A, again(&name));
+    rig.send_frames(A, [sends[2].clone()]);
+    assert_eq!(rig.stored(), [0, 2, 1]);
+}
+
+#[test]
+fn a_new_twin_is_stored_although_its_producer_has_returned_to_entries_from_under_the_policy() {
+    let (mut rig, _) = with_unanswered_sends_behind_repeats();
+    rig.shared.policies.set_deduplication("public/default".into(), false);
+    rig.produce(A, again("p"));
+    for _ in 0..2 {
+        assert_eq!(rig.send_frames(A, [send_with(&metadata("p", 3), 7)]), [true]);
+    }
+}
+
+#[test]
+fn no_repeat_is_stored_once_the_owner_has_heard_of_the_policy_nor_dropped_before_a_successor_would_know() {
     let mut rig = Rig::new();
     rig.produce(A, producer("p"));
     rig.send_all(A, [5]);
-    // This is all that it learns of the change.
-    rig.shared.policies.lease.revoke();
-    rig.wait(5_000);
-    rig.send_frames(A, [send_with(&metadata("p", 5), 6)]);
+    rig.shared.policies.set_deduplication("public/default".into(), true);
+    let repeat = send_with(&metadata("p", 5), 6);
+    assert!(matches!(rig.ask(A, repeat.clone()).last(), Some(Command::CloseProducer(_))));
+    rig.produce(A, again("p"));
+    assert_eq!(rig.send_frames(A, [repeat]), [false]);
     assert_eq!(rig.stored(), [5], "a repeat is stored");
 }

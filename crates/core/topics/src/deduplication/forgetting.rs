@@ -235,6 +235,7 @@ impl Names {
         self.edit_all(|_, name| {
             if lost.iter().map(|offsets| name.history.remove(offsets.clone())).sum::<usize>() > 0 {
                 name.numbers = Default::default();
+                name.session.iter_mut().for_each(|session| session.unmatched = None);
             }
         });
         self.settle();

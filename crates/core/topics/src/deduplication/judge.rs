@@ -4,6 +4,7 @@ use message::{Body, Metadata};
 use probe::Bug;
 
 use super::Rule;
+use super::dropped_repeats::Unmatched;
 use super::history::{Entry, first_match};
 use super::name::{Name, NameId, NumberUse};
 use super::names::{Names, STRAYS};
@@ -78,6 +79,9 @@ impl Names {
         if let Some(verdict) = self.judge_straggler(id, stamp, metadata, rule) {
             return verdict;
         }
+        if rule == Rule::Bytes {
+            self.expect_dropped_repeats(id);
+        }
         let name = &self.all[&id];
         let session = name.session.as_deref().expect("only a producer that was welcomed sends");
         let is_by_number = rule == Rule::BytesOrNumber || probe::planted(Bug::AlwaysByNumber);
@@ -99,13 +103,49 @@ impl Names {
         } else {
             Verdict::Pause
         };
-        self.note_verdict(id, verdict, is_by_number);
+        self.note_verdict(id, verdict, stamp, is_by_number);
         self.count_send(id, verdict, number, stamp, metadata, body);
         verdict
     }
 
+    /// Has a producer's resends matched in any order, if any of them may follow a send that Pulsar's rule has dropped.
+    fn expect_dropped_repeats(&mut self, id: NameId) {
+        let name = &self.all[&id];
+        let from =
+            name.session.as_ref().filter(|session| !session.is_unordered).and_then(|it| it.resends_from);
+        let Some(from) = from.filter(|&from| name.history.has_any(from..self.drop_span.end().max(from)))
+        else {
+            return;
+        };
+        probe::reached("deduplication: resends may follow dropped repeats");
+        self.edit(id, |name| {
+            let unmatched = Some(Box::new(Unmatched::of(&name.history, from)));
+            (name.attached().unmatched, name.attached().is_unordered) = (unmatched, true);
+        });
+        self.settle();
+    }
+
     /// The stored entry of which a send is taken for the resend.
     fn find_resent(
+        &self,
+        name: &Name,
+        session: &Session,
+        stamp: Stamp,
+        metadata: &Metadata,
+        is_used: bool,
+    ) -> Option<Offset> {
+        // A forwarded message may be among the strays, which only the search in order looks at.
+        let Some(unmatched) = session.unmatched.as_ref().filter(|_| stamp.sequence.is_some()) else {
+            return self.find_in_order(name, session, stamp, metadata, is_used);
+        };
+        if unmatched.offsets_of(stamp.fingerprint).any(|offset| Some(offset) >= session.resends_from) {
+            return self.find_in_order(name, session, stamp, metadata, is_used);
+        }
+        unmatched.offsets_of(stamp.fingerprint).next().filter(|&offset| offset < self.drop_span.end())
+    }
+
+    /// The same, if it is beyond the last that was resent.
+    fn find_in_order(
         &self,
         name: &Name,
         session: &Session,
@@ -129,7 +169,8 @@ impl Names {
         self.original(name, stamp, from.max(name.history.start_of_newest(name.withheld.into())))
     }
 
-    fn note_verdict(&mut self, id: NameId, verdict: Verdict, is_by_number: bool) {
+    fn note_verdict(&mut self, id: NameId, verdict: Verdict, stamp: Stamp, is_by_number: bool) {
+        let may_resend_more = self.match_unordered(id, verdict, stamp);
         let name = self.all.get_mut(&id).expect("it has just been judged");
         name.is_settled = false;
         let session = name.attached();
@@ -138,7 +179,7 @@ impl Names {
             Verdict::New(stamp) => {
                 let is_repeated = |sequence| session.quirks.repeats_number(sequence, session.accepted);
                 session.repeats_numbers |= !is_by_number && stamp.sequence.is_some_and(is_repeated);
-                session.resends_from.take_if(|_| !probe::planted(Bug::ResendsNeverEnd));
+                session.resends_from.take_if(|_| !may_resend_more && !probe::planted(Bug::ResendsNeverEnd));
                 name.accept(stamp);
                 if name.attached().quirks.watches_sends() {
                     let unread = name.unread() as usize;
@@ -148,11 +189,30 @@ impl Names {
             Verdict::Resend(offset) if probe::planted(Bug::OneEntryExcusesMany) => {
                 session.resends_from = Some(offset)
             }
-            Verdict::Resend(offset) => session.resends_from = Some(offset + 1),
+            Verdict::Resend(offset) => session.resends_from = session.resends_from.max(Some(offset + 1)),
             Verdict::Pause | Verdict::Unclear => session.stage = Stage::Paused,
             Verdict::UsedNumber => session.used_numbers = session.used_numbers.saturating_add(1),
             Verdict::Copy | Verdict::Twin | Verdict::HangUp | Verdict::Impersonation | Verdict::Ignored => {}
         }
+    }
+
+    /// Shows a verdict to a session whose resends are matched in any order. Returns whether more of them may come.
+    fn match_unordered(&mut self, id: NameId, verdict: Verdict, stamp: Stamp) -> bool {
+        let session = self.all.get_mut(&id).expect("it has just been judged").attached();
+        let Some(unmatched) = &mut session.unmatched else { return false };
+        match verdict {
+            Verdict::Resend(offset) => unmatched.strike_off(Entry { offset, fingerprint: stamp.fingerprint }),
+            // The rule drops only a used number, so any other new send shows that the resends are over.
+            Verdict::New(_)
+                if unmatched.is_empty() || !stamp.sequence.is_some_and(|it| session.accepted.covers(it)) =>
+            {
+                self.edit(id, |name| name.attached().unmatched = None);
+                self.settle();
+                return false;
+            }
+            _ => {}
+        }
+        true
     }
 
     /// The send that has just been judged new is refused after all. Its producer must be detached.

@@ -7,7 +7,8 @@
 //! Each name has a history: the fingerprints of those entries whose receipts its client may not have read.
 //! Clients resend in the order in which they first sent, before anything new. So the first sends of an
 //! attachment are looked for in the history, each further on than the last, and the first that is not there ends
-//! the comparing. Two clients also repeat sends within one attachment, for which see [`quirks`].
+//! the comparing. Two clients also repeat sends within one attachment, for which see [`quirks`]. The end of Pulsar's rule can disturb
+//! that order, for which see `dropped_repeats.rs`.
 //!
 //! Nothing is forgotten to make room, because the resend would be stored twice. A fingerprint goes when the client
 //! shows that it has read the receipt, by answering a later ping or by closing for good. A name follows its producer
@@ -20,6 +21,7 @@
 //! A name's life goes through `holding.rs`, `judge.rs`, `receipts.rs` and `forgetting.rs`, and to the next owner through
 //! `saved.rs` and `replay.rs`.
 
+mod dropped_repeats;
 mod fingerprint;
 mod forgetting;
 mod history;

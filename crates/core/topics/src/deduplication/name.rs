@@ -19,7 +19,7 @@ use crate::settings::STORED_BYTE;
 
 /// What a name costs beside its text, its session and its history: itself, and its places in two indexes.
 const OVERHEAD_BYTES: usize = 232;
-const SESSION_BYTES: usize = 184;
+const SESSION_BYTES: usize = 192;
 /// The overhead also pays for storing this much of a name and its subject.
 const SHORT_TEXT_BYTES: usize = 48;
 
@@ -254,8 +254,9 @@ impl Name {
 
     /// The part of that which can change.
     pub(super) fn changing_bytes(&self) -> usize {
-        self.session.as_deref().map_or(0, |session| SESSION_BYTES + session.quirks.bytes())
-            + self.count.as_deref().map_or(0, Count::bytes)
+        self.session.as_deref().map_or(0, |session| {
+            SESSION_BYTES + session.quirks.bytes() + session.unmatched.as_ref().map_or(0, |it| it.bytes())
+        }) + self.count.as_deref().map_or(0, Count::bytes)
             + self.history.len() * size_of::<Entry>()
     }
 }

@@ -8,6 +8,7 @@ use budget::{Account, Charge};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
+use super::dropped_repeats::DropSpan;
 use super::fingerprint::HashKey;
 use super::name::{Name, NameId};
 use super::name_table::NameTable;
@@ -58,6 +59,7 @@ pub struct Names {
     pub(super) spared_end: Offset,
     /// The latest deleted ledgers whose entries may yet be resent.
     pub bygone: Bygone,
+    pub drop_span: DropSpan,
     /// Whether producers have left this topic with unread receipts, and have not come back.
     pub(super) has_deserters: bool,
     pub(super) review: Option<Box<Review>>,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::dropped_repeats::Unmatched;
 use super::history::{History, Stretches};
 use super::naming::Naming;
 use super::numbers::Numbers;
@@ -35,6 +36,10 @@ pub struct Session {
     /// While it may be resending, the offset from which its next send is looked for. This only rises, so an
     /// entry is taken for the original of one send at most, and all of a session's searches together pass over the history once.
     pub resends_from: Option<Offset>,
+    /// While it may be resending entries that follow dropped sends, those that it has not.
+    pub unmatched: Option<Box<Unmatched>>,
+    /// Whether it has returned to such entries, so that its receipts may not be in the order of the topic.
+    pub is_unordered: bool,
     pub quirks: SessionQuirks,
     /// The name's numbers, with those of the sends that are not confirmed yet.
     pub accepted: Numbers,
@@ -63,6 +68,8 @@ impl Session {
             stage: Stage::Attaching,
             stored: Flow::default(),
             resends_from: None,
+            unmatched: None,
+            is_unordered: false,
             quirks: SessionQuirks::default(),
             accepted: Numbers::default(),
             has_sent: false,
@@ -79,8 +86,11 @@ impl Session {
     /// Notes that the receipt for the entry at `offset` has been sent.
     pub fn receipt_sent(&mut self, offset: Offset, naming: Naming, history: &History) {
         // The only producer of a name is done with all that it sent earlier. A shared name has others' entries.
-        let is_alone = naming.is_generated() || probe::planted(probe::Bug::PongVouchesForNamesakes);
+        let is_alone = (naming.is_generated() && !self.is_unordered)
+            || probe::planted(probe::Bug::PongVouchesForNamesakes);
         match self.receipted.last_mut() {
+            // A ping that has gone before this receipt would vouch for it, so its fingerprint is left to expire.
+            Some(last) if self.is_unordered && offset < last.end => {}
             Some(last) if is_alone || !history.has_any(last.end..offset) => last.end = offset + 1,
             _ => self.receipted.push(if is_alone { 0 } else { offset }..offset + 1),
         }

@@ -97,6 +97,8 @@ pub enum Action {
     Deleted(LedgerId),
     /// The same, for its termination.
     Terminated(LedgerId),
+    /// The state ledger has confirmed where this topic's entries may follow dropped sends.
+    DropSpanSaved(LedgerId),
     /// Sends a letter about a transaction.
     Post(Box<Letter>),
     /// Tells the coordinator on this topic that the block with this number is confirmed.
@@ -159,6 +161,7 @@ impl Action {
             | Self::Seek(..)
             | Self::Trim { .. }
             | Self::Wake(_)
+            | Self::DropSpanSaved(_)
             | Self::Outcome(..)
             | Self::Post(_)
             | Self::Reserved(..)

@@ -146,6 +146,7 @@ pub fn admit_producer(
         blocked_attach::fence_queued(shard, ledger, cx);
     }
 
+    super::rule::review(shard, ledger, cx);
     let topic = &mut shard.table[ledger];
     if request.access != Access::Shared {
         let epoch = topic.producers.grant_exclusive(address, request.exclusive_epoch);
@@ -153,7 +154,6 @@ pub fn admit_producer(
     }
     let new_key = HashKey(cx.shared.secrets.random());
     topic.review_policies(&cx.shared.policies);
-    topic.producers.rule = cx.shared.policies.rule_of(&topic.name);
     if cx.shared.connections.client(client).serves_callers_in_turn() {
         // This caller waits for its own topic's rate, and not for the last caller's.
         cx.shared.rests.forget(client);

@@ -155,6 +155,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         | Action::Redeliver(..)
         | Action::Trim { .. }
         | Action::Wake(_)
+        | Action::DropSpanSaved(_)
         | Action::Post(_)
         | Action::Reserved(..)
         | Action::BeginFeed(_, None)

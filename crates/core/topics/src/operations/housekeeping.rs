@@ -270,12 +270,11 @@ fn review_names(
     quota: &mut usize,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
-    let topic = &mut shard.table[ledger];
-    if topic.life != Life::Live {
+    if shard.table[ledger].life != Life::Live {
         return true;
     }
-    let shared = &mut *cx.shared;
-    topic.producers.rule = shared.policies.rule_of(&topic.name);
+    super::rule::tidy(shard, ledger, cx);
+    let (topic, shared) = (&mut shard.table[ledger], &mut *cx.shared);
     let names = &mut topic.producers.names;
     shared.stats.fingerprints_expired +=
         names.review(quota, topic.producers.rule, &shared.tuning, &mut shared.connections, cx.events);

@@ -82,6 +82,7 @@ pub fn on_confirmed(
             Action::Outcome(id, outcome) => cx.shared.outcomes.push((id, outcome)),
             Action::Deleted(ledger) => shard.table[ledger].life = Life::Deleted,
             Action::Terminated(ledger) => operator::terminated(shard, ledger),
+            Action::DropSpanSaved(ledger) => shard.table[ledger].producers.names.drop_span.on_saved(),
             Action::Wake(ledger) => shard.agenda.wake(ledger),
             Action::Post(letter) => cx.shared.letters.push(*letter),
             Action::Reserved(ledger, number) => {

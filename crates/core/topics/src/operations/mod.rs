@@ -45,6 +45,7 @@ pub mod relayed_requests;
 pub mod report;
 pub mod requests;
 pub mod retention;
+pub mod rule;
 pub mod seek;
 mod skip;
 pub mod takeover;

@@ -36,6 +36,8 @@ pub enum EntriesRecord {
     },
     /// For each message of the `Uploads` just before this, the stored size of its chunks so far.
     UploadedBytes(Vec<u32>),
+    /// The entries before this offset may follow sends that Pulsar's deduplication has dropped.
+    DropsUntil(u64),
 }
 
 /// All that the ids of one ledger's entries are made from.

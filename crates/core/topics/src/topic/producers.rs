@@ -8,7 +8,7 @@ use super::obstacle::Obstacle;
 use super::uploads::Uploads;
 use crate::api::{Access, Address, ClientId, ProducerOptions, Refusal, RefusalKind};
 use crate::deduplication::{NameId, Names, Rule, Verdict};
-use crate::shared::Shared;
+use crate::shared::{Policies, Shared};
 
 /// Whether a topic takes messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,9 +26,9 @@ pub enum Intake {
 pub struct Producers {
     /// Who is attached under each name, and what is stored under it.
     pub names: Names,
-    /// What the topic's policies call a duplicate, as of the last attach or housekeeping.
+    /// What the topic's policies call a duplicate, as of the last [review](Self::review_rule).
     pub rule: Rule,
-    /// The edition of the policies by which a send last checked that.
+    /// The edition of the policies at that review.
     rule_edition: u64,
     /// Boxed, since most topics never have a chunk.
     pub uploads: Option<Box<Uploads>>,
@@ -51,23 +51,27 @@ pub enum AccessGrant {
 }
 
 impl Producers {
-    /// Judges a send by the rule that the policies of its `topic` now ask for.
+    /// Whether the policies have changed since the rule was last reviewed.
+    #[inline]
+    pub fn is_rule_stale(&self, policies: &Policies) -> bool {
+        self.rule_edition != policies.edition()
+    }
+
+    /// Takes the rule that the policies of its `topic` now ask for.
+    pub fn review_rule(&mut self, topic: &TopicName, policies: &Policies) {
+        (self.rule, self.rule_edition) = (policies.rule_of(topic), policies.edition());
+    }
+
+    /// Judges a send by the rule, which must not be stale.
     #[inline]
     pub fn judge(
         &mut self,
         name: NameId,
         client: ClientId,
-        topic: &TopicName,
         metadata: &Metadata,
         body: &Body,
         shared: &mut Shared,
     ) -> Verdict {
-        if self.rule == Rule::BytesOrNumber && self.rule_edition != shared.policies.edition() {
-            // Deduplication by sequence number drops messages, so it must stop as soon as the policy is turned off.
-            // When the policy is turned on, the topic can wait for housekeeping to notice.
-            self.rule = shared.policies.rule_of(topic);
-            self.rule_edition = shared.policies.edition();
-        }
         if self.rule == Rule::BytesOrNumber {
             self.names.keep_count(name, metadata, || shared.connections.client(client).counting());
         }

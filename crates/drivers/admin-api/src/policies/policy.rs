@@ -55,6 +55,9 @@ pub async fn change(api: &Api, names: &Names, edit: impl Fn(&mut Settings) -> Re
     {
         retention::await_change(api, names).await?;
     }
+    if after.is_deduplication_begun_by(&edit) {
+        retention::await_owners(api, names).await?;
+    }
     DONE
 }
 

@@ -45,8 +45,11 @@ pub fn carry_out(
             shard.pending.after_barrier(cx.log, Action::Resent(resend));
         }
         Verdict::UsedNumber => {
-            if cx.shared.policies.is_rule_suspended(&topic.name) || !retention::may_drop(shard, ledger, cx) {
-                // The policy may have been turned off, and then this is a new message. Its client will bring it again.
+            let is_rule_sure = topic.producers.names.drop_span.allows_drops()
+                && !cx.shared.policies.is_rule_suspended(&topic.name);
+            if !is_rule_sure || !retention::may_drop(shard, ledger, cx) {
+                // The policy may have been turned off, or a successor would not know that it was on.
+                // The client will bring it again.
                 return detach::evict(shard, address, cx);
             }
             probe::reached("publish: a duplicate by its number");

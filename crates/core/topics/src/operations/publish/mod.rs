@@ -62,19 +62,15 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     if summary.is_chunk && chunks::lacks_room(shard, incoming, &metadata, cx.shared) {
         return refuse_send(shard, address, cx);
     }
+    if shard.table[ledger].producers.is_rule_stale(&cx.shared.policies) {
+        super::rule::review(shard, ledger, cx);
+    }
     let topic = &mut shard.table[ledger];
     if topic.source.is_some() && !metadata.schema_version.is_empty() && !topic.translation.require() {
         topic.producers.keep_place(address, cx.now.time + RETURN_AFTER_EVICTION);
         return refuse_resumably(shard, address, SendDigest::of(send, &body), cx);
     }
-    let stamp = match topic.producers.judge(
-        producer.name,
-        address.client,
-        &topic.name,
-        &metadata,
-        &body,
-        cx.shared,
-    ) {
+    let stamp = match topic.producers.judge(producer.name, address.client, &metadata, &body, cx.shared) {
         Verdict::New(stamp) => stamp,
         verdict => return duplicates::carry_out(shard, incoming, verdict, &metadata, cx),
     };
