@@ -69,6 +69,8 @@ pub struct TopicTuning {
     pub receipts_per_ping: u32,
     /// How long a producer may stay away and still have its resends recognised, and its sequence number kept.
     pub producer_memory_seconds: u64,
+    /// How much of that holds however short its namespace is of memory. A reader's place is kept for as long.
+    pub assured_memory_seconds: u64,
     /// How long the retention waits for the next chunk of a message before it takes the earlier ones. The send then fails.
     pub chunk_pause_seconds: u64,
     /// How often retention is applied.
@@ -107,7 +109,8 @@ impl Default for TopicTuning {
             unread_receipts_max: 1 << 22,
             receipts_per_ping: 32,
             chunk_pause_seconds: 600,
-            producer_memory_seconds: 6 * 3600,
+            producer_memory_seconds: 7 * 24 * 3600,
+            assured_memory_seconds: 6 * 3600,
             retention_interval_millis: 5_000,
             small_roll_seconds: 1800,
             budgets: BudgetTuning::default(),
@@ -116,6 +119,11 @@ impl Default for TopicTuning {
 }
 
 impl TopicTuning {
+    /// For how long a client that has left is remembered whatever that costs.
+    pub(crate) fn assured_memory(&self) -> Duration {
+        Duration::from_secs(self.assured_memory_seconds.min(self.producer_memory_seconds))
+    }
+
     /// How many unread receipts a producer may have however short memory is: enough if it answers each ping before the next.
     pub(crate) fn fingerprints_assured(&self) -> usize {
         2 * self.receipts_per_ping as usize

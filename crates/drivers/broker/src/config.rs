@@ -82,9 +82,10 @@ pub struct Config {
     /// such acks, and their messages are delivered again.
     #[serde_inline_default(Tuning::default().topics.ack_delay_millis)]
     pub ack_delay_millis: u64,
-    /// How long a producer may stay away and still have its resends recognised, and under Pulsar's deduplication its
-    /// last sequence ID kept.
-    #[serde_inline_default(Tuning::default().topics.producer_memory_seconds)]
+    /// How long a producer that has left is remembered even if memory is short, so that its resends are recognised and
+    /// its last sequence ID is kept. While there is room it is remembered for a week, or for this time if that is longer.
+    /// A reader's place is kept for this time.
+    #[serde_inline_default(Tuning::default().topics.assured_memory_seconds)]
     deduplication_seconds: u64,
     /// How fast a thread that takes publishes may read backlogs for consumers that are far behind. It reads less while
     /// publishes suffer, and may always read twice what is published for those consumers.
@@ -193,7 +194,9 @@ impl Config {
         });
         tuning.topics.unacked_entries_max = self.unacked_entries_max;
         tuning.topics.ack_delay_millis = self.ack_delay_millis;
-        tuning.topics.producer_memory_seconds = self.deduplication_seconds;
+        tuning.topics.assured_memory_seconds = self.deduplication_seconds;
+        tuning.topics.producer_memory_seconds =
+            tuning.topics.producer_memory_seconds.max(self.deduplication_seconds);
         tuning.topics.backlog_bytes_per_second = self.backlog_bytes_per_second;
         limits.stall_seconds = self.stall_seconds;
         (tuning, limits)

@@ -17,6 +17,7 @@ const COUNTERS: &[Row<u64>] = &[
     ("published_bytes",       "Bytes of messages stored",                  |r| r.lane.topics.published_bytes),
     ("duplicates",            "Resent messages that were already stored",  |r| r.lane.topics.duplicates),
     ("fingerprints_expired",  "Given up because no producer came back",    |r| r.lane.topics.fingerprints_expired),
+    ("fingerprints_expired_early", "Given up within a week, for want of memory", |r| r.lane.topics.fingerprints_expired_early),
     ("delivered_messages",    "Messages sent to consumers",                |r| r.lane.topics.delivered_messages),
     ("delivered_bytes",       "Bytes of messages sent to consumers",       |r| r.lane.topics.delivered_bytes),
     ("tail_cache_hits",       "Entries delivered from memory",             |r| r.lane.topics.cache_hits),

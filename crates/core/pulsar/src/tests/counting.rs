@@ -1000,10 +1000,10 @@ fn python_s_delayed_messages_are_spared_only_while_they_may_overtake_an_added_pa
     let mut rig = by_number();
     rig.connect(A, PYTHON);
     rig.produce(A, Producer { topic: format!("{TOPIC}-partition-1"), ..producer("p") });
-    for (publish_time, number) in (0..).zip([1, 2, 2, 1]) {
+    for (publish_time, number) in (0..).zip([1, 2, 3, 4, 4, 3]) {
         send_delayed(&mut rig, number, publish_time);
     }
-    assert_eq!(rig.shared.stats().published_messages, 2);
+    assert_eq!(rig.shared.stats().published_messages, 4);
 }
 
 /// How many are stored of two delayed messages with one number, which come a minute apart. The first has the payload 1.

@@ -13,7 +13,7 @@ const UNKNOWN: &str = "Another client";
 pub const HOUSEKEEPING: u64 = 5_000;
 /// What the name "p" is charged, its producer while it has one, and each of its fingerprints.
 pub const NAME: usize = 233;
-pub const SESSION: usize = 192;
+pub const SESSION: usize = 184;
 pub const FINGERPRINT: usize = 16;
 
 impl Rig {

@@ -8,6 +8,7 @@ mod begun_batches;
 mod behind;
 mod budgets;
 mod chunks;
+mod churn;
 mod claims;
 mod clocks;
 mod compaction;

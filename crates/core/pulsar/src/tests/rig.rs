@@ -79,7 +79,8 @@ impl Rig {
     }
 
     pub fn tuned(tune: impl FnOnce(&mut TopicTuning)) -> Self {
-        let mut tuning = TopicTuning::default();
+        // The tests of forgetting wait this out. `churn.rs` has the default of a week.
+        let mut tuning = TopicTuning { producer_memory_seconds: 6 * 3600, ..TopicTuning::default() };
         tune(&mut tuning);
         let (mut log, mut outbox, mut shared) =
             (MemoryLog::default(), Outbox::default(), Shared::new(tuning, 1024, [0; 32]));

@@ -7,9 +7,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Rule;
+use super::memory::Memory;
 use super::name::{NameId, Parting};
 use super::names::{Names, STRAYS};
-use super::review::{Elapsed, Review};
+use super::review::{Elapsed, Expired, Review};
 use super::session::Stage;
 use crate::api::{Address, Events, MessageId};
 use crate::connections::Connections;
@@ -21,6 +22,8 @@ const SEARCHED_NAMES_MAX: usize = 1 << 16;
 /// A topic whose names take more than this spares no further fingerprints, or a producer that its own last connection
 /// keeps waiting at each return would gather fingerprints for ever.
 const SPARED_BYTES_MAX: usize = 256 << 10;
+/// An absent producer's newest fingerprints stay for as long as its name does, up to this many if memory is short.
+const FINGERPRINTS_SPARED: usize = 64;
 /// Freeing this many costs about as much as the rest of their topic.
 const FEW_NAMES: usize = 16;
 
@@ -57,14 +60,21 @@ impl Names {
     /// Call it every few seconds, with the `end` of the topic's entries, and then [`Self::review`] until that is done.
     pub fn begin_review(&mut self, elapsed: Elapsed, end: Offset, tuning: &TopicTuning) {
         let (old_end, age) = (self.ageing.0, self.ageing.1 + elapsed.since_start);
-        let is_due = age >= Duration::from_secs(tuning.producer_memory_seconds);
+        let memory = self.memory(tuning);
+        let is_due = age >= memory.of_leftovers;
         self.ageing = if is_due { (end, Duration::ZERO) } else { (old_end, age) };
         if is_due && !std::mem::take(&mut self.is_contested) {
             self.spared_end = 0;
         }
         let (left, expiring) =
             (NameId(0)..self.next, is_due.then_some(self.spared_end.min(old_end)..old_end));
-        self.review = Some(Box::new(Review { left, elapsed, expiring, has_deserters: false }));
+        let is_expiring_early = age < memory.whole;
+        self.review =
+            Some(Box::new(Review { left, elapsed, expiring, is_expiring_early, has_deserters: false }));
+    }
+
+    fn memory(&self, tuning: &TopicTuning) -> Memory {
+        Memory::of(self.charge.as_ref().map(|charge| charge.account()), tuning)
     }
 
     /// Whether a review has begun and has names left.
@@ -72,8 +82,7 @@ impl Names {
         self.review.is_some()
     }
 
-    /// Goes on with the review, for at most `quota` names, which it counts down. Returns how many names and
-    /// fingerprints have expired.
+    /// Goes on with the review, for at most `quota` names, which it counts down.
     pub fn review(
         &mut self,
         quota: &mut usize,
@@ -81,8 +90,8 @@ impl Names {
         tuning: &TopicTuning,
         connections: &mut Connections,
         events: &mut impl Events,
-    ) -> u64 {
-        let Some(mut review) = self.review.take() else { return 0 };
+    ) -> Expired {
+        let Some(mut review) = self.review.take() else { return Expired::default() };
         let next = self.all.range(review.left.clone()).nth(*quota).map(|(&id, _)| id);
         *quota = quota.saturating_sub(self.all.len());
         let ids = review.left.start..next.unwrap_or(review.left.end);
@@ -130,10 +139,16 @@ impl Names {
         rested.into_iter().for_each(|id| self.note_change(id));
     }
 
-    /// Gives up what nobody has come back for, and returns how many names and fingerprints those were.
-    fn expire(&mut self, ids: Range<NameId>, review: &mut Review, rule: Rule, tuning: &TopicTuning) -> u64 {
-        let patience = Duration::from_secs(tuning.producer_memory_seconds);
-        let (mut expired, mut long_absent) = (0, Vec::new());
+    /// Gives up what nobody has come back for.
+    fn expire(
+        &mut self,
+        ids: Range<NameId>,
+        review: &mut Review,
+        rule: Rule,
+        tuning: &TopicTuning,
+    ) -> Expired {
+        let (memory, newest) = (self.memory(tuning), self.all.newest());
+        let (mut expired, mut long_absent) = (Expired::default(), Vec::new());
         // The last review may have found the name absent only at its very end.
         let Elapsed { since_start, since_end } = review.elapsed;
         let add_elapsed = |away: Duration| if away.is_zero() { since_end } else { away + since_start };
@@ -145,16 +160,21 @@ impl Names {
                 Some(session) => session.stage == Stage::Attaching,
                 None => name.away() < Some(RECONNECTION),
             };
-            if let Some(expiring) = review.expiring.clone()
+            let patience = if Some(id) == newest { memory.of_newest } else { memory.usual };
+            if let Some(mut expiring) = review.expiring.clone()
                 && !std::mem::take(&mut name.is_asked_for)
                 && !is_returning
             {
-                expired += name.history.remove(expiring);
+                if review.is_expiring_early && name.is_absent() {
+                    let spared = if memory.usual == memory.whole { usize::MAX } else { FINGERPRINTS_SPARED };
+                    expiring.end = expiring.end.min(name.history.start_of_newest(spared));
+                }
+                expired.add(name.history.remove(expiring), review.is_expiring_early);
             }
             let is_away = name.is_absent() && !postponed_receipts.contains_key(&id);
             name.set_away(is_away.then(|| name.away().map_or(Duration::ZERO, add_elapsed)));
             if name.away() >= Some(patience) {
-                expired += 1 + name.history.len();
+                expired.add(1 + name.history.len(), name.away() < Some(memory.whole));
                 long_absent.push(id);
             } else if name.parting == Parting::Spent
                 && name.is_spent(rule)
@@ -167,7 +187,7 @@ impl Names {
         self.postponed_receipts = postponed_receipts;
         long_absent.into_iter().for_each(|id| self.forget(id));
         self.settle();
-        expired as u64
+        expired
     }
 
     /// Retention is about to delete the ledgers of `chain` before `start`. Keeps the ids of the entries that may yet be

@@ -10,9 +10,10 @@
 //! the comparing. Two clients also repeat sends within one attachment, for which see [`quirks`]. The end of Pulsar's rule can disturb
 //! that order, for which see `dropped_repeats.rs`.
 //!
-//! Nothing is forgotten to make room, because the resend would be stored twice. A fingerprint goes when the client
+//! Nothing recent is forgotten to make room, because the resend would be stored twice. A fingerprint goes when the client
 //! shows that it has read the receipt, by answering a later ping or by closing for good. A name follows its producer
-//! if it has no fingerprints and Pulsar's rule is off. Time bounds the rest. When memory is short, new producers are
+//! if it has no fingerprints and Pulsar's rule is off. Time bounds the rest, as `memory.rs` says.
+//! When memory is short, new producers are
 //! refused like any new demand, and a producer with many unread receipts must read them before it sends more.
 //!
 //! Only confirmed entries are in a history, because a takeover may lose the others. That suffices: a producer's
@@ -27,6 +28,7 @@ mod forgetting;
 mod history;
 mod holding;
 mod judge;
+mod memory;
 mod name;
 mod name_table;
 mod names;

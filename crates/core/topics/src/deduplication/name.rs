@@ -19,7 +19,7 @@ use crate::settings::STORED_BYTE;
 
 /// What a name costs beside its text, its session and its history: itself, and its places in two indexes.
 const OVERHEAD_BYTES: usize = 232;
-const SESSION_BYTES: usize = 192;
+const SESSION_BYTES: usize = 184;
 /// The overhead also pays for storing this much of a name and its subject.
 const SHORT_TEXT_BYTES: usize = 48;
 

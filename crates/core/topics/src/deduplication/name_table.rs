@@ -25,6 +25,11 @@ impl NameTable {
         self.first.len() + self.others.len()
     }
 
+    /// The name that was added last, of those that are left.
+    pub fn newest(&self) -> Option<NameId> {
+        self.others.keys().next_back().or(self.first.last().map(|(id, _)| id)).copied()
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = NameId> {
         self.first.iter().map(|&(id, _)| id).chain(self.others.keys().copied())
     }

@@ -20,5 +20,22 @@ pub(super) struct Review {
     pub elapsed: Elapsed,
     /// The fingerprints of these entries expire.
     pub expiring: Option<Range<Offset>>,
+    /// Whether memory is so short that they may be younger than they should.
+    pub is_expiring_early: bool,
     pub has_deserters: bool,
+}
+
+/// How many names and fingerprints a review has given up.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Expired {
+    pub all: u64,
+    /// Those that may have gone before their time.
+    pub early: u64,
+}
+
+impl Expired {
+    pub(super) fn add(&mut self, count: usize, is_early: bool) {
+        self.all += count as u64;
+        self.early += if is_early { count as u64 } else { 0 };
+    }
 }

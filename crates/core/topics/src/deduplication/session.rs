@@ -1,5 +1,6 @@
 //! What is known of the producer that holds a name: whether it is still resending, and which receipts it has read.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use super::dropped_repeats::Unmatched;
@@ -55,7 +56,7 @@ pub struct Session {
     /// How many of its receipts a ping has followed.
     pinged: u64,
     /// The last ping, if it is on its way, and the end of the entries whose receipts went before it.
-    ping: Option<(PingNumber, Offset)>,
+    ping: Option<(PingNumber, NonZeroU64)>,
     /// Whether it has been sent no receipt since the last [`Self::has_gone_quiet`].
     is_quiet: bool,
 }
@@ -121,9 +122,9 @@ impl Session {
 
     /// Sends a ping behind all the receipts so far. The answer to an earlier ping is no longer waited for.
     pub fn ping(&mut self, connections: &mut Connections, events: &mut impl Events) {
-        let Some(last) = self.receipted.last() else { return };
+        let Some(end) = self.receipted.last().and_then(|last| NonZeroU64::new(last.end)) else { return };
         let ping = connections.ping(self.producer.client, events);
-        self.ping = Some((ping, last.end));
+        self.ping = Some((ping, end));
         self.pinged = self.receipts.sent;
         if self.stage == Stage::Paused {
             connections.await_pong(self.producer, ping);
@@ -134,7 +135,7 @@ impl Session {
     pub fn collect_pong(&mut self, connections: &Connections, history: &mut History) {
         let client = self.producer.client;
         if let Some((_, end)) = self.ping.take_if(|(ping, _)| connections.is_answered(client, *ping)) {
-            let end = self.quirks.on_pong(end, || connections.commands_before_pong(client));
+            let end = self.quirks.on_pong(end.get(), || connections.commands_before_pong(client));
             let end = if probe::planted(probe::Bug::PongVouchesForLaterReceipts) { Offset::MAX } else { end };
             self.remove_receipted(end, history);
             // Stragglers can keep pongs in doubt for as long as the client likes, so those fingerprints need a bound.

@@ -45,9 +45,7 @@ pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
     attach.schema = None;
     waiting.charge.set(size_of::<WaitingAttach>() + attach.bytes());
     // A repeated request replaces its attachment, and so needs no second place.
-    let mut freed = 0;
     if let Some(earlier) = shard.roster.get(attach.address) {
-        freed = cx.shared.attachments[earlier].charge.amount();
         cx.shared.attachments[earlier].charge.set(0);
     }
     renew_name(shard, attach, cx.shared);
@@ -62,10 +60,7 @@ pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
     }
     let bytes = ATTACHMENT_BYTES + attach.kept_bytes();
     let namespace = attach.topic.namespace();
-    let least = if bytes <= freed { Demand::Claimed } else { Demand::New };
-    if let Err(refusal) =
-        cx.shared.budgets.admit(namespace, bytes, demand_of(shard, attach, cx.shared).max(least))
-    {
+    if let Err(refusal) = cx.shared.budgets.admit(namespace, bytes, demand_of(shard, attach, cx.shared)) {
         detach::detach(shard, attach.address, cx);
         return waiting.refuse(refusal, cx.events);
     }

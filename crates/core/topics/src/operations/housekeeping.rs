@@ -276,8 +276,13 @@ fn review_names(
     super::rule::tidy(shard, ledger, cx);
     let (topic, shared) = (&mut shard.table[ledger], &mut *cx.shared);
     let names = &mut topic.producers.names;
-    shared.stats.fingerprints_expired +=
+    let expired =
         names.review(quota, topic.producers.rule, &shared.tuning, &mut shared.connections, cx.events);
+    shared.stats.fingerprints_expired += expired.all;
+    shared.stats.fingerprints_expired_early += expired.early;
+    if names.len() > topic.producers.count {
+        shard.writer.note_ageing(cx.now.time);
+    }
     if names.has_changes() {
         shard.writer.touch(ledger, cx.now);
     }

@@ -270,7 +270,7 @@ pub fn review(
     if places.len() == 0 {
         return;
     }
-    let memory = Duration::from_secs(cx.shared.tuning.producer_memory_seconds);
+    let memory = cx.shared.tuning.assured_memory();
     places.review(elapsed, memory.max(RECONNECTION), cx.now.time, |id| {
         subscriptions.with_id(id).expect("an attached reader has a subscription").cursor.floor()
     });

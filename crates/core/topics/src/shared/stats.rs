@@ -13,6 +13,8 @@ pub struct TopicStats {
     pub duplicates: u64,
     /// Fingerprints and producer names that were given up because no producer came back for them.
     pub fingerprints_expired: u64,
+    /// Those of them that may have gone before their time, because their namespace was short of memory.
+    pub fingerprints_expired_early: u64,
     /// Messages sent to consumers.
     pub delivered_messages: u64,
     /// Their size.

@@ -38,6 +38,8 @@ const EARLY_SNAPSHOT_BYTES_PER_SECOND: usize = 64 << 10;
 /// that timed out behind one then gets through when it is repeated, however slow the disks or small the window.
 const RESPITE: u32 = 3;
 
+/// The ages of absent producers are saved with the first commit after this long.
+const AGES_UNSAVED_MAX: Duration = Duration::from_secs(1800);
 /// On full disks the ledger is replaced only once it is this many times as large as its snapshot.
 const REPLACED_AT_SNAPSHOTS: u64 = 3;
 /// While it is twice as large as it should be there, commits are this far apart.
@@ -80,6 +82,8 @@ pub struct Writer {
     /// What has been written since that snapshot, all of which a new owner must read.
     gap_bytes: usize,
     snapshot_wanted: bool,
+    /// Since when absent producers have aged, which only a snapshot tells a successor.
+    ageing_since: Option<Time>,
     /// Entries that a successor would need are lost, so the next commit is a snapshot whatever has changed.
     snapshot_needed: bool,
     /// When this owner last wrote one.
@@ -205,6 +209,12 @@ impl Writer {
             oldest.zip(log.closed().last()).is_some_and(|(oldest, last)| oldest <= last.id);
     }
 
+    /// Notes that a topic remembers producers that have left. A successor that took them all for new would keep them for
+    /// hours longer, although their namespace may be short of memory.
+    pub fn note_ageing(&mut self, now: Time) {
+        self.snapshot_wanted |= now - *self.ageing_since.get_or_insert(now) >= AGES_UNSAVED_MAX;
+    }
+
     /// The generation of the last entry that is confirmed.
     pub fn last_generation(&self) -> GenerationId {
         self.chain.generations().map(|all| *all.end()).unwrap_or_default()
@@ -325,6 +335,7 @@ impl Writer {
             self.gap_bytes = 0;
             self.rests_until = Time::default();
             self.snapshot_wanted = false;
+            self.ageing_since = None;
             self.snapshot_needed = false;
             cx.shared.stats.snapshots += 1;
         } else {

@@ -294,7 +294,7 @@ impl Uploads {
         self.confirmed.0.iter().map(|upload| upload.first).min()
     }
 
-    /// Gives up the uploads that have been idle under this owner for as long as a producer is remembered, or for less if
+    /// Gives up the uploads that have been idle under this owner for as long as a producer is surely remembered, or for less if
     /// they begin before `unwanted_end`. Forgets what the chain has let go. Returns whether there is anything to save.
     pub fn tidy(&mut self, chain: &Chain, unwanted_end: Offset, tuning: &TopicTuning, now: Time) -> bool {
         let counts = [self.confirmed.0.len(), self.crossings.len()];
@@ -302,9 +302,8 @@ impl Uploads {
         self.confirmed.0.retain_mut(|upload| {
             let idle = now - *upload.idle_since.get_or_insert(now);
             let is_in_the_way = upload.first < unwanted_end;
-            let pause =
-                if is_in_the_way { tuning.chunk_pause_seconds } else { tuning.producer_memory_seconds };
-            let is_awaited = idle < Duration::from_secs(pause);
+            let pause = Duration::from_secs(tuning.chunk_pause_seconds);
+            let is_awaited = idle < if is_in_the_way { pause } else { tuning.assured_memory() };
             is_awaited || self.appended.as_mut().is_some_and(|appended| !appended.give_up(&upload.next))
         });
         self.note_changes_since(counts)
