@@ -179,7 +179,7 @@ impl Checker {
             ledgers: Ledgers::new(settings.replication),
             topics: topics
                 .iter()
-                .map(|name| Topic::new(name, settings.shards, Patience::new(scenario)))
+                .map(|name| Topic::new(name, settings.shards, Patience::new(scenario), scenario.level))
                 .collect(),
             subscriptions: BTreeMap::new(),
             asked: BTreeMap::new(),

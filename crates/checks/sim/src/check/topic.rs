@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{ClosedGeneration, GenerationId, LedgerId, Payload, Position, ShardId, Tenure};
+use ledger::{ClosedGeneration, GenerationId, LedgerId, Level, Payload, Position, ShardId, Tenure};
 use message::Metadata;
 use pulsar_wire::MessageId;
 
@@ -65,6 +65,7 @@ pub struct Topic {
     pub epochs: BTreeMap<u64, u64>,
     stored_epoch: u8,
     expired_before: u64,
+    began_at_level_1: bool,
     /// It has been deleted, or an operator has accepted a loss.
     pub is_forgotten: bool,
     pub times_forgotten: u32,
@@ -96,7 +97,7 @@ impl Stored {
 }
 
 impl Topic {
-    pub fn new(name: &str, shards: u32, patience: Patience) -> Self {
+    pub fn new(name: &str, shards: u32, patience: Patience, level: Level) -> Self {
         let shard = ShardId::of_topic(name, shards);
         Self {
             name: name.to_owned(),
@@ -112,6 +113,7 @@ impl Topic {
             epochs: BTreeMap::new(),
             stored_epoch: 0,
             expired_before: 0,
+            began_at_level_1: level == Level::ONE,
             is_forgotten: false,
             times_forgotten: 0,
             may_be_terminated: false,
@@ -261,8 +263,11 @@ impl Topic {
                 self.name
             );
             let earlier_bytes = chunks.iter().flatten().map(|&chunk| self.log[chunk].payload.bytes.len());
+            // Level 1 cannot tell a successor what the earlier chunks had.
+            let crosses = |&first: &Ordinal| self.log[first].position.generation < generation;
             ensure!(
                 is_early_chunk(&metadata)
+                    || (self.began_at_level_1 && chunks.iter().flatten().any(crosses))
                     || metadata.chunked_bytes as usize
                         <= earlier_bytes.sum::<usize>() + written.payload.bytes.len(),
                 RightAnswer,

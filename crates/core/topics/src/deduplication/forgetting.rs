@@ -63,6 +63,7 @@ impl Names {
         let memory = self.memory(tuning);
         let is_due = age >= memory.of_leftovers;
         self.ageing = if is_due { (end, Duration::ZERO) } else { (old_end, age) };
+        self.expired_end = if is_due { old_end } else { self.expired_end };
         if is_due && !std::mem::take(&mut self.is_contested) {
             self.spared_end = 0;
         }
@@ -148,6 +149,7 @@ impl Names {
         tuning: &TopicTuning,
     ) -> Expired {
         let (memory, newest) = (self.memory(tuning), self.all.newest());
+        let overdue = self.spared_end.min(self.expired_end)..self.expired_end;
         let (mut expired, mut long_absent) = (Expired::default(), Vec::new());
         // The last review may have found the name absent only at its very end.
         let Elapsed { since_start, since_end } = review.elapsed;
@@ -163,13 +165,22 @@ impl Names {
             let patience = if Some(id) == newest { memory.of_newest } else { memory.usual };
             if let Some(mut expiring) = review.expiring.clone()
                 && !std::mem::take(&mut name.is_asked_for)
-                && !is_returning
             {
-                if review.is_expiring_early && name.is_absent() {
-                    let spared = if memory.usual == memory.whole { usize::MAX } else { FINGERPRINTS_SPARED };
+                name.is_expiry_put_off = is_returning || (review.is_expiring_early && name.is_absent());
+                if name.is_expiry_put_off {
+                    let is_pressed = !is_returning && memory.usual < memory.whole;
+                    let spared = if is_pressed { FINGERPRINTS_SPARED } else { usize::MAX };
                     expiring.end = expiring.end.min(name.history.start_of_newest(spared));
                 }
                 expired.add(name.history.remove(expiring), review.is_expiring_early);
+            } else if name.is_expiry_put_off
+                && !name.is_asked_for
+                && review.expiring.is_none()
+                && name.session.as_ref().is_some_and(|it| it.has_resent_all())
+            {
+                // Otherwise a producer that happens to be away at every expiry would gather fingerprints for ever.
+                name.is_expiry_put_off = false;
+                expired.add(name.history.remove(overdue.clone()), memory.of_leftovers < memory.whole);
             }
             let is_away = name.is_absent() && !postponed_receipts.contains_key(&id);
             name.set_away(is_away.then(|| name.away().map_or(Duration::ZERO, add_elapsed)));
@@ -246,7 +257,7 @@ impl Names {
     /// Forgets what is stored under each name, because some of the topic's entries may have been given up. A resend
     /// of one of those must not be taken for a duplicate, by its bytes or by its number.
     pub fn forget_entries(&mut self) {
-        (self.ageing, self.spared_end, self.bygone) = Default::default();
+        (self.ageing, self.expired_end, self.spared_end, self.bygone) = Default::default();
         self.edit_all(|_, name| (name.history, name.numbers, name.count) = Default::default());
     }
 

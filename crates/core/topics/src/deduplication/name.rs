@@ -67,6 +67,8 @@ pub struct Name {
     pub(super) away_millis: Option<NonZeroU32>,
     /// Whether a producer has asked for it in vain since fingerprints last expired, and since it was last given out.
     pub(super) is_asked_for: bool,
+    /// Whether the last expiry of fingerprints has spared its own, because its producer might yet resend them.
+    pub(super) is_expiry_put_off: bool,
     /// Whether its producer has been sent away for an ambiguous batch, and has yet to be told to fail its sends.
     pub(super) must_fail_sends: bool,
     pub(super) parting: Parting,
@@ -114,6 +116,7 @@ impl Name {
             session: None,
             away_millis: None,
             is_asked_for: false,
+            is_expiry_put_off: false,
             must_fail_sends: false,
             parting: Parting::Plain,
             is_settled: false,

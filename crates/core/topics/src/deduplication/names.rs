@@ -53,6 +53,8 @@ pub struct Names {
     /// Where the topic's entries ended some time ago, and how long ago at least. The fingerprints before that offset
     /// expire together.
     pub(super) ageing: (Offset, Duration),
+    /// Where the fingerprints ended that last expired under this owner.
+    pub(super) expired_end: Offset,
     /// Whether a producer has asked for a name that another holds, since fingerprints last expired.
     pub(super) is_contested: bool,
     /// While that goes on, the fingerprints before this offset stay. A producer that waits adds none, so they do not grow.

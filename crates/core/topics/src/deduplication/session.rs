@@ -105,6 +105,11 @@ impl Session {
         !history.has_any(0..own.start) && !history.has_any(own.end..Offset::MAX)
     }
 
+    /// Whether it has sent something new, and so resends nothing more.
+    pub fn has_resent_all(&self) -> bool {
+        self.has_sent && self.resends_from.is_none()
+    }
+
     /// Whether at least `receipts` wait for a ping, and none is on its way.
     pub fn wants_ping(&self, receipts: u32) -> bool {
         self.ping.is_none() && self.receipts.sent - self.pinged >= u64::from(receipts.max(1))
