@@ -28,4 +28,4 @@ decompressed beyond 16 MiB or a thousandfold. An application that repeats an enc
 **Tests.** `a_packed_batch_that_begins_with_a_repeat_is_stored_for_its_new_messages`, `a_repeat_that_begins_inside_a_compressed_batch_of_go_s_is_dropped`,
 `a_new_producer_is_told_where_the_last_batch_ended_and_no_takeover_forgets_that`,
 `a_sparse_last_batch_is_dropped_although_a_takeover_precedes_its_repeat`, `the_batch_of_a_key_that_go_s_last_run_never_sent_is_stored`, the case `producers/go-repeats-compressed-batches`, and for what remains
-`known_issue_a_repeat_in_an_encrypted_batch_is_dropped`.
+`a_repeat_in_an_encrypted_batch_is_stored`.

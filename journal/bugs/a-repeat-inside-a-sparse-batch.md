@@ -10,4 +10,4 @@ Telling it 400 instead would make an application that resumes from that answer s
 **No exact fix is possible.** Comparing contents does not settle it either. Let a producer that chooses no IDs batch by key, and send the same heartbeat for four keys in turn. Its first run ends when only the batch 4, 8, 12 is stored.
 The next run counts on from 5, and its batch 8, 12 is new, but has the IDs, keys and contents of the old one. If its other batches time out, the broker gets the very frames of this bug. We store them, since a double is better than a loss.
 
-**Test.** `known_issue_a_repeat_from_inside_a_sparse_batch_of_go_s_is_dropped`.
+**Test.** `a_repeat_from_inside_a_sparse_batch_of_go_s_is_stored_only_once_more`.

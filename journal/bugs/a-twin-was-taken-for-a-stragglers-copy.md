@@ -28,7 +28,7 @@ without the hold: a straggler can lie behind up to 255 sends of other producers,
 doubles the message if its receipt is thrown away. `sends_that_a_repeated_attach_overtakes_are_stored_once_and_in_order` failed for that. Such a copy is rare, and ten runs with the real client stored nothing twice.
 But it needs nothing of the application, whereas a twin needs one that repeats its sequence IDs. So the attempt was undone.
 
-**Tests.** `a_twin_is_stored_after_a_repeated_attach_unless_it_looks_just_like_a_copy`, and for what remains `known_issue_a_twin_right_after_go_s_repeated_attach_is_stored`.
+**Tests.** `a_twin_is_stored_after_a_repeated_attach_unless_it_looks_just_like_a_copy`, and for what remains `twins_right_after_go_s_repeated_attach_are_stored_as_one`.
 
 **A bug that this fix caused.** It saved only the twin of a new entry, and no longer the twin of a resend. Seed 85880200042078 at `3ba3f3e` showed two such twins being dropped, and a later
 receipt passing them. What matters is that the first twin is the producer's newest entry, so that is now the condition. Test: `the_twin_of_a_resend_is_stored_after_a_repeated_attach`.

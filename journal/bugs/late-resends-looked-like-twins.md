@@ -25,4 +25,4 @@ It would also not have outlived a takeover without a new format, since the histo
 
 **Cost.** None.
 
-**Test.** `resends_that_were_stored_again_for_being_late_double_no_later_message`, and for what remains `known_issue_the_one_message_behind_resends_that_came_too_late_is_stored_once`.
+**Test.** `resends_that_were_stored_again_for_being_late_double_no_later_message`, and for what remains `the_one_message_behind_resends_that_came_too_late_may_be_stored_twice_and_is_never_lost`.

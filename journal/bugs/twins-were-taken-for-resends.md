@@ -39,4 +39,4 @@ be found and undone, and a lost one cannot.
 
 **Test.** `twins_that_were_lost_are_not_taken_for_the_resends_of_those_that_were_stored`,
 `twins_are_not_doubled_once_an_earlier_resend_has_shown_where_their_producer_is`, and for what remains
-`known_issue_a_lone_twin_that_is_lost_with_its_connection_is_stored`. With Java's client and a clock that stands still, `producers/twins` shows the fix, and `producers/lone-twin` what remains.
+`a_lone_twin_that_is_lost_with_its_connection_gets_the_receipt_of_the_first`. With Java's client and a clock that stands still, `producers/twins` shows the fix, and `producers/lone-twin` what remains.

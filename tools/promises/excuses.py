@@ -30,7 +30,7 @@ class Excuse:
 
 
 PROMISES = "concepts/promises.md"
-LATE_RECEIPT = Excuse("a late receipt completed another send with the same ID", PROMISES, "late-receipt-completed-another-send.md")
+LATE_RECEIPT = Excuse("a late receipt completed another send with the same ID", PROMISES, "the first one's late receipt completes the second")
 ABSENT_AT_A_COLD_START = Excuse("shards waited for a node that was absent at a cold start", PROMISES, "hangs/power-cut-loses-a-node")
 CUT_OFF_QUESTION = Excuse("a question failed, as no broker could answer", PROMISES, "Such a question gets an error")
 UNCONFIRMED_LIMIT = Excuse("a restored time to live had yet to be confirmed", PROMISES, "runbooks.md#limitsunconfirmed")

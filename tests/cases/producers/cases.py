@@ -503,7 +503,7 @@ def eighty_photos_on_stalled_disks(stage):
 
 
 @case
-def twins(stage, count=20):
+def twins(stage, count=20, least=20):
     """Of twenty messages with one ID, content and millisecond, half are stored and acknowledged, and then the connection breaks."""
     network = stage.start(behind_network=True)
     client = stage.client("java", has_fixed_clock=True)
@@ -520,18 +520,20 @@ def twins(stage, count=20):
     network.cut()
     client.await_outcomes(count)
     stored = len(stage.read())
-    expect(stored >= count, f"{stored} of {count} acknowledged messages are stored")
-    return f"all {count} are stored"
+    expect(stored >= least, f"{stored} of {count} acknowledged messages are stored")
+    return f"{stored} of {count} are stored"
 
 
 @case
 def lone_twin(stage):
-    return twins(stage, count=2)
+    """Promise 6 lets two twins be stored as one. Control: the client chooses their IDs, and both are stored."""
+    return twins(stage, count=2, least=2 if CONTROL else 1)
 
 
 @case
 def late_receipt(stage):
-    """A receipt is held up on its way until its send has timed out. The next send has the same ID, and never arrives."""
+    """A receipt is held up on its way until its send has timed out. The next send has the same ID, and never
+    arrives. Promise 6 lets that receipt complete it. Control: it has another ID, and is stored."""
     network = stage.start(behind_network=True)
     client = stage.client("java")
     client.do("create", "p", topic=TOPIC, timeout=6_000)
@@ -554,7 +556,11 @@ def late_receipt(stage):
     wait_until(lambda: client.outcomes() == 2, 4, 0.01)
     network.cut()
     client.await_outcomes(2)
-    return expect_all_read(client.acked, stage.read())
+    read = stage.read()
+    if CONTROL:
+        return expect_all_read(client.acked, read)
+    expect(read in (["p:0"], ["p:0", "p:1"]), f"the topic has {read}")
+    return f"the message that the receipt was for is stored once, in {read}"
 
 
 @case

@@ -268,7 +268,8 @@ def reader_outlasts_a_time_to_live(folder):
 
 
 def resend_after_a_deletion(folder):
-    """Its receipt is lost with its connection, and its topic is then deleted."""
+    """Its receipt is lost with its connection, and its topic is then deleted. The resend is the new topic's first message.
+    Control: the topic stays, and has the first send."""
     with serving(folder) as cluster:
         send = wire.message("gps", 0, b"scan")
         with Script(cluster) as producer:
@@ -279,7 +280,7 @@ def resend_after_a_deletion(folder):
         with Script(cluster) as producer:
             producer.attach(TOPIC, "gps", epoch=1)
             producer.publish([send])
-        return verdict(cluster.payloads(TOPIC, PATIENCE), ["scan"] * CONTROL)
+        return verdict(cluster.payloads(TOPIC, PATIENCE), ["scan"])
 
 
 def message_behind_a_resend_expires(folder):

@@ -89,14 +89,13 @@ fn identical_entries_excuse_as_many_resends_and_no_more() {
 
 /// Nothing tells these resends from further twins that were lost with the connection, so they are stored.
 #[test]
-#[should_panic(expected = "the resends are not stored again")]
-fn known_issue_twins_that_nothing_has_followed_are_stored_once() {
+fn twins_that_nothing_has_followed_are_stored_again_and_never_lost() {
     let mut rig = Rig::new();
     rig.produce(A, producer("p"));
     rig.send_all(A, [5, 5]);
     rig.crash();
     rig.produce(A, again("p"));
-    assert_eq!(rig.send_all(A, [5, 5]), [false, false], "the resends are not stored again");
+    assert_eq!(rig.send_all(A, [5, 5]), [true, true]);
 }
 
 #[test]

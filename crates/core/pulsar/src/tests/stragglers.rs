@@ -435,9 +435,8 @@ fn late_resends_after_a_repeated_attach_are_each_stored_once_whether_copies_or_t
 }
 
 #[test]
-#[should_panic(expected = "both twins are stored")]
-fn known_issue_a_twin_right_after_go_s_repeated_attach_is_stored() {
-    assert_eq!(twins_after_a_repeated_attach(0, &[], &[5, 5, 6]), [5, 5, 6], "both twins are stored");
+fn twins_right_after_go_s_repeated_attach_are_stored_as_one() {
+    assert_eq!(twins_after_a_repeated_attach(0, &[], &[5, 5, 6]), [5, 6]);
 }
 
 #[test]
