@@ -40,12 +40,17 @@ pub enum Drill {
     Sickness(Sickness),
     /// One rack of three is late under a steady load, while the others confirm at once. No seed draws it.
     LateRack(Lateness),
+    /// A node is drained beside a slow disk. No seed draws it.
+    RepairPace,
 }
 
 impl Drill {
     /// Whether some topics have producers that send all the time.
     pub(crate) fn has_steady_load(self) -> bool {
-        matches!(self, Self::Growth | Self::Overload(_) | Self::Sickness(_) | Self::LateRack(_))
+        matches!(
+            self,
+            Self::Growth | Self::Overload(_) | Self::Sickness(_) | Self::LateRack(_) | Self::RepairPace
+        )
     }
 }
 
@@ -88,6 +93,7 @@ impl World {
             Drill::Overload(bottleneck) => self.drill_overload(bottleneck),
             Drill::Sickness(sickness) => self.drill_sickness(sickness),
             Drill::LateRack(lateness) => self.drill_late_rack(lateness),
+            Drill::RepairPace => self.drill_repair_pace(),
             Drill::Lease => self.drill_lease(),
             Drill::Changes => self.drill_changes(),
             Drill::Separation(separation) => self.drill_separation(separation),

@@ -35,6 +35,7 @@ mod mirrors;
 mod network;
 mod operator;
 mod overload;
+mod repair_pace;
 mod routing;
 mod run;
 mod scenario;

@@ -159,7 +159,11 @@ impl Scenario {
 
     /// As [`Self::draw`], but it is certain to begin with this drill.
     pub fn draw_drill(drill: Drill, dice: &mut Dice) -> Self {
-        Self::draw_usual(dice).into_drill(drill, dice)
+        let mut scenario = Self::draw_usual(dice).into_drill(drill, dice);
+        if drill == Drill::RepairPace {
+            scenario.set_up_repair_pace();
+        }
+        scenario
     }
 
     /// The last topics of a drill, which only its steady load uses.
@@ -339,7 +343,10 @@ pub fn topics(count: usize) -> Vec<String> {
 
 /// A storage node draws these anew at each start, since an operator may change any of them.
 pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engine::Settings {
-    if matches!(scenario.drill, Some(Drill::Overload(_) | Drill::Sickness(_) | Drill::LateRack(_))) {
+    if matches!(
+        scenario.drill,
+        Some(Drill::Overload(_) | Drill::Sickness(_) | Drill::LateRack(_) | Drill::RepairPace)
+    ) {
         // Tiny ones would be the bottleneck. These hold about as many seconds of the load as a real node's do.
         return storage_engine::Settings {
             journal_bytes: 2 << 20,

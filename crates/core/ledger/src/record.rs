@@ -107,7 +107,7 @@ pub struct Seat {
 }
 
 /// A disk that keeps a copy of a closed generation. It is what a [`Seat`] becomes, since restarts no longer matter.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holder {
     /// The node to read from.
     pub node: NodeName,

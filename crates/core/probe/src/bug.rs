@@ -129,6 +129,9 @@ pub enum Bug {
     /// A seat outside the ack quorum holds its lane back until it has stopped answering altogether.
     #[strum(props(caught_by = "a_third_seat_that_holds_its_lane_back_is_caught"))]
     ThirdSeatHoldsLane,
+    /// A repair stays with the target that was first drawn, however slow that is.
+    #[strum(props(caught_by = "a_repair_that_waits_for_its_slowest_target_is_caught"))]
+    NoStealing,
     /// Recovery ends a ledger although as many seats admit losses as an entry had copies.
     TwoLossesOk,
     /// The balancer evens out the number of shards, whatever their traffic.

@@ -13,7 +13,7 @@ mod target;
 
 use probe::Bug;
 
-pub use plan::{offer, plan, resign, settle};
+pub use plan::{offer, plan, reassign, resign, settle};
 pub use roster::Roster;
 pub use share::{Gap, gaps};
 pub use target::Outlook;

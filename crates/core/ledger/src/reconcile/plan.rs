@@ -1,4 +1,4 @@
-//! The four edits that repair makes to a closed generation's record. `None` stands for no change.
+//! The five edits that repair makes to a closed generation's record. `None` stands for no change.
 //!
 //! Only [`settle`] takes a holder out of the record, and only once its replacement has every entry on disk.
 
@@ -6,7 +6,7 @@ use probe::Bug;
 use rand::RngExt;
 
 use super::{Outlook, Roster};
-use crate::{ClosedGeneration, Holder, Replication, Revision, SeatSet};
+use crate::{ClosedGeneration, Holder, Repair, Replication, Revision, SeatSet};
 
 /// If `me` is the planner: gives a target to each seat that needs one, and calls off every repair that is no longer
 /// worth its while. A generation that lacks nothing has one seat moved at a time, until it is as well spread as can be.
@@ -47,6 +47,22 @@ pub fn plan(
         planned.repairs.extend(repair);
     }
     (planned != *closed).then_some(planned)
+}
+
+/// Gives a repair that is under way to another target, if the planner could as well have drawn that one.
+pub fn reassign(
+    closed: &ClosedGeneration,
+    repair: &Repair,
+    roster: &Roster,
+    replication: Replication,
+) -> Option<ClosedGeneration> {
+    let place = closed.repairs.iter().position(|old| old.seat == repair.seat && old != repair)?;
+    let is_needed = closed.seats[repair.seat].as_ref().is_none_or(|holder| roster.is_leaving(holder));
+    (is_needed && Outlook::new(closed, roster, replication).is_among_best(repair)).then(|| {
+        let mut reassigned = closed.clone();
+        reassigned.repairs[place] = repair.clone();
+        reassigned
+    })
 }
 
 /// Records that `me` holds every entry of the seats in `complete`, synced. A seat under repair becomes its

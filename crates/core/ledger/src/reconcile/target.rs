@@ -47,6 +47,14 @@ impl<'a> Outlook<'a> {
         (!self.awaits_better(&repair)).then_some(repair)
     }
 
+    /// Whether [`Self::refill`] could draw this repair.
+    pub(super) fn is_among_best(&self, repair: &Repair) -> bool {
+        let choices = Vec::from_iter(self.choices(repair.seat));
+        let best = choices.iter().map(|choice| choice.merit).max();
+        choices.iter().any(|choice| choice.repair == *repair && Some(choice.merit) == best)
+            && !self.awaits_better(repair)
+    }
+
     /// The move of one seat that would spread the generation best, if any spreads it further.
     pub(super) fn respread(&self, rng: &mut impl RngExt) -> Option<Repair> {
         if !self.roster.racks().could_spread(self.replication, &self.racks) || probe::planted(Bug::NoRespread)

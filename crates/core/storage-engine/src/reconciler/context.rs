@@ -33,6 +33,8 @@ pub(super) struct Context {
     pub to_ask: BTreeSet<Key>,
     /// The generations that may have work for the disk.
     pub to_work: BTreeSet<Key>,
+    /// Whether this node may be the planner of some repair that is under way.
+    pub may_have_repairs: bool,
     /// The part of the progress that is counted as it happens. The rest is worked out on demand.
     pub counts: Progress,
     pub outputs: Vec<Output>,

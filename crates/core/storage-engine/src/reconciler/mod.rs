@@ -17,6 +17,7 @@ mod pull;
 mod questions;
 mod roll_call;
 mod scrub;
+mod stealing;
 mod sweep;
 mod tuning;
 mod work;
@@ -39,6 +40,7 @@ pub struct Reconciler {
     roster_changed: bool,
     questions: questions::Questions,
     scheduler: work::Scheduler,
+    stealing: stealing::Stealing,
     sweeper: sweep::Sweeper,
     attendance: roll_call::Attendance,
     scrubber: scrub::Scrubber,
@@ -62,6 +64,7 @@ impl Reconciler {
             unread: Default::default(),
             to_ask: Default::default(),
             to_work: Default::default(),
+            may_have_repairs: false,
             counts: Progress::default(),
             outputs: Vec::new(),
         };
@@ -70,6 +73,7 @@ impl Reconciler {
             roster_changed: false,
             questions: Default::default(),
             scheduler: Default::default(),
+            stealing: Default::default(),
             sweeper: Default::default(),
             attendance: roll_call::Attendance::new(),
             scrubber: Default::default(),
@@ -101,6 +105,7 @@ impl Reconciler {
         if std::mem::take(&mut self.roster_changed) {
             // Any plan or priority may be out of date, and a source that was missed may be back.
             self.scheduler.queues = Default::default();
+            cx.may_have_repairs = true;
             for (&key, state) in &mut cx.generations {
                 state.retry_at = Time::default();
                 cx.to_ask.insert(key);
@@ -113,6 +118,7 @@ impl Reconciler {
             self.sweeper.poll(cx),
             self.catch_up.poll(cx),
             self.scrubber.poll(cx),
+            self.stealing.poll(cx),
             self.scheduler.advance_pulls(cx),
             // Records are read faster than the disk deals with them, above all at a start.
             if cx.record_bytes() > cx.tuning.record_bytes && self.scheduler.has_waiting_tasks() {

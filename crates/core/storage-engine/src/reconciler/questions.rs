@@ -48,6 +48,7 @@ impl Questions {
             return Some(Question::Read(key));
         }
         let resigns = std::mem::take(&mut state.resigns);
+        let reassignment = state.reassignment.take();
         let (me, roll_call) = (cx.me.holder(), state.roll_call);
         if let Some(before) = state.offer_to.take() {
             probe::reached("reconcile: offers a copy that the record does not name");
@@ -63,6 +64,7 @@ impl Questions {
         let after =
             reconcile::settle(&before.value, before.revision, &me, complete, &cx.roster, cx.replication)
                 .or_else(|| resigns.then(|| reconcile::resign(&before.value, &me))?)
+                .or_else(|| reconcile::reassign(&before.value, &reassignment?, &cx.roster, cx.replication))
                 .or_else(|| self.is_following.then(plan)?)?;
         if state.is_abridged {
             return Some(Question::Read(key));
@@ -125,7 +127,9 @@ pub(super) fn apply(
         Action::Open | Action::Drop | Action::Keep => {}
     }
     let listed_before = state.listed_ledgers();
+    let has_repairs = record.as_ref().is_some_and(|record| !record.value.repairs.is_empty());
     state.set_record(record, &me);
     let listed = state.listed_ledgers();
+    cx.may_have_repairs |= has_repairs;
     cx.listed_ledgers = cx.listed_ledgers - listed_before + listed;
 }

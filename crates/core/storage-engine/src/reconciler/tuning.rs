@@ -5,6 +5,9 @@ use std::time::Duration;
 /// After this long without an answer, a pull turns to another holder.
 pub const PULL_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Enough that one pull's reads overlap another's sync. As many again may start if they are more urgent than those.
+pub(super) const PULLS_MAX: usize = 4;
+
 /// The pace of repair and scrubbing.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {

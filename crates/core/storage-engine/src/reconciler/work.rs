@@ -16,12 +16,10 @@ use super::pace::{Pace, ROUND_BYTES_MIN};
 use super::pull::{Pull, Step};
 use super::scrub::Scrubber;
 use super::sweep::Sweeper;
-use super::tuning::{PULL_TIMEOUT, time_for};
+use super::tuning::{PULL_TIMEOUT, PULLS_MAX, time_for};
 use crate::{Maintenance, MaintenanceResult};
 
 const TASKS_MAX: usize = 4;
-/// Enough that one pull's reads overlap another's sync. As many again may start if they are more urgent than those.
-const PULLS_MAX: usize = 4;
 /// Merges are never urgent. They take no room from other pulls, and get the rate of repair divided by this.
 const MERGE_RATE_DIVISOR: u64 = 8;
 /// A repair target that reaches no source in so many tries leaves the repair to another node.
