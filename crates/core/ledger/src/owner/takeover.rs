@@ -87,56 +87,24 @@ impl Takeover {
 
     /// Queues everything that is due. Call it after any other method.
     pub fn flush(&mut self, env: &mut Env) {
-        let recovering = match &mut self.phase {
-            Phase::Claiming(swap) | Phase::Opening { swap, .. } => {
-                swap.flush(env);
-                return;
+        match &mut self.phase {
+            Phase::Claiming(swap) | Phase::Opening { swap, .. } => swap.flush(env),
+            Phase::Recovering(recovering) => {
+                recovering.flush(self.shard, env, &mut self.report);
+                if let Some((swap, earlier)) = recovering.open_next(self.shard, env) {
+                    self.report.copied = env.now.time;
+                    self.begin_opening(swap, earlier);
+                }
             }
-            Phase::Recovering(recovering) => recovering,
+        }
+    }
+
+    fn begin_opening(&mut self, swap: PendingSwap, earlier: Vec<ClosedGeneration>) {
+        let left = std::mem::replace(&mut self.phase, Phase::Opening { swap, earlier, recovering: None });
+        let (Phase::Recovering(left), Phase::Opening { recovering, .. }) = (left, &mut self.phase) else {
+            unreachable!("only a recovery leads to an opening")
         };
-        if matches!(recovering.earlier, Earlier::Due(time) if time <= env.now.time) {
-            recovering.read_earlier(self.shard, env);
-        }
-        let had_given_up = recovering.has_given_up();
-        recovering.challenge.flush(env);
-        let has_consent = recovering.has_consent(self.shard, env);
-        match &mut recovering.recovery {
-            Some(recovery) if has_consent => recovery.flush(env, &mut self.report),
-            Some(recovery) => recovery.send_fences(env),
-            None => {}
-        }
-        // The operator may have given up entries of the closed generations too, and the topics must know of that.
-        if recovering.has_given_up() && !had_given_up {
-            recovering.read_earlier(self.shard, env);
-        }
-        if has_consent
-            && !recovering.challenge.is_raised()
-            && let Earlier::Read(earlier) = &mut recovering.earlier
-            && let Some(closed) =
-                recovering.recovery.as_ref().map_or(Some(None), |recovery| recovery.outcome(env))
-            && let parent =
-                closed.as_ref().or(earlier.iter().rfind(|it| it.volume.is_none())).map(|closed| closed.tenure)
-            && let tenure = Tenure::draw(parent, &mut env.rng)
-            && let copied_to = recovering.recovery.as_ref().map_or(&[][..], |recovery| recovery.copied_to())
-            && let follows_loss = recovering.recovery.as_ref().is_some_and(|recovery| recovery.has_given_up())
-            && let Some(swap) = PendingSwap::open_next(
-                self.shard,
-                &recovering.claim,
-                tenure,
-                closed,
-                copied_to,
-                if follows_loss { Besides::SkipAfterLoss } else { Besides::Nothing },
-                env,
-            )
-        {
-            self.report.copied = env.now.time;
-            let opening = Phase::Opening { swap, earlier: std::mem::take(earlier), recovering: None };
-            if let Phase::Recovering(left) = std::mem::replace(&mut self.phase, opening)
-                && let Phase::Opening { recovering, .. } = &mut self.phase
-            {
-                *recovering = Some(left.into());
-            }
-        }
+        *recovering = Some(left.into());
     }
 
     /// When [`Takeover::flush`] must next be called, if nothing else happens first.
@@ -293,6 +261,42 @@ impl Recovering {
         Self { claim, recovery, earlier, challenge: Challenge::default(), consent }
     }
 
+    fn flush(&mut self, shard: ShardId, env: &mut Env, report: &mut TakeoverReport) {
+        if matches!(self.earlier, Earlier::Due(time) if time <= env.now.time) {
+            self.read_earlier(shard, env);
+        }
+        let had_given_up = self.has_given_up();
+        self.challenge.flush(env);
+        self.ask_for_consent(shard, env);
+        match &mut self.recovery {
+            Some(recovery) if self.consent.is_none() => recovery.flush(env, report),
+            Some(recovery) => recovery.send_fences(env),
+            None => {}
+        }
+        // The operator may have given up entries of the closed generations too, and the topics must know of that.
+        if self.has_given_up() && !had_given_up {
+            self.read_earlier(shard, env);
+        }
+    }
+
+    /// Begins the swap that closes the recovered generation and opens the next, unless something is still awaited. The
+    /// earlier generations go with it.
+    fn open_next(&mut self, shard: ShardId, env: &mut Env) -> Option<(PendingSwap, Vec<ClosedGeneration>)> {
+        let Earlier::Read(earlier) = &mut self.earlier else { return None };
+        if self.consent.is_some() || self.challenge.is_raised() {
+            return None;
+        }
+        let (closed, copied_to, follows_loss) = match &self.recovery {
+            Some(recovery) => (recovery.outcome(env)?, recovery.copied_to(), recovery.has_given_up()),
+            None => (None, &[][..], false),
+        };
+        let parent = closed.as_ref().or(earlier.iter().rfind(|it| it.volume.is_none()));
+        let tenure = Tenure::draw(parent.map(|parent| parent.tenure), &mut env.rng);
+        let besides = if follows_loss { Besides::SkipAfterLoss } else { Besides::Nothing };
+        let swap = PendingSwap::open_next(shard, &self.claim, tenure, closed, copied_to, besides, env)?;
+        Some((swap, std::mem::take(earlier)))
+    }
+
     fn read_earlier(&mut self, shard: ShardId, env: &mut Env) {
         self.earlier = Earlier::Reading(env.ask_meta(Some(shard), MetaRequest::ReadClosed(shard)));
     }
@@ -301,8 +305,8 @@ impl Recovering {
         self.recovery.as_ref().is_some_and(|recovery| recovery.is_decided() && recovery.has_given_up())
     }
 
-    /// Whether the shard has no fork, or an operator has given the other history up.
-    fn has_consent(&mut self, shard: ShardId, env: &mut Env) -> bool {
+    /// Asks an operator to give the other history up, if the shard has a fork, and notes when that is granted.
+    fn ask_for_consent(&mut self, shard: ShardId, env: &mut Env) {
         let ShardRecord { epoch, fork, .. } = &self.claim.value;
         if let (Some(consent), Some(fork)) = (&mut self.consent, fork)
             && !fork.is_importing
@@ -314,7 +318,6 @@ impl Recovering {
                 self.consent = None;
             }
         }
-        self.consent.is_none()
     }
 
     fn on_meta(&mut self, id: MetaId, reply: MetaReply, env: &Env) {
