@@ -6,8 +6,8 @@
 
 **Cause.** An empty seat was always exempt from the tenth that repair leaves to publishes.
 
-**Fix.** It is exempt only if no other node of the rack has spare room or is awaited (`could_go_to_a_neighbour`). **Cost:** beyond that tenth, the third copy waits for the absent node as long as repair waits for a rack.
+**Fix.** An empty seat takes only spare room, like another node's. A first fix kept the exemption for a rack's only node, and that node could still end full.
 
-**Test.** `the_first_of_a_rack_to_return_gives_only_its_spare_room`.
+**Cost.** While no node that could take an empty seat has more than a tenth of its disk free, the generation stays at two copies. `StorageFilling` has fired by then.
 
-`known_issue_repair_leaves_the_last_tenth_of_a_racks_only_node_to_publishes` is expected to fail.
+**Tests.** `the_first_of_a_rack_to_return_gives_only_its_spare_room` and `repair_leaves_the_last_tenth_of_a_racks_only_node_to_publishes`.

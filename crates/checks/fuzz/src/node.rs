@@ -83,7 +83,7 @@ fn task(choices: &mut Choices) -> Maintenance {
         0 => Maintenance::List,
         1 => Maintenance::Survey(key),
         2 => Maintenance::Scrub(key),
-        3 => Maintenance::Store(key, entries(choices)),
+        3 => Maintenance::Refill(key, entries(choices)),
         4 => Maintenance::Reclaim(key, choices.list(2, ledger)),
         _ => Maintenance::Drop { key, successor: key },
     }

@@ -421,10 +421,10 @@ fn repair_never_brings_all_seats_into_one_rack() {
 }
 
 #[test]
-fn a_node_without_spare_room_takes_only_the_seats_that_were_due_to_it() {
+fn a_node_without_spare_room_takes_only_the_seats_that_were_its_own() {
     let mut roster = roster(&["a1", "a2", "b1", "c1", "c2"]);
     ["a2", "c1", "c2"].iter().for_each(|node| set_free_bytes(&mut roster, node, 1));
-    assert_eq!(sorted_racks(with_an_empty_seat(&["a1", "b1"]), &roster), ("abc".into(), 1));
+    assert_eq!(plan_by("a1", &with_an_empty_seat(&["a1", "b1"]), &roster, 0), None);
     assert_eq!(sorted_racks(closed(&["a1", "a2", "b1"], 1), &roster).1, 0);
 
     let mut emptied = closed(&["a1", "b1", "c1"], 1);
@@ -446,13 +446,14 @@ fn the_first_of_a_rack_to_return_gives_only_its_spare_room() {
     silence(&mut roster, "c2");
     assert_eq!(plan_by("a1", &with_an_empty_seat(&["a1", "b1"]), &roster, 0), None);
     roster.tick(START + 30 * PATIENCE);
+    assert_eq!(plan_by("a1", &with_an_empty_seat(&["a1", "b1"]), &roster, 0), None);
+    set_free_bytes(&mut roster, "c1", 1 << 40);
     assert_eq!(sorted_racks(with_an_empty_seat(&["a1", "b1"]), &roster), ("abc".into(), 1));
 }
 
 /// The node has only the room that is left to publishes, and is alone in its rack.
 #[test]
-#[should_panic(expected = "repair takes that room")]
-fn known_issue_repair_leaves_the_last_tenth_of_a_racks_only_node_to_publishes() {
+fn repair_leaves_the_last_tenth_of_a_racks_only_node_to_publishes() {
     let mut roster = roster(&["a1", "b1", "c1"]);
     set_free_bytes(&mut roster, "c1", 1);
     assert_eq!(plan_by("a1", &with_an_empty_seat(&["a1", "b1"]), &roster, 0), None, "repair takes that room");

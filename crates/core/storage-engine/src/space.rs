@@ -5,8 +5,7 @@
 //!
 //! | Writer | It stops with less free than |
 //! |---|---|
-//! | Repair of other nodes' seats, and merges | The reserve and a tenth of the disk |
-//! | Repair of empty seats that only this node can take | The reserve |
+//! | Repair of other nodes' seats and of empty ones, and merges | The reserve and a tenth of the disk |
 //! | Repair of the node's own seats | A quarter of the reserve, since they may have held that much |
 //! | Topics' entries: messages, feeds' pointers and tables | The reserve. What is under way by then, a quarter of it. |
 //! | Shards' records: acks, deletions, snapshots, contents and trims | An eighth of the reserve. Owners aim to leave half. |

@@ -154,8 +154,7 @@ impl Reconciling {
                     env.checker.on_task(node.seat(), &task);
                     if matches!(
                         task,
-                        storage_engine::Maintenance::Store(..)
-                            | storage_engine::Maintenance::Adopt(..)
+                        storage_engine::Maintenance::Adopt(..)
                             | storage_engine::Maintenance::Refill(..)
                             | storage_engine::Maintenance::Drop { .. }
                     ) {

@@ -2,7 +2,7 @@
 //!
 //! It goes where its write sets reach over the most racks. If only an absent rack would do that, repair waits
 //! [much longer](super::Roster::new) than for a node: a rack usually returns, and all that it held would have to be
-//! copied twice. And a node gives only its [spare room](crate::Presence) to what it would not have held anyway.
+//! copied twice. And a node gives only its [spare room](crate::Presence) to any seat that was not its own before.
 
 use std::cmp::Reverse;
 
@@ -116,28 +116,6 @@ impl<'a> Outlook<'a> {
         }
     }
 
-    /// Whether the target would not have held this share in the ordinary course of things.
-    pub fn takes_spare_room(&self, repair: &Repair) -> bool {
-        match &self.closed.seats[repair.seat] {
-            Some(holder) => holder.node != repair.target.node,
-            None => self.crowds(repair) || self.could_go_to_a_neighbour(repair),
-        }
-    }
-
-    /// Whether another node of the target's rack has room for the seat, or is absent and may have when it returns.
-    fn could_go_to_a_neighbour(&self, Repair { seat, target }: &Repair) -> bool {
-        let is_neighbour = |node: &str| {
-            node != target.node
-                && self.roster.rack(node) == self.roster.rack(&target.node)
-                && !self.has_other_seat(*seat, node)
-        };
-        self.roster.awaited().any(|node| is_neighbour(node))
-            || self
-                .roster
-                .targets()
-                .any(|(other, presence)| presence.has_spare_room() && is_neighbour(&other.node))
-    }
-
     /// Whether the move could bring all of some entry's copies into one rack.
     pub(super) fn crowds(&self, repair: &Repair) -> bool {
         let extras = self.closed.extra_holders.iter().filter(|extra| extra.node != repair.target.node);
@@ -152,7 +130,8 @@ impl<'a> Outlook<'a> {
 
     fn has_room(&self, repair: &Repair, presence: Presence) -> bool {
         presence.has_spare_room()
-            || (!self.takes_spare_room(repair) && (presence.free_bytes > 0 || self.is_last_resort(repair)))
+            || (!self.closed.takes_spare_room(repair)
+                && (presence.free_bytes > 0 || self.is_last_resort(repair)))
     }
 
     /// A full node still takes back a seat that it had on its last disk, if no other node has room for that.
@@ -235,6 +214,13 @@ impl<'a> Outlook<'a> {
         };
         closed.seats[seat].is_none()
             || replication.write_sets().filter(|set| set.contains(seat)).all(is_covered)
+    }
+}
+
+impl ClosedGeneration {
+    /// Whether the target may give the seat only its spare room, because it did not have that seat on its last disk.
+    pub fn takes_spare_room(&self, repair: &Repair) -> bool {
+        self.seats[repair.seat].as_ref().is_none_or(|holder| holder.node != repair.target.node)
     }
 }
 

@@ -172,11 +172,8 @@ impl Node {
                 let is_hidden = self.space.is_exhausted() && !buffered.entries.is_empty();
                 buffered.admits_loss = is_hidden || self.may_have_lost(*key);
             }
-            Maintenance::Store(..) if self.status().room < Room::Ample => {
-                result = Some(MaintenanceResult::Full)
-            }
             Maintenance::Adopt(..) if !self.space.has_spare_room() => result = Some(MaintenanceResult::Full),
-            Maintenance::Store(key, entries) | Maintenance::Adopt(key, entries) => {
+            Maintenance::Adopt(key, entries) => {
                 self.space.admit_pulled(id, entries, false);
                 self.replica.observe(*key);
             }

@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::protocol::{ReadId, ReadResult};
-use ledger::reconcile::{Outlook, gaps};
+use ledger::reconcile::gaps;
 use ledger::{Key, NodeName, Time};
 
 use super::Output;
@@ -263,22 +263,17 @@ fn copies_missing(key: Key, cx: &Context) -> usize {
 
 /// The task says how much of the disk these entries may take.
 fn storing(key: Key, entries: Vec<ledger::Entry>, cx: &Context) -> Maintenance {
-    let mut holders =
-        cx.generations[&key].closed().into_iter().flat_map(|closed| closed.seats.iter().flatten());
     if takes_spare_room(key, cx) {
         Maintenance::Adopt(key, entries)
-    } else if holders.any(|holder| holder.node == cx.me.node) {
-        Maintenance::Refill(key, entries)
     } else {
-        Maintenance::Store(key, entries)
+        Maintenance::Refill(key, entries)
     }
 }
 
 fn takes_spare_room(key: Key, cx: &Context) -> bool {
     cx.generations[&key].closed().is_some_and(|closed| {
         let mut mine = closed.repairs.iter().filter(|repair| repair.target.node == cx.me.node);
-        closed.is_draft()
-            || mine.any(|repair| Outlook::new(closed, &cx.roster, cx.replication).takes_spare_room(repair))
+        closed.is_draft() || mine.any(|repair| closed.takes_spare_room(repair))
     })
 }
 

@@ -76,7 +76,7 @@ impl Workload {
 
     fn start_task(&mut self, rig: &mut Rig, key: Key) {
         let task = match self.random.random_range(0..3) {
-            0 => Maintenance::Store(key, entries(key, 0, self.fresh_ids())),
+            0 => Maintenance::Refill(key, entries(key, 0, self.fresh_ids())),
             1 => Maintenance::Reclaim(key, (0..LEDGERS).map(LedgerId).collect()),
             _ => Maintenance::Survey(key),
         };
@@ -98,7 +98,7 @@ impl Workload {
             }
         }
         match rig.task_result().and_then(|result| Some((self.task.take()?, result))) {
-            Some((Maintenance::Store(key, entries), MaintenanceResult::Done)) => {
+            Some((Maintenance::Refill(key, entries), MaintenanceResult::Done)) => {
                 self.vouched.extend(entries.iter().map(|entry| (key, entry.ledger.0, entry.id)));
             }
             Some((Maintenance::Survey(key), MaintenanceResult::Inventory(holdings))) => {

@@ -38,7 +38,7 @@ fn flipped_bytes_anywhere_never_stop_a_start_or_change_an_answer() {
             assert!((0..300).all(|id| held.contains(&id) != unreadable.contains(&id)), "seed {seed}");
             assert!(held.len() > 150, "seed {seed}: only {} entries were salvaged", held.len());
 
-            rig.task(Maintenance::Store(KEY, unreadable.iter().map(|&id| entry(KEY, ledger, id)).collect()));
+            rig.task(Maintenance::Refill(KEY, unreadable.iter().map(|&id| entry(KEY, ledger, id)).collect()));
             assert_eq!(rig.unreadable(KEY, ledger, 0..300), [], "seed {seed}");
             assert_eq!(rig.held(Maintenance::Survey(KEY), ledger), [(0, 300)], "seed {seed}");
         }
@@ -101,7 +101,7 @@ fn a_lost_or_damaged_index_is_rebuilt_from_the_chunks() {
 fn a_file_under_another_ones_name_yields_nothing() {
     let (mut rig, other) = (Rig::new(), key(1, 2));
     for key in [KEY, other] {
-        rig.task(Maintenance::Store(key, entries(key, 1, 0..20)));
+        rig.task(Maintenance::Refill(key, entries(key, 1, 0..20)));
     }
     rig.churn();
     let [first, second, ..] = &rig.disk.names("chunk-")[..] else { panic!("each has a chunk") };
@@ -115,7 +115,7 @@ fn a_file_under_another_ones_name_yields_nothing() {
 /// A node whose only chunk, which has no index yet, has lost both of its headers.
 fn with_headless_chunk() -> Rig {
     let mut rig = Rig::new();
-    rig.task(Maintenance::Store(KEY, entries(KEY, 1, 0..20)));
+    rig.task(Maintenance::Refill(KEY, entries(KEY, 1, 0..20)));
     rig.disk.rot("chunk-", b"LLC");
     rig
 }
@@ -212,7 +212,7 @@ fn entries_are_found_behind_bad_sectors_in_a_file_and_its_index() {
     rig.churn();
     *rig.disk.first_sector_is_bad.borrow_mut() = rig.disk.archived();
     let mut rig = rig.after_kill();
-    assert_eq!(rig.task(Maintenance::Store(KEY, entries(KEY, 1, 0..40))), MaintenanceResult::Done);
+    assert_eq!(rig.task(Maintenance::Refill(KEY, entries(KEY, 1, 0..40))), MaintenanceResult::Done);
     assert_eq!(rig.held(Maintenance::Scrub(KEY), 1), [(0, 40)]);
 }
 
@@ -227,7 +227,7 @@ fn entries_cut_off_a_file_are_missed_by_a_survey_and_are_damage_to_a_fence() {
     let [(0, kept @ ..=10), (next, 100)] = rig.held(Maintenance::Survey(KEY), 1)[..] else {
         panic!("not what was cut")
     };
-    rig.task(Maintenance::Store(KEY, entries(KEY, 1, 15..next)));
+    rig.task(Maintenance::Refill(KEY, entries(KEY, 1, 15..next)));
     let mut rig = rig.after_kill();
     assert_eq!(rig.held(Maintenance::Survey(KEY), 1), [(0, kept), (15, 100)]);
     assert_eq!(rig.unreadable(KEY, 1, 0..100), [10, 11, 12, 13, 14]);

@@ -32,7 +32,7 @@ fn assert_serves_all_but_appends(rig: &mut Rig, taken: u64) {
     assert_eq!(rig.unreadable(KEY, 1, 0..taken), []);
     assert_eq!(rig.fence(KEY).entries, entries(KEY, 1, 0..taken));
     assert!(rig.copy(key(3, 1), entries(key(3, 1), 1, 0..3)));
-    assert_eq!(rig.task(Maintenance::Store(KEY, entries(KEY, 2, 0..1))), MaintenanceResult::Full);
+    assert_eq!(rig.task(Maintenance::Adopt(KEY, entries(KEY, 2, 0..1))), MaintenanceResult::Full);
 }
 
 #[test]
@@ -243,22 +243,19 @@ fn other_nodes_seats_leave_a_tenth_of_the_room_to_publishes() {
         "{status:?}"
     );
     assert_eq!(rig.node.presence().free_bytes, 1);
-    assert_eq!(rig.task(Maintenance::Store(KEY, entries(KEY, 2, 0..1))), MaintenanceResult::Done);
+    assert_eq!(rig.task(Maintenance::Refill(KEY, entries(KEY, 2, 0..1))), MaintenanceResult::Done);
     rig.fill(key(2, 1), 1, 0..100);
 }
 
 #[test]
 fn a_pull_that_is_larger_than_the_disk_leaves_the_reserve() {
-    for task in [Maintenance::Store, Maintenance::Adopt] {
-        let settings =
-            Settings { capacity_bytes: Some(400 << 10), reserve_bytes: 50 << 10, ..Settings::tiny() };
-        let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
-        rig.task(task(KEY, entries(KEY, 1, 0..20_000)));
-        assert_eq!(rig.node.status().room, Room::Reserve);
-        rig.pass_seconds(2);
-        assert!(rig.node.stats().free_bytes > settings.reserve_bytes / 8 * 7);
-        assert_eq!(rig.unreadable(KEY, 1, 0..100), []);
-    }
+    let settings = Settings { capacity_bytes: Some(400 << 10), reserve_bytes: 50 << 10, ..Settings::tiny() };
+    let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
+    rig.task(Maintenance::Adopt(KEY, entries(KEY, 1, 0..20_000)));
+    assert_eq!(rig.node.status().room, Room::Reserve);
+    rig.pass_seconds(2);
+    assert!(rig.node.stats().free_bytes > settings.reserve_bytes / 8 * 7);
+    assert_eq!(rig.unreadable(KEY, 1, 0..100), []);
 }
 
 #[test]

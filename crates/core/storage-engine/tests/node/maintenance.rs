@@ -12,7 +12,7 @@ fn a_survey_joins_the_file_and_the_buffer_and_shows_holes() {
     rig.fill(KEY, 1, 60..63);
     assert_eq!(rig.held(Maintenance::Survey(KEY), 1), [(0, 50), (60, 63)]);
     let journal_syncs = rig.node.stats().journal_syncs;
-    assert_eq!(rig.task(Maintenance::Store(KEY, entries(KEY, 1, 45..60))), MaintenanceResult::Done);
+    assert_eq!(rig.task(Maintenance::Refill(KEY, entries(KEY, 1, 45..60))), MaintenanceResult::Done);
     assert_eq!(rig.node.stats().journal_syncs, journal_syncs);
     assert_eq!(rig.after_power_cut(1).held(Maintenance::Scrub(KEY), 1), [(0, 63)]);
 }

@@ -83,7 +83,7 @@ fn what_is_deleted_during_a_rewrite_stays_deleted() {
 fn a_rewrite_keeps_the_entries_that_arrive_while_it_runs() {
     let mut rig = sharing();
     let rewrite = hold(&mut rig);
-    rig.start_task(Maintenance::Store(KEY, entries(KEY, 2, 3..6)));
+    rig.start_task(Maintenance::Refill(KEY, entries(KEY, 2, 3..6)));
     assert!((6..40).all(|id| rig.copy(KEY, entries(KEY, 2, id..id + 1))));
     rig.jobs.push(rewrite);
     rig.churn();
@@ -137,7 +137,7 @@ fn a_chunk_goes_once_all_its_damage_is_mended() {
     rig.task(Maintenance::Drop { key: NEIGHBOUR, successor: NEIGHBOUR });
     for ledger in [1, 2] {
         assert!(rig.disk.archived().contains(&source));
-        rig.task(Maintenance::Store(KEY, entries(KEY, ledger, 2..3)));
+        rig.task(Maintenance::Refill(KEY, entries(KEY, ledger, 2..3)));
     }
     assert!(!rig.disk.archived().contains(&source));
     let mut rig = rig.after_power_cut(1);
@@ -161,7 +161,7 @@ fn a_chunk_goes_if_its_damage_dies_during_the_rewrite_that_finds_it() {
 fn small_chunks_are_merged() {
     let mut rig = Rig::new();
     for id in 0..300 {
-        rig.task(Maintenance::Store(KEY, entries(KEY, 1, id..id + 1)));
+        rig.task(Maintenance::Refill(KEY, entries(KEY, 1, id..id + 1)));
     }
     assert!(rig.disk.names("chunk-").len() < 60, "{:?}", rig.disk.archived());
     assert_eq!(rig.after_power_cut(1).unreadable(KEY, 1, 0..300), []);
@@ -172,13 +172,13 @@ fn an_index_waits_for_every_chunk_of_its_group() {
     let lost = || {
         let mut rig = Rig::new();
         (0..2).for_each(|shard| {
-            _ = rig.task(Maintenance::Store(key(shard, 2), entries(key(shard, 2), 1, 0..1)))
+            _ = rig.task(Maintenance::Refill(key(shard, 2), entries(key(shard, 2), 1, 0..1)))
         });
         // A small chunk makes tidying look for others to merge it with.
-        rig.start_task(Maintenance::Store(NEIGHBOUR, entries(NEIGHBOUR, 1, 0..1)));
+        rig.start_task(Maintenance::Refill(NEIGHBOUR, entries(NEIGHBOUR, 1, 0..1)));
         rig.settle_but(&[Queue::Tidy]);
         rig.disk.sync_rival.borrow_mut().0 = Some(rig.jobs.remove(0));
-        rig.task(Maintenance::Store(KEY, entries(KEY, 1, 0..3)));
+        rig.task(Maintenance::Refill(KEY, entries(KEY, 1, 0..3)));
         rig.after_power_cut(1).unreadable(KEY, 1, 0..3)
     };
     assert_eq!(lost(), []);

@@ -92,7 +92,7 @@ fn a_generation_that_comes_back_after_a_drop_is_kept() {
     rig.churn();
     let returning = key(0, 1);
     drop_generation(&mut rig, returning);
-    rig.task(Maintenance::Store(returning, entries(returning, 1, 5..9)));
+    rig.task(Maintenance::Refill(returning, entries(returning, 1, 5..9)));
     assert_eq!(rig.held(Maintenance::Survey(returning), 1), [(5, 9)]);
     keys(1).skip(1).for_each(|key| drop_generation(&mut rig, key));
     assert_eq!(rig.after_power_cut(1).unreadable(returning, 1, 5..9), []);
@@ -106,7 +106,7 @@ fn a_ledger_that_is_stored_again_after_it_was_reclaimed_is_kept() {
     rig.churn();
     let returning = key(0, 1);
     rig.task(Maintenance::Reclaim(returning, vec![LedgerId(0)]));
-    rig.task(Maintenance::Store(returning, entries(returning, 1, 5..9)));
+    rig.task(Maintenance::Refill(returning, entries(returning, 1, 5..9)));
     keys(1).skip(1).for_each(|key| drop_generation(&mut rig, key));
     assert_eq!(rig.held(Maintenance::Survey(returning), 1), [(5, 9)]);
     assert_eq!(rig.after_power_cut(1).unreadable(returning, 1, 5..9), []);
