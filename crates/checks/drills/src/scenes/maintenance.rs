@@ -59,3 +59,30 @@ pub fn growth(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     ];
     Ok(with_basics(&mut cluster, &report, &traffic, figures))
 }
+
+pub fn storage_growth(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    const OLD: usize = 18;
+    let mut cluster = Cluster::lay_out_with(stage, 4, OLD + 6, "--racks 3 --set broker:threads=2")?;
+    let (names, traffic) = (cluster.names(Role::Storage), Traffic::lasting(stage, 60));
+    let (old, new) = names.split_at(OLD);
+    cluster.start_all_but(&Vec::from_iter(new.iter().map(String::as_str)))?;
+    let load = Load::start(stage, &cluster, &traffic)?;
+    load.await_event(0.0);
+    new.iter().try_for_each(|name| cluster.start(name))?;
+    load.await_event(50.0);
+    let before = cluster.metrics(Role::Storage);
+    let report = load.finish()?;
+
+    let after = cluster.metrics(Role::Storage);
+    let mean_of = |names: &[String]| {
+        let series = "ledgerline_storage_entries_appended_total";
+        let growth = |name: &String| Some(after.of(name, series)? - before.of(name, series)?);
+        Some(names.iter().map(growth).sum::<Option<f64>>()? / names.len() as f64)
+    };
+    let share = mean_of(new).zip(mean_of(old)).map(|(new, old)| new / old);
+    let figures = [
+        stall(&report, BRIEF_STALL_SECONDS),
+        Figure::at_least("after 50 s: new nodes' writes over old ones'", share, 0.9),
+    ];
+    Ok(with_basics(&mut cluster, &report, &traffic, figures))
+}

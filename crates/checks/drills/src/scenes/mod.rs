@@ -71,6 +71,8 @@ pub enum Scene {
     RollingRestart,
     /// A broker and a storage node join, and the load evens out
     Growth,
+    /// Six storage nodes join eighteen, and take their share of the writes
+    StorageGrowth,
     /// A subscription reads a backlog far larger than memory
     CatchUp,
     /// A subscription on every topic comes back after 15 s
@@ -135,6 +137,7 @@ impl Scene {
             Self::SilentRack => storage::silent_rack(stage),
             Self::RollingRestart => maintenance::rolling_restart(stage),
             Self::Growth => maintenance::growth(stage),
+            Self::StorageGrowth => maintenance::storage_growth(stage),
             Self::CatchUp => backlogs::catch_up(stage),
             Self::ShortAbsence => backlogs::short_absence(stage),
             Self::Drain => backlogs::drain(stage),

@@ -27,6 +27,11 @@ pub const ENTRIES_MAX: u64 = 1 << 25;
 /// What is unconfirmed is written again, behind its first copy. So while the seats are slow, a roll for size waits until
 /// it closes this many times as much. Otherwise each roll would lengthen their queues for the next.
 const CLOSED_PER_REWRITTEN: u64 = 8;
+/// After a node has joined, each shard rolls once, so that the newcomer gets its share of the writes. That begins when no
+/// further node has joined for a while, and the shards go one after another, since every broker hears of every roll.
+const JOINS_SETTLE: Duration = Duration::from_secs(5);
+const JOIN_ROLLS_APART: Duration = Duration::from_millis(100);
+const JOIN_ROLL_SLOTS: u32 = 256;
 
 #[derive(Debug)]
 enum Phase {
@@ -54,6 +59,8 @@ pub(super) struct Roller {
     next_attempt: Time,
     opened_at: Time,
     too_old_at: Time,
+    /// How many nodes had joined when the generation opened.
+    joins: u64,
     /// Since when a seat's node has been out of reach, or has restarted.
     absent_since: Option<Time>,
 }
@@ -94,6 +101,7 @@ impl Roller {
             next_attempt: Time::NEVER,
             opened_at: now,
             too_old_at: now + age,
+            joins: env.nodes.joins().count,
             absent_since: None,
         }
     }
@@ -157,9 +165,20 @@ impl Roller {
         if best > writer.health(env) || writer.spends_a_reserve(env) {
             let stuck = !writer.has_quorums_of(Health::Good, env);
             self.next_attempt = self.last_attempt + if stuck { RETRY_SWAP } else { env.timeouts.slow() };
-        } else if is_old || is_deserted || self.requested || env.could_spread(&writer.generation().seats) {
+        } else if is_old
+            || is_deserted
+            || self.predates_a_join(env)
+            || self.requested
+            || env.could_spread(&writer.generation().seats)
+        {
             self.next_attempt = self.last_attempt + env.timeouts.slow();
         }
+    }
+
+    fn predates_a_join(&self, env: &Env) -> bool {
+        let joins = env.nodes.joins();
+        let delay = JOINS_SETTLE + self.shard.0 % JOIN_ROLL_SLOTS * JOIN_ROLLS_APART;
+        self.joins < joins.count && joins.last_at + delay <= env.now.time
     }
 
     pub fn flush(&mut self, writer: &Writer, env: &mut Env) {

@@ -216,3 +216,24 @@ fn a_claim_names_the_broker_that_made_it() {
     cluster.claim("new");
     assert_eq!(cluster.record().unwrap().value.owner.name, "new");
 }
+
+#[test]
+fn a_shard_rolls_once_after_nodes_have_joined_and_not_after_a_spare_has_restarted() {
+    let mut cluster = Cluster::serving();
+    for node in ["d", "e", "f"] {
+        cluster.start(node);
+        cluster.tell("old");
+        cluster.wait(3_000);
+    }
+    assert_eq!(cluster.open_generation(), 1, "more may be coming");
+    cluster.wait(30_000);
+    assert_eq!(cluster.open_generation(), 2);
+    let mut seats = cluster.seats();
+    seats.sort();
+    assert_eq!(seats, ["d", "e", "f"]);
+
+    cluster.kill("a");
+    cluster.start("a");
+    cluster.wait(30_000);
+    assert_eq!(cluster.open_generation(), 2);
+}

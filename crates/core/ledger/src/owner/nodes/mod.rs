@@ -87,6 +87,13 @@ pub struct Node {
     copies_out: Vec<(ShardId, usize, Time)>,
 }
 
+/// How often a node has become an active member, and about when one last did.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Joins {
+    pub count: u64,
+    pub last_at: Time,
+}
+
 /// Every storage node that has a record, connected or not.
 #[derive(Debug, Default)]
 pub struct Nodes {
@@ -98,6 +105,7 @@ pub struct Nodes {
     connected: usize,
     link_changes: u64,
     record_changes: u64,
+    joins: Joins,
     changed: bool,
     shortage: Shortage,
     reviewed_at: Option<Time>,
@@ -377,6 +385,10 @@ impl Nodes {
         self.link_changes + self.record_changes
     }
 
+    pub(super) fn joins(&self) -> Joins {
+        self.joins
+    }
+
     /// The [connection](Node::connection) to the very process that got `seat`, if there is one.
     pub(super) fn connection_to(&self, seat: &Seat) -> Option<u64> {
         self.get(&seat.node).filter(|node| node.occupies(seat)).map(Node::connection)
@@ -391,6 +403,12 @@ impl Nodes {
     pub fn set_record(&mut self, name: NodeName, record: Option<StorageRecord>) {
         self.changed = true;
         self.record_changes += 1;
+        let takes_seats = |it: &StorageRecord| it.state == StorageState::Active && it.standing.is_member;
+        if record.as_ref().is_some_and(takes_seats)
+            && !self.get(&name).is_some_and(|it| takes_seats(&it.record))
+        {
+            self.joins = Joins { count: self.joins.count + 1, last_at: self.reviewed_at.unwrap_or_default() };
+        }
         match (record, self.by_name.get_mut(&name)) {
             (Some(record), Some(node)) => {
                 if node.record.incarnation != record.incarnation {
