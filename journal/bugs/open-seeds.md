@@ -37,13 +37,14 @@ Each passes with its mend. 93981400081643 was [a trim that stopped the uploads](
 |---|---|
 | 42637600063533 | A state entry is on none of its holders. [The simulator spoiled too many disks](a-repairs-target-counted-as-a-copy.md), which is mended. |
 
-## One that is open
+## One at 1667d346
 
-It has no directed test yet, and no fix was tried.
+It is mended: the parts of a tail now double up to 1 MiB, which is where they begin with the default settings, so no real cluster was affected. With that change the seed passes at its own commit, in 215,500 events against 741,744.
+`a_tail_is_not_fetched_an_entry_at_a_time_however_small_appends_are` is its test.
 
 | Seed | What the checker says | What its replay shows |
 |---|---|---|
-| 41854200001483 `--devices`, at `1667d346` | A producer cannot attach after healing. | A takeover of shard 0 lasts from 34 s to 165 s. It reads one seat's tail an entry at a time, since `append_bytes` is 9, and each request waits behind other shards' appends to that slow node. No control has been run. |
+| 41854200001483 `--devices`, at `1667d346` | A producer cannot attach after healing. | A takeover of shard 0 lasts from 34 s to 165 s. It reads one seat's tail an entry at a time, since `append_bytes` is 9, and each request waits behind other shards' appends to that slow node. |
 
 ## At 1620a49e
 

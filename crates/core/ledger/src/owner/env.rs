@@ -34,7 +34,8 @@ pub struct LogTuning {
     pub merge_above_generations: usize,
     /// Confirmed ends are announced a few times a second, and after this much, which bounds what a fence reply holds.
     pub announce_bytes: u64,
-    /// An append ends with the entry that takes it past this size. So does each part of what a recovery fetches or copies.
+    /// An append ends with the entry that takes it past this size. So does each part of what a recovery copies,
+    /// and the first that it fetches.
     pub append_bytes: usize,
     /// A frame ends with the append that takes it to this size.
     pub frame_bytes: usize,

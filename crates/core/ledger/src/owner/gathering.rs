@@ -12,6 +12,9 @@ use super::Env;
 use crate::protocol::{EntryKey, FIRST_ENTRY, Fence, Fenced, TailPart, TailRead};
 use crate::{Entry, Extent, LedgerId, Seat, Time};
 
+/// Each part costs a round trip behind the lane's appends. So parts that begin smaller than this double until they reach it.
+const PART_BYTES_ENOUGH: usize = 1 << 20;
+
 /// The beginning of one seat's answer.
 #[derive(Debug)]
 pub(super) struct Gathering {
@@ -19,6 +22,7 @@ pub(super) struct Gathering {
     next: EntryKey,
     confirmed_ends: BTreeMap<LedgerId, Extent>,
     entries: Vec<Entry>,
+    entry_bytes: usize,
     damaged: bool,
     /// The connection on which the next part has been asked for, and when to ask again.
     asked: Option<(u64, Time)>,
@@ -27,7 +31,15 @@ pub(super) struct Gathering {
 impl Gathering {
     pub fn new(responder: Seat) -> Self {
         let (confirmed_ends, entries) = Default::default();
-        Self { responder, next: FIRST_ENTRY, confirmed_ends, entries, damaged: false, asked: None }
+        Self {
+            responder,
+            next: FIRST_ENTRY,
+            confirmed_ends,
+            entries,
+            entry_bytes: 0,
+            damaged: false,
+            asked: None,
+        }
     }
 
     /// Whether its node was connected at the last flush.
@@ -43,7 +55,7 @@ impl Gathering {
             return;
         };
         if self.asked.is_none_or(|(connection, due)| connection != node.connection() || due <= env.now.time) {
-            let bytes = env.tuning.append_bytes;
+            let bytes = env.tuning.append_bytes.max(self.entry_bytes.min(PART_BYTES_ENOUGH));
             self.asked = Some((node.connection(), env.now.time + env.timeouts.repeat_transfer(bytes)));
             node.outgoing.fences.push(TailRead { fence, from: Some(self.next), bytes_max: bytes as u64 });
         }
@@ -58,6 +70,7 @@ impl Gathering {
             let end = self.confirmed_ends.entry(ledger).or_default();
             *end = confirmed_end.max(*end);
         }
+        self.entry_bytes += crate::payload_bytes(&fenced.entries) as usize;
         self.entries.append(&mut fenced.entries);
         self.damaged |= fenced.damaged;
         if let Some(next) = next.filter(|_| !probe::planted(Bug::FirstPartIsAll)) {

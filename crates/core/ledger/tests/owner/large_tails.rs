@@ -40,6 +40,18 @@ fn no_frame_of_a_recovery_grows_with_the_tail() {
 }
 
 #[test]
+fn a_tail_is_not_fetched_an_entry_at_a_time_however_small_appends_are() {
+    let mut cluster = Cluster::serving();
+    ["a", "b", "c"].iter().for_each(|seat| cluster.hold(seat, &["old"]));
+    (0..200).for_each(|_| cluster.append("old", "ten bytes."));
+    cluster.tuning.append_bytes = 9;
+    cluster.frames.clear();
+    cluster.claim("new");
+    assert_eq!(cluster.closed()[0].ledgers[&TOPIC].entries, 200);
+    assert!(cluster.frames.len() < 400, "{} frames", cluster.frames.len());
+}
+
+#[test]
 fn a_recovery_that_has_to_wait_fetches_the_tail_only_once() {
     let mut cluster = left_with(&["a"]);
     cluster.hold("new", &["b", "c"]);
