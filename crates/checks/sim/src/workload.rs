@@ -20,7 +20,7 @@ const CLIENTS: [Kind; 8] = [
     Kind::Java,
     Kind::Go,
     Kind::NewerGo,
-    Kind::Unknown,
+    Kind::Cpp,
     Kind::Unknown,
     Kind::Uncounting,
     Kind::PulsarRs,

@@ -38,3 +38,8 @@ fn a_broker_that_passes_over_a_sought_message_is_caught() {
 fn the_newer_gos_seekers_keep_every_promise() {
     keeps_every_promise(Kind::NewerGo);
 }
+
+#[test]
+fn the_seekers_of_cpp_keep_every_promise() {
+    keeps_every_promise(Kind::Cpp);
+}

@@ -35,6 +35,8 @@ impl Checker {
             );
             return;
         }
+        let stored = body.filter(|_| self.cpp.contains(&socket)).and_then(super::cpp::without_new_uuid);
+        let body = stored.as_ref().or(body);
         let line = Line { broker, socket };
         if self.take_feeds_answer(line, command, body) {
             return;
@@ -141,7 +143,7 @@ impl Checker {
     }
 
     fn on_producer_success(&mut self, line: Line, success: &ProducerSuccess) {
-        let Some((asked_at, Asked::Producer { topic: index, producer_id, is_new, millis })) =
+        let Some((asked_at, Asked::Producer { topic: index, producer_id, is_new, is_shared, millis })) =
             self.asked.remove(&(line.socket, success.request_id))
         else {
             violated!(RightAnswer, "{success:?} answers no request")
@@ -151,7 +153,9 @@ impl Checker {
         let namesake = *self.names.entry(name.clone()).or_insert(producer_id);
         ensure!(namesake == producer_id, StoredOnce, "two producers are given the name {name}");
 
-        if let Some(epoch) = success.topic_epoch {
+        // C++ is told an epoch of zero only so that its next attach shows that this one was answered.
+        let is_mere_mark = is_shared && success.topic_epoch == Some(0) && self.cpp.contains(&line.socket);
+        if let Some(epoch) = success.topic_epoch.filter(|_| !is_mere_mark) {
             let holder = *topic.epochs.entry(epoch).or_insert(producer_id);
             ensure!(
                 holder == producer_id,

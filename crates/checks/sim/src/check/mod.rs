@@ -10,6 +10,7 @@ mod attachment;
 mod backlog;
 mod chunks;
 mod compacted;
+mod cpp;
 mod drops;
 mod duplicates;
 mod feed;
@@ -67,7 +68,7 @@ type Step = u64;
 
 /// A request that has reached a broker and awaits its answer.
 enum Asked {
-    Producer { topic: usize, producer_id: u64, is_new: bool, millis: u64 },
+    Producer { topic: usize, producer_id: u64, is_new: bool, is_shared: bool, millis: u64 },
     Subscribe { consumer_id: u64 },
     Ack { consumer_id: u64, covered: Vec<(Ordinal, Messages)> },
     Seek { topic: usize, subscription: Option<String>, target: Ordinal, time: Option<u64> },
@@ -132,6 +133,9 @@ pub struct Checker {
     names: BTreeMap<String, u64>,
     /// The connections of clients that are known to count their reconnections.
     official: BTreeSet<Socket>,
+    /// Those of them that are the client for C++.
+    cpp: BTreeSet<Socket>,
+    topic_of_consumer: BTreeMap<u64, usize>,
     /// The topics ask for Pulsar's rule by sequence number.
     is_by_number: bool,
     /// Unless it only holds producers back.
@@ -190,6 +194,8 @@ impl Checker {
             repeating: BTreeSet::new(),
             names: BTreeMap::new(),
             official: BTreeSet::new(),
+            cpp: BTreeSet::new(),
+            topic_of_consumer: BTreeMap::new(),
             is_by_number: scenario.is_by_number,
             chunk_pause: scenario.retention.map(|_| {
                 Clock::least_true_millis(scenario.tuning.topics.chunk_pause_seconds * 1000, scenario.has_skew)

@@ -55,17 +55,19 @@ impl Checker {
             Command::Subscribe(subscribe) => self.on_subscribe(socket, subscribe),
             Command::Connect(connect) if connect.client_version.starts_with("Pulsar") => {
                 self.official.insert(socket);
+                self.cpp.extend(connect.client_version.starts_with("Pulsar-CPP").then_some(socket));
             }
             command
                 if self.topic_in(socket, command).is_some_and(|topic| self.topics[topic].is_forgotten) => {}
             Command::Producer(producer) => {
                 let (topic, producer_id) = (self.topic_named(&producer.topic), producer.producer_id);
                 self.producers.insert(producer_id, topic);
+                let is_shared = producer.access_mode() == pulsar_wire::AccessMode::Shared;
                 let is_new = producer.epoch == 0 && self.official.contains(&socket);
                 self.await_answer(
                     socket,
                     producer.request_id,
-                    Asked::Producer { topic, producer_id, is_new, millis: self.wall_millis },
+                    Asked::Producer { topic, producer_id, is_new, is_shared, millis: self.wall_millis },
                 );
             }
             Command::Send(send) => {
@@ -109,7 +111,8 @@ impl Checker {
                 );
             }
             Command::GetLastMessageId(request) => {
-                let topic = self.attachments[&(socket, request.consumer_id)].topic;
+                // The client for C++ may ask before it has subscribed on this connection.
+                let topic = self.topic_of_consumer[&request.consumer_id];
                 self.await_answer(socket, request.request_id, Asked::LastMessageId { topic });
             }
             _ => {}
@@ -170,6 +173,7 @@ impl Checker {
     }
 
     fn on_subscribe(&mut self, socket: Socket, subscribe: &Subscribe) {
+        self.topic_of_consumer.insert(subscribe.consumer_id, self.topic_named(&subscribe.topic));
         let (topic, consumer_id) = (self.topic_named(&subscribe.topic), subscribe.consumer_id);
         self.rivals.leave(socket, consumer_id);
         if subscribe.durable() && !self.topics[topic].is_forgotten {

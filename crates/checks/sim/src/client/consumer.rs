@@ -2,7 +2,7 @@
 //! attaches or asks for redelivery, so a message that it has not acked comes back only if the broker
 //! keeps its promise.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use ledger::Position;
 use message::Body;
@@ -83,6 +83,8 @@ pub struct Consumer {
     is_seeking: bool,
     /// The cumulative ack for which Java's client has dropped a chunk of the message that is arriving.
     chunk_dropped_below: Option<(i64, i64)>,
+    /// The messages of which C++'s client has the first chunk and not the last. It keeps those across reconnections.
+    begun_uuids: BTreeSet<Vec<u8>>,
     /// The seek of a reader, which is owed the message that it names only once it hears of success.
     unconfirmed_seek: Option<u64>,
     is_winding_down: bool,
@@ -119,6 +121,7 @@ impl Consumer {
             acked_through: (-1, -1),
             is_seeking: false,
             chunk_dropped_below: None,
+            begun_uuids: BTreeSet::new(),
             unconfirmed_seek: None,
             is_winding_down: false,
         }
@@ -240,6 +243,18 @@ impl Consumer {
             return self.refund(session, unacked.count_ones());
         }
         self.chunk_dropped_below.take_if(|_| metadata.chunk.is_none_or(|chunk| chunk.index == 0));
+        if let Some(chunk) = metadata.chunk.filter(|_| session.links.kind == Kind::Cpp) {
+            let is_begun = if chunk.is_last() {
+                self.begun_uuids.remove(chunk.uuid)
+            } else {
+                !self.begun_uuids.insert(chunk.uuid.into())
+            };
+            ensure!(
+                !(is_begun && chunk.index == 0),
+                NeverLost,
+                "C++'s client still has the first chunk of {id:?}, and would drop the message"
+            );
+        }
         if is_early_chunk(&metadata) {
             return self.on_early_chunk(session, id);
         }

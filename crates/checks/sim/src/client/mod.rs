@@ -320,11 +320,13 @@ impl Client {
             (Phase::Attaching { .. }, Command::CloseConsumer(_)) if self.temper.kind == Kind::Go => {
                 self.handlers[index].owes_attach = true
             }
-            (Phase::Attaching { .. }, Command::CloseConsumer(close))
-                if matches!(self.temper.kind, Kind::NewerGo | Kind::Cpp) =>
-            {
-                probe::reached("client: a close makes it abandon its subscribe");
+            (Phase::Attaching { .. }, Command::CloseConsumer(close)) if self.temper.kind == Kind::NewerGo => {
                 self.move_on(env, index, close.assigned_broker_url)
+            }
+            // The refusal that follows restarts its timer, so it does not go where the close says.
+            (Phase::Attaching { .. }, Command::CloseConsumer(_)) if self.temper.kind == Kind::Cpp => {
+                probe::reached("client: a close makes it abandon its subscribe");
+                self.back_off(env, index)
             }
             (Phase::Attached { .. }, Command::CloseProducer(close)) => {
                 self.move_on(env, index, close.assigned_broker_url)

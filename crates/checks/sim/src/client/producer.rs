@@ -105,6 +105,8 @@ struct Instance {
     /// What its last attach called its schema. A resend keeps the version that it was composed with.
     schema_version: bytes::Bytes,
     topic_epoch: Option<u64>,
+    /// An epoch that it was told although it is shared, and repeats.
+    shared_epoch: Option<u64>,
     next_sequence_id: u64,
     /// Whether it has had a receipt, or has been told a number other than -1.
     has_last_number: bool,
@@ -195,7 +197,7 @@ impl Producer {
             user_provided_name: Some(self.plan.name.is_some()),
             epoch,
             access_mode: self.plan.access.into(),
-            topic_epoch: self.instance.topic_epoch,
+            topic_epoch: self.instance.topic_epoch.or(self.instance.shared_epoch),
             schema: self.plan.shape.map(Shape::schema),
             ..Default::default()
         };
@@ -234,7 +236,9 @@ impl Producer {
         }
         let (kind, instance) = (session.links.kind, &mut self.instance);
         instance.name.get_or_insert_with(|| success.producer_name.clone());
-        instance.topic_epoch = success.topic_epoch;
+        let is_shared = kind == Kind::Cpp && !self.has_asked_for_exclusive;
+        *(if is_shared { &mut instance.shared_epoch } else { &mut instance.topic_epoch }) =
+            success.topic_epoch;
         // It leaves out any token that follows the version, so that its resends are not known by that.
         instance.schema_version = success.schema_version.slice(..self.plan.shape.map_or(0, |_| 8));
         self.is_turned_away = false;

@@ -64,7 +64,8 @@ impl Feed {
                     self.subscriptions.entry(key).or_default().is_ordered = is_ordered;
                 }
             }
-            Command::GetLastMessageId(request) if self.sockets.contains(&socket) => {
+            Command::GetLastMessageId(request) if self.consumers.contains_key(&request.consumer_id) => {
+                self.sockets.insert(socket);
                 self.asked.insert((socket, request.request_id), self.consumers[&request.consumer_id].clone());
             }
             _ => {}
