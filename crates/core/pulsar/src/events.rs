@@ -158,7 +158,9 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
     fn respond(&mut self, client: ClientId, response: Response<'_>) {
         let command = match response {
             Response::Lookup(request_id, found) => {
-                let must_ask_again = self.quirks(client).is_some_and(|it| it.on_lookup_answer(request_id));
+                let is_through_door = found.as_ref().is_ok_and(|found| found.is_through_door);
+                let must_ask_again =
+                    self.quirks(client).is_some_and(|it| it.on_lookup_answer(request_id, is_through_door));
                 match found {
                     Ok(found) => lookup_response(request_id, &found, must_ask_again, self.0.uses_tls()),
                     Err(message) => Expected::Lookup.failure(request_id, TRY_AGAIN, message),

@@ -346,3 +346,24 @@ fn a_quiet_topic_of_a_large_shard_hears_of_a_new_owner_a_moment_after_the_busy_o
     brokers[0].hear(Change::BusyTopics("c/0".into(), Vec::new()));
     assert_eq!(look_up(brokers, "a").as_deref(), Some("b"));
 }
+
+#[test]
+fn gos_lookup_is_not_sent_on_through_a_door_unless_nothing_else_guards_it() {
+    for (version, outcome) in
+        [("v0.21.0", LookupOutcome::Connect), ("version-unknown", LookupOutcome::Redirect)]
+    {
+        let mut broker = Broker::new("a", "b");
+        broker.hear(Change::Following(true));
+        let (go, client_version) = (ClientId(2), format!("Pulsar-Go-{version}"));
+        broker.feed(Input::ClientOpened(go));
+        broker.feed(Input::Client(
+            go,
+            Connect { client_version, protocol_version: 20, ..Connect::default() }.into(),
+        ));
+        broker.server.lane.client_came_through(go, RUN, [1; 16]);
+        broker.wait(5);
+        broker.feed(Input::Client(go, Lookup { topic: "t".into(), ..Default::default() }.into()));
+        let Some(Command::LookupResponse(answer)) = broker.port.sent.pop() else { panic!("no answer") };
+        assert_eq!(answer.outcome(), outcome, "{version}");
+    }
+}

@@ -198,6 +198,11 @@ pub fn listens_late(connect: &Connect) -> bool {
     is_go_before(connect, [0, 20]) && !is_go_before(connect, [0, 1])
 }
 
+/// Whether the client is Go's, and was built so that it does not know its release.
+pub fn hides_go_release(connect: &Connect) -> bool {
+    go_version(connect).is_some() && go_release(connect).is_none()
+}
+
 /// Empty for any other client.
 fn cpp_release(connect: &Connect) -> impl Iterator<Item = u32> {
     release(connect.client_version.strip_prefix("Pulsar-CPP-v").unwrap_or_default())

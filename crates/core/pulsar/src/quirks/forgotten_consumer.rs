@@ -3,12 +3,15 @@
 //! - Client: Go. Shown in 0.21.
 //! - Later releases: kept. One that is mended is only refused, or sent away, more often than it needs.
 //! - Timers: none.
-//! - Bug: `journal/bugs/go-forgot-its-new-attach.md`.
+//! - Bug: `journal/bugs/go-forgot-its-new-attach.md`, `journal/bugs/go-never-got-past-a-dead-door.md`.
 //!
 //! That thread tells a consumer of a `CloseConsumer`, and only then forgets it. A consumer that has subscribed on the
 //! same connection by then is forgotten too, and ignores all that it is sent. But once it has waited for any later answer
 //! on that connection, the thread is done. So a lookup is sent on to the owner, where it usually comes on the consumer's
 //! own connection. That also warns the owner of a second subscribe. If it does not, the subscribe is refused once.
+//!
+//! A lookup that has come through a door is not sent on. The client takes the next address of its URL for each step, so
+//! with three doors, of which one is down, every attempt of three steps would meet that one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;

@@ -41,6 +41,8 @@ pub struct Quirks {
     bar_to_publishing: Option<&'static str>,
     /// Whether its acks may bring back what a topic has added to a delivery's ack set.
     inherits_acks: bool,
+    /// Whether nothing but its lookup guards against a second subscribe, because it does not say its release.
+    has_only_its_lookup: bool,
     missed_closes: Option<MissedCloses>,
     closed_consumers: Option<ClosedConsumers>,
     refused_producers: Option<RefusedProducers>,
@@ -67,6 +69,7 @@ impl Quirks {
         let quirks = Self {
             bar_to_publishing: dialect::bar_to_publishing(connect),
             inherits_acks: dialect::habits_of(connect).inherits_acks,
+            has_only_its_lookup: dialect::hides_go_release(connect),
             missed_closes: dialect::listens_late(connect).then(MissedCloses::default),
             closed_consumers: (dialect == Dialect::Go).then(ClosedConsumers::default),
             refused_producers: (dialect == Dialect::Go).then(RefusedProducers::default),
@@ -145,8 +148,10 @@ impl Quirks {
 /// What the client is about to be sent.
 impl Quirks {
     /// Returns whether the client is to ask again at the address that it is given.
-    pub fn on_lookup_answer(&mut self, request_id: u64) -> bool {
-        self.closed_consumers.as_mut().is_some_and(|closed| closed.on_lookup_answer(request_id))
+    pub fn on_lookup_answer(&mut self, request_id: u64, is_through_door: bool) -> bool {
+        let is_first =
+            self.closed_consumers.as_mut().is_some_and(|closed| closed.on_lookup_answer(request_id));
+        is_first && (!is_through_door || self.has_only_its_lookup)
     }
 
     /// Whether only a plain error makes it ask another host for a count of partitions.
