@@ -11,7 +11,6 @@ Independent tests and checks saw each of these once or twice, or found it by rea
 
 **By reading**
 
-- A cumulative ack in a transaction is not checked against an operator's later rewind.
 - A receipt that waits for its feed's pointer may be taken for sent, so that a twin of Go's is stored twice.
 - A damaged `handed-over` marker would fail every restore.
 - A bucket that is added one broker at a time could let a trim pass a pending restore point.

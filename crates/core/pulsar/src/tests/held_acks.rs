@@ -283,3 +283,30 @@ fn a_chunked_message_can_be_held_once_however_long_its_work_takes() {
         }
     }
 }
+
+#[test]
+fn an_ack_in_a_transaction_from_before_an_operators_rewind_takes_nothing_of_the_replay() {
+    for (is_cumulative, crashes) in [(true, false), (true, true), (false, false)] {
+        let mut rig = Rig::new();
+        let ids = rig.fill(3);
+        rig.consume(A, subscribe(SubType::Exclusive), 10);
+        let (name, id) = (subscribe(SubType::Exclusive).subscription.into(), topics::MessageId::EARLIEST);
+        super::operator::run(&mut rig, Verb::SeekId { name, id, unacked: Vec::new() });
+        if crashes {
+            rig.crash();
+        }
+        rig.heard(A);
+        rig.consume(A, subscribe(SubType::Exclusive), 0);
+        rig.pass(HOUR / 60);
+        rig.heard(A);
+        let old = || if is_cumulative { cumulative(ids[2]) } else { ack(&ids[2..]) };
+        let stale = rig.begin();
+        assert!(!is_receipt(&rig.ask_all(A, ack_in(stale, old()))));
+        rig.end(stale, Ending::Commit).unwrap();
+        rig.consume(A, subscribe(SubType::Exclusive), 10);
+        rig.pass(2000);
+        assert_eq!(rig.received(A).len(), 3);
+        let fresh = rig.begin();
+        assert!(is_receipt(&rig.ask_all(A, ack_in(fresh, old()))), "the replay's own ack counts");
+    }
+}

@@ -21,12 +21,12 @@ pub fn acknowledge(
     ack: &mut Ack,
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
-    let subscription = shard.table.subscription(key).0;
+    let (subscription, chain) = shard.table.subscription(key);
     let is_durable = subscription.durable;
     let may_mix_acks = subscription.quirks.may_mix_acks();
     let outcome = if subscription.quirks.may_be_old_ack(handle, cx.now.time)
         && ack.request_id.is_some()
-        && names_unsent(shard, key, ack)
+        && subscription.names_unsent(ack, chain)
     {
         shard.agenda.wake(key.ledger);
         Err(RefusalKind::TryAgain.because("a seek has voided that ack, and the message will come again"))
@@ -42,16 +42,6 @@ pub fn acknowledge(
         shard.writer.when_durable(Action::Emit(address, Event::Acked(request_id, outcome)));
     }
     false
-}
-
-/// Whether an ack names an unacked entry that has not been sent since the last seek.
-#[cold]
-fn names_unsent(shard: &mut Shard, key: SubscriptionKey, ack: &Ack) -> bool {
-    let (subscription, chain) = shard.table.subscription(key);
-    let is_unsent =
-        |offset| offset >= subscription.quirks.stale_acks_from() && !subscription.cursor.is_acked(offset);
-    let mut parts = ack.entries.iter().flatten();
-    parts.any(|part| chain.find_for(subscription.view().is_some(), part.id).is_ok_and(is_unsent))
 }
 
 fn apply_ack(

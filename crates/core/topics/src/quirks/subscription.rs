@@ -172,6 +172,11 @@ impl SubscriptionQuirks {
         self.stale_acks.first()
     }
 
+    /// Whether its last seek may have been made behind the back of a consumer, which may still have messages from before it.
+    pub fn has_bystanders(&self) -> bool {
+        self.bystanders.is_some()
+    }
+
     /// Notes a consumer's plain ack. Returns whether that may be from before a seek, even if it asks for a receipt.
     #[inline]
     pub fn may_be_old_ack(&mut self, consumer: Handle, now: Time) -> bool {

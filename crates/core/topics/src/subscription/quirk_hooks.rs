@@ -3,7 +3,7 @@
 use ledger::Time;
 
 use super::{Consumer, Subscription};
-use crate::api::{Address, Event, Events, Handle, MessageId, SubscriptionKind};
+use crate::api::{Ack, Address, Event, Events, Handle, MessageId, SubscriptionKind};
 use crate::entries::{Chain, Entries};
 use crate::quirks::{CountCheck, SORTING_MAX};
 use crate::stored::Host;
@@ -47,6 +47,17 @@ impl Subscription {
         let backlog = self.cursor.backlog(entries.chain.stored_end());
         let has_several = backlog > 1 || (backlog == 1 && entries.last_batch_size > Some(1));
         self.quirks.host_at_risk().filter(|_| has_several && self.expected_clients.saved().is_some())
+    }
+}
+
+/// Acks.
+impl Subscription {
+    /// Whether an ack names an unacked entry that has not been sent since the last seek.
+    #[cold]
+    pub fn names_unsent(&self, ack: &Ack, chain: &Chain) -> bool {
+        let is_unsent = |offset| offset >= self.quirks.stale_acks_from() && !self.cursor.is_acked(offset);
+        let mut parts = ack.entries.iter().flatten();
+        parts.any(|part| chain.find_for(self.view().is_some(), part.id).is_ok_and(is_unsent))
     }
 }
 

@@ -116,6 +116,13 @@ fn try_hold(
     if let Some((kind, fault)) = fault {
         return Err(kind.because(fault.to_string()).into());
     }
+    // Its commit would pass over messages that the replay has yet to bring, and a cumulative one over any number of them.
+    let (subscription, chain) = shard.table.subscription(key);
+    if subscription.quirks.has_bystanders() && subscription.names_unsent(ack, chain) {
+        return Err(
+            conflict("a seek has voided that delivery, and the message will come again".into()).into()
+        );
+    }
     let topic = &shard.table[key.ledger];
     let subscription =
         topic.subscriptions.iter().find(|each| each.id == key.id).expect("its consumer is attached");
