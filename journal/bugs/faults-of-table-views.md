@@ -1,6 +1,6 @@
-# Two faults inside the clients' table views
+# Three faults inside the clients' table views
 
-**Both are open, and are the clients'.** Neither needs compaction.
+**All are open, and are the clients'.** None needs compaction.
 
 ## Python's overflowed its stack
 
@@ -18,3 +18,9 @@ With 120,000 keys it died 16 times in 16 here, and 16 in 16 on Pulsar 4.2.4: eig
 **Cause.** Go 0.21 takes an unbatched message without payload or properties for the end of a batch, and discards it. So its view keeps the key. If that message is the topic's last, or the last is chunked, `CreateTableView` never returns.
 
 **Remedy.** Batch tombstones, or give them a property. `compaction/go-views-a-bare-tombstone` keeps the failure. We did not run it on Pulsar.
+
+## Java's was handed over empty
+
+A view whose topic is named in short is handed over before it has read anything, and fills afterwards. Pulsar 4.2.4 shows the same.
+
+**Remedy.** Write `persistent://`. `topics/java-table-view-of-a-short-name` keeps the failure.

@@ -256,6 +256,20 @@ def rust_through_an_outage(site, name, count):
 
 
 @case
+def rust_consumer_leaves_a_frozen_broker(site):
+    cluster = Cluster(site)
+    port, owner = port_beside_the_owner(cluster), cluster.owner()
+
+    def freeze():
+        if CONTROL:
+            return cluster.end(owner)
+        cluster.tell([owner], signal.SIGSTOP)
+        cluster.stopped.add(owner)
+
+    return rust(cluster, "frozen-owner", port, freeze=freeze, publish=lambda: cluster.publish(["scan"]))
+
+
+@case
 def rust_consumer_outlives_an_outage(site):
     return rust_through_an_outage(site, "outage", 1)
 

@@ -16,7 +16,7 @@ import pulsar
 
 import servers
 import wire
-from harness import CONTROL, PROGRAMS, require
+from harness import CONTROL, PROGRAMS, require, wait_until
 from subscribers import TOPIC, Cluster, drain, drive, numbers, on_a_site, path_of
 
 SECONDS = 240
@@ -240,7 +240,7 @@ def reader_with_queue_of_one(site):
     """A reader starts after an ID that it has saved. Control: its queue holds two."""
     cluster = Cluster(site)
     client = cluster.python_client()
-    producer = client.create_producer(TOPIC)
+    producer = client.create_producer(TOPIC, batching_enabled=True)
     ids = [producer.send(text.encode()) for text in numbers(3)]
     read = drain(client.create_reader(TOPIC, ids[0], receiver_queue_size=1 + CONTROL), 10)
     return read == ["1", "2"], f"it read {read}"
@@ -351,6 +351,25 @@ def inclusive_reader_asks_after_a_move(site):
     time.sleep(3)
     answer, read = reader.has_message_available(), drain(reader, 5)
     return (answer, read) == (False, []), f"has_message_available was {answer}, and it then read {read}"
+
+
+@case
+def inclusive_reader_has_taken_only_its_start(site):
+    """Python's inclusive reader began at a batch's last message, and has read it when its broker dies. Control: it began one earlier."""
+    cluster = Cluster(site)
+    client, ids = cluster.python_client(), []
+    producer = client.create_producer(TOPIC, batching_enabled=True, batching_max_publish_delay_ms=3_600_000)
+    for text in numbers(3):
+        producer.send_async(text.encode(), lambda _, id: ids.append(id.serialize()))
+    producer.flush()
+    require(wait_until(lambda: len(ids) == 3, 30), "the batch is not stored")
+    start = 1 if CONTROL else 2
+    reader = client.create_reader(TOPIC, pulsar.MessageId.deserialize(ids[start]), start_message_id_inclusive=True)
+    assert [reader.read_next(10_000).data().decode() for _ in ids[start:]] == numbers(3 - start, start)
+    cluster.end(cluster.owner())
+    cluster.publish(["next"])
+    read = reader.read_next(60_000).data().decode()
+    return read == "next", f"after the move it read {read}"
 
 
 @case
@@ -950,6 +969,12 @@ class Relay:
 def java_reader_without_a_queue(site):
     """A reader has a queue of zero, and a message waits for it. Control: it has a queue of one."""
     return java(Cluster(site), "reader-without-a-queue")
+
+
+@case
+def java_table_view_of_a_short_name(site):
+    """Java's table view names its topic without `persistent://`. Control: it names it in full."""
+    return java(Cluster(site), "table-view-of-a-short-name")
 
 
 @case

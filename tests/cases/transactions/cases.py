@@ -122,6 +122,10 @@ def go_acks_without_indexes(folder):
     return scripted(folder, GO, "without-indexes")
 
 
+def go_acks_before_any_announcement(folder):
+    return scripted(folder, GO, "before-any-announcement")
+
+
 def go_acks_chunks_twice(folder):
     return scripted(folder, GO, "chunks-twice")
 
@@ -288,6 +292,7 @@ CASES = by_name(
     java_grouped_ack_without_a_broker,
     java_safe_ack_without_a_broker,
     go_acks_without_indexes,
+    go_acks_before_any_announcement,
     go_acks_chunks_twice,
     go_acks_chunks_without_a_broker,
     commit_after_every_broker_has_died,

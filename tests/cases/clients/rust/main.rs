@@ -133,6 +133,17 @@ async fn outage(url: &str) -> (bool, String) {
     (has_come, format!("the consumer got {} after the outage", if has_come { "a message" } else { "nothing" }))
 }
 
+/// The owner of an idle consumer's topic freezes, and its successor has a message. Control: the owner is killed.
+async fn frozen_owner(url: &str) -> (bool, String) {
+    let retries = ConnectionRetryOptions { keep_alive: Duration::from_secs(1), ..Default::default() };
+    let client = Pulsar::builder(url, TokioExecutor).with_connection_retry_options(retries).build().await.unwrap();
+    let mut consumer = subscribe(&client).await;
+    cause("freeze");
+    cause("publish");
+    let has_come = matches!(tokio::time::timeout(Duration::from_secs(45), consumer.next()).await, Ok(Some(Ok(_))));
+    (has_come, format!("the consumer got {} from the next owner", if has_come { "a message" } else { "nothing" }))
+}
+
 /// A reader that still has a queue is told of its stream's end by an error, and a new one gets everything. Control: there is no outage.
 async fn reader_through_an_outage(url: &str) -> (bool, String) {
     let retries = ConnectionRetryOptions { max_retries: 3, ..Default::default() };
@@ -177,6 +188,7 @@ async fn main() {
         "nacks-one" => nacks_one(&client).await,
         "reader-at-latest" => reader(&client, InitialPosition::Latest).await,
         "reader-that-keeps-up" => reader_that_keeps_up(&client).await,
+        "frozen-owner" => frozen_owner(&arguments[2]).await,
         "outage" => outage(&arguments[2]).await,
         "reader-through-an-outage" => reader_through_an_outage(&arguments[2]).await,
         "reader-with-a-queue" => reader_with_a_queue(&client).await,

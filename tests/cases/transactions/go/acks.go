@@ -46,6 +46,26 @@ func withoutIndexes() {
 	verdict(firstUnacked(), "next is a")
 }
 
+// The client marks a message as acked before it finds that the transaction has ended, and tells no broker of either.
+// In the control the transaction ends after the ack.
+func beforeAnyAnnouncement() {
+	producer := must(client.CreateProducer(pulsar.ProducerOptions{Topic: "scans", BatchingMaxPublishDelay: time.Hour}))
+	for _, text := range []string{"a", "b"} {
+		producer.SendAsync(ever, message(text, nil), func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
+	}
+	succeed(producer.FlushWithCtx(ever))
+	consumer, transaction := worker(true), begin()
+	if !isControl {
+		succeed(transaction.Abort(ever))
+	}
+	if consumer.AckWithTxn(must(consumer.Receive(ever)), transaction) == nil {
+		succeed(transaction.Abort(ever))
+	}
+	consumer.Ack(must(consumer.Receive(ever)))
+	consumer.Close()
+	verdict(firstUnacked(), "next is a")
+}
+
 func chunksTwice() {
 	publishLarge()
 	consumer := worker(true)

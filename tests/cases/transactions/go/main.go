@@ -27,7 +27,7 @@ func main() {
 		"work": work, "aborted": aborted, "plain-after-commit": plainAfterCommit, "mixed-batch": mixedBatch, "batch-acks": batchAcks,
 		"conflict": conflict, "allowed-again": allowedAgain, "ack-after-abort": ackAfterAbort, "plain-behind-a-label": plainBehindALabel, "mixed-acks": mixedAcks,
 		"joins-plain-batch": func() { joinsPlainBatch(0) }, "joins-patient-batch": func() { joinsPlainBatch(-1) },
-		"without-indexes": withoutIndexes, "chunks-twice": chunksTwice, "chunks-without-a-broker": chunksWithoutABroker,
+		"before-any-announcement": beforeAnyAnnouncement, "without-indexes": withoutIndexes, "chunks-twice": chunksTwice, "chunks-without-a-broker": chunksWithoutABroker,
 	}[os.Args[1]]()
 }
 

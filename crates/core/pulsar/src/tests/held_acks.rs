@@ -165,15 +165,18 @@ fn a_subscription_at_the_latest_gets_all_of_a_commit_that_follows() {
 }
 
 #[test]
-#[should_panic(expected = "it overtakes")]
-fn known_issue_a_queued_message_is_not_committed_before_an_aborted_one() {
+fn a_queued_message_can_be_committed_before_an_aborted_one_which_comes_again() {
     let mut rig = Rig::new();
     let (scans, first, second) = (rig.fill(2), rig.begin(), rig.begin());
     rig.consume(A, subscribe(SubType::Failover), 10);
     rig.ask_all(A, ack_in(first, ack(&scans[..1])));
     rig.end(first, Ending::Abort).unwrap();
     rig.heard(A);
-    assert!(!is_receipt(&rig.ask_all(A, ack_in(second, ack(&scans[1..])))), "it overtakes");
+    assert!(is_receipt(&rig.ask_all(A, ack_in(second, ack(&scans[1..])))));
+    rig.end(second, Ending::Commit).unwrap();
+    rig.crash();
+    rig.consume(A, subscribe(SubType::Failover), 10);
+    assert_eq!(rig.messages(A).iter().map(|(_, it)| it.message_id).collect::<Vec<_>>(), scans[..1]);
 }
 
 #[test]
