@@ -5,10 +5,11 @@
 //! all that anybody is told against what the others have been.
 
 mod audit;
+mod committed_acks;
 mod endpoints;
 mod office;
 mod paper;
-mod refused_acks;
+mod tap;
 mod trackers;
 mod worker;
 
@@ -19,10 +20,12 @@ use pulsar_wire::{SubType, TransactionAction};
 use topics::TopicTuning;
 
 pub use self::audit::{Audit, Place};
+use self::committed_acks::CommittedAcks;
 pub use self::endpoints::{Endpoints, News};
 use self::office::Office;
 pub use self::paper::{FIRST_HOST, INVOICES, is_billing};
-pub use self::refused_acks::RefusedAcks;
+use self::tap::Seen;
+pub use self::tap::Tap;
 use self::worker::Worker;
 use crate::client::Kind;
 use crate::dice::Dice;
@@ -34,6 +37,7 @@ use crate::scenario::Scenario;
 pub struct Billing {
     dice: Dice,
     pub audit: Audit,
+    committed: CommittedAcks,
     sharing: SubType,
     office: Office,
     workers: Vec<Worker>,
@@ -69,6 +73,7 @@ impl Billing {
             office: Office::new(dice.chance(0.8), "accounts", scenario, dice.fork()),
             audit: Audit::new(scenario),
             undeclared: Vec::new(),
+            committed: CommittedAcks::default(),
             sharing,
             dice,
         })
@@ -84,7 +89,15 @@ impl Billing {
             endpoints.feed_partitions = self.office.endpoints.feed_partitions;
         }
         let audit = self.audit.after_restore(told);
-        Self { dice, audit, sharing: self.sharing, office, workers: vec![worker], undeclared: Vec::new() }
+        Self {
+            dice,
+            audit,
+            committed: CommittedAcks::default(),
+            sharing: self.sharing,
+            office,
+            workers: vec![worker],
+            undeclared: Vec::new(),
+        }
     }
 
     pub fn use_feeds(&mut self, shards: u32) {
@@ -101,16 +114,23 @@ impl Billing {
         (FIRST_HOST..=FIRST_HOST + self.workers.len()).map(Host::Client)
     }
 
-    /// A broker aborts Go's transaction when it refuses one of its acks.
-    fn note_refused_acks(&mut self, env: &mut Env) {
-        let refused = env.checker.refused_acks.take();
-        if self.workers[0].kind.is_go() {
-            refused.into_iter().for_each(|id| self.audit.on_wish(id, TransactionAction::Abort));
+    /// Judges what brokers have done since any client last acted.
+    fn read_tap(&mut self, env: &mut Env) {
+        for seen in env.checker.billing_tap.take() {
+            match seen {
+                // A broker aborts Go's transaction when it refuses one of its acks.
+                Seen::Refusal(id) if self.workers[0].kind.is_go() => {
+                    self.audit.on_wish(id, TransactionAction::Abort)
+                }
+                Seen::Refusal(_) => {}
+                Seen::Subscribe(socket) => self.committed.on_subscribe(socket),
+                Seen::Delivery(socket, message) => self.committed.on_delivery(socket, &message),
+            }
         }
     }
 
     pub fn tick(&mut self, env: &mut Env, host: Host) {
-        self.note_refused_acks(env);
+        self.read_tap(env);
         match host.number() - FIRST_HOST {
             _ if !self.undeclared.is_empty() => {}
             0 => {
@@ -124,11 +144,13 @@ impl Billing {
     }
 
     pub fn on_arrival(&mut self, env: &mut Env, host: Host, socket: Socket) {
-        self.note_refused_acks(env);
+        self.read_tap(env);
         match host.number() - FIRST_HOST {
             0 => self.office.on_arrival(env, socket, &mut self.audit),
             number => {
-                if self.workers[number - 1].on_arrival(env, socket, &mut self.audit) && self.dice.chance(0.3)
+                let worker = &mut self.workers[number - 1];
+                if worker.on_arrival(env, socket, &mut self.audit, &mut self.committed)
+                    && self.dice.chance(0.3)
                 {
                     self.office.ask_for_end(env, &self.audit);
                 }

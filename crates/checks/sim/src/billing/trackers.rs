@@ -13,7 +13,7 @@ pub struct Trackers(Vec<Vec<i64>>);
 pub struct Slot {
     pub place: (i64, i64),
     delivery: usize,
-    index: u32,
+    pub index: u32,
     size: u32,
 }
 

@@ -11,7 +11,8 @@ use pulsar_wire::{
     Redeliver, ServerError, SubType, SubscriptionName, TransactionResponse,
 };
 
-use super::audit::{Audit, Place};
+use super::audit::Audit;
+use super::committed_acks::CommittedAcks;
 use super::endpoints::{Endpoints, Form, News};
 use super::paper::{FIRST_HOST, INVOICES, Paper, SCANS, Scan};
 use super::trackers::{Slot, Trackers};
@@ -24,7 +25,7 @@ use crate::scenario::Scenario;
 
 /// The endpoints are a producer for each book, and then this consumer.
 const CONSUMER: usize = 2;
-const SUBSCRIPTION: &str = "billing";
+pub const SUBSCRIPTION: &str = "billing";
 const CALL_PATIENCE: Duration = Duration::from_millis(1_500);
 
 pub struct Worker {
@@ -54,7 +55,9 @@ struct Job {
     /// The request ids of the stage's calls, with when each was made.
     calls: BTreeMap<u64, Time>,
     /// The acks that are not known to be held, by their request ids.
-    acks: BTreeMap<u64, Place>,
+    acks: BTreeMap<u64, Slot>,
+    /// Those that are, each with the broker's end of its connection.
+    held: Vec<(Slot, Socket)>,
     unanswered: usize,
     has_failed: bool,
 }
@@ -131,6 +134,7 @@ impl Worker {
             since: env.now(),
             calls: BTreeMap::new(),
             acks: BTreeMap::new(),
+            held: Vec::new(),
             unanswered: 0,
             has_failed: false,
         });
@@ -200,9 +204,9 @@ impl Worker {
             );
         }
         for &Item(_, slot) in &items {
-            let (acked, place) = (self.trackers.ack(self.kind, slot), slot.place);
+            let acked = self.trackers.ack(self.kind, slot);
             let request_id = self.endpoints.request_id();
-            job.acks.insert(request_id, place);
+            job.acks.insert(request_id, slot);
             let ack = Ack {
                 consumer_id: CONSUMER as u64,
                 ids: [acked].into_iter().collect(),
@@ -260,7 +264,7 @@ impl Worker {
     /// Drops the job. What is known to be held must come again by itself, if it is aborted.
     fn finish(&mut self, env: &mut Env) {
         let job = self.job.take().expect("only a job finishes");
-        let ids: Vec<_> = job.acks.values().map(|&(ledger, entry)| MessageId::new(ledger, entry)).collect();
+        let ids: Vec<_> = job.acks.values().map(|slot| MessageId::new(slot.place.0, slot.place.1)).collect();
         if !ids.is_empty() {
             self.endpoints.tell(
                 env,
@@ -271,7 +275,13 @@ impl Worker {
     }
 
     /// Returns whether it has heard of a commit.
-    pub fn on_arrival(&mut self, env: &mut Env, socket: Socket, audit: &mut Audit) -> bool {
+    pub fn on_arrival(
+        &mut self,
+        env: &mut Env,
+        socket: Socket,
+        audit: &mut Audit,
+        committed: &mut CommittedAcks,
+    ) -> bool {
         let mut has_committed = false;
         for news in self.endpoints.on_arrival(env, socket) {
             match news {
@@ -293,13 +303,19 @@ impl Worker {
                     {
                         job.unanswered -= 1;
                         job.has_failed |= answer.error.is_some();
-                        job.acks.retain(|&request_id, _| {
-                            request_id != answer.request_id || answer.error.is_some()
-                        });
+                        if answer.error.is_none() {
+                            job.held.extend(
+                                job.acks.remove(&answer.request_id).map(|slot| (slot, socket.peer())),
+                            );
+                        }
                     }
                 }
                 News::Answer(Command::TransactionResponse(_, answer)) => {
-                    has_committed |= self.on_response(env, &answer, audit) == Some(Commit);
+                    let held = self.job.as_ref().map(|job| job.held.clone()).unwrap_or_default();
+                    if self.on_response(env, &answer, audit) == Some(Commit) {
+                        has_committed = true;
+                        held.into_iter().for_each(|(slot, socket)| committed.on_commit(slot, socket));
+                    }
                 }
                 News::Answer(_) => {}
             }

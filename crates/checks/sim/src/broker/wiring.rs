@@ -202,7 +202,7 @@ impl Clients for Port<'_> {
     fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>) {
         let socket = socket_of(client);
         let Some(output) = self.wiring.clients.get_mut(&socket) else {
-            return self.env.checker.refused_acks.observe(socket, command);
+            return self.env.checker.billing_tap.observe(socket, command);
         };
         output.frames.push(Frame { command: command.clone(), body: body.cloned() });
         let delay = self.wiring.traffic.pace.delivery_delay();

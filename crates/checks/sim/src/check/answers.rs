@@ -19,7 +19,7 @@ pub(super) struct Line {
 impl Checker {
     pub fn on_answer(&mut self, broker: Incarnation, socket: Socket, command: &Command, body: Option<&Body>) {
         if self.ignored.contains(&socket) {
-            return self.refused_acks.observe(socket, command);
+            return self.billing_tap.observe(socket, command);
         }
         self.step();
         if let (Command::Message(message), Some(body)) = (command, body)

@@ -155,7 +155,7 @@ pub struct Checker {
     rehearsers: Vec<Incarnation>,
     /// The connections of the billing service, which has an audit of its own.
     ignored: BTreeSet<Socket>,
-    pub refused_acks: crate::billing::RefusedAcks,
+    pub billing_tap: crate::billing::Tap,
     /// The ledgers of routing's topic and of its shelf.
     compacted: BTreeSet<(Key, LedgerId)>,
     /// Whether the feeds are that service's too.
@@ -207,7 +207,7 @@ impl Checker {
             unheeded: BTreeSet::new(),
             rehearsers: Vec::new(),
             ignored: BTreeSet::new(),
-            refused_acks: Default::default(),
+            billing_tap: Default::default(),
             compacted: BTreeSet::new(),
             ignores_pointers: false,
             retention: scenario.retention.filter(|retention| retention.backlog_policy == BacklogPolicy::Skip),

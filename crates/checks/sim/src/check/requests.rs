@@ -14,7 +14,7 @@ use crate::network::Socket;
 impl Checker {
     pub fn on_request(&mut self, socket: Socket, frame: &Frame) {
         if self.ignored.contains(&socket) {
-            return self.refused_acks.observe(socket, &frame.command);
+            return self.billing_tap.observe(socket, &frame.command);
         }
         let now = self.step();
         self.versions_named.on_request(socket, &frame.command);
