@@ -218,6 +218,8 @@ impl Run {
             }
             world.live();
             entries = Some(world.env.checker.entries_logged());
+            // A point is restored into a new cluster, which is at the newest level whatever the original's was.
+            formats::watch::allow_only(None);
             world.rehearse_restores();
         });
         probe::plant(None);
