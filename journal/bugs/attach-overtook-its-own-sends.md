@@ -76,3 +76,8 @@ bursts its attach was refused for lack of memory (`a_paused_producer_goes_on_in_
 would leave that memory without a bound, and to forget the fingerprints could store its messages twice.
 
 **Tests.** `crates/core/pulsar/src/tests/stragglers.rs`.
+
+## A pause cost the whole connection
+
+A producer that was paused for its unread receipts lost its connection at each return. In one simulated run of about 20,000, with room for a single receipt, each invoice of a Go worker's thus disconnected its Failover consumer too, and billing got almost nothing done.
+Such a producer has a known first send to repeat, just as one that was refused for want of room has, so it now keeps its connection if it begins with that one. `a_paused_producer_keeps_its_connection_unless_a_straggler_may_be_left` shows both outcomes.

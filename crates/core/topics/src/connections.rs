@@ -255,7 +255,21 @@ impl Connections {
         }
     }
 
-    /// Whether its first send after its return is that one.
+    /// Notes the first send of an attached producer that is ignored.
+    pub(crate) fn on_paused(&mut self, producer: Address, send: SendDigest) {
+        if let Some(Connection { lost_producers, client, .. }) = self.by_client.get_mut(&producer.client) {
+            lost_producers.on_paused(producer.attachment, send, client);
+        }
+    }
+
+    /// Notes a later one.
+    pub(crate) fn on_ignored_send(&mut self, producer: Address, sequence_id: u64) {
+        if let Some(connection) = self.by_client.get_mut(&producer.client) {
+            connection.lost_producers.on_ignored_send(producer.attachment, sequence_id);
+        }
+    }
+
+    /// Whether its first send after its return is the one that was refused.
     pub(crate) fn resumes(&mut self, producer: Address, send: SendDigest) -> bool {
         let connection = self.by_client.get_mut(&producer.client);
         connection.is_some_and(|connection| connection.lost_producers.resumes(producer.attachment, send))

@@ -697,3 +697,22 @@ fn a_twin_is_not_lost_because_its_idle_producer_was_asked_to_attach_again() {
         assert_eq!(rig.stored(), &[0, 0, 1][usize::from(!is_twin)..]);
     }
 }
+
+#[test]
+fn a_paused_producer_keeps_its_connection_unless_a_straggler_may_be_left() {
+    // What it writes while it is paused at the send 1, what it writes after its return, and whether that may be trusted.
+    for (ignored, resent, is_sound) in
+        [([1, 2], [1, 2], true), ([1, 2], [3, 1], false), ([1, 1], [1, 1], false)]
+    {
+        let mut rig = Rig::tuned(|tuning| tuning.unread_receipts_max = 1);
+        rig.connect(A, GO);
+        rig.produce(A, producer("p"));
+        write(&mut rig, [0].into_iter().chain(ignored));
+        assert!((0..3).any(|_| answer_pings(&mut rig)), "it is sent away once it has read its receipt");
+        rig.ask(A, attach(1));
+        write(&mut rig, resent);
+        rig.settle();
+        assert_eq!(rig.shared.hang_up.is_empty(), is_sound, "{ignored:?}, {resent:?}");
+        assert_eq!(rig.stored(), if is_sound { &[0, 1][..] } else { &[0] });
+    }
+}

@@ -9,7 +9,8 @@
 //! sends that were dropped, and look just like resends. Only a new connection is free of them.
 //!
 //! But a producer that was sent away for want of room has a known first send to repeat. Sends keep their order among
-//! themselves, so if that one comes first, no straggler is left. Its connection is closed only if another does.
+//! themselves, so if that one comes first, no straggler is left. Its connection is closed only if another does. The same
+//! holds for one that was paused, from the first send that was ignored.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -53,12 +54,15 @@ enum Loss {
 #[derive(Debug, Default)]
 pub struct LostProducers {
     detached: BTreeMap<Attachment, Loss>,
+    /// Those that are still attached, and are paused at this send while they write each only once.
+    paused: BTreeMap<Attachment, SendDigest>,
     /// If it is about to be closed, those that must get no more receipts on it.
     muted: BTreeSet<Attachment>,
 }
 
 impl LostProducers {
     pub fn on_detached(&mut self, producer: Attachment, client: &Client) {
+        self.paused.remove(&producer);
         if client.overtakes_sends() && self.detached.len() < DETACHED_MAX {
             self.detached.insert(producer, Loss::Unmarked);
         }
@@ -67,6 +71,25 @@ impl LostProducers {
     /// The producer has just been detached, because there was no room for this send.
     pub fn on_refused(&mut self, producer: Attachment, send: SendDigest) {
         self.detached.entry(producer).and_modify(|loss| *loss = Loss::RefusedAt(send));
+    }
+
+    /// This send and all later ones are ignored, until the producer is sent away to repeat them.
+    pub fn on_paused(&mut self, producer: Attachment, send: SendDigest, client: &Client) {
+        if client.overtakes_sends() {
+            self.paused.insert(producer, send);
+        }
+    }
+
+    /// A later one has been ignored. If it repeats the first one's ID, so may a straggler.
+    pub fn on_ignored_send(&mut self, producer: Attachment, sequence_id: u64) {
+        if self.paused.get(&producer).is_some_and(|first| first.sequence_id == sequence_id) {
+            self.paused.remove(&producer);
+        }
+    }
+
+    /// The send with which a paused producer must begin again, if that will show that no straggler is left.
+    pub fn paused_at(&self, producer: Attachment) -> Option<SendDigest> {
+        self.paused.get(&producer).copied()
     }
 
     /// A later send has been dropped. If it repeats the refused one's ID, so may a straggler.

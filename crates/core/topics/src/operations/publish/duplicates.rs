@@ -2,7 +2,7 @@
 
 use ledger::LedgerId;
 use ledger::log::Log;
-use message::Metadata;
+use message::{Body, Metadata};
 
 use super::incoming::Incoming;
 use super::refusals::{fail_send, resume};
@@ -11,6 +11,7 @@ use crate::deduplication::{NameId, Verdict};
 use crate::entries::Spot;
 use crate::log::{Action, Resend};
 use crate::operations::{detach, retention};
+use crate::quirks::SendDigest;
 use crate::shard::Shard;
 use crate::shared::Context;
 
@@ -20,7 +21,7 @@ pub fn carry_out(
     shard: &mut Shard,
     incoming: Incoming,
     verdict: Verdict,
-    metadata: &Metadata,
+    (metadata, body): (&Metadata, &Body),
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let Incoming { address, ledger, producer, send, .. } = incoming;
@@ -67,12 +68,15 @@ pub fn carry_out(
         }
         // On a new connection the client writes each pending send once.
         Verdict::HangUp => detach::hang_up(shard, address.client, cx),
-        Verdict::Ignored => {}
+        Verdict::Ignored => cx.shared.connections.on_ignored_send(address, send.first),
         Verdict::Unclear => {
             topic.producers.names.ping(name, &mut cx.shared.connections, cx.events);
             resume(shard, address, ledger, producer, cx);
         }
         Verdict::Pause => {
+            if topic.producers.names.get(name).is_some_and(|name| !name.has_stragglers()) {
+                cx.shared.connections.on_paused(address, SendDigest::of(send, body));
+            }
             // Its socket cannot be left unread instead, because the answer to a ping comes behind its sends.
             topic.producers.names.ping(name, &mut cx.shared.connections, cx.events);
             if cx.shared.budgets.log_rate.allows(cx.now.time) {

@@ -72,7 +72,7 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     }
     let stamp = match topic.producers.judge(producer.name, address.client, &metadata, &body, cx.shared) {
         Verdict::New(stamp) => stamp,
-        verdict => return duplicates::carry_out(shard, incoming, verdict, &metadata, cx),
+        verdict => return duplicates::carry_out(shard, incoming, verdict, (&metadata, &body), cx),
     };
     // Only a new send is refused: the resend of a batch that was stored before the announcement is owed its receipt.
     if topic.announcers.is_some()

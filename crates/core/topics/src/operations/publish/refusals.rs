@@ -140,6 +140,13 @@ pub fn resume(
         if cx.shared.connections.client(address.client).sends_before_answer() {
             shard.table[ledger].producers.keep_place(address, cx.now.time + RETURN_AFTER_EVICTION);
         }
+        let writes_each_once =
+            shard.table[ledger].producers.names.get(producer.name).is_some_and(|it| !it.has_stragglers());
+        let lost = cx.shared.connections.lost_producers(address.client).filter(|_| writes_each_once);
+        let first_ignored = lost.and_then(|lost| lost.paused_at(address.attachment));
         detach::evict(shard, address, cx);
+        if let Some(send) = first_ignored {
+            cx.shared.connections.on_send_refused(address, send);
+        }
     }
 }
