@@ -138,7 +138,7 @@ impl Homes {
                         store.post(to_edge(edge, EdgeNews::Refused(Objection::Superseded)));
                     }
                     Standing::Unknown => {
-                        invitation.ticket = store.random();
+                        invitation.ticket = invitation.ticket.wrapping_add(1);
                         invitation.invited_at = clock;
                         store.post(to_edge(edge, EdgeNews::Invited(invitation.ticket)));
                     }

@@ -84,3 +84,22 @@ fn a_device_that_returns_from_a_dead_broker_follows_its_will() {
     let watcher = watcher_of(&mut rig);
     assert_eq!(statuses_after(&mut rig, watcher, call(false, 3600, 0)), ["offline", "online"]);
 }
+
+#[test]
+fn a_connection_that_may_have_had_its_session_does_not_apply_again_with_its_will() {
+    use topics::devices::{Addressee, DeviceNote, Edge, EdgeNews};
+
+    let mut rig = Rig::new(Tuning::default());
+    connected(&mut rig, "truck", 0);
+    // Its home takes its ticket, but the answer waits for storage.
+    let truck = rig.open_device();
+    read(&mut rig, truck, &mut call(false, 3600, 0));
+    (0..8).for_each(|_| rig.flush());
+    assert!(rig.port.open.contains(&truck));
+    let lane = &mut rig.server.lane;
+    let note = DeviceNote::ToEdge(Edge(lane.id(), truck.0), EdgeNews::Invited(7));
+    lane.post(topics::transactions::Letter::Device(Addressee::Lane(lane.id()), Box::new(note)));
+    rig.flush();
+    assert_eq!(exchange(&mut rig, truck, Vec::new()), []);
+    assert!(!rig.port.open.contains(&truck));
+}

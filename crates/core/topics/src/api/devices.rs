@@ -160,7 +160,7 @@ pub enum HomeAsk {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum EdgeNews {
-    /// The ticket that it has asked for.
+    /// The ticket that it has asked for. One that replaces an unused ticket is that one plus one, and any other is random.
     Invited(u64),
     /// It has the session, which is new if the two epochs are the same. Each topic comes with the home's copy of its filters,
     /// if it has ever had any there.

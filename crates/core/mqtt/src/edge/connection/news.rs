@@ -11,6 +11,9 @@ use crate::edge::links::may_consume;
 use crate::edge::socket::{Cx, Refusal};
 use crate::edge::subscribing::{self, Pending};
 
+/// Two tickets that are this close are of one invitation.
+const RENEWALS_MAX: i64 = 1 << 16;
+
 impl Connection {
     pub fn on_news(&mut self, news: EdgeNews, cx: &mut Cx) -> Result<(), End> {
         if let EdgeNews::Invited(_) = news {
@@ -34,9 +37,19 @@ impl Connection {
             (EdgeNews::Copied(topic, serial), _) => subscribing::on_copied(&topic, serial, &mut self.links),
             (EdgeNews::Staying, _) => self.hold.confirm(cx.lane.now().time),
             (EdgeNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
-            (EdgeNews::Invited(ticket), Phase::Applying(application))
-                if application.ticket.is_none_or(|(known, _)| known != ticket) =>
-            {
+            (EdgeNews::Invited(ticket), Phase::Applying(application)) => {
+                match application.ticket.map(|(known, _)| ticket.wrapping_sub(known).cast_signed()) {
+                    Some(step) if (-RENEWALS_MAX..=0).contains(&step) => return Ok(()),
+                    None | Some(1..=RENEWALS_MAX) => {}
+                    // The first ticket may have won it the session, and its will may have been published since.
+                    Some(_) if application.terms.will.is_some() => {
+                        probe::reached("devices: a connection may have had its session already");
+                        self.links.socket.mute();
+                        let reason = "its session's home has lost track of it; connect again";
+                        return Err(End::CutShort(Refusal::new(Code::ServerBusy, reason)));
+                    }
+                    Some(_) => {}
+                }
                 application.ticket = Some((ticket, application.age.at(cx.lane.driver_time())));
                 self.apply(cx);
             }
