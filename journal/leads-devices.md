@@ -22,3 +22,5 @@
 | Retained messages that are still owed at an `UNSUBSCRIBE` come at the next `SUBSCRIBE`. | [Mended](bugs/retained-messages-outlived-their-filter.md) |
 | A share does not queue a message that was published at QoS 0. | That is right, and the manual was wrong: such a message may already have had its one delivery. `a_share_queues_nothing_that_was_published_at_level_0` |
 | After a topic is made again, a share's acked messages can come again. | It stays. It needs every member that has returned to leave the share, which ends it, before another returns. That one begins a new subscription, which is owed all of the topic. To keep the old acks, every topic would have to remember every share that has ever ended, since it cannot know that members are away. A share has QoS 1 at most. `a_share_in_a_new_topic_keeps_its_acks_for_as_long_as_a_member_that_has_returned_stays` |
+| A publish at QoS 2 was stored twice in a hand-over. | It is [Paho's](bugs/paho-publishes-a-released-message.md), whose first try to reconnect always fails in a hand-over. A client that keeps the standard has each step count once: `backup/device-through-a-hand-over` |
+| After a reconnection, Paho's messages at QoS 1 were stored out of order. | It is the client's. It writes a new message at once, even before its `CONNACK`, and its resends only after that. A relay saw that order on the wire, and the topic had the same: `devices/paho-overtakes-its-resends`. No server can know that a resend is still to come. |

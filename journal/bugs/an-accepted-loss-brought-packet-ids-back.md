@@ -10,12 +10,8 @@
 
 **Test.** The case `devices/ids-after-an-accepted-loss`.
 
-## What is left
+## What was left
 
-Only that takeover knows. If its owner dies before its first commit, the doubt is lost. The shard's record cannot tell a successor: a rebuild and a hand-over, which lose nothing, leave the same marks there.
-Nor is a guest doubted that the loss took, if its session's home has lost its filters too. The shortened history that `cluster skip-absent` can serve raises no doubt either, and no fix for that has been tried.
-`known_issue_the_doubt_after_an_accepted_loss_outlives_an_owner_that_has_committed_nothing` and the case `devices/ids-after-nodes-are-skipped` are expected to fail.
-
-If every disk is put back from a backup at rest, nothing shows that at all. The cluster starts on the same bytes as after an ordinary stop, where it must keep the IDs that it holds, or it would double messages.
-A digest of each held message would tell a new one with another content, and releases after each cold start would protect the other direction. Neither was built: the first adds to every publish at QoS 2, and the second would [keep rumqttc out](lost-ids-were-released-only-once.md#what-no-broker-can-mend) after each power cut.
-The case `devices/ids-after-all-disks-are-put-back` is expected to fail.
+Only that takeover knew, so the doubt was lost if its owner died before its first commit. `cluster skip-absent` raised none, and neither did disks that were all put back from a backup.
+[Digests and histories](../packet-ids.md) have closed all three at level 2, and the fix above now serves only guests of level 1.
+The tests are `the_doubt_after_an_accepted_loss_outlives_an_owner_that_has_committed_nothing`, and the cases `devices/ids-after-nodes-are-skipped` and `devices/ids-after-all-disks-are-put-back`.

@@ -13,7 +13,7 @@ A restore puts every guest in doubt, and also the later guests of a session that
 
 ## What is left
 
-A session seems younger than the restore if the original's clock was ahead by more than its age. The IDs of a topic that it first used after the point are then not released.
+At level 1, a session seems younger than the restore if the original's clock was ahead by more than its age. Level 2 [needs no clock](../packet-ids.md).
 
 ## What no broker can mend
 

@@ -4,7 +4,6 @@ Independent tests and checks saw each of these once or twice, or found it by rea
 
 **Seen**
 
-- One publish at QoS 2 of about 7,000 was stored twice in each of two runs of hand-overs. It fits Paho's own fault.
 - A forced deletion of a namespace with one connected device answered 409 in 34 of 48 tries.
 - `ShardStuck` blames storage nodes when the cause is an object in the bucket.
 

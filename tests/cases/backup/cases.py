@@ -409,6 +409,44 @@ def device_subscribed_after_the_point(folder):
         return verdict(orders=(truck.orders, [b"old", b"new"]))
 
 
+def device_through_a_hand_over(folder):
+    """Trucks publish at QoS 2 without a pause, and take up each message where it was. Each must be stored once."""
+    bucket, is_over, counts = directory_bucket(folder), threading.Event(), {}
+
+    def drive_truck(name):
+        truck, number, step = StrictTruck(name), 0, "new"
+        while not (is_over.is_set() and step == "new"):
+            with contextlib.suppress(OSError, ValueError), truck.connection():
+                while not (is_over.is_set() and step == "new"):
+                    if step != "received":
+                        is_resend, step = step == "sent", "sent"
+                        truck.scan(b"%s %d" % (name, number), is_resend)
+                        step = "received"
+                    truck.release_scan()
+                    number, step = number + 1, "new"
+                    counts[name] = number
+            time.sleep(0.1)
+
+    old, new = (Site(folder, number, bucket, **{"mqtt-port": MQTT_PORT}) for number in (0, 1))
+    with old, new:
+        old.up()
+        trucks = [threading.Thread(target=drive_truck, args=(b"truck%d" % number,), daemon=True) for number in range(16)]
+        for truck in trucks:
+            truck.start()
+        require(wait_until(lambda: len(counts) == len(trucks), 60), "the trucks do not publish")
+        require(*old.command("cluster", "hand-over", "--yes", seconds=150))
+        old.destroy()
+        is_over.set()
+        new.restore("--promote")
+        for truck in trucks:
+            truck.join(120)
+        reader, stored = stock_client(new.url).create_reader("mqtt", pulsar.MessageId.earliest), []
+        while reader.has_message_available():
+            stored.append(reader.read_next(60_000).data())
+        sent = [b"%s %d" % (name, number) for name, count in counts.items() for number in range(count)]
+        return sorted(stored) == sorted(sent), f"{len(sent)} were sent, and {len(stored)} are stored, of which {len(set(stored))} differ"
+
+
 def stuck_hand_over_is_cancelled(folder):
     with Site(folder, 0, directory_bucket(folder)) as site:
         site.up()
@@ -464,6 +502,7 @@ CASES = beats.CASES | damage.CASES | policies.CASES | stores.CASES | by_name(
     rebuild_keeps_the_disks_copies,
     tables_and_sessions_come_back,
     device_subscribed_after_the_point,
+    device_through_a_hand_over,
     stuck_hand_over_is_cancelled,
     open_transaction_aborts_in_a_restore,
     open_transaction_outlives_a_hand_over,

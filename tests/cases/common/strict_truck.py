@@ -13,7 +13,8 @@ PUBLISH, PUBREC, PUBREL, PUBCOMP, SUBACK = 3, 5, 6, 7, 9
 class StrictTruck:
     """It takes a message under an ID that it holds for a repeat. Its packets are short."""
 
-    def __init__(self) -> None:
+    def __init__(self, name: bytes = b"truck") -> None:
+        self.name = name
         self.held: set[bytes] = set()
         self.orders: list[bytes] = []
 
@@ -22,7 +23,7 @@ class StrictTruck:
         """A call that has waited for a takeover may be closed unanswered, and is then made again."""
         while True:
             with socket.create_connection(("127.0.0.1", MQTT_PORT), PATIENCE) as self.link, self.link.makefile("rb") as self.stream:
-                self.send(0x10, b"\0\4MQTT\4\0\0\0\0\5truck")
+                self.send(0x10, b"\0\4MQTT\4\0\0\0\0" + bytes([len(self.name)]) + self.name)
                 if self.stream.read(4):
                     yield
                     return
@@ -57,9 +58,9 @@ class StrictTruck:
         send_order()
         self.serve_until(PUBLISH)
 
-    def scan(self, payload: bytes) -> None:
+    def scan(self, payload: bytes, is_resend: bool = False) -> None:
         """Publishes at QoS 2, always under the same ID."""
-        self.send(PUBLISH << 4 | 4, b"\0\5scans\0\7" + payload)
+        self.send(PUBLISH << 4 | is_resend << 3 | 4, b"\0\5scans\0\7" + payload)
         self.serve_until(PUBREC)
 
     def release_scan(self) -> None:

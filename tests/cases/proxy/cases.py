@@ -149,17 +149,34 @@ def unresolved_name(folder):
         return judge(stage, confined(stage, URL, ["Go"]), least=35)
 
 
-def cut_off_door(folder):
-    """The URL names each broker's door, and there is no proxy. One rack loses its links to the others, but not to the clients."""
+def behind_three_doors(folder, clients, fault):
+    """The URL names each broker's door, and there is no proxy."""
     with Stage(folder, "storage:journal_bytes=33554432", racks=3, meta=3, storage=3, brokers=3, doors=True) as stage:
         stage.up()
-        clients = [Traffic(stage, client).await_flow() for client in CLIENTS]
-        rack = [name for name in stage.names() if name.endswith("-1")]
+        clients = [Traffic(stage, client).await_flow() for client in clients]
         if not CONTROL:
-            stage.cut(rack, [name for name in stage.names() if name not in rack])
+            fault(stage)
         readings = [traffic.watch(40, least=5) for traffic in clients]
         figure = ", ".join(f"{it.client} stalled for {seen.seconds:.1f} s" for it, seen in zip(clients, readings))
         return all(seen.seconds < 30 for seen in readings), figure
+
+
+def cut_rack_off(stage):
+    """Clients still reach it."""
+    rack = [name for name in stage.names() if name.endswith("-1")]
+    stage.cut(rack, [name for name in stage.names() if name not in rack])
+
+
+def cut_off_door(folder):
+    return behind_three_doors(folder, ["Java", "Python"], cut_rack_off)
+
+
+def go_behind_a_cut_off_door(folder):
+    return behind_three_doors(folder, ["Go"], cut_rack_off)
+
+
+def go_behind_a_dead_door(folder):
+    return behind_three_doors(folder, ["Go"], lambda stage: stage.kill("broker-1"))
 
 
 def one_host(folder):
@@ -228,5 +245,5 @@ def forwarded_standalone(folder):
 
 CASES = by_name(
     silent_broker, frozen_broker, stopped_broker, frozen_broker_after_a_reload, without_etcd, unresolved_name, one_host, flooded_port,
-    flooded_http_port, forwarded_standalone, cut_off_door, *names.CASES,
+    flooded_http_port, forwarded_standalone, cut_off_door, go_behind_a_cut_off_door, go_behind_a_dead_door, *names.CASES,
 )

@@ -5,7 +5,6 @@ use std::collections::{BTreeSet, VecDeque};
 use lane::traffic::{Limits, Pacing, Traffic};
 use lane::turn::{Closing, Driver};
 use lane::{ClientId, LaneConfig, LinkId, Peers, Server, Tuning};
-use ledger::Standing;
 use ledger::Time;
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{ReadId, Reply, Request};
@@ -14,9 +13,11 @@ use ledger::{
     BrokerRecord, ClusterSettings, Incarnation, LedgerId, Now, Owner, Payload, Replication, Revision,
     StorageRecord, StorageState,
 };
+use ledger::{Level, Standing};
 use message::Body;
 use metadata_core::MemoryStore;
-use metadata_core::{at_once, roll_call};
+use metadata_core::kv::{Op, Txn};
+use metadata_core::{at_once, key, roll_call};
 use mqtt::Mqtt;
 use pulsar::{Clients, Input, Pulsar};
 use pulsar_wire::{Command, Connect, Frame};
@@ -75,11 +76,20 @@ impl Rig {
     }
 
     pub fn with_shards(tuning: Tuning, shards: u32) -> Self {
+        Self::at_level(tuning, shards, Level::NEWEST)
+    }
+
+    pub fn at_first_level(tuning: Tuning) -> Self {
+        Self::at_level(tuning, 1, Level::ONE)
+    }
+
+    fn at_level(tuning: Tuning, shards: u32, level: Level) -> Self {
         let replication = Replication::new(1, 1, 1).expect("the quorums are in order");
         let settings = ClusterSettings { id: CLUSTER, shards, replication };
         let me = Owner { name: BROKER.into(), incarnation: Incarnation(0) };
         let config = LaneConfig { me, lane: 0, settings, tuning, seed: 0, secret: [0; 32] };
-        let (meta, mut storage, now) = (MemoryStore::new(settings), Storage::welcoming(), Now::default());
+        let (meta, mut storage, now) =
+            (MemoryStore::at_level(settings, level), Storage::welcoming(), Now::default());
         let roll = Roll { newest: Some(Vec::new()), ..at_once(roll_call::read(&meta)) };
         let call = roll.call.clone();
         storage.node.maintain(MaintenanceId(0), Maintenance::Note(roll.into()));
@@ -100,6 +110,30 @@ impl Rig {
         let mut rig = Self { server, meta, port, now, config, storage, watched, state_reads };
         rig.restart_broker();
         rig
+    }
+
+    /// Raises the cluster's level, as `cluster finalize` does.
+    pub fn finalize(&mut self) {
+        self.meta.apply(Txn::of([Op::put(key::LEVEL.into(), &Level::NEWEST)]));
+        self.settle(None);
+    }
+
+    /// Everything starts again under a new roll call. With `skips`, generations' numbers skip ahead, as after a restore.
+    pub fn start_cold(&mut self, skips: bool) {
+        let mut roll = at_once(roll_call::read(&self.meta));
+        roll.call.id = roll.call.id.next(1);
+        if skips {
+            roll.call.first_free_number = roll.call.first_free_number.after_restore();
+        }
+        let mut record = roll.nodes[NAME].clone();
+        record.standing.signed = roll.call.id;
+        self.meta.apply(Txn::of([
+            Op::put(key::ROLL_CALL.into(), &roll.call),
+            Op::put(key::storage(NAME), &record),
+        ]));
+        self.storage.node.maintain(MaintenanceId(0), Maintenance::Note(roll.into()));
+        self.restart_broker();
+        (0..40).for_each(|_| self.tick(None));
     }
 
     /// The new process takes the shard over at its first tick.

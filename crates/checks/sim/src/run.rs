@@ -182,12 +182,12 @@ impl Run {
             // A restore point is safe only from clocks that are wrong by a small part of this.
             archive.keep = Duration::from_secs(1 << 30);
         }
-        let fleet = (self.has_devices || self.bug.is_some_and(Bug::needs_devices))
-            .then(|| Fleet::draw(&mut scenario, Dice::new(!self.seed.rotate_left(16))));
         let is_upgraded = self.is_upgraded || self.bug.is_some_and(Bug::needs_upgrade);
         if is_upgraded {
             scenario.level = formats::Level::ONE;
         }
+        let fleet = (self.has_devices || self.bug.is_some_and(Bug::needs_devices))
+            .then(|| Fleet::draw(&mut scenario, Dice::new(!self.seed.rotate_left(16))));
         let mut world = World::new(scenario, &mut dice, self.traced);
         world.env.checker.bucket = bucket.as_ref().map(|bucket| bucket.objects.clone()).unwrap_or_default();
         world.env.bucket = bucket;

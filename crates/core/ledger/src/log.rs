@@ -8,7 +8,7 @@ pub use crate::id::Ticket;
 
 use crate::meta::Cause;
 use crate::protocol::{Class, MoreEntries, ReadId, Span};
-use crate::{ClosedGeneration, Entry, GenerationId, LedgerId, Payload, Position};
+use crate::{ClosedGeneration, Entry, GenerationId, LedgerId, Payload, Position, RollCallId};
 
 /// What the topics ask of storage. Every call returns at once, and the results come later as [`LogEvent`]s.
 pub trait Log {
@@ -48,6 +48,11 @@ pub trait Log {
     /// Whether the state ledger should leave the closed generations, for the sake of the [archive](crate::archive).
     fn is_archive_held_up(&self) -> bool {
         false
+    }
+
+    /// The roll call under which this owner has taken the shard over.
+    fn roll_call(&self) -> RollCallId {
+        RollCallId::NONE
     }
 
     /// Whether this owner's takeover has given up the end of the shard's history, with an operator's consent.

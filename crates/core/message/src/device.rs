@@ -24,7 +24,27 @@ pub struct DeviceStamp {
     pub is_retained: bool,
 }
 
+/// The property that holds a device's Message Expiry Interval.
+pub const EXPIRY_SECONDS: &str = "mqtt-expiry-seconds";
+
 impl Body {
+    /// A digest of all that a device's resend repeats: its name, its properties and its payload. The expiry is left out, since
+    /// a bridge lowers it. Topics save these digests, so the rule must never change.
+    pub fn content_digest(&self) -> u64 {
+        let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+        let mut add = |part: &[u8]| {
+            digest.update(&(part.len() as u64).to_le_bytes());
+            digest.update(part);
+        };
+        add(self.metadata().ok().and_then(|metadata| metadata.partition_key).unwrap_or_default());
+        for property in self.properties().iter().filter(|property| property.key != EXPIRY_SECONDS) {
+            add(property.key.as_bytes());
+            add(property.value.as_bytes());
+        }
+        add(self.payload().unwrap_or_default());
+        digest.finalize()
+    }
+
     /// Lays out a message with properties, as a producer does.
     pub fn compose_with<'a>(
         metadata: &Metadata<'_>,
@@ -127,6 +147,20 @@ fn put_properties<'a>(properties: impl IntoIterator<Item = (&'a str, &'a str)>, 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_digest_covers_what_a_resend_repeats_and_never_changes() {
+        let digest = |name: &[u8], publish_time, property, payload: &[u8]| {
+            let metadata = Metadata { partition_key: Some(name), publish_time, ..Metadata::default() };
+            Body::compose_with(&metadata, [("trip", "7"), property], payload).content_digest()
+        };
+        let first = digest(b"scans", 1, (EXPIRY_SECONDS, "60"), b"berth 4");
+        assert_eq!(first, 16_945_094_112_574_818_132);
+        assert_eq!(digest(b"scans", 2, (EXPIRY_SECONDS, "59"), b"berth 4"), first);
+        assert_ne!(digest(b"scan", 1, (EXPIRY_SECONDS, "60"), b"sberth 4"), first);
+        assert_ne!(digest(b"scans", 1, ("leg", "60"), b"berth 4"), first);
+        assert_ne!(digest(b"scans", 1, (EXPIRY_SECONDS, "60"), b"berth 5"), first);
+    }
 
     #[test]
     fn a_stamp_is_read_back_and_can_be_removed() {

@@ -21,7 +21,7 @@ mod unpacking;
 
 pub use body::{Body, KeyValue};
 pub use claims::FalseClaim;
-pub use device::DeviceStamp;
+pub use device::{DeviceStamp, EXPIRY_SECONDS};
 pub use fields::Malformed;
 pub use key_hash::{KEY_SLOTS, key_hash, key_slot};
 pub use metadata::{

@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use ledger::WallTime;
-use message::{Body, KeyValue, Metadata};
+use message::{Body, EXPIRY_SECONDS, KeyValue, Metadata};
 use mqtt_proto::v5::{Publish, PublishProperties, UserProperty};
 
 use crate::names::is_plain;
@@ -16,7 +16,6 @@ const CONTENT_TYPE: &str = "mqtt-content-type";
 const RESPONSE_TOPIC: &str = "mqtt-response-topic";
 /// It is written in Base64.
 const CORRELATION_DATA: &str = "mqtt-correlation-data";
-const EXPIRY_SECONDS: &str = "mqtt-expiry-seconds";
 const IS_TEXT: &str = "mqtt-is-text";
 
 /// The bytes of the entry for a message of the session with this name.

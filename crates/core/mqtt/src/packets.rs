@@ -15,6 +15,7 @@ const HEAD_BYTES_MAX: usize = 128 << 10;
 const PUBLISH: u8 = 3;
 const PUBCOMP: u8 = 7;
 const DISCONNECT: u8 = 14;
+const SUBSCRIPTION_IDENTIFIER: u8 = 0x0B;
 
 /// One packet that has yet to be decoded, since that depends on its connection's version.
 #[derive(Clone, Debug)]
@@ -143,20 +144,41 @@ impl Version {
         }
     }
 
-    /// All that comes before a payload of this size. The packet itself must have none.
-    pub fn encode_head(self, publish: v5::Publish, payload_bytes: usize) -> Option<Vec<u8>> {
+    /// All that comes before a payload of this size. The packet itself must have none. The codec has room for one subscription
+    /// identifier, so the others are given as `tags`.
+    pub fn encode_head(self, publish: v5::Publish, tags: &[u32], payload_bytes: usize) -> Option<Vec<u8>> {
+        let name_and_id = 2 + publish.topic_name.len() + if publish.qos_pid.pid().is_some() { 2 } else { 0 };
         let packet = self.encode(publish.into())?;
         let (&first, rest) = packet.as_ref().split_first()?;
-        let (length, rest) = split_length(rest)?;
-        let (mut head, mut length) = (vec![first], length + payload_bytes);
-        while length >= 0x80 {
-            head.push(length as u8 | 0x80);
-            length >>= 7;
+        let (front, rest) = split_length(rest)?.1.split_at_checked(name_and_id)?;
+        let mut body = front.to_vec();
+        if self == Self::V5 {
+            let mut properties = split_length(rest)?.1.to_vec();
+            for &tag in tags {
+                properties.push(SUBSCRIPTION_IDENTIFIER);
+                put_length(tag as usize, &mut properties)?;
+            }
+            put_length(properties.len(), &mut body)?;
+            body.extend(properties);
         }
-        head.push(length as u8);
-        // A length has four bytes at most.
-        (head.len() <= 5).then(|| [&head, rest].concat())
+        let mut head = vec![first];
+        put_length(body.len() + payload_bytes, &mut head)?;
+        head.extend(body);
+        Some(head)
     }
+}
+
+/// The reverse of [`split_length`]. `None` if the number needs more than four bytes.
+fn put_length(mut length: usize, out: &mut Vec<u8>) -> Option<()> {
+    if length >= 1 << 28 {
+        return None;
+    }
+    while length >= 0x80 {
+        out.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    out.push(length as u8);
+    Some(())
 }
 
 /// The codec's release 0.4 writes a refusal as 3, where the standard has 0x80.

@@ -469,6 +469,9 @@ pub enum Bug {
     /// A takeover does not hold the packet IDs of the entries beyond the checkpoint.
     #[strum(props(needs = "devices"))]
     ReplayForgetsHeldIds,
+    /// Any message under a packet ID that an earlier connection has left is taken for a resend.
+    #[strum(props(needs = "devices"))]
+    HeldIdProvesResend,
     /// A connection that replaces another cancels that one's will.
     #[strum(props(needs = "devices"))]
     TakeoverCancelsWill,

@@ -59,6 +59,8 @@ pub struct Shard {
     pub load: Load,
     /// Its busiest topics, as of the last look.
     pub busiest: Vec<records::TopicName>,
+    /// What it was when this owner began to serve.
+    pub history: crate::api::devices::History,
     /// Whether another broker is about to take it, by a planned move.
     pub is_moving: bool,
     /// A copy of [`Table::limits_seen`], once a flush has looked. It spares the next the way to the first topic.
@@ -109,6 +111,7 @@ impl Shard {
             load: Load::default(),
             busiest: Vec::new(),
             changes: Changes::default(),
+            history: Default::default(),
             is_moving: false,
             limits_noted: None,
             sorting_at_takeover: BTreeSet::new(),

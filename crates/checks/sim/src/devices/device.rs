@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledger::Time;
+use ledger::{Level, Time};
 use mqtt_proto::v5::{self, Packet as Mqtt};
 use mqtt_proto::{Pid, QoS, QosPid};
 
@@ -41,6 +41,8 @@ pub struct Device {
     brokers: (usize, u16),
     /// The chance that it drops its connection at a tick.
     fickleness: f64,
+    /// Whether it acts as after a rollback, in whose lost history it has released its messages. Level 1 cannot tell that.
+    outlives_rollbacks: bool,
     connection: Option<Connection>,
     connections: usize,
     has_session: bool,
@@ -75,6 +77,7 @@ impl Device {
             number,
             role,
             fickleness: dice.pick(&[0.002, 0.01, 0.04]),
+            outlives_rollbacks: scenario.level >= Level::TWO && number == 1,
             dice,
             brokers: (scenario.brokers, scenario.lanes_max),
             connection: None,
@@ -259,6 +262,9 @@ impl Device {
         self.has_session = self.role != Role::Visitor;
         self.connection.as_mut().expect("it has just been answered").is_open = true;
         audit.on_connack(self.number, self.connections);
+        if self.outlives_rollbacks {
+            self.unfinished.retain(|sent| !sent.is_received);
+        }
         for sent in &self.unfinished {
             self.send(env, sent.packet(true));
         }

@@ -39,6 +39,8 @@ pub struct ShardLog {
     is_uploading: bool,
     /// No cut names this generation or a later one. An earlier owner's may name any that it had.
     uncut_from: GenerationId,
+    /// See [`Log::roll_call`].
+    roll_call: RollCallId,
     /// See [`Log::follows_loss`].
     pub(super) follows_loss: bool,
     /// Why the topics have stopped, if they have, and the request for an operator's consent.
@@ -78,6 +80,7 @@ impl ShardLog {
             merger: Merger::new(env),
             archiver,
             is_uploading: false,
+            roll_call,
             follows_loss: false,
             impasse: None,
             resumes_at: None,
@@ -534,6 +537,10 @@ impl Log for ShardLog {
 
     fn is_merge_held_up(&self) -> bool {
         self.archiver.is_none() && self.merger.policy.is_held_up(&self.closed)
+    }
+
+    fn roll_call(&self) -> RollCallId {
+        self.roll_call
     }
 
     fn follows_loss(&self) -> bool {

@@ -14,7 +14,7 @@ use smol_str::SmolStr;
 use topics::DropReason;
 use topics::devices::{Answer, Offer, Parcel, Place};
 
-use super::link::Stage;
+use super::link::{Ahead, Stage};
 use super::links::Links;
 use super::socket::Cx;
 use crate::entries::contents_of;
@@ -31,6 +31,8 @@ const IDS_PER_ENTRY: u64 = 251;
 const ALIASES_MAX: usize = 8;
 /// A packet is never larger than its entry and its name by more than this.
 const HEAD_BYTES: usize = 32;
+/// The most that a further subscription identifier adds.
+const TAG_BYTES: usize = 5;
 /// Less memory than this is not worth a word to the topic.
 const FREED_BYTES_MIN: usize = 16 << 10;
 
@@ -39,8 +41,8 @@ pub struct Deliveries {
     pub receive_max: usize,
     pub aliases_max: usize,
     aliases: Vec<SmolStr>,
-    /// Each with the index of its link, and its slices. The topics bound them, and pay for them.
-    unsent: VecDeque<(usize, Offer, Vec<Bytes>)>,
+    /// Each with the index of its link, and what came ahead of it. The topics bound them, and pay for them.
+    unsent: VecDeque<(usize, Offer, Ahead)>,
     leaving: Option<Box<Leaving>>,
     in_flight: BTreeMap<u16, (usize, Step)>,
 }
@@ -143,12 +145,17 @@ impl Deliveries {
         match parcel {
             Parcel::Slice(slice) => {
                 if let Some(run) = links.all[index].run() {
-                    run.slices.push(slice);
+                    run.ahead.slices.push(slice);
+                }
+            }
+            Parcel::Tags(tags) => {
+                if let Some(run) = links.all[index].run() {
+                    run.ahead.tags = tags;
                 }
             }
             Parcel::Offer(offer) => {
-                let slices =
-                    links.all[index].run().map(|run| std::mem::take(&mut run.slices)).unwrap_or_default();
+                let ahead =
+                    links.all[index].run().map(|run| std::mem::take(&mut run.ahead)).unwrap_or_default();
                 let id = packet_id(index, &offer, links);
                 let known = id.and_then(|id| self.in_flight.get(&id.value()));
                 match known.filter(|(link, _)| *link == index).map(|&(_, step)| step) {
@@ -156,9 +163,9 @@ impl Deliveries {
                     Some(Step::Received(place, _)) if place == offer.place => {
                         answer(index, Answer::Taken(place), links)
                     }
-                    _ => return self.unsent.push_back((index, offer, slices)),
+                    _ => return self.unsent.push_back((index, offer, ahead)),
                 }
-                free(index, bytes_of(&offer, &slices), links);
+                free(index, bytes_of(&offer, &ahead.slices), links);
             }
             Parcel::ReleaseAllBut(spared) => {
                 for number in (0..NUMBERS).filter(|number| !spared.contains(number)) {
@@ -220,9 +227,9 @@ impl Deliveries {
             if contents.1.message_expiry_interval == Some(0) && !cx.driver.is_clock_trusted() {
                 return;
             }
-            let (_, offer, slices) = self.unsent.pop_front().expect("it has just been seen");
-            let bytes = bytes_of(&offer, &slices);
-            match self.write(index, (&offer, slices), contents, pid, links, cx) {
+            let (_, offer, ahead) = self.unsent.pop_front().expect("it has just been seen");
+            let bytes = bytes_of(&offer, &ahead.slices);
+            match self.write(index, (&offer, ahead), contents, pid, links, cx) {
                 Ok(()) if offer.level > 0 => {
                     _ = self.in_flight.insert(pid.value(), (index, Step::Sent(offer.place)))
                 }
@@ -269,7 +276,7 @@ impl Deliveries {
     fn write(
         &mut self,
         index: usize,
-        (offer, slices): (&Offer, Vec<Bytes>),
+        (offer, Ahead { slices, tags }): (&Offer, Ahead),
         (payload, mut properties): (Bytes, PublishProperties),
         pid: Pid,
         links: &mut Links,
@@ -285,8 +292,8 @@ impl Deliveries {
             _ => QosPid::Level2(pid),
         };
         // An alias must not be what takes a packet over the device's limit.
-        let has_room =
-            bytes_of(offer, &slices) + offer.name.len() + HEAD_BYTES <= links.socket.packet_bytes_max;
+        let head_bytes = offer.name.len() + HEAD_BYTES + TAG_BYTES * tags.len();
+        let has_room = bytes_of(offer, &slices) + head_bytes <= links.socket.packet_bytes_max;
         let aliases_max = if has_room { self.aliases_max.min(ALIASES_MAX) } else { 0 };
         let known = self.aliases.iter().take(aliases_max).position(|name| *name == offer.name);
         let alias = known.or(Some(self.aliases.len()).filter(|&next| next < aliases_max));
@@ -298,10 +305,10 @@ impl Deliveries {
         // Only the end of a payload with slices has been looked at.
         properties.payload_is_utf8.take_if(|_| !slices.is_empty());
         let publish = Publish { dup, retain: offer.is_retained, qos_pid, topic_name, payload, properties };
-        let is_sent = if slices.is_empty() {
+        let is_sent = if slices.is_empty() && tags.is_empty() {
             links.socket.send(publish, cx.driver)
         } else {
-            links.socket.begin(publish, slices, cx.driver)
+            links.socket.send_in_parts(publish, &tags, slices, cx.driver)
         };
         if !is_sent {
             return Err(DropReason::Undeliverable);

@@ -132,8 +132,17 @@ impl Applicant {
         let (kept, levels) = (fixed.charge(CONNECTION_BYTES + name.len()), cx.lane.device_levels(namespace));
         let session = topics::devices::SessionName { namespace: namespace.into(), name };
         let is_kept = properties.session_expiry_interval > Some(0);
-        let me =
-            Identity { edge, author: session.name.clone(), session, birth: 0, epoch: 0, levels, is_kept };
+        let me = Identity {
+            edge,
+            author: session.name.clone(),
+            session,
+            birth: 0,
+            epoch: 0,
+            levels,
+            is_kept,
+            receive_max: properties.receive_max.unwrap_or(u16::MAX),
+            doubted_home: None,
+        };
         let links = Links { socket, me, pass: pass.map(Box::new), all: Vec::new(), kept };
         links.check_namespace(cx)?;
         let publishing = Publishing::new(message_bytes_max, elastic.charge(0));

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lane::Lane;
-use ledger::{Epoch, ShardId, Time};
+use ledger::{Epoch, Level, ShardId, Time};
 use records::TopicName;
 use smol_str::SmolStr;
 use topics::devices::{
-    Answer, Change, Edge, Filter, GuestAsk, HomeAsk, Publication, Sender, SessionName, TopicAsk,
+    Answer, Change, Edge, Filter, GuestAsk, History, HomeAsk, Publication, Sender, SessionName, TopicAsk,
 };
 
 use crate::letters::{to_home, to_topic};
@@ -28,6 +28,10 @@ pub struct Identity {
     pub author: SmolStr,
     /// Whether its session was to outlast it.
     pub is_kept: bool,
+    /// How many messages its device takes at a time.
+    pub receive_max: u16,
+    /// Its home's history, if that is not the one in which its session began.
+    pub doubted_home: Option<History>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,8 +115,16 @@ pub struct Run {
     pub stream: Stream<Answer>,
     /// The size of the entries that have left the edge, and that the topic still pays for.
     pub freed: usize,
-    /// What has come of the next offer's payload.
+    pub ahead: Ahead,
+}
+
+/// What comes ahead of an offer.
+#[derive(Default)]
+pub struct Ahead {
+    /// The start of a large payload.
     pub slices: Vec<Bytes>,
+    /// The tags beyond the offer's own.
+    pub tags: Vec<u32>,
 }
 
 impl Run {
@@ -243,7 +255,7 @@ impl Link {
             starting: Retry::default(),
             stream: Stream::default(),
             freed: 0,
-            slices: Vec::new(),
+            ahead: Ahead::default(),
         });
     }
 
@@ -320,7 +332,7 @@ impl Link {
                 let asks = [
                     self.next_publish(now),
                     self.next_release(now),
-                    self.next_call(me, now),
+                    self.next_call(me, lane.level(), now),
                     self.next_word(now),
                 ];
                 for ask in asks.into_iter().flatten() {
@@ -395,10 +407,14 @@ impl Link {
     }
 
     /// Asks for the run, and later shows that it is alive. Both need an answer, or a device could listen to nothing for ever.
-    fn next_call(&mut self, me: &Identity, now: Time) -> Option<GuestAsk> {
+    fn next_call(&mut self, me: &Identity, level: Level, now: Time) -> Option<GuestAsk> {
         let run = self.run()?;
         let is_due = run.speaks_at <= now && run.starting.is_due(now);
-        is_due.then_some(GuestAsk::Listen { run: run.number, levels: me.levels })
+        let (run, &Identity { levels, receive_max, doubted_home: home, .. }) = (run.number, me);
+        is_due.then_some(match level >= Level::TWO || home.is_some() {
+            true => GuestAsk::ListenWith { run, levels, receive_max, home },
+            false => GuestAsk::Listen { run, levels },
+        })
     }
 
     fn next_word(&mut self, now: Time) -> Option<GuestAsk> {

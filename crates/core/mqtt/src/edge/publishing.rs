@@ -5,13 +5,15 @@
 //! connection would find the ID held, and take a new message under it for a resend.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use budget::Charge;
+use ledger::WallTime;
 use mqtt_proto::v5::{self, DisconnectReasonCode as Code, Packet, Publish};
 use mqtt_proto::{Pid, QosPid, TopicName};
 use probe::Bug;
 use security::Right;
-use topics::devices::Publication;
+use topics::devices::{Proof, Publication};
 
 use super::links::Links;
 use super::socket::{Cx, Refusal, Socket};
@@ -31,7 +33,10 @@ pub struct Publishing {
     message_bytes_max: usize,
     /// In the order of the publishes.
     owed: VecDeque<Owed>,
-    held: BTreeMap<u16, Held>,
+    /// By packet ID and link. Two links have one ID only if a topic has missed its release.
+    held: BTreeMap<(u16, u8), Held>,
+    /// How many of those this connection has published.
+    own_held: usize,
     aliases: BTreeMap<u16, TopicName>,
     queued: Charge,
 }
@@ -47,8 +52,15 @@ struct Owed {
 struct Progress(u8, u64);
 
 struct Held {
-    stored: Progress,
+    /// How many of its link's messages are stored once it is. It is zero if an earlier connection has published it.
+    stored: u64,
+    /// Present only for an earlier connection's. This one knows what its device has released, but a topic may have forgotten.
+    proof: Option<Proof>,
     is_released: bool,
+}
+
+fn under(id: u16) -> RangeInclusive<(u16, u8)> {
+    (id, 0)..=(id, u8::MAX)
 }
 
 impl Publishing {
@@ -57,6 +69,7 @@ impl Publishing {
             message_bytes_max,
             owed: VecDeque::new(),
             held: BTreeMap::new(),
+            own_held: 0,
             aliases: BTreeMap::new(),
             queued,
         }
@@ -102,8 +115,11 @@ impl Publishing {
             return Err(Refusal::breach("only a server's PUBLISH has a subscription identifier"));
         }
         let id = publish.qos_pid;
-        let held =
-            if let QosPid::Level2(pid) = id { self.find_held(pid, links.socket.version)? } else { None };
+        let held = if let QosPid::Level2(pid) = id {
+            self.find_held(pid, &publish, links.socket.version)?
+        } else {
+            None
+        };
         let outcome = match held.map_or_else(|| self.queue(&publish, links, cx), Ok) {
             // Only an acknowledgement of version 5 can say no.
             Err(refusal)
@@ -138,22 +154,27 @@ impl Publishing {
         Ok(())
     }
 
-    /// When the message is stored that is held under this ID, if any is.
-    fn find_held(&self, pid: Pid, version: Version) -> Result<Option<Progress>, Refusal> {
-        match self.held.get(&pid.value()) {
-            Some(Held { is_released: true, .. }) => {
-                Err(Refusal::breach("a packet ID was used before its PUBCOMP"))
-            }
-            Some(held) => {
-                probe::reached("devices: a resend at level 2 is not stored");
-                Ok(Some(held.stored))
-            }
-            None if version == Version::V5 && self.held.len() >= RECEIVE_MAX.into() => Err(Refusal::new(
-                Code::ReceiveMaximumExceeded,
-                format!("release one of {RECEIVE_MAX} messages first"),
-            )),
-            None => Ok(None),
+    /// When the message is stored of which this is a resend, if it is one.
+    fn find_held(&self, pid: Pid, publish: &Publish, version: Version) -> Result<Option<Progress>, Refusal> {
+        let shows = |proof: Proof| {
+            let digest = body_of(entry_of(publish, "", WallTime(0))).content_digest();
+            (digest == proof.digest && (publish.dup || !proof.needs_mark))
+                || probe::planted(Bug::HeldIdProvesResend)
+        };
+        let mut all = self.held.range(under(pid.value()));
+        if all.clone().any(|(_, held)| held.is_released) {
+            return Err(Refusal::breach("a packet ID was used before its PUBCOMP"));
         }
+        if let Some((&(_, index), held)) = all.find(|(_, held)| held.proof.is_none_or(shows)) {
+            probe::reached("devices: a resend at level 2 is not stored");
+            return Ok(Some(Progress(index, held.stored)));
+        }
+        // Inherited IDs do not count, since the device may have released them in a history that is lost.
+        if version == Version::V5 && self.own_held >= RECEIVE_MAX.into() {
+            let reason = format!("release one of {RECEIVE_MAX} messages first");
+            return Err(Refusal::new(Code::ReceiveMaximumExceeded, reason));
+        }
+        Ok(None)
     }
 
     fn queue(&mut self, publish: &Publish, links: &mut Links, cx: &mut Cx) -> Result<Progress, Refusal> {
@@ -163,7 +184,9 @@ impl Publishing {
         let packet_id = publication.packet_id;
         let stored = Progress(index as u8, links.all[index].push(publication));
         if packet_id != 0 {
-            self.held.insert(packet_id, Held { stored, is_released: false });
+            self.held
+                .insert((packet_id, stored.0), Held { stored: stored.1, proof: None, is_released: false });
+            self.own_held += 1;
         }
         Ok(stored)
     }
@@ -194,36 +217,42 @@ impl Publishing {
     }
 
     /// Takes the IDs that an earlier connection has left at the link with this index.
-    pub fn inherit(&mut self, index: u8, held: Vec<u16>) {
-        self.held
-            .extend(held.into_iter().map(|id| (id, Held { stored: Progress(index, 0), is_released: false })));
+    pub fn inherit(&mut self, index: u8, held: Vec<(u16, Option<Proof>)>) {
+        self.held.extend(
+            held.into_iter().map(|(id, proof)| ((id, index), Held { stored: 0, proof, is_released: false })),
+        );
     }
 
     pub fn on_pubrel(&mut self, pid: Pid, links: &mut Links, cx: &mut Cx) -> Result<(), Refusal> {
-        let Some(held) = self.held.get_mut(&pid.value()) else {
-            links.socket.send(pubcomp(pid), cx.driver);
-            return Ok(());
-        };
-        let Progress(index, stored) = held.stored;
-        let link = &mut links.all[usize::from(index)];
-        if link.settled < stored && !probe::planted(Bug::EdgeAnswersAtOnce) {
-            return Err(Refusal::breach("a PUBREL came before its PUBREC"));
+        for (&(id, index), held) in self.held.range_mut(under(pid.value())) {
+            let link = &mut links.all[usize::from(index)];
+            if link.settled < held.stored && !probe::planted(Bug::EdgeAnswersAtOnce) {
+                return Err(Refusal::breach("a PUBREL came before its PUBREC"));
+            }
+            if !std::mem::replace(&mut held.is_released, true) {
+                link.release(id, held.stored);
+            }
         }
-        if !std::mem::replace(&mut held.is_released, true) {
-            link.release(pid.value(), stored);
-        }
+        self.complete_if_free(pid, links, cx);
         Ok(())
     }
 
     pub fn on_released(&mut self, index: u8, releases: Vec<(u16, u64)>, links: &mut Links, cx: &mut Cx) {
         for (id, stored) in releases {
-            let is_it = |held: &Held| held.is_released && (held.stored.0, held.stored.1) == (index, stored);
-            if let (true, Ok(pid)) = (self.held.get(&id).is_some_and(is_it), id.try_into()) {
-                self.held.remove(&id);
-                links.socket.send(pubcomp(pid), cx.driver);
+            let is_it = |held: &Held| held.is_released && held.stored == stored;
+            if let (true, Ok(pid)) = (self.held.get(&(id, index)).is_some_and(is_it), id.try_into()) {
+                self.held.remove(&(id, index));
+                self.own_held -= usize::from(stored > 0);
+                self.complete_if_free(pid, links, cx);
             }
         }
-        links.all[usize::from(index)].keep_releases(|id| self.held.contains_key(&id));
+        links.all[usize::from(index)].keep_releases(|id| self.held.contains_key(&(id, index)));
+    }
+
+    fn complete_if_free(&self, pid: Pid, links: &mut Links, cx: &mut Cx) {
+        if self.held.range(under(pid.value())).next().is_none() {
+            links.socket.send(pubcomp(pid), cx.driver);
+        }
     }
 
     /// Gives back the memory of a burst.

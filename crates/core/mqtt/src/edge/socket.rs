@@ -111,23 +111,27 @@ impl Socket {
         true
     }
 
-    /// The same for a message whose payload begins with the slices in `front`. It leaves by [`Self::write_on`].
-    pub fn begin(
+    /// The same for a message with further subscription identifiers, or whose payload begins with the slices in `front`. In
+    /// that case the rest leaves by [`Self::write_on`].
+    pub fn send_in_parts(
         &mut self,
         mut publish: v5::Publish,
+        tags: &[u32],
         mut front: Vec<Bytes>,
         driver: &mut dyn Devices,
     ) -> bool {
+        assert!(self.unwritten.is_none(), "no packet begins inside another");
         front.push(std::mem::take(&mut publish.payload));
         let bytes = front.iter().map(Bytes::len).sum();
-        let head = self.version.encode_head(publish, bytes);
+        let head = self.version.encode_head(publish, tags, bytes);
         let Some(head) = head.filter(|head| head.len() + bytes <= self.packet_bytes_max) else {
             return false;
         };
         driver.send_packet(self.client, &head);
-        let earlier =
-            self.unwritten.replace(Box::new(Unwritten { slices: front.into(), replies: Vec::new() }));
-        assert!(earlier.is_none(), "no packet begins inside another");
+        match &front[..] {
+            [payload] => driver.send_packet(self.client, payload),
+            _ => self.unwritten = Some(Box::new(Unwritten { slices: front.into(), replies: Vec::new() })),
+        }
         true
     }
 

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lane::{Lane, NoStore, Protocol};
-use ledger::{Epoch, Incarnation, ShardId, Time};
+use ledger::{Epoch, Incarnation, Level, ShardId, Time};
 use records::{HOMES, Sharding, TopicName};
 use smol_str::SmolStr;
 use topics::devices::{Edge, EdgeNews, HomeAsk, Objection, Sender, SessionName, Terms, TopicAsk, TopicNews};
@@ -375,11 +375,15 @@ impl Visit<'_, '_> {
                 _ => begin_anew(&mut saved, epoch),
             }
         }
+        let is_new = saved.birth == epoch;
         let will_topic = saved.terms.will.as_ref().map(|will| will.topic.clone());
         let listed = will_topic.map(|topic| slot_of(&mut saved, topic)).transpose();
         if let Err(objection) = listed.and_then(|_| self.save_if_room(saved)) {
             self.store.post(to_edge(edge, EdgeNews::Refused(objection)));
             return true;
+        }
+        if is_new && self.store.level() >= Level::TWO {
+            self.store.change(DeviceRecord::Began(self.name.clone(), self.store.history()));
         }
         self.store.change(DeviceRecord::Clock(self.clock));
         self.store.change(DeviceRecord::Called(self.name.clone(), called_at));
@@ -396,13 +400,20 @@ impl Visit<'_, '_> {
     }
 
     fn welcome(&mut self, edge: Edge) {
+        let (history, level) = (self.store.history(), self.store.level());
         let Some(session) = self.store.session(self.name) else { return };
         let SavedSession { birth, epoch, ref topics, .. } = *session.saved();
         let filters_in = |topic| {
             session.filters.get(topic).filter(|copy| copy.has_had_any()).map(|copy| copy.filters.clone())
         };
         let topics = topics.iter().map(|topic| (topic.clone(), filters_in(topic))).collect();
-        self.store.post_when_durable(to_edge(edge, EdgeNews::Connected { birth, epoch, topics }));
+        let is_in_doubt =
+            birth < epoch && session.began.map_or(level >= Level::TWO, |began| began != history);
+        let news = match is_in_doubt {
+            true => EdgeNews::ConnectedInDoubt { birth, epoch, topics, history },
+            false => EdgeNews::Connected { birth, epoch, topics },
+        };
+        self.store.post_when_durable(to_edge(edge, news));
     }
 
     fn stay(&mut self, edge: Edge) {

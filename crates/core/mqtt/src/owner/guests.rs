@@ -14,7 +14,7 @@ use topics::devices::{Beginning, Change, Filter, Objection, Place, Source, Topic
 use topics::stored::{DeviceRecord, GuestRecord, Handing};
 use topics::{DeviceStore, Guest, Refusal};
 
-use super::returns;
+use super::{restores_at_level_1, returns};
 use crate::entries::body_of;
 use crate::names::{is_shared, matches, stem_of};
 
@@ -68,9 +68,10 @@ impl Host<'_> {
                 Err(refusal) => return Err(TopicNews::Refused(Objection::OverLimit(refusal.to_string()))),
             },
         };
-        returns::forget_restored_ids(guest, store);
+        restores_at_level_1::forget_restored_ids(guest, store);
         store.change(DeviceRecord::Joined { guest, name, birth, epoch });
-        returns::note_restore(guest, store);
+        restores_at_level_1::note_restore(guest, store);
+        returns::compare_history(guest, known.is_none(), store);
         Ok(guest)
     }
 
@@ -136,7 +137,8 @@ impl Host<'_> {
         }
         let serial = guest.changes;
         if is_forgotten {
-            returns::note_deletion(number, store);
+            // What the session had here went with a deleted topic, and so did the IDs of its deliveries.
+            returns::note_lost_ids(number, store);
         }
         // If a subscription finds no room, the others are still made. The edge tries again later.
         for added in lost.into_values().rev() {

@@ -6,6 +6,7 @@ mod guests;
 mod inlets;
 mod outlet;
 mod outlets;
+mod restores_at_level_1;
 mod returns;
 mod scouts;
 mod tap;
@@ -22,6 +23,7 @@ pub use self::client::Inbox;
 use self::client::{Client, Heard};
 use self::guests::{Host, subscription_of};
 use self::inlets::{Batch, Inlets};
+use self::outlet::Listening;
 use self::outlets::Outlets;
 use self::scouts::Scouts;
 use crate::letters::Asker;
@@ -205,11 +207,17 @@ impl Owner {
                 let filters = filters.filter(|filter| {
                     asker.is_home() || store.has_subscription(subscription_of(&guest.name, filter))
                 });
-                let news = TopicNews::Joined {
-                    guest: number,
-                    held: guest.held.keys().copied().collect(),
-                    filters: filters.cloned().collect(),
-                    must_listen: guest.must_listen(),
+                let (filters, must_listen) = (filters.cloned().collect(), guest.must_listen());
+                let news = if asker.is_home() || guest.held.values().all(|held| held.proof.is_none()) {
+                    TopicNews::Joined {
+                        guest: number,
+                        held: guest.held.keys().copied().collect(),
+                        filters,
+                        must_listen,
+                    }
+                } else {
+                    let held = guest.held.iter().map(|(&id, held)| (id, held.proof)).collect();
+                    TopicNews::JoinedWithProofs { guest: number, held, filters, must_listen }
                 };
                 lane.post(asker.answer(topic, news));
             }
@@ -220,7 +228,7 @@ impl Owner {
             }
             GuestAsk::Release(releases) => {
                 let is_held =
-                    |(id, stored): &&(u16, u64)| guest.held.get(id).is_some_and(|since| since <= stored);
+                    |(id, stored): &&(u16, u64)| guest.held.get(id).is_some_and(|held| held.since <= *stored);
                 for id in releases.iter().filter(is_held).map(|&(id, _)| id).collect::<Vec<_>>() {
                     store.change_guest(number, GuestRecord::Released(id));
                 }
@@ -239,9 +247,16 @@ impl Owner {
                 let copy = change.added.iter().map(|(filter, _)| filter.clone()).collect();
                 self.change(host, (asker, number), (Some(copy), change), lane, out);
             }
-            GuestAsk::Listen { run, levels } => {
-                self.outlets.listen((topic.clone(), asker), (number, epoch), (run, levels), lane, out);
-                self.outlets.fit_taps(number, &mut self.client, lane, out);
+            GuestAsk::Listen { run, levels } => self.listen(
+                host,
+                (asker, number, epoch),
+                Listening { run, levels, receive_max: u16::MAX },
+                lane,
+                out,
+            ),
+            GuestAsk::ListenWith { run, levels, receive_max, home } => {
+                home.into_iter().for_each(|home| returns::compare_home(number, home, store));
+                self.listen(host, (asker, number, epoch), Listening { run, levels, receive_max }, lane, out)
             }
             GuestAsk::Answers(key, segment) => {
                 if !self.outlets.on_answers((number, key), segment, lane, out) {
@@ -251,6 +266,20 @@ impl Owner {
             GuestAsk::Saved(key, save) => self.outlets.on_saved((number, key), save, lane, out),
             GuestAsk::Leave => self.outlets.end(number, lane, out),
         }
+    }
+
+    fn listen(
+        &mut self,
+        host: Host,
+        (asker, number, epoch): (Asker, u64, u64),
+        listening: Listening,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
+        // A connection can outlive an accepted loss.
+        returns::compare_history(number, false, &mut host.store(lane));
+        self.outlets.listen((host.1.clone(), asker), (number, epoch), listening, lane, out);
+        self.outlets.fit_taps(number, &mut self.client, lane, out);
     }
 
     fn change(

@@ -12,7 +12,7 @@ use topics::devices::{Answer, Objection, Segment, TopicNews};
 
 use super::client::{self, Client, Heard};
 use super::guests::{Host, subscriptions_of};
-use super::outlet::{Broken, Outlet};
+use super::outlet::{Broken, Listening, Outlet};
 use super::tap::{Tap, WINDOW_MAX};
 use crate::letters::Asker;
 use crate::stream::SIGN_OF_LIFE;
@@ -56,13 +56,16 @@ impl Outlets {
         &mut self,
         (topic, asker): (TopicName, Asker),
         (guest, epoch): (u64, u64),
-        (run, levels): (u64, u8),
+        listening: Listening,
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) {
-        if self.wake(guest, lane, out).is_none_or(|outlet| (outlet.epoch, outlet.run) < (epoch, run)) {
+        if self
+            .wake(guest, lane, out)
+            .is_none_or(|outlet| (outlet.epoch, outlet.run) < (epoch, listening.run))
+        {
             self.end(guest, lane, out);
-            let outlet = Outlet::new(topic, asker, guest, (run, levels), lane);
+            let outlet = Outlet::new(topic, asker, guest, listening, lane);
             self.by_guest.insert(guest, (lane.epoch_of(outlet.shard), Box::new(outlet)));
         }
         if let Some(outlet) = self.wake(guest, lane, out) {

@@ -1,34 +1,45 @@
-//! What a topic remembers of a guest can be outdated by a restore. It must then confirm nothing by that.
+//! A packet ID proves nothing by itself. A shard's state can go back to an earlier one while its devices go on, and so they may
+//! have used again the IDs that it holds, and may hold others that it would give out.
+//!
+//! A held ID therefore comes with the digest of its message, and only an equal message is a resend. And whenever a guest's
+//! [`History`] has changed, its device must release all IDs that are not in use, before it is sent a new message.
 
-use topics::DeviceStore;
+use ledger::Level;
+use topics::devices::{History, Proof};
 use topics::stored::GuestRecord;
+use topics::{DeviceStore, Held};
 
-/// A device has gone on since a restore point, and may have released the IDs that its guest holds. Call this before the
-/// guest is given to the next connection.
-pub fn forget_restored_ids(number: u64, store: &mut DeviceStore) {
-    let restore = store.last_restore();
-    let Some(guest) = store.guest(number).filter(|guest| guest.restore.unwrap_or(0) < restore) else {
+/// A guest's device is heard. Notes whether it may have gone on in another history, unless the guest `is_new`.
+pub fn compare_history(number: u64, is_new: bool, store: &mut DeviceStore) {
+    let (history, Some(guest)) = (store.history(), store.guest(number)) else { return };
+    if guest.history == Some(history) || (guest.history.is_none() && store.level() < Level::TWO) {
         return;
+    }
+    // A cold start has most likely lost nothing, but a skip most likely has. A new message may then equal the held one.
+    let has_skipped = guest.history.is_some_and(|earlier| earlier.skips != history.skips);
+    let doubt = |(&id, held): (&u16, &Held)| match held.proof {
+        Some(proof) => Held { proof: Some(Proof { needs_mark: true, ..proof }), ..*held }.record(id),
+        None => GuestRecord::Released(id),
     };
-    // An earlier build noted no restore. But if its last connection came afterwards, what that has sent is in no doubt.
-    let has_returned = guest.restore.is_none() && !store.predates_restore(guest.epoch);
-    let outdated = guest.held.iter().filter(|&(_, &since)| !has_returned || since == 0);
-    for id in outdated.map(|(&id, _)| id).collect::<Vec<_>>() {
-        store.change_guest(number, GuestRecord::Released(id));
+    let doubts: Vec<_> = guest.held.iter().filter(|_| has_skipped).map(doubt).collect();
+    for record in doubts.into_iter().chain([GuestRecord::History(history)]) {
+        store.change_guest(number, record);
+    }
+    if !is_new {
+        probe::reached("devices: a guest returns to another history");
+        note_lost_ids(number, store);
     }
 }
 
-/// Notes that a guest has joined since the last restore, and whether that may have cut off deliveries to its device. Their
-/// filter, and the guest itself, may have been cut off too.
-pub fn note_restore(number: u64, store: &mut DeviceStore) {
-    let restore = store.last_restore();
-    let Some(guest) = store.guest(number).filter(|guest| guest.restore < Some(restore)) else { return };
-    let is_resumed = guest.birth < guest.epoch;
-    let has_lost_ids = guest.restore.is_some() || (is_resumed && store.predates_restore(guest.birth));
-    store.change_guest(number, GuestRecord::Restored(restore, has_lost_ids));
+/// The guest's session is in doubt at its `home`. This topic may have been given a forgotten one's packet IDs.
+pub fn compare_home(number: u64, home: History, store: &mut DeviceStore) {
+    if store.guest(number).is_some_and(|guest| guest.home_history != Some(home)) {
+        store.change_guest(number, GuestRecord::HomeHistory(home));
+        note_lost_ids(number, store);
+    }
 }
 
-/// What the session had here went with a deleted topic, and so did the IDs of its deliveries.
-pub fn note_deletion(number: u64, store: &mut DeviceStore) {
+/// The device may hold IDs of deliveries that the guest knows nothing of.
+pub fn note_lost_ids(number: u64, store: &mut DeviceStore) {
     store.change_guest(number, GuestRecord::Restored(store.last_restore(), true));
 }

@@ -256,9 +256,11 @@ impl Tap {
         lane.request_for_devices(self.consumer, Request::Ack(ack), out);
     }
 
-    /// Asks for more once half of its window is used up. While memory is short, that is one message.
-    pub fn grant(&mut self, has_room: bool, lane: &mut Lane, out: &mut impl Protocol) {
-        let window = if has_room { self.window as i64 } else { 1 };
+    /// Asks for more once half of its window is used up. While memory is short, that is one message. A share's member takes no
+    /// more than its device's `receive_max`, since another member could have the rest.
+    pub fn grant(&mut self, has_room: bool, receive_max: u16, lane: &mut Lane, out: &mut impl Protocol) {
+        let window_max = if self.source == Source::Own { self.window } else { receive_max.max(1).into() };
+        let window = if has_room { self.window.min(window_max) as i64 } else { 1 };
         if self.is_attached && self.granted <= window / 2 {
             let permits = window - std::mem::replace(&mut self.granted, window);
             lane.request_for_devices(self.consumer, Request::Flow(permits as u32), out);

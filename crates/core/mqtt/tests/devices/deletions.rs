@@ -17,7 +17,10 @@ pub fn topic() -> records::TopicName {
 }
 
 pub fn rig_with_an_absent_truck() -> Rig {
-    let mut rig = Rig::new(Tuning::default());
+    with_an_absent_truck(Rig::new(Tuning::default()))
+}
+
+pub fn with_an_absent_truck(mut rig: Rig) -> Rig {
     let truck = connected(&mut rig, "truck", 3600);
     exchange(&mut rig, truck, subscription("orders"));
     rig.input(Input::ClientClosed(truck));

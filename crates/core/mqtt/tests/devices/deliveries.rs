@@ -277,3 +277,52 @@ fn no_device_is_admitted_until_the_broker_has_the_time() {
     rig.input(pulsar::Input::Cluster(lane::Input::HasTime(true)));
     connected(&mut rig, "truck", 0);
 }
+
+/// The tests' codec takes only one identifier, so this reads the bytes.
+#[test]
+fn a_message_carries_the_identifier_of_each_filter_that_it_matches() {
+    for (mut rig, expected) in [
+        (Rig::new(Tuning::default()), &b"\x30\x0c\0\x03a/b\x05\x0b\x01\x0b\xac\x02\x07"[..]),
+        (Rig::at_first_level(Tuning::default()), b"\x30\x09\0\x03a/b\x02\x0b\x01\x07"),
+    ] {
+        let (truck, service) = (connected(&mut rig, "truck", 0), connected(&mut rig, "service", 0));
+        for (filter, tag) in [("a/+", 1), ("+/b", 300), ("+/c", 3)] {
+            let wish = (filter.try_into().unwrap(), v5::SubscriptionOptions::new(QoS::Level0));
+            let mut subscribe = v5::Subscribe::new(Pid::default(), vec![wish]);
+            subscribe.properties.subscription_id = tag.try_into().ok();
+            exchange(&mut rig, truck, encode(subscribe));
+        }
+        exchange(&mut rig, service, encode(message(1, "a/b", 1)));
+        let parts: Vec<_> =
+            rig.port.packets.drain(..).filter(|(to, _)| *to == truck).map(|(_, part)| part).collect();
+        assert_eq!(parts.concat(), expected);
+    }
+}
+
+#[test]
+fn a_share_s_member_that_is_stuck_holds_no_more_jobs_than_it_takes_at_a_time() {
+    let mut rig = Rig::new(Tuning::default());
+    let [stuck, idle] = ["stuck", "idle"].map(|name| {
+        let mut connect = v5::Connect::new(name.into(), 0);
+        connect.properties.receive_max = Some(1);
+        let worker = rig.open_device();
+        exchange(&mut rig, worker, [encode(connect), subscription("$share/g/jobs")].concat());
+        worker
+    });
+    let service = connected(&mut rig, "service", 0);
+    // Returns how many of so many new jobs these workers get done.
+    let mut work = |workers: &[ClientId], jobs: u16| {
+        exchange(&mut rig, service, (1..=jobs).flat_map(|id| encode(message(id, "jobs", 1))).collect());
+        let (mut acks, mut done) = (vec![Vec::new(); workers.len()], 0);
+        for _ in 0..=jobs {
+            for (&worker, acks) in workers.iter().zip(&mut acks) {
+                let jobs = ids(&exchange(&mut rig, worker, std::mem::take(acks)));
+                done += jobs.len();
+                acks.extend(jobs.into_iter().flat_map(|pid| encode(v5::Puback::new_success(pid))));
+            }
+        }
+        done
+    };
+    assert_eq!(work(&[stuck, idle], 20), 20);
+    assert_eq!(work(&[idle], 40), 39);
+}

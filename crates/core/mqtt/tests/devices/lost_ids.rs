@@ -7,7 +7,7 @@ use metadata_core::{at_once, impasse};
 use topics::stored::{DeviceRecord, GuestRecord};
 use topics::transactions::{SKEW_MILLIS_MAX, first_number_at};
 
-use super::deletions::{operate, rig_with_an_absent_truck, topic};
+use super::deletions::{operate, rig_with_an_absent_truck, topic, with_an_absent_truck};
 use super::*;
 
 fn restore_at(rig: &mut Rig, time: WallTime) {
@@ -17,7 +17,21 @@ fn restore_at(rig: &mut Rig, time: WallTime) {
 }
 
 fn restore(rig: &mut Rig) {
+    rig.start_cold(true);
     restore_at(rig, rig.now.wall);
+}
+
+/// Nothing shows whether the disks have been put back meanwhile.
+fn lose_power(rig: &mut Rig) {
+    rig.start_cold(false);
+}
+
+fn finalize(rig: &mut Rig) {
+    rig.finalize();
+}
+
+fn at_either_level() -> [Rig; 2] {
+    [Rig::at_first_level(Tuning::default()), Rig::new(Tuning::default())]
 }
 
 fn delete(rig: &mut Rig) {
@@ -45,8 +59,11 @@ fn expect_order_behind_its_release(rig: &mut Rig, (truck, first): (ClientId, Vec
 
 #[test]
 fn lost_ids_are_released_again_if_the_link_breaks_before_the_answer() {
-    for lose_ids in [restore, delete] {
-        let mut rig = rig_with_an_absent_truck();
+    let rigs =
+        [restore, delete].into_iter().flat_map(|lose_ids| at_either_level().map(|rig| (rig, lose_ids)));
+    let [first, second] = at_either_level();
+    for (rig, lose_ids) in rigs.chain([(first, finalize as fn(&mut Rig)), (second, lose_power)]) {
+        let mut rig = with_an_absent_truck(rig);
         lose_ids(&mut rig);
         resumed(&mut rig, "truck");
         send_order(&mut rig);
@@ -59,15 +76,20 @@ fn lost_ids_are_released_again_if_the_link_breaks_before_the_answer() {
 
 #[test]
 fn lost_ids_are_released_although_their_filter_or_their_topic_came_after_the_restore_point() {
-    for had_topic in [true, false] {
-        let mut rig = Rig::new(Tuning::default());
+    let rigs = at_either_level().map(|rig| (rig, restore as fn(&mut Rig)));
+    let more = at_either_level().map(|rig| (rig, restore as fn(&mut Rig)));
+    let cold = || (Rig::new(Tuning::default()), lose_power as fn(&mut Rig));
+    let with_topic = rigs.into_iter().chain([cold()]).map(|it| (it, true));
+    for ((mut rig, go_back), had_topic) in
+        with_topic.chain(more.into_iter().chain([cold()]).map(|it| (it, false)))
+    {
         rig.tick(None);
         let truck = connected(&mut rig, "truck", 3600);
         rig.input(Input::ClientClosed(truck));
         if !had_topic {
             delete(&mut rig);
         }
-        restore(&mut rig);
+        go_back(&mut rig);
         let (truck, _) = resumed(&mut rig, "truck");
         let mut first = exchange(&mut rig, truck, subscription("orders"));
         send_order(&mut rig);
@@ -165,7 +187,7 @@ fn make_guest_old(rig: &mut Rig) {
         epoch: guest.epoch,
     };
     let mut records = vec![GuestRecord::Filters(guest.changes, guest.filters.clone())];
-    records.extend(guest.held.iter().map(|(&id, &since)| GuestRecord::Held(id, since)));
+    records.extend(guest.held.iter().map(|(&id, held)| GuestRecord::Held(id, held.since)));
     records.extend(guest.handing.iter().map(|(&id, &step)| GuestRecord::Handing(id, Some(step))));
     store.change(DeviceRecord::Left(number));
     store.change(joined);
@@ -175,11 +197,10 @@ fn make_guest_old(rig: &mut Rig) {
 }
 
 /// An order and a scan are under way at a fault, which is told a time before their connection. Each must count once.
-fn interrupt_both_ways(fault: impl Fn(&mut Rig, WallTime)) {
-    let mut rig = rig_with_an_absent_truck();
+fn interrupt_both_ways(rig: Rig, fault: impl Fn(&mut Rig, WallTime)) {
+    let mut rig = with_an_absent_truck(rig);
     let before = rig.now.wall;
-    let watcher = connected(&mut rig, "watcher", 0);
-    exchange(&mut rig, watcher, subscription("scans"));
+    watch_scans(&mut rig);
     send_order(&mut rig);
     let (truck, answers) = resumed(&mut rig, "truck");
     let [_, Packet::Publish(order)] = &answers[..] else { panic!("{answers:?}") };
@@ -193,21 +214,96 @@ fn interrupt_both_ways(fault: impl Fn(&mut Rig, WallTime)) {
     let then = exchange(&mut rig, truck, completions(&first));
     assert!(matches!(&then[..], [Packet::Publish(again)] if again.qos_pid == order.qos_pid));
     exchange(&mut rig, truck, at_level_2("scans", true));
-    assert_eq!(payloads(&exchange(&mut rig, watcher, Vec::new())).len(), 1, "the scan is stored twice");
+    assert_eq!(stored_scans(&mut rig), [1], "the scan is stored twice");
+}
+
+fn watch_scans(rig: &mut Rig) {
+    let watcher = connected(rig, "watcher", 3600);
+    let wish = ("scans/#".try_into().unwrap(), v5::SubscriptionOptions::new(QoS::Level1));
+    exchange(rig, watcher, encode(v5::Subscribe::new(Pid::default(), vec![wish])));
+    rig.input(Input::ClientClosed(watcher));
+}
+
+/// The size of each.
+fn stored_scans(rig: &mut Rig) -> Vec<usize> {
+    payloads(&resumed(rig, "watcher").1).iter().map(|scan| scan.len()).collect()
+}
+
+fn scan(name: &str, bytes: usize, dup: bool) -> Vec<u8> {
+    encode(v5::Publish { qos_pid: QosPid::Level2(Pid::default()), dup, ..message(1, name, bytes) })
+}
+
+/// The topic holds a scan of one byte, and after the fault the truck sends another `PUBLISH` under its ID.
+#[test]
+fn a_publish_under_a_held_id_is_a_resend_only_if_it_shows_that() {
+    for (fault, bytes, dup, expected) in [
+        (lose_power as fn(&mut Rig), 2, true, &[1, 2][..]),
+        (lose_power, 1, true, &[1]),
+        (lose_power, 1, false, &[1]),
+        (restore, 2, true, &[1, 2]),
+        (restore, 1, true, &[1]),
+        (restore, 1, false, &[1, 1]),
+    ] {
+        let mut rig = Rig::new(Tuning::default());
+        watch_scans(&mut rig);
+        let truck = connected(&mut rig, "truck", 3600);
+        exchange(&mut rig, truck, scan("scans", 1, false));
+        fault(&mut rig);
+        // The doubt must outlast a connection that says nothing, and an owner.
+        resumed(&mut rig, "truck");
+        rig.restart_broker();
+        (0..40).for_each(|_| rig.tick(None));
+        for dup in [dup, true] {
+            let (truck, _) = resumed(&mut rig, "truck");
+            assert!(matches!(exchange(&mut rig, truck, scan("scans", bytes, dup))[..], [Packet::Pubrec(_)]));
+        }
+        assert_eq!(stored_scans(&mut rig), expected, "{bytes} {dup}");
+    }
+}
+
+#[test]
+fn a_release_frees_an_id_at_a_topic_that_has_missed_an_earlier_one() {
+    let mut rig = Rig::new(Tuning::default());
+    rig.meta
+        .set_policies(records::DEFAULT_NAMESPACE, records::Policies { mqtt_levels: 1, ..Default::default() });
+    rig.tick(None);
+    watch_scans(&mut rig);
+    for name in ["scans", "positions"] {
+        let (truck, _) = resumed(&mut rig, "truck");
+        exchange(&mut rig, truck, scan(name, 1, false));
+    }
+    let (truck, _) = resumed(&mut rig, "truck");
+    let answers = exchange(&mut rig, truck, encode(v5::Pubrel::new_success(Pid::default())));
+    assert!(matches!(answers[..], [Packet::Pubcomp(_)]));
+    let (truck, _) = resumed(&mut rig, "truck");
+    exchange(&mut rig, truck, scan("scans", 1, false));
+    assert_eq!(stored_scans(&mut rig), [1, 1]);
+}
+
+#[test]
+fn a_takeover_alone_calls_for_no_release() {
+    let mut rig = rig_with_an_absent_truck();
+    lose_power(&mut rig);
+    let (truck, first) = resumed(&mut rig, "truck");
+    exchange(&mut rig, truck, completions(&first));
+    rig.restart_broker();
+    (0..40).for_each(|_| rig.tick(None));
+    assert_eq!(resumed(&mut rig, "truck").1.len(), 1);
 }
 
 #[test]
 fn the_upgrade_of_a_restored_site_doubles_no_message_that_is_under_way() {
-    interrupt_both_ways(|rig, before| {
+    interrupt_both_ways(Rig::at_first_level(Tuning::default()), |rig, before| {
         make_guest_old(rig);
         restore_at(rig, before);
     });
 }
 
 #[test]
-#[should_panic(expected = "the scan is stored twice")]
-fn known_issue_a_device_s_message_that_is_under_way_at_a_restore_point_is_stored_once() {
-    interrupt_both_ways(|rig, _| restore(rig));
+fn a_message_that_is_under_way_at_a_restore_point_or_a_power_cut_counts_once() {
+    interrupt_both_ways(Rig::new(Tuning::default()), |rig, _| restore(rig));
+    interrupt_both_ways(Rig::new(Tuning::default()), |rig, _| lose_power(rig));
+    interrupt_both_ways(Rig::at_first_level(Tuning::default()), |rig, _| finalize(rig));
 }
 
 /// Like rumqttc, it forgets its IDs with each connection, and reads nothing behind a release that it does not expect.
@@ -232,10 +328,10 @@ fn known_issue_a_client_that_forgets_its_ids_gets_past_a_break_before_its_comple
 }
 
 /// The truck has released its scan in the history that an operator gives up, and then sends another under that ID.
-fn scan_after_an_accepted_loss(does_owner_die: bool) {
+fn scan_after_an_accepted_loss(rig: Rig, does_owner_die: bool) {
     let wait = |rig: &mut Rig| (0..40).for_each(|_| rig.tick(None));
     let shard = ShardId(0);
-    let mut rig = rig_with_an_absent_truck();
+    let mut rig = with_an_absent_truck(rig);
     let (truck, _) = resumed(&mut rig, "truck");
     exchange(&mut rig, truck, at_level_2("scans", false));
     let generation = GenerationId(rig.meta.shard(shard).unwrap().value.open_number().0 + 1);
@@ -261,11 +357,10 @@ fn scan_after_an_accepted_loss(does_owner_die: bool) {
 
 #[test]
 fn the_doubt_after_an_accepted_loss_outlives_an_owner_that_has_committed_it() {
-    scan_after_an_accepted_loss(false);
+    at_either_level().into_iter().for_each(|rig| scan_after_an_accepted_loss(rig, false));
 }
 
 #[test]
-#[should_panic(expected = "the new scan is lost")]
-fn known_issue_the_doubt_after_an_accepted_loss_outlives_an_owner_that_has_committed_nothing() {
-    scan_after_an_accepted_loss(true);
+fn the_doubt_after_an_accepted_loss_outlives_an_owner_that_has_committed_nothing() {
+    scan_after_an_accepted_loss(Rig::new(Tuning::default()), true);
 }

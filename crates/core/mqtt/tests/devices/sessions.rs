@@ -179,8 +179,8 @@ fn a_device_that_says_goodbye_without_waiting_can_subscribe_and_start_clean() {
 }
 
 #[test]
-fn packet_ids_from_before_a_restore_hide_no_message_in_either_direction() {
-    let mut rig = Rig::new(Tuning::default());
+fn at_the_first_level_packet_ids_from_before_a_restore_hide_no_message_in_either_direction() {
+    let mut rig = Rig::at_first_level(Tuning::default());
     let scan = || encode(v5::Publish { qos_pid: QosPid::Level2(Pid::default()), ..message(1, "scans", 1) });
     let truck = connected(&mut rig, "truck", 3600);
     exchange(&mut rig, truck, [subscription("orders"), scan()].concat());

@@ -5,7 +5,7 @@
 //! answer asks again, and no note does harm by coming late.
 
 use bytes::Bytes;
-use ledger::ShardId;
+use ledger::{RollCallId, ShardId};
 use records::TopicName;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -52,10 +52,14 @@ impl DeviceNote {
             Self::ToTopic(_, _, TopicAsk::As { ask: GuestAsk::PutBack(filters, change), .. }) => {
                 NAME * (filters.len() + change.added.len() + change.removed.len())
             }
-            Self::ToEdge(_, EdgeNews::Connected { topics, .. }) => {
-                topics.iter().map(|(_, filters)| NAME * (1 + filters.iter().flatten().count())).sum()
-            }
+            Self::ToEdge(
+                _,
+                EdgeNews::Connected { topics, .. } | EdgeNews::ConnectedInDoubt { topics, .. },
+            ) => topics.iter().map(|(_, filters)| NAME * (1 + filters.iter().flatten().count())).sum(),
             Self::ToEdge(_, EdgeNews::FromTopic(_, TopicNews::Joined { held, filters, .. })) => {
+                size_of_val(&held[..]) + NAME * filters.len()
+            }
+            Self::ToEdge(_, EdgeNews::FromTopic(_, TopicNews::JoinedWithProofs { held, filters, .. })) => {
                 size_of_val(&held[..]) + NAME * filters.len()
             }
             Self::ToEdge(_, EdgeNews::FromTopic(_, TopicNews::Parcels { segment, .. })) => {
@@ -65,6 +69,25 @@ impl DeviceNote {
         };
         size_of::<Self>() + lists
     }
+}
+
+/// A shard's state can have gone back to an earlier one only where this changes. Disks are put back only under a cold start,
+/// which begins a roll call. A restore and an accepted loss make the generations' numbers skip.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The roll call under which the shard was taken over.
+    pub roll_call: RollCallId,
+    /// How often its generations' numbers had skipped by then.
+    pub skips: u64,
+}
+
+/// What a `PUBLISH` under a held packet ID must show, to be taken for a resend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof {
+    /// The [digest](message::Body::content_digest) of the message that is held.
+    pub digest: u64,
+    /// Whether it must also be marked as a resend, since history has been given up. Some clients mark none.
+    pub needs_mark: bool,
 }
 
 /// Names a session.
@@ -177,6 +200,14 @@ pub enum EdgeNews {
     Staying,
     /// Its home has the change with this serial number too.
     Copied(TopicName, u64),
+    /// The same as `Connected`, for a session that began under another history than its home now has. The home may have
+    /// forgotten topics whose packet IDs the device holds.
+    ConnectedInDoubt {
+        birth: u64,
+        epoch: u64,
+        topics: Vec<(TopicName, Option<Vec<Filter>>)>,
+        history: History,
+    },
 }
 
 /// Why a connection cannot go on. A text is for a person.
@@ -229,6 +260,9 @@ pub enum GuestAsk {
     /// Puts back filters of its home's copy, and then makes the change. Those that the guest lacks went with a deleted topic,
     /// and so apply to all of this one. Even without any, it says that the session has had filters under this topic's name.
     PutBack(Vec<Filter>, Change),
+    /// The same as `Listen`, with how many messages its device takes at a time, and with its home's history if the session
+    /// [is in doubt](EdgeNews::ConnectedInDoubt).
+    ListenWith { run: u64, levels: u8, receive_max: u16, home: Option<History> },
 }
 
 /// Where a device's new subscription begins.
@@ -292,6 +326,8 @@ pub enum TopicNews {
     Parcels { run: u64, key: u64, segment: Segment<Parcel> },
     /// The run with this key is over.
     RunEnded(u64),
+    /// The same as `Joined`. A packet ID that level 1 has held has no proof.
+    JoinedWithProofs { guest: u64, held: Vec<(u16, Option<Proof>)>, filters: Vec<Filter>, must_listen: bool },
 }
 
 /// A stretch of what one side of a run has to say, and how much it has heard from the other.
@@ -338,6 +374,8 @@ pub enum Parcel {
     Slice(Bytes),
     /// Every number at level 2 is to be released, except these. No answer is passed back.
     ReleaseAllBut(Vec<u16>),
+    /// The tags of the other filters that the next offer matches.
+    Tags(Vec<u32>),
 }
 
 impl Parcel {
@@ -347,6 +385,7 @@ impl Parcel {
             Self::Offer(offer) => offer.name.len() + offer.entry.len(),
             Self::Release(_) | Self::ReleaseAllBut(_) => 0,
             Self::Slice(slice) => slice.len(),
+            Self::Tags(tags) => size_of_val(&tags[..]),
         }
     }
 }

@@ -5,18 +5,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledger::log::Log;
-use ledger::{LedgerId, Now};
+use ledger::{LedgerId, Level, Now};
 use message::Body;
 use probe::Bug;
 use rand::RngExt;
 use records::TopicName;
 
-use crate::api::devices::SessionName;
+use crate::api::devices::{History, Proof, SessionName};
 use crate::api::transactions::{Letter, time_of_restore};
 use crate::api::{DropReason, Events, MessageId, Refusal};
 use crate::entries::{Offset, metadata_of};
 use crate::log::Action;
-use crate::sessions::{Devices, Guest, Retained, Session};
+use crate::sessions::{Devices, Guest, Held, Retained, Session};
 use crate::shard::Shard;
 use crate::shared::{Budgets, Context, Demand, Shared};
 use crate::stored::{DeviceRecord, GuestRecord, Record};
@@ -90,8 +90,13 @@ impl<'a> DeviceStore<'a> {
     }
 
     /// The cluster's level, as far as this lane has heard.
-    pub fn level(&self) -> ledger::Level {
+    pub fn level(&self) -> Level {
         self.shared.level
+    }
+
+    /// The history of the topic's shard.
+    pub fn history(&self) -> History {
+        self.shard.history
     }
 
     /// A number that rises with each restore which may have cut anything off. It is zero before the first.
@@ -271,15 +276,17 @@ pub fn take_over(topic: &mut Topic, budgets: &mut Budgets) {
     }
 }
 
-/// Devices have gone on in the history that a takeover has given up. As after a restore, they may have released the IDs
-/// that their guests hold, and may hold others.
-pub fn doubt_ids_after_loss(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+/// Notes the history in which this owner serves. A guest that level 1 has saved has none to compare with that, so it is told
+/// here if this takeover has given anything up.
+pub fn note_history(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+    shard.history = History { roll_call: cx.log.roll_call(), skips: cx.log.open_generation().skips() };
     if !cx.log.follows_loss() {
         return;
     }
     for ledger in shard.table.ledgers() {
         let Some(devices) = &shard.table[ledger].devices else { continue };
-        let guests = devices.guest_numbers();
+        let mut guests = devices.guest_numbers();
+        guests.retain(|&number| devices.guest(number).is_some_and(|guest| guest.history.is_none()));
         let mut store = DeviceStore::new(shard, ledger, cx.shared, cx.now);
         for number in guests {
             let held: Vec<_> =
@@ -311,7 +318,12 @@ pub fn note_entry(
             store.change_guest(stamp.guest, GuestRecord::Stored(stored));
         }
         if stamp.packet_id != 0 && !(is_replayed && probe::planted(Bug::ReplayForgetsHeldIds)) {
-            store.change_guest(stamp.guest, GuestRecord::Held(stamp.packet_id, stored.unwrap_or(0)));
+            let proof = (store.level() >= Level::TWO)
+                .then(|| Proof { digest: body.content_digest(), needs_mark: false });
+            store.change_guest(
+                stamp.guest,
+                Held { since: stored.unwrap_or(0), proof }.record(stamp.packet_id),
+            );
         }
     }
     if stamp.is_retained {

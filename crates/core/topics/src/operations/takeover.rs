@@ -157,7 +157,7 @@ impl Phase {
                 Phase::Replaying(_) => {
                     *self = Phase::Ready;
                     open_names(shard, cx);
-                    devices::doubt_ids_after_loss(shard, cx);
+                    devices::note_history(shard, cx);
                     settle::take_over(shard, cx);
                     super::listed_feeds::restore(shard, cx);
                 }

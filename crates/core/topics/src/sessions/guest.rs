@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use smol_str::SmolStr;
 
-use crate::api::devices::Filter;
+use crate::api::devices::{Filter, History, Proof};
 use crate::stored::{GuestRecord, Handing};
 
 const GUEST_BYTES: usize = 320;
@@ -23,8 +23,8 @@ pub struct Guest {
     pub epoch: u64,
     /// How many of that connection's messages are stored.
     pub stored: u64,
-    /// The IDs of its messages at level 2 that it has not released, each with what `stored` became by that message.
-    pub held: BTreeMap<u16, u64>,
+    /// The IDs of its messages at level 2 that it has not released.
+    pub held: BTreeMap<u16, Held>,
     /// How often that connection has changed the filters.
     pub changes: u64,
     /// Each with the offset from which it applies.
@@ -45,8 +45,31 @@ pub struct Guest {
     pub restore: Option<u64>,
     /// The same.
     pub has_lost_ids: bool,
+    /// See [`GuestRecord::History`]. Level 1 notes none.
+    pub history: Option<History>,
+    /// See [`GuestRecord::HomeHistory`].
+    pub home_history: Option<History>,
     /// Whether it has not been heard since the last review.
     pub(super) is_quiet: bool,
+}
+
+/// A message at level 2 that its device has not released.
+#[derive(Clone, Copy, Debug)]
+pub struct Held {
+    /// What [`Guest::stored`] became by it, or zero if an earlier connection has sent it.
+    pub since: u64,
+    /// Level 1 saves none.
+    pub proof: Option<Proof>,
+}
+
+impl Held {
+    /// The record that holds it under this packet ID.
+    pub fn record(self, id: u16) -> GuestRecord {
+        match self.proof {
+            Some(proof) => GuestRecord::HeldWithProof(id, self.since, proof),
+            None => GuestRecord::Held(id, self.since),
+        }
+    }
 }
 
 impl Guest {
@@ -79,15 +102,20 @@ impl Guest {
         self.changes = 0;
         self.cuts.clear();
         self.is_quiet = false;
-        for since in self.held.values_mut() {
-            *since = 0;
+        for held in self.held.values_mut() {
+            held.since = 0;
         }
     }
 
     pub(super) fn apply(&mut self, record: GuestRecord) {
         match record {
             GuestRecord::Stored(count) => self.stored = count,
-            GuestRecord::Held(id, since) => _ = self.held.insert(id, since),
+            GuestRecord::Held(id, since) => _ = self.held.insert(id, Held { since, proof: None }),
+            GuestRecord::HeldWithProof(id, since, proof) => {
+                _ = self.held.insert(id, Held { since, proof: Some(proof) })
+            }
+            GuestRecord::History(history) => self.history = Some(history),
+            GuestRecord::HomeHistory(history) => self.home_history = Some(history),
             GuestRecord::Released(id) => _ = self.held.remove(&id),
             GuestRecord::Filters(changes, filters) => {
                 self.changes = changes;
@@ -123,11 +151,13 @@ impl Guest {
     pub(super) fn save(&self) -> impl Iterator<Item = GuestRecord> {
         let whole = [
             self.restore.map(|restore| GuestRecord::Restored(restore, self.has_lost_ids)),
+            self.history.map(GuestRecord::History),
+            self.home_history.map(GuestRecord::HomeHistory),
             (self.stored > 0).then_some(GuestRecord::Stored(self.stored)),
             self.has_subscribed.then(|| GuestRecord::Filters(self.changes, self.filters.clone())),
             (!self.owed.is_empty()).then(|| GuestRecord::Owed(self.owed.iter().copied().collect())),
         ];
-        let held = self.held.iter().map(|(&id, &since)| GuestRecord::Held(id, since));
+        let held = self.held.iter().map(|(&id, held)| held.record(id));
         let offered = self.handing.keys().filter(|number| self.handing[number] != Handing::Received);
         let handing = offered
             .chain(&self.received)

@@ -15,9 +15,9 @@ use ledger::Time;
 use records::TopicName;
 use smol_str::SmolStr;
 
-pub use self::guest::Guest;
+pub use self::guest::{Guest, Held};
 pub use self::retained::Retained;
-use crate::api::devices::{Filter, SessionName};
+use crate::api::devices::{Filter, History, SessionName};
 use crate::log::Confirmation;
 use crate::stored::{DeviceRecord, GuestRecord, SavedFilters, SavedSession};
 
@@ -59,6 +59,8 @@ pub struct Session {
     pub warrant: Option<SmolStr>,
     /// See [`DeviceRecord::Filters`].
     pub filters: BTreeMap<TopicName, SavedFilters>,
+    /// See [`DeviceRecord::Began`]. Level 1 notes none.
+    pub began: Option<History>,
     pub(crate) charge: Option<Charge>,
 }
 
@@ -148,6 +150,7 @@ impl Devices {
                     called_at: 0,
                     warrant: None,
                     filters: BTreeMap::new(),
+                    began: None,
                     charge: None,
                 };
                 if let Some(earlier) = self.sessions.remove(&name) {
@@ -155,6 +158,7 @@ impl Devices {
                     session.warrant = earlier.warrant.filter(|_| session.saved.terms.will.is_some());
                     if earlier.saved.birth == session.saved.birth {
                         session.filters = earlier.filters;
+                        session.began = earlier.began;
                     }
                 }
                 self.sessions.insert(name, session);
@@ -164,6 +168,7 @@ impl Devices {
             }
             DeviceRecord::Warrant(name, warrant) => self.sessions.get_mut(&name)?.warrant = warrant,
             DeviceRecord::Session(name, None) => _ = self.sessions.remove(&name)?,
+            DeviceRecord::Began(name, history) => self.sessions.get_mut(&name)?.began = Some(history),
             DeviceRecord::LastEpoch(epoch) => self.last_epoch = epoch,
             DeviceRecord::Clock(millis) => self.clock = millis,
             DeviceRecord::Called(name, millis) => self.sessions.get_mut(&name)?.called_at = millis,
@@ -214,6 +219,7 @@ impl Devices {
             });
             [saved, DeviceRecord::Called(name.clone(), session.called_at)]
                 .into_iter()
+                .chain(session.began.map(|history| DeviceRecord::Began(name.clone(), history)))
                 .chain(warrant)
                 .chain(filters)
         });

@@ -7,7 +7,7 @@ use records::TopicName;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::api::devices::{Edge, Filter, Place, SessionName, Terms};
+use crate::api::devices::{Edge, Filter, History, Place, Proof, SessionName, Terms};
 
 /// What a home knows of its sessions, or a topic of its guests. A bare `u64` is a guest's number.
 #[derive(Debug, Serialize, Deserialize)]
@@ -43,6 +43,8 @@ pub enum DeviceRecord {
     Filters(SessionName, TopicName, Box<SavedFilters>),
     /// This share began behind so many entries, or has been given them since. It lasts while any guest has that filter.
     ShareBegan(SmolStr, Option<u64>),
+    /// The history under which this session began.
+    Began(SessionName, History),
 }
 
 /// See [`DeviceRecord::Filters`].
@@ -87,6 +89,12 @@ pub enum GuestRecord {
     Undecided(SmolStr, Vec<Range<u64>>),
     /// A subscription of its has been deleted under its present connection, which is owed the entries from this offset on.
     Cut(SmolStr, u64),
+    /// The same as `Held`, with what a resend must show.
+    HeldWithProof(u16, u64, Proof),
+    /// Its device has last been heard under this history of the topic's shard.
+    History(History),
+    /// Its session's home has last been in doubt under this history.
+    HomeHistory(History),
 }
 
 /// A guest's entry that may never have been acknowledged.

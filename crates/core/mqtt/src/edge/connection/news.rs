@@ -57,6 +57,10 @@ impl Connection {
                 self.phase = Phase::Resuming(Box::new(application.connack(birth < epoch)));
                 self.resume((birth, epoch), topics, cx);
             }
+            (EdgeNews::ConnectedInDoubt { birth, epoch, topics, history }, Phase::Applying(_)) => {
+                self.links.me.doubted_home = Some(history);
+                return self.on_news(EdgeNews::Connected { birth, epoch, topics }, cx);
+            }
             (EdgeNews::Admitted { guest, slot }, _) => {
                 if let Some(link) =
                     self.links.all.iter_mut().find(|link| link.stage() == Stage::Joined(guest))
@@ -96,7 +100,7 @@ impl Connection {
     fn on_topic_news(&mut self, number: u8, news: TopicNews, cx: &mut Cx) -> Result<(), End> {
         let (index, links) = (usize::from(number), &mut self.links);
         let link = &mut links.all[index];
-        if matches!(news, TopicNews::Joined { .. } | TopicNews::Absent) {
+        if matches!(news, TopicNews::Joined { .. } | TopicNews::JoinedWithProofs { .. } | TopicNews::Absent) {
             self.hold.vouch(cx.lane.now().time);
         }
         let is_restoring = matches!(self.pending.as_deref(), Some(Pending::Restoration))
@@ -106,6 +110,10 @@ impl Connection {
         let news = match news {
             TopicNews::Unknown(_) if is_restoring && link.is_drained() => {
                 TopicNews::Refused(Objection::Unfit("no topic can be made without etcd".into()))
+            }
+            TopicNews::Joined { guest, held, filters, must_listen } => {
+                let held = held.into_iter().map(|id| (id, None)).collect();
+                TopicNews::JoinedWithProofs { guest, held, filters, must_listen }
             }
             news => news,
         };
@@ -136,7 +144,7 @@ impl Connection {
                 link.enter(Stage::Absent);
                 link.restore_filters();
             }
-            (TopicNews::Joined { guest, held, filters, must_listen }, Stage::Resuming) => {
+            (TopicNews::JoinedWithProofs { guest, held, filters, must_listen }, Stage::Resuming) => {
                 link.enter(Stage::Joined(guest));
                 self.publishing.inherit(number, held);
                 let uncopied =
@@ -150,7 +158,7 @@ impl Connection {
                     self.resume_deliveries(index, filters, cx);
                 }
             }
-            (TopicNews::Joined { guest, .. }, Stage::Joining) => {
+            (TopicNews::JoinedWithProofs { guest, .. }, Stage::Joining) => {
                 let has_filters = link.subscriber.as_ref().is_some_and(|own| !own.filters.is_empty());
                 if has_filters && link.guest != Some(guest) {
                     let reason = format!("{} has been deleted, with its subscriptions", link.topic);

@@ -1,4 +1,4 @@
-//! After a restore or a deletion, a device may hold packet IDs that its topic has forgotten. It would take a new message under
+//! After a change of history or a deletion, a device may hold packet IDs that its topic has forgotten. It would take a new message under
 //! one of those for a repeat. So nothing is offered until it has answered the release of all that are not in use.
 //!
 //! Only that answer ends the doubt. A client that hangs up at a release looks like a link that breaks, and is asked again.

@@ -14,7 +14,7 @@ use std::task::{Poll, ready};
 use budget::Charge;
 use bytes::Bytes;
 use lane::{Lane, Protocol};
-use ledger::{ShardId, Time};
+use ledger::{Level, ShardId, Time};
 use message::Body;
 use probe::Bug;
 use records::TopicName;
@@ -41,6 +41,16 @@ const UNCONFIRMED_BYTES_MAX: usize = 2 << 20;
 /// After looking at so many messages, it lets the lane's other work go first.
 const DRAWS_PER_TURN: usize = 512;
 
+/// What an edge asks of a run.
+#[derive(Clone, Copy)]
+pub struct Listening {
+    pub run: u64,
+    /// So many levels of a name choose its topic.
+    pub levels: u8,
+    /// How many messages its device takes at a time.
+    pub receive_max: u16,
+}
+
 /// Its guest, its topic or one of its taps has gone.
 pub struct Broken;
 
@@ -63,6 +73,7 @@ pub struct Outlet {
     guest: u64,
     pub epoch: u64,
     pub run: u64,
+    receive_max: u16,
     pub key: u64,
     pub heard_at: Time,
     pub stream: Stream<Parcel>,
@@ -121,7 +132,7 @@ impl Outlet {
         topic: TopicName,
         asker: Asker,
         number: u64,
-        (run, levels): (u64, u8),
+        Listening { run, levels, receive_max }: Listening,
         lane: &mut Lane,
     ) -> Self {
         let (shard, account) = (lane.shard_of(&topic), lane.delivery_account(topic.namespace()));
@@ -150,6 +161,7 @@ impl Outlet {
             asker,
             guest: number,
             run,
+            receive_max,
             key,
             stream: Stream::default(),
             taps: Vec::new(),
@@ -339,7 +351,7 @@ impl Outlet {
         self.charge
             .set(self.offered_bytes.min(self.at_edge) + self.taps.iter().map(Tap::bytes).sum::<usize>());
         for tap in &mut self.taps {
-            tap.grant(self.charge.account().room() > 0, lane, out);
+            tap.grant(self.charge.account().room() > 0, self.receive_max, lane, out);
         }
         if mem::take(&mut self.saves.is_needed) {
             self.saves.asked += 1;
@@ -404,7 +416,7 @@ impl Outlet {
             (place, Some(tap), offer, message.front)
         };
         let inherited = self.unsettled.remove(&place);
-        let Some(mut offer) = offer else {
+        let Some((mut offer, more_tags)) = offer else {
             return self.finish((place, tap), inherited, lane, out).map(|()| Look::Done);
         };
         let number = match inherited {
@@ -426,6 +438,9 @@ impl Outlet {
             for slice in piece.chunks(SLICE_BYTES) {
                 self.saves.push(Parcel::Slice(piece.slice_ref(slice)));
             }
+        }
+        if !more_tags.is_empty() && lane.level() >= Level::TWO {
+            self.saves.push(Parcel::Tags(more_tags));
         }
         self.saves.push(Parcel::Offer(offer));
         Ok(Look::Done)
@@ -461,8 +476,8 @@ impl Outlet {
         Ok(number)
     }
 
-    /// A message as the guest's filters want it, if any does.
-    fn offer_of(&self, place: Place, body: &Body, guest: &Guest) -> Option<Offer> {
+    /// A message as the guest's filters want it, if any does, and the tags that it has beyond its first.
+    fn offer_of(&self, place: Place, body: &Body, guest: &Guest) -> Option<(Offer, Vec<u32>)> {
         let metadata = body.metadata().ok()?;
         let name = self.namer.name_of(metadata.partition_key);
         let share = self.taps.iter().find(|tap| tap.source == place.source && tap.source != Source::Own);
@@ -482,7 +497,8 @@ impl Outlet {
         let was_retained = stamp.is_some_and(|stamp| stamp.is_retained);
         // What may be a repeat is not sent at level 0. But a share's other members have been promised this message.
         let is_owed = share.is_some() && level == 0 && stamp.is_none_or(|stamp| stamp.level > 0);
-        Some(Offer {
+        let mut tags = wanting.clone().filter_map(|filter| filter.tag);
+        let offer = Offer {
             place,
             name: name.into(),
             entry: body.bytes.clone(),
@@ -495,7 +511,8 @@ impl Outlet {
             } else {
                 self.owed_before.contains(&place.offset)
             },
-            tag: wanting.clone().find_map(|filter| filter.tag),
-        })
+            tag: tags.next(),
+        };
+        Some((offer, tags.collect()))
     }
 }

@@ -1,0 +1,14 @@
+# A broker that was cut off held the clients of its door
+
+**Symptom.** A rack lost its links to the others, while clients still reached it. Producers that came through its door stalled for 54 s, and direct ones for 2.7 s.
+
+**Cause.** A door closed a relay only on news from etcd, and a broker that is cut off gets none.
+
+**Fix.** Once a broker has lost etcd and all its shards are isolated, its door closes its relays and takes no caller. While any shard gets on, the door stays open, since etcd may be away for everybody.
+With only that, Java still stalled for 16 s: its lookups stayed on a connection that the door had handed to a lane, and a lookup through a door cannot be redirected. So the lanes close those too. Java then stalled for 3.2 s and Python for 3.6 s, in one run on a busy machine.
+
+**Tests.** `a_cut_off_broker_s_door_closes_its_relays_and_takes_nobody_until_the_cut_ends`, and the case `proxy/cut-off-door`.
+
+## What is left
+
+Go's client takes the next address of its URL for the lookup, again for [our redirect](go-forgot-its-new-attach.md), and again for the attach. With three doors of which one is down, an attempt that runs alone always meets that one. Release 0.1.0 stalled for over 40 s in both of two runs after a broker was killed.
