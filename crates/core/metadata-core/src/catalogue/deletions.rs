@@ -55,7 +55,7 @@ pub async fn begin(
 }
 
 /// Tells the brokers that the topic of a decided deletion may come back with any number of partitions, as a growth tells
-/// them of one. Returns whether it is partitioned. If so, it must not be forgotten before they have [heard](limits::await_heard).
+/// them of one. Returns whether it is partitioned. If so, it must not be forgotten before they have heard.
 pub async fn announce(store: &impl Store, topic: &str, id: IntentId) -> Result<bool, Failure> {
     const ANY: u32 = u32::MAX;
     while let Some(intent) = find(store, topic, id).await?.filter(|it| it.value.partitions > 0) {
