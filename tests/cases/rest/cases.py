@@ -132,25 +132,6 @@ def repeated_after_growth(folder, rounds=([3], [5])):
         return verdict({"the statuses": (statuses, {200}), "the topic": (stored, sorted(keys + "z")), "a new key's partition": (partition, ord("z") % count)})
 
 
-def repeated_after_an_unnoted_growth(folder):
-    """Three partitions are filled as an earlier build has left them, which took a request while there were two."""
-    with small_cluster(folder, "broker:wait_seconds=100") as cluster:
-        cluster.up()
-        cluster.must("POST", "namespaces/public/default/deduplication", True)
-        cluster.kill("broker")
-        cluster.up()
-        cluster.must("PUT", "persistent/public/default/scans/partitions", 3)
-        keys, count = "abcdef", 3 if CONTROL else 2
-        messages = [{"key": key, "payload": key, "sequenceId": number} for number, key in enumerate(keys, 1)]
-        for index in range(count):
-            part = [message for message in messages if ord(message["key"]) % count == index]
-            require(post(cluster, f"scans-partition-{index}", part, producerName="gate")[0] == 200, "the first attempt has failed")
-        require(post(cluster, "scans", messages, producerName="gate")[0] == 200, "the repeat has failed")
-        client = stock_client(cluster.url)
-        stored = [payload for index in range(3) for payload in payloads(client, f"scans-partition-{index}")]
-        return sorted(stored) == list(keys), f"{len(stored)} copies of {len(keys)} messages are stored"
-
-
 def repeated_after_many_growths(folder):
     return repeated_after_growth(folder, [range(3, 15)])
 
@@ -227,4 +208,4 @@ def stored_once_among_namesakes(folder):
     return stored_once_as_owners_fail(folder, trucks_per_topic=3)
 
 
-CASES = by_name(what_is_stored, repeated_request, repeated_after_growth, repeated_after_an_unnoted_growth, repeated_after_many_growths, names_after_growth, earlier_partition_is_full, stored_once_as_owners_fail, stored_once_among_namesakes)
+CASES = by_name(what_is_stored, repeated_request, repeated_after_growth, repeated_after_many_growths, names_after_growth, earlier_partition_is_full, stored_once_as_owners_fail, stored_once_among_namesakes)

@@ -62,6 +62,13 @@ pub async fn get(
     wanted: Option<SchemaVersion>,
 ) -> Result<(SchemaVersion, Schema), Failure> {
     let index = Index::of_topic(store, topic).await?;
+    if wanted.is_none() && index.is_latest_in_doubt() {
+        let reason = format!(
+            "an earlier build did not note which of its feed's schemas {topic} has used last; connect a producer that \
+             brings its own schema, or upload that"
+        );
+        return Err(Refusal::Conflict(reason).into());
+    }
     let version = wanted.or_else(|| index.history().pop()).or_else(|| shown(&index).pop_last());
     let version =
         version.filter(|&version| index.summary(version).is_some()).ok_or_else(|| missing(topic))?;

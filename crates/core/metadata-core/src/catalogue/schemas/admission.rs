@@ -153,7 +153,10 @@ pub async fn admit(
     loop {
         let offer = Offer::new(store, topic, schema).await?;
         let history = offer.index.history();
-        if let Some(version) = offer.found.filter(|version| history.contains(version)) {
+        let settles_a_doubt = usage == SchemaUse::Write
+            && offer.index.is_latest_in_doubt()
+            && offer.found >= Some(offer.index.family_start());
+        if let Some(version) = offer.found.filter(|version| history.contains(version) && !settles_a_doubt) {
             return Ok(version);
         }
         offer.check(store, usage, rule).await?.map_err(|reason| unfit(topic, reason))?;

@@ -137,6 +137,16 @@ impl Index {
         history
     }
 
+    /// Whether a source's history ends with a version that may be only a neighbour's. A build before 0.1.0 did not note which
+    /// of its feed's versions a source had used.
+    pub fn is_latest_in_doubt(&self) -> bool {
+        let history = self.own_history();
+        let digest = |version: &SchemaVersion| self.summary(*version).map(|summary| summary.digest);
+        let last_of_its_own = history.iter().rfind(|&&version| version < self.own_count());
+        self.source().is_some_and(|source| source.index.brought.is_empty())
+            && last_of_its_own.and_then(digest) != history.last().and_then(digest)
+    }
+
     /// The topic's versions, of which the last is its latest.
     pub fn history(&self) -> Vec<SchemaVersion> {
         let own = self.own_history();

@@ -162,24 +162,33 @@ async fn make_old(store: &MemoryStore, names: &[&str]) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has its neighbour's")]
-async fn known_issue_a_source_of_an_earlier_builds_feed_has_its_own_latest_schema() {
-    let store = store();
-    write(&store, ONE, "wp").await.unwrap();
-    write(&store, TWO, "pw").await.unwrap();
-    declare(&store).await;
-    assert_eq!(latest(&store, ONE).await, Some(avro("wp")));
-    make_old(&store, &[ONE, TWO, FEED]).await;
-    assert_ne!(latest(&store, ONE).await, Some(avro("pw")), "it has its neighbour's");
+async fn a_source_of_an_earlier_builds_feed_has_no_latest_schema_until_a_producer_brings_one() {
+    for brought in ["wp", "pw", "wpx"] {
+        let store = store();
+        write(&store, ONE, "wp").await.unwrap();
+        write(&store, TWO, "pw").await.unwrap();
+        declare(&store).await;
+        make_old(&store, &[ONE, TWO, FEED]).await;
+        assert_eq!(latest(&store, TWO).await, Some(avro("pw")), "both guesses are the same");
+        bring(&store, ONE, "wp", Read, Reach::ALL).await.unwrap();
+        assert!(matches!(get(&store, ONE, None).await, Err(Failure::Refused(Refusal::Conflict(_)))));
+        assert_eq!(get(&store, ONE, Some(2)).await, Ok((2, avro("pw"))), "every version still decodes");
+
+        let version = write(&store, ONE, brought).await.unwrap();
+        assert_eq!(get(&store, ONE, None).await, Ok((version, avro(brought))));
+        assert_eq!(write(&store, ONE, brought).await, Some(version));
+    }
 }
 
 #[tokio::test]
-async fn a_source_keeps_the_latest_schema_that_an_earlier_build_gave_it() {
+async fn a_source_does_not_go_back_to_the_schema_that_it_had_before_an_earlier_builds_feed() {
     let store = store();
     write(&store, ONE, "wp").await.unwrap();
     declare(&store).await;
     write(&store, ONE, "pw").await.unwrap();
     make_old(&store, &[ONE, FEED]).await;
+    assert_eq!(latest(&store, ONE).await, None);
+    assert_eq!(write(&store, ONE, "pw").await, Some(2));
     assert_eq!(get(&store, ONE, None).await, Ok((2, avro("pw"))));
 }
 
