@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
 use crate::object;
+use crate::point::Point;
 
 /// What the marker of a promotion says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +59,18 @@ pub async fn mark_hand_over(bucket: &impl Bucket, cluster: ClusterId, last: Wall
     Ok(bucket.put(&name, object::encode(&name, &last)).await?)
 }
 
-/// What [`mark_hand_over`] has written.
+/// What [`mark_hand_over`] has written, or if that is damaged, a time that serves as well.
 pub async fn hand_over(bucket: &impl Bucket, cluster: ClusterId) -> Result<Option<WallTime>, Error> {
-    Ok(object::read(bucket, &backups::handed_over(cluster)).await?)
+    match object::read(bucket, &backups::handed_over(cluster)).await {
+        Err(damage @ pack::Error::Damaged(_)) => {
+            // That it exists shows that the last hand-over has ended, and every point of a hand-over says that it is one.
+            for time in backups::published(bucket, cluster).await?.into_iter().rev() {
+                if Point::read(bucket, cluster, time).await?.is_sealed() {
+                    return Ok(Some(time));
+                }
+            }
+            Err(damage.into())
+        }
+        read => Ok(read?),
+    }
 }

@@ -279,3 +279,18 @@ fn points_after_a_fast_clock_keep_their_own_times() {
     let successor = done(Publisher::resume(&original.bucket, ClusterId(1)));
     assert_eq!([original.publisher.backed_up_at(), successor.backed_up_at()], [Some(WallTime(40)); 2]);
 }
+
+#[test]
+fn a_damaged_marker_of_a_hand_over_gives_way_to_its_points() {
+    let mut original = backed_up();
+    // The first hand-over was cancelled, and the last point is of a site that was put back.
+    for (time, sealed_by) in [(20, Some(1)), (30, None), (40, Some(2)), (50, None)] {
+        let beat = original.beat(time, original.store.revision());
+        original.publish(Beat { sealed_by: sealed_by.map(Revision), ..beat });
+    }
+    original.bucket.objects().insert(pack::backups::handed_over(ClusterId(1)), "garbage".into());
+    let restore = original.plan(Order::default()).unwrap();
+    assert_eq!((restore.point.time.0, restore.is_whole()), (40, true));
+    let signed = without_waiting(backup::sign(&original.bucket, &original.store, ClusterId(1)));
+    assert!(matches!(signed, Err(Error::HandedOver)));
+}
