@@ -173,6 +173,9 @@ pub struct Trim {
     pub generation: GenerationId,
     /// The ledgers to take out of its record.
     pub ledgers: Vec<LedgerId>,
+    /// Whether the sender has a bucket, and so knows what must be uploaded first. If it has none but the cluster has one, a
+    /// generation that awaits its upload stays, since an earlier owner's restore point may name it.
+    pub has_bucket: bool,
 }
 
 /// Records that the [bucket](crate::archive) has a closed generation, on the same conditions as a [`Trim`].

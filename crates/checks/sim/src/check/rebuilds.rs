@@ -100,7 +100,14 @@ impl Checker {
                 self.rebuilds.trimmed_early.insert((open, key, ledger), extent);
             }
             let (ledgers, epoch) = (closed.ledgers.keys().copied().collect(), Default::default());
-            self.on_trim(&Trim { shard: open.shard, epoch, open, generation: key.generation, ledgers });
+            self.on_trim(&Trim {
+                shard: open.shard,
+                epoch,
+                open,
+                generation: key.generation,
+                ledgers,
+                has_bucket: true,
+            });
         }
     }
 

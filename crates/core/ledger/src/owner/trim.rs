@@ -101,7 +101,7 @@ impl Trimmer {
         let (open, has_bucket) = (writer.key(), env.tuning.archive.is_some());
         let mut ask = |generation, ledgers| {
             if self.in_flight.len() < IN_FLIGHT_MAX {
-                let trim = Trim { shard: open.shard, epoch, open, generation, ledgers };
+                let trim = Trim { shard: open.shard, epoch, open, generation, ledgers, has_bucket };
                 self.in_flight.push((env.ask_meta(Some(open.shard), MetaRequest::Trim(trim.clone())), trim));
             }
         };

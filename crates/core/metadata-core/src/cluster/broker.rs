@@ -32,11 +32,13 @@ pub async fn answer(
                     record.ledgers.remove(ledger);
                 }
             };
-            edit(store, trim.shard, trim.epoch, trim.open, trim.generation, remove).await?
+            edit(store, trim.shard, trim.epoch, trim.open, trim.generation, trim.has_bucket, remove).await?
         }
         MetaRequest::Archive(mark) => {
-            edit(store, mark.open.shard, mark.epoch, mark.open, mark.generation, |record| mark.apply(record))
-                .await?
+            edit(store, mark.open.shard, mark.epoch, mark.open, mark.generation, true, |record| {
+                mark.apply(record)
+            })
+            .await?
         }
         MetaRequest::ReadStorage(node) => {
             MetaReply::Storage(store.get(key::storage(&node)).await?.map(|record| record.value))
@@ -135,12 +137,14 @@ async fn edit(
     epoch: Epoch,
     open: Key,
     generation: GenerationId,
+    has_bucket: bool,
     change: impl Fn(&mut ClosedGeneration),
 ) -> Result<MetaReply, Error> {
     let (shard_key, closed_key) = (key::shard(id), key::closed(id, generation));
     loop {
         let reads = [Op::Get(shard_key.clone()), Op::Get(closed_key.clone()), checksum::get(&closed_key)];
-        let read = store.transact(Txn::of(reads)).await?;
+        let bucket = (!has_bucket).then(|| Op::Get(key::BUCKET.into()));
+        let read = store.transact(Txn::of(reads.into_iter().chain(bucket))).await?;
         checksum::verify(&read.reads[1], &read.reads[2])?;
         let shard = read.record::<ShardRecord>(0)?;
         let may_edit = |shard: &ShardRecord| {
@@ -156,6 +160,12 @@ async fn edit(
         change(&mut after);
         let mut txn = Txn::of(seats::rewrite(id, Some(&before.value), &after))
             .guarded(shard_key.clone(), revision_of(&shard));
+        if !has_bucket && before.value.awaits_upload() {
+            if read.revision_at(3) != Revision::ABSENT {
+                return Ok(MetaReply::Shard(shard));
+            }
+            txn = txn.guarded(key::BUCKET.into(), Revision::ABSENT);
+        }
         if !probe::planted(probe::Bug::TrimUnguarded) {
             // By its contents too, or one member's damaged copy would be written to all the others.
             txn = txn.unchanged(closed_key.clone(), before.revision, &before.value);

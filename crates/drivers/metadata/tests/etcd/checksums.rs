@@ -68,7 +68,14 @@ fn trim(store: &MemoryStore) -> MetaReply {
     let (open, generation, ledgers) = (closed(11).key(SHARD), GenerationId(10), vec![LedgerId(1)]);
     store.request(
         "broker",
-        MetaRequest::Trim(Trim { open, shard: SHARD, epoch: Epoch(1), generation, ledgers }),
+        MetaRequest::Trim(Trim {
+            open,
+            shard: SHARD,
+            epoch: Epoch(1),
+            generation,
+            ledgers,
+            has_bucket: false,
+        }),
     )
 }
 

@@ -111,7 +111,14 @@ async fn only_the_owner_trims(store: &impl Store) {
         let open = closed(11).key(ShardId(2));
         ask(
             store,
-            MetaRequest::Trim(Trim { shard: ShardId(2), epoch, open, generation: GenerationId(9), ledgers }),
+            MetaRequest::Trim(Trim {
+                shard: ShardId(2),
+                epoch,
+                open,
+                generation: GenerationId(9),
+                ledgers,
+                has_bucket: false,
+            }),
         )
     };
     let read = || ask(store, MetaRequest::ReadClosed(ShardId(2)));
