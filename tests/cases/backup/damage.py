@@ -127,6 +127,25 @@ def hole_is_refused_until_it_is_accepted(folder):
         return verdict(read=(new.read("van", 30)[0], kept), newest_is_whole=(is_newest_whole, True))
 
 
+def stuck_shard_names_the_bucket(folder):
+    """A restored shard's state is only in the bucket, which has lost it. No storage node can help, and the alert must say so."""
+    bucket = directory_bucket(folder)
+    with Site(folder, 0, bucket, **SMALL) as old, Site(folder, 1, bucket, **SMALL) as new:
+        old.up()
+        archive(old, folder, 1)
+        old.await_backup()
+        old.kill()
+        require(*new.try_restore())
+        for pack in folder.glob("bucket/**/*.pack-*"):
+            pack.unlink()
+        new.up("storage")
+        new.start("broker")
+        new.read("van", 1)
+        require(wait_until(lambda: new.brokers_say("is stuck"), 60), "no shard is stuck")
+        alert = next(line for line in (new.folder / "broker-0.log").read_text().splitlines() if "is stuck" in line)
+        return "cannot be read from the bucket" in alert, alert
+
+
 def large_pack_is_read(folder):
     """Only the bucket has the message, and its pack keeps its size."""
     bucket = directory_bucket(folder)
@@ -305,6 +324,7 @@ CASES = by_name(
     hand_over_mends_the_bucket,
     points_outlive_a_lost_piece,
     hole_is_refused_until_it_is_accepted,
+    stuck_shard_names_the_bucket,
     large_pack_is_read,
     restore_checks_the_brokers_bucket,
     copy_of_a_stopped_cluster_deletes_nothing,

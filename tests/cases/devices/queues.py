@@ -209,6 +209,26 @@ def share_finds_no_room(folder):
         return len(came) == 1, f"{len(came)} of 1 orders had waited"
 
 
+def namespace_is_deleted_under_a_device(folder):
+    """A subscribed truck makes its topic again at once. A deletion that this thwarts must name a remedy, and that must work."""
+    with fleet(folder, brokers=1) as (cluster, _):
+        thwarted = 0
+        for number in range(8):
+            name = f"public/fleet-{number}"
+            cluster.must("PUT", f"namespaces/{name}")
+            truck = Truck(f"truck-{number}", user=name)
+            truck.subscribe("orders")
+            status, said = cluster.admin("DELETE", f"namespaces/{name}?force=true")
+            if status == 409 and "--auto-create false" in said:
+                thwarted += 1
+                require(*cluster.command("namespaces", "set", name, "--auto-create", "false"))
+                status, said = cluster.admin("DELETE", f"namespaces/{name}?force=true")
+            if status != 204:
+                return False, f"the deletion is answered {status} {said}"
+            truck.leave()
+        return True, f"{thwarted} of 8 deletions needed the remedy"
+
+
 def retention_in_a_remade_topic(folder):
     """A truck is away while its topic is deleted, made again, and sent an order. Retention drops that, and the gap must be counted."""
     with fleet(folder, brokers=1) as (cluster, client):
@@ -321,4 +341,4 @@ def will_while_producers_fail(folder):
     return will_at_a_full_backlog(folder, "producer_exception")
 
 
-ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, deleted_subscription_waits_for_room, share_finds_no_room, retention_in_a_remade_topic, deleted_topic_without_etcd, remade_topic_without_etcd, topic_is_remade_after_its_return, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]
+ALL = [well_compressed, flood_to_its_own_full_queue, flood_while_producers_are_held, batch_for_a_silent_fleet, resend_to_its_own_full_queue, returns_to_a_deleted_topic, topic_is_deleted_under_it, filters_wait_for_room, deleted_subscription_waits_for_room, share_finds_no_room, retention_in_a_remade_topic, namespace_is_deleted_under_a_device, deleted_topic_without_etcd, remade_topic_without_etcd, topic_is_remade_after_its_return, unsubscribes_from_a_deleted_topic, breaks_within_a_batch, will_while_producers_are_held, will_while_producers_fail]

@@ -131,7 +131,8 @@ impl OwnedShard {
         let is_overdue = now - self.claimed_at >= patience || self.is_forked();
         match &self.phase {
             Phase::TakingOver(takeover) => is_overdue.then(|| takeover.obstacle()),
-            Phase::Loading(open) => open.alert().or_else(|| {
+            // A read knows best what it waits for, which may be the bucket.
+            Phase::Loading(open) => open.alert().or_else(|| open.log.read_alert(now, Duration::ZERO).filter(|_| is_overdue)).or_else(|| {
                 is_overdue
                     .then(|| "its state has yet to be read; bring back any storage nodes that are down, and check the network".into())
             }),

@@ -155,16 +155,13 @@ pub async fn remove(store: &impl CatalogueStore, namespace: &str, asked: Revisio
         }
         let was_recorded = guards.iter().any(|&(_, revision)| revision != Revision::ABSENT);
         if let Some((topic, _)) = TopicPages::of(namespace).next(store).await?.iter().flatten().next() {
-            let reason = format!("the namespace {namespace} still has topics, such as {topic}");
-            return Err(Refusal::Conflict(reason).into());
+            return Err(in_use(namespace, &format!("still has topics, such as {topic}")));
         }
         // A schema can be uploaded for a topic that is never created, and a deleted topic leaves its own behind.
         schemas::forget_with_namespace(store, namespace, asked).await?;
         let account = Account::read(store, namespace).await?;
         if account.usage.used() != Amounts::default() {
-            return Err(
-                Refusal::Conflict(format!("the namespace {namespace} is being used; try again")).into()
-            );
+            return Err(in_use(namespace, "is being used; try again"));
         }
         let stripes = (0..STRIPES).map(|stripe| key::usage(namespace, stripe));
         let limits = limits::forget(store, namespace).await?;
@@ -176,6 +173,15 @@ pub async fn remove(store: &impl CatalogueStore, namespace: &str, asked: Revisio
             return Ok(was_recorded);
         }
     }
+}
+
+/// A deletion spares the topics that are newer than its request, and a client that stays connected makes its topic anew.
+fn in_use(namespace: &str, how: &str) -> Failure {
+    let remedy = format!("first run `ledgerline namespaces set {namespace} --auto-create false`");
+    Refusal::Conflict(format!(
+        "the namespace {namespace} {how}. If its clients make their topics again, {remedy}"
+    ))
+    .into()
 }
 
 fn changed(name: &str) -> Failure {
