@@ -24,6 +24,12 @@ impl World {
         }
         for restored in backup.restored {
             probe::reached("backup: a restored cluster runs");
+            // A restored cluster is a new one, and has the level that it was made with.
+            if metadata_core::at_once(metadata_core::in_force::level(&restored.store))
+                == formats::Level::NEWEST
+            {
+                formats::watch::allow_only(None);
+            }
             let mut world = self.restored_world(&restored, &mut backup.dice);
             world.billing = Some(billing.after_restore(restored.told, &world.scenario, backup.dice.fork()));
             std::mem::swap(&mut self.env.trace, &mut world.env.trace);
