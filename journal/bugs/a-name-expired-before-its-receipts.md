@@ -13,4 +13,4 @@ The count is not in the name itself, because that has no byte to spare.
 
 **Cost.** No format changes. Under a time to live, each receipt updates a small map twice, which takes about 150 bytes of its topic. No attempt failed.
 
-**Test.** `no_receipt_follows_one_that_was_withheld_however_long_it_waits_for_its_time_to_be_saved`. `a_name_expires_whatever_has_happened_while_its_receipts_waited` shows that the count keeps no name for good.
+**Test.** `no_receipt_follows_one_that_was_withheld_however_late_it_is_confirmed`. `a_name_expires_whatever_has_happened_while_its_receipts_waited` shows that the count keeps no name for good.

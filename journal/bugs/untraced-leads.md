@@ -7,4 +7,3 @@ Independent tests and checks saw each of these once or twice, or found it by rea
 
 **By reading**
 
-- A receipt that waits for its feed's pointer may be taken for sent, so that a twin of Go's is stored twice.

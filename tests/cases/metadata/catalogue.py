@@ -324,10 +324,11 @@ def deduplication_begins_unheard(folder):
         is_on = lambda: cluster.admin("POST", "namespaces/t/n/deduplication", True, broker=other, timeout=60)[0] == 204
         require(wait_until(is_on, 120), "the policy cannot be turned on")
         threading.Timer(5, firewall.heal).start()
-        producer.send(b"repeat", sequence_id=100)
+        producer.send(b"new", sequence_id=101)
+        producer.send(b"repeat", sequence_id=101)
         time.sleep(6)
         stored = cluster.payloads(topic, 60)
-        return stored == ["old"], f"after the policy was turned on with 204, the topic has {stored}"
+        return stored == ["old", "new"], f"after the policy was turned on with 204, the topic has {stored}"
 
 
 def send_with_repeats(cluster, fault, seconds, mend):

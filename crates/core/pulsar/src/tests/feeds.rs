@@ -44,6 +44,14 @@ fn fleet() -> Rig {
     rig
 }
 
+pub fn with_the_usual_topic_in_a_feed() -> Rig {
+    let mut rig = Rig::new();
+    // The topic must come first, to have the ledger that the rig looks at.
+    assert_eq!(rig.unacked(), [0; 0]);
+    assert_eq!(run(&mut rig, &format!("{TOPIC}*-partition-0"), Verb::BeginFeed), Outcome::Done);
+    rig
+}
+
 /// The first van sends the even numbers.
 fn drive(rig: &mut Rig, numbers: impl IntoIterator<Item = u64>) {
     for number in numbers {

@@ -460,14 +460,11 @@ fn no_receipt_follows_one_that_was_withheld_although_the_topic_is_deleted() {
 }
 
 #[test]
-fn no_receipt_follows_one_that_was_withheld_however_long_it_waits_for_its_time_to_be_saved() {
+fn no_receipt_follows_one_that_was_withheld_however_late_it_is_confirmed() {
     let mut rig = Rig::tuned(|tuning| tuning.producer_memory_seconds = 10);
-    let retention = Retention { ttl_seconds: Some(3_600), ..Retention::default() };
-    rig.shared.policies.set_retention("public/default".into(), Some(retention));
     rig.produce(A, producer("p"));
     (0..2).for_each(|nth| rig.tell(A, send_with(&metadata("p", 7), nth)));
     rig.tick(1_000);
-    // The second entry is confirmed while the first one's commit is under way, and so waits for the next.
     while rig.detached.is_empty() {
         assert!(rig.confirm_one());
     }
@@ -509,8 +506,6 @@ fn a_name_expires_whatever_has_happened_while_its_receipts_waited() {
     for (nth, event) in events.into_iter().enumerate() {
         for confirmations in 0..10 {
             let mut rig = Rig::tuned(|tuning| tuning.producer_memory_seconds = 10);
-            let retention = Retention { ttl_seconds: Some(3_600), ..Retention::default() };
-            rig.shared.policies.set_retention("public/default".into(), Some(retention));
             rig.produce(C, producer("p"));
             rig.send_all(C, 0..2);
             rig.disconnect(C);

@@ -1,7 +1,6 @@
 //! Go's client, whose attach can overtake the sends that it has queued for the same connection.
 
 use pulsar_wire::{AccessMode, CloseProducer, Command, Producer, ServerError};
-use records::Retention;
 
 use super::deduplication::{FINGERPRINT, HOUSEKEEPING, JAVA, again, by_number};
 use super::rig::*;
@@ -344,12 +343,10 @@ fn stored_twins_far_back_double_nothing_when_they_are_resent_after_a_repeated_at
 
 #[test]
 fn an_attach_that_comes_before_the_receipt_of_a_first_twin_doubles_and_loses_nothing() {
-    // Whether the first 5 is a resend, the second is a twin and no copy, and receipts wait for a commit.
-    for [is_resend, is_twin, has_ttl] in (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0)) {
+    // Whether the first 5 is a resend, the second is a twin and no copy, and receipts wait for a feed's pointers.
+    for [is_resend, is_twin, has_feed] in (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0)) {
         for confirmations in 0..8 {
-            let mut rig = Rig::new();
-            let retention = Retention { ttl_seconds: has_ttl.then_some(3_600), ..Retention::default() };
-            rig.shared.policies.set_retention("public/default".into(), Some(retention));
+            let mut rig = if has_feed { super::feeds::with_the_usual_topic_in_a_feed() } else { Rig::new() };
             [A, B, C].into_iter().for_each(|client| rig.connect(client, GO));
             rig.produce(C, again("p"));
             rig.send_all(C, is_resend.then_some(5));
@@ -365,18 +362,16 @@ fn an_attach_that_comes_before_the_receipt_of_a_first_twin_doubles_and_loses_not
             rig.produce(B, attach(5));
             let sends = &[5, 5, 6][usize::from(!is_twin)..];
             rig.send_all(B, sends[answered..].iter().copied());
-            assert_eq!(rig.stored(), sends, "{is_resend}, {is_twin}, {has_ttl}, {confirmations}");
+            assert_eq!(rig.stored(), sends, "{is_resend}, {is_twin}, {has_feed}, {confirmations}");
         }
     }
 }
 
 #[test]
 fn a_confirmation_in_the_turn_that_hangs_up_on_a_twin_s_producer_doubles_and_loses_nothing() {
-    for [is_resend, is_twin, has_ttl] in (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0)) {
+    for [is_resend, is_twin, has_feed] in (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0)) {
         for (before, after) in (0..6).flat_map(|before| (1..6).map(move |after| (before, after))) {
-            let mut rig = Rig::new();
-            let retention = Retention { ttl_seconds: has_ttl.then_some(3_600), ..Retention::default() };
-            rig.shared.policies.set_retention("public/default".into(), Some(retention));
+            let mut rig = if has_feed { super::feeds::with_the_usual_topic_in_a_feed() } else { Rig::new() };
             [A, B, C].into_iter().for_each(|client| rig.connect(client, GO));
             rig.produce(C, again("p"));
             rig.send_all(C, is_resend.then_some(5));
@@ -395,7 +390,7 @@ fn a_confirmation_in_the_turn_that_hangs_up_on_a_twin_s_producer_doubles_and_los
             rig.produce(B, attach(5));
             let sends = &[5, 5, 6][usize::from(!is_twin)..];
             rig.send_all(B, sends[answered..].iter().copied());
-            assert_eq!(rig.stored(), sends, "{is_resend}, {is_twin}, {has_ttl}, {before}, {after}");
+            assert_eq!(rig.stored(), sends, "{is_resend}, {is_twin}, {has_feed}, {before}, {after}");
         }
     }
 }

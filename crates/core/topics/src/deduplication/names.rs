@@ -67,7 +67,7 @@ pub struct Names {
     pub(super) review: Option<Box<Review>>,
     /// Once the topic is deleted, the names whose last sends still get no receipts.
     pub(super) unanswered: Vec<NameId>,
-    /// How many receipts of each name's stored entries still wait, for their times to be saved or for a resend's turn.
+    /// How many receipts of each name's stored entries still wait, for a commit or for a resend's turn.
     /// Only the name knows whether they may be sent.
     pub(super) postponed_receipts: BTreeMap<NameId, u32>,
 }

@@ -52,9 +52,10 @@ impl Names {
     /// was for a [`Verdict::Twin`], the same bytes can now only be a new message. But one that asks before its receipts
     /// have been sent does so for a reason of its own, and will resend the first twin too.
     /// Returns whether that resend is expected. The first twin's receipt must then never be sent.
-    pub fn note_return(&mut self, text: &str, subject: &str) -> bool {
+    /// The name that is `before_pointer` has a receipt which waits for a feed's pointer.
+    pub fn note_return(&mut self, text: &str, subject: &str, before_pointer: Option<NameId>) -> bool {
         let Some(id) = self.find(text, subject) else { return false };
-        let is_answered = !self.postponed_receipts.contains_key(&id);
+        let is_answered = !self.postponed_receipts.contains_key(&id) && before_pointer != Some(id);
         let expects_resend = self.edit(id, |name| {
             let Some(nth) = name.twin_refused.take() else { return false };
             let has_receipt = name.is_absent() && !name.is_unanswered && is_answered;

@@ -126,7 +126,9 @@ pub fn admit_producer(
         && request.reconnections > 0
         && lost.may_have_stragglers(address.attachment)
     {
-        if shard.table[ledger].producers.names.note_return(&text, &subject) {
+        let before_pointer = shard.receipt_before_pointer.filter(|(send, ..)| send.ledger == ledger);
+        let unanswered = before_pointer.map(|(send, ..)| send.name);
+        if shard.table[ledger].producers.names.note_return(&text, &subject, unanswered) {
             cx.shared.connections.mute(address);
         }
         detach::hang_up(shard, client, cx);
