@@ -13,6 +13,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A backlog limit that held producers came back as one that evicts](a-hold-turned-into-a-skip.md)
 - [A backlog never got through a slow link](a-backlog-never-uploaded.md)
 - [A batch that another consumer had begun was never acked](a-begun-batch-was-never-acked.md)
+- [A batched message came again just after its ack had committed](a-message-followed-its-committed-ack.md)
 - [A blank cluster took messages in the place of a lost one](blank-cluster-before-a-rebuild.md)
 - [A broker kept a backlog that it could not read](backlog-behind-a-partition.md)
 - [A broker on a copy of etcd wrote into the real cluster's ledgers](copy-of-etcd-wrote-to-production.md)
@@ -26,6 +27,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A broker that waited for a roll call missed a promotion](a-waiting-broker-missed-a-promotion.md)
 - [A broker that was cut off from etcd dropped messages by a lifted limit](limit-not-heard.md)
 - [A broker that was cut off from storage kept its topics](cut-off-broker-kept-its-topics.md)
+- [A broker that was cut off held the clients of its door](a-cut-off-door-held-its-clients.md)
 - [A broker whose lane had hung kept its clients](hung-lane-kept-its-clients.md)
 - [A broker with a slow clock expired a backlog that others had dated correctly](slow-successor-expired-a-backlog.md)
 - [A broker with slow consumers kept the buffers that it had freed](freed-buffers-stayed-resident.md)
@@ -52,6 +54,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A connected device missed orders after its subscription's deletion, or was sent away at each return](a-deletion-between-two-runs.md)
 - [A connection that its device had given up took the session back](an-old-connection-took-a-session-back.md)
 - [A consumer stayed without messages after a subscribe of its own had timed out](a-new-topics-subscribe-timed-out.md)
+- [A consumer with a schema read a wrong value while etcd was away](a-typed-consumer-needed-etcd.md)
 - [A consumer without `readCompacted` acked a table's rows](a-plain-consumer-acked-a-table.md)
 - [A copy of a cluster deleted the original's archive](a-copy-swept-the-originals-archive.md)
 - [A copy of an etcd member took the real members' quorum away](copy-of-a-member-took-the-quorum.md)
@@ -141,14 +144,17 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A lost pack that the disks still had was never uploaded again](a-lost-pack-was-not-uploaded-again.md)
 - [A lost packet ID still hid an order, if one release did not reach the device](lost-ids-were-released-only-once.md)
 - [A majority of the storage nodes missed a restore](a-majority-missed-a-restore.md)
+- [A member that was stuck kept a share's jobs](a-stuck-member-kept-a-shares-jobs.md)
 - [A mended head hid a hole](a-mended-head-hid-a-hole.md)
 - [A merged volume was deleted with its messages](a-late-read-made-a-volume-a-draft.md)
 - [A message above the announced size stopped its consumers](oversized-message-stopped-consumers.md)
 - [A message outlived its time to live after a takeover](younger-after-a-takeover.md)
+- [A message that matched two filters carried one subscription identifier](overlapping-filters-lost-an-identifier.md)
 - [A million delayed messages stopped a subscription](delays-stopped-a-subscription.md)
 - [A misspelt policy was accepted](misspelt-policy.md)
 - [A move fails the acks that are under way](a-move-fails-an-ack.md)
 - [A nack that fell due after a reconnection brought nothing back](a-nack-outlived-its-subscription.md)
+- [A name server that answered with an error stopped all publishing](a-failing-name-server-stopped-publishing.md)
 - [A name was forgotten before its last sends were confirmed](name-forgotten-before-its-sends.md)
 - [A named producer of pulsar-rs had its resends stored twice](named-pulsar-rs-doubles-its-resends.md)
 - [A namespace could put half a million topics into one shard](topics-could-crowd-one-shard.md)
@@ -203,12 +209,14 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A reader with a queue of one read nothing after its start ID](reader-with-a-queue-of-one.md)
 - [A rebuild believed an old copy of a disk](a-rebuild-believed-an-old-disk.md)
 - [A rebuild forgot a hand-over, and which bucket was the cluster's](a-rebuild-forgot-the-site-and-the-bucket.md)
+- [A rebuild forgot a rack](a-rebuild-forgot-a-rack.md)
 - [A rebuild gave up the disks' copies of all that was archived](a-rebuild-dropped-the-disks-copies.md)
 - [A rebuild of etcd dropped the shards that had just been restored](a-rebuild-dropped-restored-shards.md)
 - [A rebuild soon after a restore from a bucket had to give something up](a-rebuild-lacked-unopened-shards.md)
 - [A rebuilt cluster passed for a copy](a-rebuild-passed-for-a-copy.md)
 - [A receipt followed one that was withheld, because a topic with many names was deleted](a-deletion-forgot-a-withheld-receipt.md)
 - [A receipt followed one that was withheld, because their producer's name had expired](a-name-expired-before-its-receipts.md)
+- [A receipt that waited for its feed's pointer passed for sent](a-receipt-before-its-pointer-passed-for-sent.md)
 - [A receipt that waited lost its ID](a-waiting-receipt-lost-its-id.md)
 - [A record came to count on a disk that was already gone](close-counted-an-emptied-node.md)
 - [A recovered entry outlived its time to live by two tolerances](two-tolerances-added-up.md)
@@ -296,6 +304,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A sync was believed although an earlier one had failed](sync-believed-after-a-failed-one.md)
 - [A takeover became slower](a-takeover-became-slower.md)
 - [A takeover decompressed a whole read in one turn](a-replay-decompressed-in-one-turn.md)
+- [A takeover left no will](a-takeover-left-no-will.md)
 - [A takeover restarted the patrol](a-takeover-restarted-the-patrol.md)
 - [A tenant's administrators outlived it by a moment](a-tenants-rights-outlived-it.md)
 - [A termination named too early an end](a-termination-named-too-early-an-end.md)
@@ -315,6 +324,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A topic's IDs fell after `accept-loss`](ids-fell-after-a-loss.md)
 - [A topic's number of partitions fell](a-partition-count-fell.md)
 - [A torn append to the catalogue's copy was taken for a lost disk](a-torn-catalogue-stopped-a-rebuild.md)
+- [A transaction's ack outlived an operator's rewind](a-transactions-ack-outlived-a-rewind.md)
 - [A trim during a second upload stopped a shard's backups](a-trim-stopped-the-uploads.md)
 - [A trim whose record was lost shifted a topic's cursors](lost-trim-shifts-cursors.md)
 - [A trimmed generation stayed on a disk](deleted-before-the-watch.md)
@@ -400,6 +410,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Another namespace's retention deleted a salvaged topic](retention-took-a-salvaged-topic.md)
 - [Archived generations kept the disks full](archived-generations-kept-the-disks-full.md)
 - [At QoS 2, a batch overtook a single message](a-batch-overtook-a-single-message.md)
+- [Batches shrank a device's window at QoS 1](batches-shrank-a-devices-window.md)
 - [Behind the proxy, pulsar-rs waited for a silent broker](one-host-behind-the-proxy.md)
 - [Changes that outran the disks kept a snapshot from ending](changes-outran-a-snapshot.md)
 - [Checks that the fixes left looser](checks-that-are-looser.md)
@@ -437,9 +448,11 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Fourteen commits of fixes were lost](fixes-that-were-left-behind.md)
 - [Gaps in the first fix of views](gaps-in-exact-views.md)
 - [Gathered acks outlived an operator's reset](acks-outlived-an-operators-reset.md)
+- [Go 0.22 broke two workarounds](go-0-22-broke-two-workarounds.md)
 - [Go granted permits for acked messages, and blocked its own connection](go-granted-permits-for-acked-messages.md)
 - [Go hid a transaction's message in a plain batch](go-hides-a-transaction-in-a-plain-batch.md)
 - [Go kept only the last chunk of Python's message](go-keeps-only-the-last-chunk.md)
+- [Go never got past a dead door](go-never-got-past-a-dead-door.md)
 - [Go took an earlier chunk's receipt for that of the last](go-took-a-late-receipt-for-its-last-chunk.md)
 - [Go's ack was read with a guessed count of messages](an-ack-rested-on-a-guessed-count.md)
 - [Go's client before 0.17 stored its resends many times](old-go-doubled-its-resends.md)
@@ -499,6 +512,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [One broker's fast clock deleted messages early](one-fast-clock-deleted-early.md)
 - [One byte bought a roll, and a snapshot](a-byte-bought-a-roll.md)
 - [One client's questions could crowd a broker's claims out of etcd](questions-crowded-out-claims.md)
+- [One connection left its will twice](a-connection-left-its-will-twice.md)
 - [One damaged byte in standalone's metadata made every message unreadable](standalones-metadata-had-one-copy.md)
 - [One damaged byte stopped standalone for good](standalone-could-not-accept-a-loss.md)
 - [One disk that read slowly held backlogs and repair to 0.3 MB a second](one-slow-disk-set-the-pace-of-reads.md)
@@ -520,6 +534,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [One stuck shard stopped every restore point](a-stuck-shard-stopped-the-backup.md)
 - [One token could silence another by using its producer's name](stolen-name.md)
 - [One topic's rate held up other callers' publishes over HTTP](a-rate-held-up-other-callers.md)
+- [One unanswered upload stopped the backup for five minutes](an-unanswered-upload-stopped-the-backup.md)
 - [One wrong clock blinded the backup's age](one-wrong-clock-blinded-the-backups-age.md)
 - [Opening a batch froze the lane](opening-a-batch-froze-the-lane.md)
 - [Ordinary files and host names were misread](files-and-hosts-were-misread.md)
@@ -555,6 +570,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Restarts used up a full node's reserve](restarts-used-up-the-reserve.md)
 - [Restored metadata lost messages and gave out their IDs again](restored-metadata-reused-ids.md)
 - [Restores before a rebuild lost topics, and changed what messages meant](restores-before-a-rebuild.md)
+- [Retained messages outlived their filter](retained-messages-outlived-their-filter.md)
 - [Retention could not free a shared file on a full disk](a-rewrite-needed-room-to-make-room.md)
 - [Retention cut the last chunked message in two](retention-cut-the-last-shown-message.md)
 - [Retention in a topic that was made again does not wait for an absent device](retention-passed-an-absent-device.md)
@@ -613,12 +629,12 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The tests filled the disk](the-tests-filled-the-disk.md)
 - [The throttle answered a ping for its client, and resends were stored twice](throttle-answered-for-the-client.md)
 - [The upgrade of a restored site doubled messages at QoS 2](an-upgrade-passed-for-a-restore.md)
+- [Three faults inside the clients' table views](faults-of-table-views.md)
 - [Throughput collapsed when all disks were too slow](slow-disks-collapsed.md)
 - [TLS records without data kept a thread to themselves](empty-records-kept-a-thread.md)
 - [To a test, every object of the bucket looked deleted](every-object-looked-deleted.md)
 - [Tokens that were meant for something else got in](a-logout-token-logged-in.md)
 - [Turning deduplication on dropped Python's open batch](turning-deduplication-on-dropped-a-batch.md)
-- [Two faults inside the clients' table views](faults-of-table-views.md)
 - [Two Go readers with the same names shared a place](go-namesakes-shared-a-place.md)
 - [Two HTTP callers got one message's ID](http-namesakes-were-merged.md)
 - [Two namesakes on an unknown client made one message of two](unknown-namesakes-mixed-their-chunks.md)

@@ -10,7 +10,6 @@ use ledger::Level;
 use super::Rule;
 use super::fingerprint::Fingerprint;
 use super::history::{Entry, History};
-use super::names::Names;
 use crate::entries::Offset;
 use crate::stored::{EntriesRecord, Record};
 
@@ -28,6 +27,22 @@ pub struct DropSpan {
 impl DropSpan {
     pub(super) fn end(&self) -> Offset {
         self.end
+    }
+
+    /// Call it before any send is judged by this `rule`.
+    pub fn open(&mut self, rule: Rule) {
+        if rule == Rule::BytesOrNumber {
+            self.end = Offset::MAX;
+        }
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.end == Offset::MAX
+    }
+
+    pub(super) fn close_at(&mut self, end: Offset) {
+        // Zero would not be saved.
+        self.end = end.max(1);
     }
 
     /// Whether a successor would know that a send may have been dropped now. Level 1 has no way to tell it.
@@ -57,27 +72,6 @@ impl DropSpan {
 
     pub fn load(&mut self, end: Offset) {
         *self = Self { end, saved_end: end, saves_awaited: 0 };
-    }
-}
-
-impl Names {
-    /// Call it before any send is judged by this `rule`.
-    pub fn open_drop_span(&mut self, rule: Rule) {
-        if rule == Rule::BytesOrNumber {
-            self.drop_span.end = Offset::MAX;
-        }
-    }
-
-    /// Ends the span where the topic's entries now `end`, if the `rule` is off and no later entry can follow a dropped send.
-    pub fn close_drop_span(&mut self, rule: Rule, end: Offset) {
-        let may_add = |name: &super::name::Name| match &name.session {
-            Some(session) => session.used_numbers > 0 || (name.unconfirmed > 0 && !session.has_sent),
-            None => name.unconfirmed > 0,
-        };
-        if rule == Rule::Bytes && self.drop_span.end == Offset::MAX && !self.all.values().any(may_add) {
-            // Zero would not be saved.
-            self.drop_span.end = end.max(1);
-        }
     }
 }
 

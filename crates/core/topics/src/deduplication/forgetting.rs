@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Rule;
 use super::memory::Memory;
-use super::name::{NameId, Parting};
+use super::name::{Name, NameId, Parting};
 use super::names::{Names, STRAYS};
 use super::review::{Elapsed, Expired, Review};
 use super::session::Stage;
@@ -76,6 +76,17 @@ impl Names {
 
     fn memory(&self, tuning: &TopicTuning) -> Memory {
         Memory::of(self.charge.as_ref().map(|charge| charge.account()), tuning)
+    }
+
+    /// Ends the span of dropped sends where the topic's entries now `end`, if the `rule` is off and no later entry can follow one.
+    pub fn close_drop_span(&mut self, rule: Rule, end: Offset) {
+        let may_add = |name: &Name| match &name.session {
+            Some(session) => session.used_numbers > 0 || (name.unconfirmed > 0 && !session.has_sent),
+            None => name.unconfirmed > 0,
+        };
+        if rule == Rule::Bytes && self.drop_span.is_open() && !self.all.values().any(may_add) {
+            self.drop_span.close_at(end);
+        }
     }
 
     /// Whether a review has begun and has names left.
