@@ -197,8 +197,7 @@ fn a_stranger_is_told_what_is_wrong_and_harms_nobody() {
 
 /// Only an open file keeps Linux from forgetting that its pages could not be written.
 #[test]
-#[should_panic(expected = "it is closed before its sync")]
-fn known_issue_a_file_with_unsynced_pages_stays_open() {
+fn a_file_with_unsynced_pages_stays_open() {
     let data = tempfile::tempdir().unwrap();
     let directory = Directory::lock(data.path()).unwrap();
     let is_open = |name| {
@@ -209,6 +208,20 @@ fn known_issue_a_file_with_unsynced_pages_stays_open() {
     assert!(is_open("."));
     directory.write("chunk", 0, b"less than a block", Access::Prompt).unwrap();
     assert!(is_open("chunk"), "it is closed before its sync");
+    directory.rename("chunk", "renamed").unwrap();
+    assert!(is_open("renamed"));
+    directory.sync("renamed").unwrap();
+    assert!(!is_open("renamed"), "it is kept open for good");
+
+    directory.write("draft", 0, b"less than a block", Access::Prompt).unwrap();
+    directory.remove("draft").unwrap();
+    let mut descriptors = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let is_deleted =
+        |target: std::path::PathBuf| target.ends_with("draft (deleted)") && target.starts_with(data.path());
+    assert!(
+        !descriptors.any(|descriptor| descriptor.path().read_link().is_ok_and(is_deleted)),
+        "it keeps its space"
+    );
 }
 
 #[test]
