@@ -15,6 +15,10 @@ impl Vocabulary for FirstLevel {
     fn lacks_field(&self, _: Format, name: &str, field: &str) -> bool {
         self.0.lacks_field(name, field)
     }
+
+    fn on_too_new(&self, _: Format, part: &str) {
+        panic!("{part}");
+    }
 }
 
 #[derive(Serialize)]
@@ -35,7 +39,7 @@ fn a_new_variant_is_found_and_so_is_a_new_field_unless_it_is_zero() {
     let complaint = |state, novel| {
         let written =
             std::panic::catch_unwind(|| METADATA.note_written(&[Some(StorageRecord { state, novel })]));
-        written.err().map(|panic| panic.downcast::<String>().unwrap().split(' ').next().unwrap().to_owned())
+        written.err().map(|panic| *panic.downcast::<String>().unwrap())
     };
     assert_eq!(complaint(StorageState::Active, None), None);
     assert_eq!(complaint(StorageState::Novel, None).as_deref(), Some("StorageState::Novel"));

@@ -39,6 +39,8 @@ const DEVICES_EVERY: u64 = 16;
 const ROUTING_EVERY: u64 = 8;
 /// And for schemas.
 const SCHEMAS_EVERY: u64 = 5;
+/// In one seed in so many, storage nodes have memory for hardly any closed generation's record.
+const FEW_RECORDS_EVERY: u64 = 13;
 /// So many seeds in eleven begin at the first level. No other period has that factor, so they meet every feature.
 const UPGRADES_IN_ELEVEN: u64 = 4;
 
@@ -164,6 +166,9 @@ impl Run {
         }
         if self.is_short_of_steps {
             scenario.tuning.topics.budgets.steps_per_turn = 8;
+        }
+        if self.seed >= FIXED_SEEDS && self.seed.is_multiple_of(FEW_RECORDS_EVERY) {
+            scenario.reconcile.record_bytes = self.seed % 2 * 800;
         }
         scenario.seekers = self.seekers;
         // No simulated node writes its copy of the catalogue back after a restore.

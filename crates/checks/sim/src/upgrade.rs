@@ -12,7 +12,7 @@ use golden::Frozen;
 use metadata_core::kv::Store;
 use metadata_core::{MemoryStore, at_once, copy, in_force, key, level};
 
-use crate::check::ensure;
+use crate::check::{ensure, violated};
 use crate::dice::Dice;
 use crate::env::Event;
 use crate::fault::Act;
@@ -31,6 +31,14 @@ impl Vocabulary for FirstLevel {
 
     fn lacks_field(&self, format: Format, name: &str, field: &str) -> bool {
         self.0[format.name].lacks_field(name, field)
+    }
+
+    fn on_too_new(&self, format: Format, part: &str) {
+        violated!(
+            RightAnswer,
+            "{part} of the {} format is written before the cluster has reached its level",
+            format.name
+        )
     }
 }
 

@@ -16,13 +16,15 @@ pub trait Vocabulary {
     fn has_variant(&self, format: Format, name: &str, variant: &str) -> bool;
     /// Whether a struct of the format lacks this field. A variant with fields is named `Enum::Variant`.
     fn lacks_field(&self, format: Format, name: &str, field: &str) -> bool;
+    /// Takes the name of a variant or a field that is being written although the level lacks it.
+    fn on_too_new(&self, format: Format, part: &str);
 }
 
 thread_local! {
     static ALLOWED: Cell<Option<&'static dyn Vocabulary>> = const { Cell::new(None) };
 }
 
-/// From now on, this thread panics when it encodes anything beyond the vocabulary. `None` allows all.
+/// From now on, the vocabulary is told whenever this thread encodes anything beyond it. `None` allows all.
 pub fn allow_only(vocabulary: Option<&'static dyn Vocabulary>) {
     ALLOWED.set(vocabulary);
 }
@@ -35,7 +37,7 @@ impl Format {
             && let Some(vocabulary) = ALLOWED.get()
             && let Err(part) = value.serialize(Walk { format: self, vocabulary, name: "", variant: None })
         {
-            panic!("{part} of the {} format is written before the cluster has reached its level", self.name);
+            vocabulary.on_too_new(self, &part.to_string());
         }
     }
 }

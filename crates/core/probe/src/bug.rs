@@ -520,6 +520,9 @@ pub enum Bug {
     /// A broker's time follows most of the nodes that answer, and not most of all.
     #[strum(props(caught_by = "no_minority_of_clocks_moves_a_brokers_time"))]
     SilentClocksDoNotCount,
+    /// A lane writes at the newest level without waiting for the cluster.
+    #[strum(props(needs = "upgrade"))]
+    WriteBeforeFinalize,
     /// A rebuilt store keeps the level of the blank cluster, which is the newest.
     #[strum(props(needs = "upgrade"))]
     RebuildFinalizes,

@@ -93,7 +93,9 @@ impl Lane {
         let LaneConfig { settings, tuning, .. } = &config;
         let mut shards = Shards::new(&config);
         shards.shared.policies.lease.revoke();
-        shards.shared.level = Level::ONE;
+        if !probe::planted(probe::Bug::WriteBeforeFinalize) {
+            shards.shared.level = Level::ONE;
+        }
         Self {
             clock: AwakeClock::new(now.time, tuning.timeouts.pause_gap()),
             pulse: Pulse::new(now.time),

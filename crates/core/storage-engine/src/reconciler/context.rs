@@ -81,7 +81,7 @@ impl Context {
         self.listed_ledgers as u64 * LEDGER_BYTES
     }
 
-    /// A generation has nothing to ask. Idle ones keep their whole records only in the first half of the memory for those.
+    /// A generation has nothing to ask. Those that wait keep their whole records only in the first half of the memory for those.
     pub fn abridge_if_short(&mut self, key: Key) {
         if self.record_bytes() > self.tuning.record_bytes / 2
             && let Some(state) = self.generations.get_mut(&key)

@@ -47,6 +47,8 @@ pub struct Progress {
     pub is_empty: bool,
     /// The closed generations whose records name this node.
     pub generations: u64,
+    /// The memory that their lists of ledgers take.
+    pub record_bytes: u64,
     /// How many of them this node is not known to hold its whole share of.
     pub behind: u64,
     /// How many of them have entries that no holder could supply at the last try.

@@ -108,6 +108,7 @@ impl Reconciler {
             cx.may_have_repairs = true;
             for (&key, state) in &mut cx.generations {
                 state.retry_at = Time::default();
+                state.is_next_pull = false;
                 cx.to_ask.insert(key);
                 cx.to_work.insert(key);
             }
@@ -154,6 +155,7 @@ impl Reconciler {
             is_empty: self.attendance.signed == Some(RollCallId::NONE),
             is_joining: own.is_none_or(|own| !own.standing.is_member && own.state != StorageState::Lost),
             generations: named().count() as u64,
+            record_bytes: self.cx.record_bytes(),
             behind: behind().count() as u64,
             stuck: behind().filter(|state| state.failures > 0).count() as u64,
             badly_spread: named().filter(|state| state.is_badly_spread).count() as u64,

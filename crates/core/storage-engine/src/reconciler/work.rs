@@ -83,6 +83,16 @@ impl Scheduler {
                 {
                     break;
                 }
+                let state = cx.state(key);
+                if state.is_abridged {
+                    probe::reached("reconcile: a pull waits for its record");
+                    state.is_next_pull = true;
+                    if state.is_asking || std::mem::replace(&mut state.is_stale, true) {
+                        break;
+                    }
+                    cx.to_ask.insert(key);
+                    return cx.now;
+                }
                 self.pulls.insert(key, Pull::new(key));
                 begin(key, Work::Pull, cx);
             }
@@ -282,6 +292,7 @@ fn begin(key: Key, work: Work, cx: &mut Context) {
     state.work = Some(work);
     state.is_survey_stale = false;
     state.is_new_target = false;
+    state.is_next_pull = false;
     let task = match work {
         Work::Survey | Work::Pull => Maintenance::Survey(key),
         Work::Scrub => Maintenance::Scrub(key),

@@ -277,6 +277,7 @@ impl Reconciling {
             self.is_caught_up().into(),
         );
         gauge("closed_generations", "Closed generations that name this node", progress.generations);
+        gauge("record_bytes", "The memory that their lists of ledgers take", progress.record_bytes);
         gauge("generations_behind", "Closed generations of which it may lack entries", progress.behind);
         gauge("generations_stuck", "Generations with entries that no holder could supply", progress.stuck);
         gauge(
