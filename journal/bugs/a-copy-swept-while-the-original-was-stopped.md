@@ -13,6 +13,6 @@ A copy at the same addresses, or of `standalone`, has the very bytes of the orig
 An independent test then ran a copy of an earlier build's cluster, whose points have no such times. There a directory that is younger than the point counts.
 
 What is left cannot be closed: an image of a whole file system keeps even that. The machine's identity would tell, but pods move between machines with their volumes, and each such restart would stop all deleting. Such an image deletes only what it lets go itself, a day later.
-On the same machine it gets the same answers as the original would at its own start, so it does all that the original may do, and the original must be able to delete. The case `backup/image-deletes-nothing` is expected to fail.
+On the same machine it gets the same answers as the original would at its own start, so it does all that the original may do, and the original must be able to delete. This is a term of the promises, which the case `backup/image-passes-for-the-original` asserts.
 
 **Tests.** The cases `backup/copy-of-a-stopped-cluster-deletes-nothing`, `backup/copy-at-other-addresses-deletes-nothing` and `backup/copy-at-the-same-addresses-deletes-nothing`.

@@ -12,6 +12,6 @@
 
 **A forgotten node.** To forget a node is no change of the catalogue, so one that was never drained was active again unless something else had changed. The obvious cure was to write it as a drain is written. But that write is refused during a roll call, and a roll call that waits for dead nodes is just when `storage forget` is needed. A forgetting is never undone, so it needs no place in the catalogue's history: every node that meets the store, or returns after a skip, sets each disk that its copy calls forgotten to draining. That also covers an earlier build's command. The command waits until the record is saved, and says so if too few nodes run for that.
 
-**Limit.** A drain that only skipped nodes knew of is lost with the rest of their history, as [the promises](../../docs/concepts/promises.md#exceptions) say. So is one that a build before release 0.1.0 began, unless the catalogue has changed since.
+**Limit.** A drain that only skipped nodes knew of is lost with the rest of their history, as [the promises](../../docs/concepts/promises.md#beyond-the-assumptions) say. So is one that a build before release 0.1.0 began, unless the catalogue has changed since.
 
 **Tests.** `a_restored_store_gets_its_later_drains_back_but_for_a_new_disk` and those that follow it.

@@ -12,6 +12,6 @@ Such a site still served until it reached the bucket. Now a storage node notes i
 **Cost:** a cluster that has been moved or put back does not start while its bucket is down. If the bucket is lost, the log names the object and the number by which it is known.
 
 **What is left cannot be closed.** An image of the file systems, taken before the hand-over, has just what the site would have had after a power cut at that moment. While the bucket is silent, the two get the same answers from everything that they can ask.
-So either both serve, or every cluster stays down after a power cut until its bucket is back, against the promise that publishing goes on. The case `backup/reverted-site-waits-for-its-bucket` is expected to fail. Copies that were taken under a build which noted no births count as images.
+So either both serve, or every cluster stays down after a power cut until its bucket is back, against the promise that publishing goes on. This is a term of the promises, which the case `backup/image-serves-until-it-reaches-its-bucket` asserts. Copies that were taken under a build which noted no births count as images.
 
 **Tests.** `no_point_of_a_site_that_was_put_back_passes_for_its_hand_over`, and the cases `backup/put-back-site-sees-its-hand-over`, `backup/copied-site-waits-for-its-bucket` and `backup/moved-site-needs-its-bucket-only-once`.

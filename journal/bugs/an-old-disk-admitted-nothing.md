@@ -30,4 +30,4 @@ was merely behind. Neither notices two old disks, which look like any power cut.
 **Test.** `an_old_disk_beside_an_empty_one_waits_for_an_operator_and_keeps_what_it_has` in `tests/scenarios/lost_data.rs`,
 `a_disk_that_was_copied_while_its_node_ran_knows_that_it_is_old`, `a_disk_that_was_copied_just_before_its_node_was_stopped_knows_that_it_is_old`
 and `a_quiet_node_raises_its_mark_at_once_and_a_busy_one_every_second`.
-The remainder is shown by `known_issue_a_disk_that_is_only_seconds_old_beside_an_empty_one_loses_nothing` in the same file.
+The remainder is shown by `a_disk_that_is_only_a_moment_old_beside_an_empty_one_loses_only_that_moment` in the same file.

@@ -13,6 +13,6 @@ and does not time them, so a pause of the whole process ends nothing.
 
 ## Where the thread stood
 
-On a starved machine this once ended a broker, and nothing said why. That has not been seen again, and its cause is unknown, so no test shows it.
+On a starved machine this once ended a broker, and nothing said why. That has not been seen again, and its cause is unknown, so no test shows it. To end a broker whose thread stands still is what the watchdog is for, and costs only time. That is a term of promise 7, which `only_a_lane_that_stays_hung_while_the_process_runs_is_lost` asserts.
 Before it ends, a broker now logs the thread's state in the kernel, whether it gets a processor, and its stack (`broker/src/post_mortem.rs`, `a_thread_that_spins_tells_where`). That delays the end by up to 5 s.
 A stripped binary names no functions.

@@ -39,7 +39,7 @@ Without a clock nothing can help: the resumed store and the seats that it names 
 A restore from disks used to end in that same state if it landed on the very Raft term that was last vouched for, or if a frozen leader woke after `--recover trust-disk`.
 [The term now leaps at every cold start](../etcd-starts.md), and `a_frozen_leader_answers_nothing_in_its_old_term_after_a_cold_start` forces that race.
 
-Two copies of a store that run at once can meet in their numbers too, since each leaps by the same clock (`known_issue_two_copies_of_a_store_that_run_at_once_share_no_number`). The roll call stops the shard, unless the nodes that
+Two copies of a store that run at once can meet in their numbers too, since each leaps by the same clock (`two_copies_of_a_store_that_run_at_once_can_share_a_number`). The roll call stops the shard, unless the nodes that
 knew the other history have stayed with it or have lost their disks. Each store then sees exactly what it would see if the other did not exist, so neither can keep clear of the other's numbers. To add a random leap would only make a
 collision rare. It would also put a store ahead of its clock, so that an ordinary restore could land below the lost numbers.
 

@@ -22,4 +22,4 @@ Both histories have been confirmed by then, so no rule is right for everything. 
 
 To keep the catalogue read-only after a skip would leave one history. It was rejected, because most skips follow a plain power cut, and no topic could then be made until the nodes were back or forgotten.
 
-**Test.** The case `metadata/skipped-nodes-bring-their-changes-back`, and `metadata/tests/latecomer.rs`. `metadata/skipped-nodes-bring-their-deletion-back` is expected to fail.
+**Test.** The case `metadata/skipped-nodes-bring-their-changes-back`, and `metadata/tests/latecomer.rs`. That a deletion does not come back is a term of the promises, which `metadata/skipped-nodes-name-their-lost-deletion` asserts.

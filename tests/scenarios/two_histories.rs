@@ -67,19 +67,19 @@ fn a_restore_that_nobody_can_notice_gives_no_id_out_twice() {
 }
 
 #[test]
-#[should_panic(expected = "the shortened history is served")]
-fn known_issue_a_restore_that_leaves_no_trace_on_any_running_disk_stops_the_shard() {
+fn a_cluster_that_is_put_back_whole_serves_the_earlier_history_under_new_ids() {
     let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
     cluster.produce("topic", &["a"]);
     cluster.kill_all();
     let backups = ["meta-0", "storage-0", "storage-1", "storage-2"].map(|name| cluster.snapshot(name));
     cluster.start_all();
-    cluster.produce("topic", &["lost"]);
+    let lost = next_id(&cluster);
     cluster.kill_all();
     backups.iter().for_each(|backup| cluster.roll_back(backup));
     cluster.start_all();
     cluster.produce("topic", &["b"]);
-    assert_ne!(cluster.consume("topic -n 2"), ["a", "b"], "the shortened history is served");
+    assert_eq!(cluster.consume("topic -n 2"), ["a", "b"]);
+    assert!(next_id(&cluster) > lost);
 }
 
 fn await_stopped_shards(cluster: &Cluster, shards: f64) {

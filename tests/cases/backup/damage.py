@@ -286,8 +286,8 @@ def copy_at_the_same_addresses_deletes_nothing(folder):
     return copy_deletes_nothing(folder, 0)
 
 
-def image_deletes_nothing(folder):
-    """The image runs in the original's own directories, which then get their files back."""
+def image_passes_for_the_original(folder):
+    """The image runs in the original's own directories, which then get their files back. What it deleted has left the bucket."""
     with Site(folder, 0, directory_bucket(folder), "broker:bucket_keep_seconds=1", "broker:generations_on_disk=0", **SMALL) as site:
         disks = site.names("meta", "storage")
         site.up()
@@ -311,11 +311,11 @@ def image_deletes_nothing(folder):
             site.revert_disk(name, folder / f"original-{name}")
         site.up()
         is_whole = site.read("van", 15)[0] == sent
-        return is_whole, "the original has all" if is_whole else "the original has lost messages"
+        return is_whole == CONTROL, "the original has all" if is_whole else "the original has lost messages"
 
 
 CASES = by_name(
-    image_deletes_nothing,
+    image_passes_for_the_original,
     waiting_broker_sees_a_promotion,
     deleted_topic_leaves_the_bucket,
     disks_keep_the_only_good_copy,

@@ -299,8 +299,13 @@ def site_that_is_rebuilt_from_copies_waits_for_its_bucket(folder):
     return put_back_site_confirms_nothing(folder, Site.replace_disk, rebuilds=True)
 
 
-def reverted_site_waits_for_its_bucket(folder):
-    return put_back_site_confirms_nothing(folder, Site.revert_disk)
+def image_serves_until_it_reaches_its_bucket(folder):
+    """What it has confirmed meanwhile is in no restore point."""
+    with put_back_after_a_hand_over(folder, Site.revert_disk) as (site, store, before):
+        is_served = CONTROL or (wait_until(lambda: site.ready("broker"), 60) and site.publish([("van", "lost")], 60))
+        store.rule = lambda request: None
+        has_stopped = wait_until(lambda: site.brokers_say("has been handed over; go on elsewhere"), 60)
+        return bool(is_served and has_stopped) and site.plan() == before, f"it served: {bool(is_served)}; it has stopped: {bool(has_stopped)}"
 
 
 def moved_site_needs_its_bucket_only_once(folder):
@@ -378,7 +383,7 @@ CASES = by_name(
     put_back_site_sees_its_hand_over,
     copied_site_waits_for_its_bucket,
     site_that_is_rebuilt_from_copies_waits_for_its_bucket,
-    reverted_site_waits_for_its_bucket,
+    image_serves_until_it_reaches_its_bucket,
     moved_site_needs_its_bucket_only_once,
     brokers_die_before_the_hand_overs_marker,
     new_keys_need_no_restart,

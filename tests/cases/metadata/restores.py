@@ -287,7 +287,7 @@ def skipped_nodes_undo_no_later_wish(folder):
         return found == (404, None), f"the tenant's status and the cap are {found}"
 
 
-def skipped_nodes_bring_their_deletion_back(folder):
+def skipped_nodes_name_their_lost_deletion(folder):
     """Only two nodes know of a deletion. etcd forgets it, and goes on without them for a time."""
     with Cluster(folder, storage=5) as cluster:
         ignorant, knowing = cluster.names("storage")[:3], cluster.names("storage")[3:]
@@ -307,7 +307,8 @@ def skipped_nodes_bring_their_deletion_back(folder):
         for node in knowing:
             cluster.stop_with_a_whole_copy(node)
         found = cluster.sure("GET", "namespaces/t")
-        return not found, "the deleted namespace is listed" if found else "it stays deleted"
+        is_named = any("namespace/t/n" in (cluster.folder / f"{node}.log").read_text() for node in knowing)
+        return bool(found) == is_named != CONTROL, f"the deleted namespace is listed: {bool(found)}; a log names it: {is_named}"
 
 
 def unsaved_deletion(folder):
@@ -363,6 +364,6 @@ CASES = (
     rights_outlive_a_restore,
     skipped_nodes_bring_their_changes_back,
     skipped_nodes_undo_no_later_wish,
-    skipped_nodes_bring_their_deletion_back,
+    skipped_nodes_name_their_lost_deletion,
     unsaved_deletion,
 )

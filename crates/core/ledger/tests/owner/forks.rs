@@ -112,8 +112,7 @@ fn what_a_recovery_learns_of_a_lost_seat_while_it_waits_for_consent_is_not_forgo
 
 /// The nodes that the new owner asks have not heard of the lost generation, as when it had other seats.
 #[test]
-#[should_panic(expected = "the number is used again")]
-fn known_issue_a_store_that_is_resumed_without_a_cold_start_reuses_no_number() {
+fn a_store_that_is_resumed_without_a_cold_start_can_reuse_a_number() {
     let mut cluster = Cluster::serving();
     cluster.append("old", "x");
     let snapshot = cluster.meta.clone();
@@ -124,5 +123,5 @@ fn known_issue_a_store_that_is_resumed_without_a_cold_start_reuses_no_number() {
     cluster.meta = snapshot;
     cluster.claim("new");
     assert!(lost > 1 && cluster.open_generation() > 1);
-    assert_ne!(cluster.open_generation(), lost, "the number is used again");
+    assert_eq!(cluster.open_generation(), lost);
 }

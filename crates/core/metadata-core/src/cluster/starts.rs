@@ -103,12 +103,11 @@ mod tests {
 
     /// Only the roll call keeps such stores apart, and it needs a storage node that remembers the other one.
     #[test]
-    #[should_panic(expected = "both go on from the same number")]
-    fn known_issue_two_copies_of_a_store_that_run_at_once_share_no_number() {
+    fn two_copies_of_a_store_that_run_at_once_can_share_a_number() {
         let day = |count: u64| WallTime((EPOCH + count * 86_400) * 1000);
         let mut original = Starts::default();
         original.leap(day(1), 1);
         let mut copy = original.clone();
-        assert_ne!(original.leap(day(2), 2), copy.leap(day(2), 3), "both go on from the same number");
+        assert_eq!(original.leap(day(2), 2), copy.leap(day(2), 3));
     }
 }

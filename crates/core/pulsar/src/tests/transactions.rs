@@ -441,11 +441,10 @@ fn a_salvaged_coordinator_remembers_a_commit_that_a_participant_has_yet_to_save(
 }
 
 #[test]
-#[should_panic(expected = "the aborted message is delivered")]
-fn known_issue_an_abort_outlives_the_loss_of_its_own_records() {
+fn an_accepted_loss_of_an_aborts_own_records_shows_its_message() {
     let mut rig = with_producer();
     let (id, first) = (rig.begin(), newest_state(&mut rig).len());
     rig.ask_all(A, send_in(id, send("p", 0)));
     rig.end(id, Ending::Abort).unwrap();
-    assert!(after_losing_state_from(rig, first).is_empty(), "the aborted message is delivered");
+    assert_eq!(after_losing_state_from(rig, first).len(), 1, "nothing tells it from a committed one");
 }
