@@ -12,7 +12,7 @@ Every 10 s, and at once when its own clock is set, a broker asks each active sto
 
 Let *m* be a majority of all machines, the silent ones included. If *m* have answered, the true time lies between the *m*-th latest and the *m*-th earliest answer, provided that most clocks are right. The broker keeps its time while that is within a second of those bounds, and otherwise moves it to the nearer bound. So it only ever moves towards the truth. If the machine's own clock agrees with both bounds, it takes that, since it knows it most exactly.
 
-A broker that has no time yet takes no shard and no device, is not ready, and stands aside as one without storage does.
+A broker that has no time yet takes no shard and no device, is not ready, and stands aside as one without storage does. It also refuses the HTTP requests that date a message or name an age. The first version forgot those: an independent test had such a broker, a day fast, expire a message that was seconds old.
 
 ## Options
 

@@ -13,7 +13,7 @@ import members
 import pulsar
 import servers
 import wire
-from harness import CONTROL, PROGRAMS, require
+from harness import CONTROL, PROGRAMS, require, wait_until
 from subscribers import TOPIC, Cluster, drain, on_a_site
 from trucks import MQTT_PORT, Truck, properties
 
@@ -402,6 +402,28 @@ def broker_starts_with_a_slow_clock(folder):
 
 
 CASES |= {"fast-clock-brings-no-delayed-message-forward": fast_clock_brings_no_delayed_message_forward}
+def broker_without_the_time_expires_nothing(folder):
+    """It starts a day ahead, and cannot ask the storage nodes for their clocks. An operator has it expire what is an hour old."""
+    with members.small_cluster(folder, brokers=2, shards=2) as cluster:
+        (fault := folder / "clock").write_bytes(struct.pack("q", 0 if CONTROL else 86400))
+        cluster.environment["broker-1"].update(LD_PRELOAD=str(PROGRAMS / "clock.so"), CLOCK_FAULT=str(fault))
+        cluster.up("meta", "storage", "broker-0")
+        cluster.must("PUT", "persistent/public/default/scans")
+        cluster.must("PUT", "persistent/public/default/scans/subscription/billing")
+        require(cluster.publish([("scans", "young")], 60), "nothing was stored")
+        ports = ",".join(cluster.nodes[name]["ready_url"].removesuffix("/ready").rpartition(":")[2] for name in cluster.names("storage"))
+        chain = "add table inet clocks\nadd chain inet clocks input { type filter hook input priority 0; }\n"
+        subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"{chain}add rule inet clocks input tcp dport {{ {ports} }} reject with tcp reset\n")
+        cluster.start("broker-1")
+        require(wait_until(lambda: "waiting for the time" in cluster.readiness("broker-1")[1], 60), "it does not wait for the time")
+        status, _ = cluster.admin("POST", "persistent/public/default/scans/subscription/billing/expireMessages/3600", broker="broker-1")
+        backlog = cluster.must("GET", "persistent/public/default/scans/stats")["subscriptions"]["billing"]["msgBacklog"]
+        subprocess.run(["nft", "delete", "table", "inet", "clocks"], check=True)
+        cluster.up("broker-1")
+        return (status, backlog) == (503, 1), f"it answers {status}, and {backlog} of 1 messages are left"
+
+
+CASES |= {"broker-without-the-time-expires-nothing": broker_without_the_time_expires_nothing}
 CASES |= {"broker-starts-with-a-slow-clock": broker_starts_with_a_slow_clock}
 CASES |= {"device-meets-a-fast-clock": device_meets_a_fast_clock, "slow-clock-is-mended": slow_clock_is_mended}
 

@@ -33,6 +33,7 @@ mod skip;
 mod stats;
 mod subscriptions;
 mod surroundings;
+mod time;
 mod topics;
 mod transactions;
 

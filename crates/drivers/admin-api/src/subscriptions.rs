@@ -212,7 +212,7 @@ async fn expire_all(api: Api, names: Names) -> Done {
 
 fn expiry(names: &Names) -> Result<WallTime, Failure> {
     let age = names.get::<u64>("seconds")?.saturating_mul(1000);
-    Ok(WallTime(transport::Clock::start().now().wall.0.saturating_sub(age)))
+    Ok(WallTime(crate::time::now()?.0.saturating_sub(age)))
 }
 
 /// Pulsar's tools reset a subscription whoever consumes it, so only `force=false` prevents that.

@@ -70,7 +70,7 @@ async fn coordinator_stats(api: Api, Query(choice): Query<Choice>) -> Answer {
 
 /// Each coordinator's oldest hundred of those that have been open for more than so many milliseconds.
 async fn slow(api: Api, names: Names, Query(choice): Query<Choice>) -> Answer {
-    let began_by = transport::Clock::start().now().wall.0.saturating_sub(names.get("timeout")?);
+    let began_by = crate::time::now()?.0.saturating_sub(names.get("timeout")?);
     let reports = open(&api, &choice).await?;
     let slow =
         reports.iter().flat_map(|(_, report)| &report.transactions).filter(|each| each.began.0 <= began_by);

@@ -32,6 +32,11 @@ impl Clock {
         Now { time: self.time(), wall: WallTime(Self::wall().as_millis() as u64) }
     }
 
+    /// The wall time, once a broker has set it. Whatever dates a message, or drops one by its age, must use this.
+    pub fn agreed() -> Option<WallTime> {
+        (OFFSET.load(Relaxed) != UNSET).then(|| WallTime(Self::wall().as_millis() as u64))
+    }
+
     fn wall() -> Duration {
         match OFFSET.load(Relaxed) {
             UNSET => Self::of_machine(),

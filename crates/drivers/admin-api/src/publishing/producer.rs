@@ -177,7 +177,7 @@ impl<'a> Producer<'a> {
         self.schema_version = success.schema_version[..].try_into().ok().map(SchemaVersion::from_be_bytes);
         let stamped = Metadata {
             producer_name: &success.producer_name,
-            publish_time: transport::Clock::start().now().wall.0,
+            publish_time: crate::time::now()?.0,
             schema_version: &success.schema_version,
             ..Metadata::default()
         };
