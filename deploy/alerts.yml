@@ -237,7 +237,7 @@ groups:
           summary: "{{ $labels.instance }} will take no new connection once {{ $labels.file }} expires"
 
       - alert: CredentialsUnusable
-        expr: ledgerline_credentials_unusable > 0
+        expr: ledgerline_credentials_unusable > 0 or ledgerline_meta_needs_restart > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

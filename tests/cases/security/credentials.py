@@ -359,6 +359,53 @@ def revoked_member_is_not_called(_: Path) -> Verdict:
         return was_called == bool(CONTROL), f"etcd calls it: {was_called}"
 
 
+def revoked_member_is_removed(_: Path) -> Verdict:
+    """The same host goes on showing the revoked certificate, until the others no longer call it. With its new one it rejoins."""
+    with Cluster(meta=3) as cluster:
+        own, context = cluster.vault / f"hosts/{HOST}", ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(own / "node.pem", own / "node.key")
+        ledgerline("security", "revoke", "--dir", cluster.vault, own / "node.pem")
+        require(harness.wait_until(lambda: all("new connections use" in cluster.log(name) for name in cluster.nodes), 60), "a node has not reloaded")
+        cluster.kill("meta-2")
+        address, calls = (HOST, cluster.nodes["meta-2"]["ports"][2]), []
+
+        def listen() -> socket.socket | None:
+            with contextlib.suppress(OSError):
+                return socket.create_server(address)
+            return None
+
+        def answer() -> None:
+            with contextlib.suppress(OSError), listener.accept()[0] as plain:
+                plain.settimeout(5)
+                with context.wrap_socket(plain, server_side=True) as caller:
+                    calls.extend([True] * (b" /raft" in caller.recv(1000)))
+
+        def is_removed() -> bool:
+            answer()
+            return any("meta-2 is removed" in cluster.log(name) for name in ("meta-0", "meta-1"))
+
+        listener = harness.wait_until(listen, 30)
+        require(listener, "the member's port stays in use")
+        listener.settimeout(1)
+        expectations = {"it is removed": harness.wait_until(is_removed, 60, every=0)}
+        # Calls that were under way have been taken once none waits.
+        require(harness.wait_until(lambda: (calls.clear(), answer(), not calls)[2], 60, every=0), "the calls do not end")
+        for _ in range(5):
+            answer()
+        expectations["etcd no longer calls it"] = not calls
+        listener.close()
+
+        def has_rejoined() -> bool:
+            if "meta-2" not in cluster.running or cluster.running["meta-2"].poll() is not None:
+                cluster.start("meta-2")
+            return cluster.is_ready("meta-2")
+
+        expectations["it rejoins"] = harness.wait_until(has_rejoined, 90)
+        cluster.kill("meta-0")
+        expectations["it has its vote again"] = harness.wait_until(lambda: cluster.http("PUT", "/admin/v2/tenants/later", cluster.operator, {})[0] in (204, 409), 90)
+        return verdict(expectations)
+
+
 def company_revokes_a_node(folder: Path) -> Verdict:
     """OpenSSL's list, of version 1, is appended to an operator's authorities. No command then talks to the nodes that it names."""
     cluster, company, operator = Cluster(), folder / "company.pem", folder / "operator"
@@ -438,6 +485,7 @@ CASES = (
     company_authority_for_nodes,
     revocation,
     revoked_member_is_not_called,
+    revoked_member_is_removed,
     company_revokes_a_node,
     end_of_a_connection,
     odd_names,

@@ -72,6 +72,11 @@ impl Revocations {
         self.0.iter().filter(is_unmistakable).map(|(serial, _)| serial.clone()).collect()
     }
 
+    /// Whether [`Self::serials_beside`] leaves none out.
+    pub fn are_all_told_beside(&self, chain: &[impl AsRef<[u8]>]) -> bool {
+        self.serials_beside(chain) == self.serials()
+    }
+
     /// Of whatever issuer.
     pub fn serials(&self) -> BTreeSet<Vec<u8>> {
         self.0.iter().map(|(serial, _)| serial.clone()).collect()
@@ -91,13 +96,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "etcd is not told of it")]
-    fn known_issue_etcd_is_told_of_another_issuers_short_serial_number() {
-        let revoked = Revocations([(vec![4], "CN=root".into())].into());
-        assert!(
-            !revoked.serials_beside(&[certificate(2), certificate(1)]).is_empty(),
-            "etcd is not told of it"
-        );
+    fn a_list_that_etcd_cannot_enforce_is_known_for_that() {
+        let is_told = |issuer: &str| {
+            Revocations([(vec![4], issuer.into())].into())
+                .are_all_told_beside(&[certificate(2), certificate(1)])
+        };
+        assert_eq!(["CN=issuing", "CN=root"].map(is_told), [true, false]);
     }
 
     #[test]

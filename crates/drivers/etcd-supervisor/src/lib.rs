@@ -12,6 +12,7 @@ mod database;
 mod defragment;
 mod diagnosis;
 mod error;
+mod eviction;
 mod installed;
 mod origin;
 mod peers;

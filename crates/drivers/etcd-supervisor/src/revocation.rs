@@ -23,6 +23,7 @@ pub async fn cut_connections_after_each(state: &State) -> Infallible {
             && let Some(pid) = pid.and_then(|pid| Pid::from_raw(pid as i32))
             && let Err(error) = cut_connections(pid)
         {
+            state.facts().has_uncut_connections = true;
             tracing::error!(
                 "restart this member, since a revoked certificate's connections to etcd cannot be cut: {error}"
             );

@@ -54,6 +54,8 @@ pub struct Facts {
     pub waiting_for: Option<String>,
     pub leader: bool,
     pub is_defragmenting: bool,
+    /// A certificate has been revoked, and this run of etcd may still have its connections.
+    pub has_uncut_connections: bool,
     pub is_upgraded: bool,
     /// The newest release that the other members' data was of, when this one was admitted.
     pub others_release: Option<Release>,
@@ -126,6 +128,8 @@ impl Status for State {
             "Whether it serves linearizable reads",
             facts.waiting_for.is_none().into(),
         );
+        let help = "Whether it must be restarted to close the connections of a revoked certificate";
+        metrics.gauge("meta_needs_restart", help, facts.has_uncut_connections.into());
         metrics.gauge("meta_leader", "Whether it leads", facts.leader.into());
         metrics.gauge("meta_database_bytes", "The size of etcd's database", facts.database_bytes);
         metrics.gauge("meta_database_used_bytes", "How much of that is in use", facts.used_bytes);

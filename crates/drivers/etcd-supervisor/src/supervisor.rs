@@ -115,6 +115,7 @@ impl Supervisor {
             () = damage::await_proof(local, &self.others), if self.others.len() > 1 => Ok(Ending::Damaged),
             next = await_next_release(state, &self.others, release), if self.upgrade.is_some() => next,
             never = absence::watch(&state.absence, local, &self.others), if self.others.len() > 1 => match never {},
+            never = crate::eviction::remove_revoked_members(&state.config, local), if self.others.len() > 1 => match never {},
             never = defragment::keep_small(state, local, &self.others) => match never {},
         }
     }

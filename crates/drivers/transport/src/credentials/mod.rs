@@ -12,6 +12,7 @@ mod files;
 mod keys;
 mod oidc;
 mod shared_files;
+mod shown;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -34,6 +35,7 @@ use self::keys::KeyFiles;
 use self::oidc::Fetcher;
 pub(crate) use self::oidc::want_key;
 pub use self::shared_files::SharedFiles;
+pub use self::shown::Shown;
 use crate::Clock;
 
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
@@ -170,6 +172,12 @@ impl Credentials {
             && let Err(error) = self.take_up(certificates)
         {
             faults.push(CredentialsError::new(&self.dir, error));
+        }
+        if lock(&self.shared_files).is_some() && !shared_files::enforce_every_revocation(&self.certificates())
+        {
+            let cause = "etcd cannot refuse some certificates that its lists revoke, since sound ones may have their short \
+                         serial numbers; replace the authority";
+            faults.push(CredentialsError::new(&self.dir.join(AUTHORITY), cause));
         }
         let faults: BTreeSet<_> =
             faults.iter().map(ToString::to_string).chain(lock(&self.provider_fault).clone()).collect();

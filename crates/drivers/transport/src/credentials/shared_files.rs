@@ -42,6 +42,11 @@ impl SharedFiles {
     }
 }
 
+/// Whether the list in these files has every serial number that is revoked.
+pub(super) fn enforce_every_revocation(certificates: &Certificates) -> bool {
+    certificates.node.as_ref().is_none_or(|node| certificates.revoked.are_all_told_beside(&node.key.cert))
+}
+
 fn files_of(certificates: &Certificates) -> io::Result<[OwnedFd; 3]> {
     let node = certificates.node.as_ref().ok_or_else(|| io::Error::other("only a node has a certificate"))?;
     let file_with = |bytes: &[u8]| {
