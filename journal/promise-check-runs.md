@@ -76,3 +76,34 @@ their timing. "Client bug" means that an application got a wrong answer although
 ¹⁴ The check misjudged this one. Judged again after [a mend](promise-check.md#the-check-at-f18268e), it held.
 ¹⁵ Java's process started so late that its topics [had yet to be created](promise-check.md#the-checks-after-f18268e) when etcd lost its quorum.
 [The journal](promise-check.md) explains each finding of these runs. Those at `e6206ed` judged the list up to D63.
+
+## Runs since release 0.1.0
+
+[The check was mended first](promise-check-loose-spots.md). The machine had two to four times as many runnable threads as cores. "Clean" means that every finding had an excuse.
+The builds after `c27398b7` were optimised a little less than a release. No run lost a message or stored one twice.
+
+| Commit | Scenario and seed | Faults | Acknowledged | Outcome |
+|---|---|--:|--:|---|
+| `c27398b7` | `known-restarts`, 752697 | 7 | 87,619 | Clean |
+| `c27398b7` | Cold starts with two nodes absent for 5 s, 752697 | 28 | 130,528 | B12 and D36 broke: [an ack of Go's hung after a growth](bugs/go-subscribe-never-returned.md). |
+| `c27398b7` | `rebuild` and `bucket`, 41877 | 15 | 123,565 | Clean |
+| `c27398b7` | `starved`, 41877, twice | 15 | 181,287 | The first was clean, but its fault starved nobody. In the second a seek of Java's failed at a move, in words that the excuse did not know yet. |
+| `71135845` | `moves`, 53028 | 32 | 76,860 | D101 broke: [Go's subscribe to a feed hung](bugs/go-subscribe-never-returned.md) before the first fault, after its connections had closed on the starved machine. |
+| `71135845` | `upgrade`, 83427 | 54 | 176,541 | That build had no `cluster finalize` yet. The check also misjudged a closed Python producer's late attach; judged again after a mend, D15 held. |
+| `2cb25970` | `upgrade`, 261330 | 75 | 184,222 | Clean. Nodes went back and forth between this build and release 0.1.0. |
+| `804a34b4` | `proxy`, 180884 | 9 | 91,111 | D17 broke three times for Python's made-up answers. The excuse had taken the door's attach for the client's, and has been mended. |
+| `55caae4c` | `mixed`, 323651 | 35 | 80,766 | Clean |
+| `46537da3` | `clocks`, 191843 | 24 | 118,756 | **D11 and D205 broke: 2 of 5,719 delayed messages came 1 ms early.** A broker whose clock was two days fast had just become the only one. It takes its time from the others' answers, which can be off by half a round trip. |
+
+### Attempts on single fixes
+
+Each was a separate program with stock clients against three racks, written without the fix's tests. Where a build without the fix was tried too, that shows that the attempt can fail.
+
+| Fix | Attempt | Without the fix | With it |
+|---|---|---|---|
+| Go's batches and acks | Go 0.21 and 0.22 mixed plain and transactional sends and acks on 673 new topics, partitioned topics and feeds, under 10 faults. | `c27398b7` lost two plain messages in 95 topics, with no fault. | `55caae4c`: nothing lost, and nothing aborted was shown. |
+| Counts of drops | Sixteen subscriptions lost everything to a time to live, a limit and skips, under 6 faults and a restart. | Not tried | `e2069e8b`: every count equalled the entries that had receipts. |
+| Schemas without etcd | Python brought 264 typed producers to topics that were deleted 24 times, through 45 s without etcd, a restore and a rebuild. | `e2069e8b` decoded two values wrongly. | `55caae4c`: all 2,945 values and 312 schemas were right. |
+| The end of Pulsar's deduplication | It was switched 37 times while answers were dropped and 24 brokers were killed. | `46537da3` stored 19 of 34,433 messages twice. | `9ca2f13a`: all 66,050 were right. |
+| A node's health | Java's billing and Paho's trucks ran while racks were cut off, emptied and restarted. | Not tried | `55caae4c`: 17,009 receipts and 7,476 commits were right. |
+| The agreed time | A broker whose clock was a day fast started, and could not get the time. An operator then expired messages older than an hour through it. | Not tried | **`46537da3` dropped a message that was seconds old.** With a right clock it did not. |
