@@ -94,6 +94,8 @@ The builds after `c27398b7` were optimised a little less than a release. No run 
 | `804a34b4` | `proxy`, 180884 | 9 | 91,111 | D17 broke three times for Python's made-up answers. The excuse had taken the door's attach for the client's, and has been mended. |
 | `55caae4c` | `mixed`, 323651 | 35 | 80,766 | Clean |
 | `46537da3` | `clocks`, 191843 | 24 | 118,756 | **D11 and D205 broke: 2 of 5,719 delayed messages came 1 ms early.** A broker whose clock was two days fast had just become the only one. It takes its time from the others' answers, which can be off by half a round trip. |
+| `6dff7b0d` | `rebuild`, 114664 | 8 | 58,670 | Clean |
+| `6dff7b0d` | `upgrade`, 276086 | 47 | 144,809 | Clean |
 
 ### Attempts on single fixes
 
