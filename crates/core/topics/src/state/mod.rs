@@ -8,10 +8,12 @@
 mod feed;
 mod format;
 mod loader;
+mod parts;
 mod record;
 mod replay;
 mod salvage;
 mod salvaged_transactions;
+mod saved;
 mod snapshot;
 mod writer;
 

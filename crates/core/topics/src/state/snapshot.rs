@@ -6,8 +6,9 @@
 
 use ledger::LedgerId;
 
+use super::parts::write_names;
+use super::saved::{self, Records};
 use crate::ledger_list::LedgerList;
-use crate::stored::Record;
 use crate::topic::Table;
 
 /// How far a snapshot has come.
@@ -32,7 +33,7 @@ impl Snapshot {
         let mut unwanted = Vec::new();
         while let Some(ledger) = unsaved.pop() {
             unwanted.clear();
-            Record::write_progress(
+            saved::write_progress(
                 &mut table[ledger],
                 if self.has_reached(ledger) { out } else { &mut unwanted },
             );
@@ -51,15 +52,16 @@ impl Snapshot {
                 _ if room == 0 => return false,
                 Some(topic) => {
                     probe::reached("state: a topic's names take several slices of a snapshot");
-                    Record::write_progress(topic, out);
-                    Record::write_names(topic, room, out);
+                    saved::write_progress(topic, out);
+                    write_names(topic, room, &mut Records::new(self.reached, out));
                 }
                 None => {
                     self.reached.0 += 1;
                     table.prefetch_for_walk(self.reached);
                     unwanted.clear();
-                    Record::write_progress(&mut table[self.reached], &mut unwanted);
-                    Record::write_all(&mut table[self.reached], room, out);
+                    saved::write_progress(&mut table[self.reached], &mut unwanted);
+                    table[self.reached].tidy_sizes(None);
+                    saved::write_all(&mut table[self.reached], room, out);
                 }
             }
         }

@@ -378,7 +378,7 @@ impl Writer {
                 table.prefetch_progress(ledgers);
             }
             for &ledger in ledgers {
-                Record::write_progress(&mut table[ledger], out);
+                super::saved::write_progress(&mut table[ledger], out);
             }
         }
         while self.unsaved.pop().is_some() {}

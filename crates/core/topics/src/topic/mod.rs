@@ -39,6 +39,7 @@ use self::room::TopicCharge;
 use self::subscriptions::Subscriptions;
 pub use self::table::Table;
 use self::uploads::FeedRole;
+pub use self::uploads::Uploads;
 use crate::api::FormerNames;
 use crate::api::{Refusal, RefusalKind};
 use crate::backlog::Sizes;
