@@ -215,6 +215,7 @@ impl Run {
             world.events_max /= 10;
         }
         probe::plant(self.bug);
+        probe::audit_state();
         probe::set_flat_path(self.flat_path);
         let mut entries = None;
         let violation = catch(|| {

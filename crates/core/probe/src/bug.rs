@@ -26,6 +26,12 @@ pub enum Bug {
     /// Every subscription is saved under an ID that is one too high. No client can tell, but a refactoring must not do it.
     #[strum(props(caught_by = "a_wrong_id_in_a_saved_record_changes_the_digest"))]
     SkipSubscriptionId,
+    /// An ack does not mark its topic as unsaved.
+    #[strum(props(caught_by = "an_ack_that_leaves_its_topic_unmarked_is_caught_at_once"))]
+    AckLeavesTopicUnmarked,
+    /// A new owner passes over the record of a topic's termination.
+    #[strum(props(caught_by = "a_record_that_would_not_be_loaded_is_caught_as_its_snapshot_is_made"))]
+    LoadForgetsTermination,
     /// A source's checkpoint passes entries whose pointers are not confirmed, and nothing says so.
     #[strum(props(caught_by = "a_checkpoint_that_is_ahead_of_its_pointers_says_so"))]
     CheckpointAheadOfPointers,

@@ -29,6 +29,7 @@ static MARK_IS_STILL: OnceLock<()> = OnceLock::new();
 
 thread_local! {
     static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
+    static AUDITS_STATE: Cell<bool> = const { Cell::new(false) };
     static REACHED: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
 }
 
@@ -67,6 +68,18 @@ pub fn keep_mark_still() {
 #[inline]
 pub fn takes_flat_path() -> bool {
     !ENABLED || flat_path::draw()
+}
+
+/// Whether this thread's topics check what they save, which is slow. Always false unless [`ENABLED`].
+#[inline]
+pub fn audits_state() -> bool {
+    ENABLED && AUDITS_STATE.get()
+}
+
+/// Makes that so for this thread.
+#[cfg(feature = "planted-bugs")]
+pub fn audit_state() {
+    AUDITS_STATE.set(true);
 }
 
 /// Counts a visit to a rare branch.

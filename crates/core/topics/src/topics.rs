@@ -110,6 +110,9 @@ impl Topics {
         if shard.agenda.is_sweep_due(cx.now.time) {
             dispatch::sweep(shard, cx);
         }
+        if probe::audits_state() {
+            shard.writer.check_marks(&mut shard.table);
+        }
         if shard.writer.is_due(cx.now.time) && !self.holds_commits {
             shard.writer.flush(shard.id, &mut shard.table, &mut shard.pending, cx);
         }

@@ -79,6 +79,7 @@ impl Rig {
     }
 
     pub fn tuned(tune: impl FnOnce(&mut TopicTuning)) -> Self {
+        probe::audit_state();
         // The tests of forgetting wait this out. `churn.rs` has the default of a week.
         let mut tuning = TopicTuning { producer_memory_seconds: 6 * 3600, ..TopicTuning::default() };
         tune(&mut tuning);

@@ -40,3 +40,22 @@ fn the_acked_part_of_a_batch_stays_acked() {
     rig.consume(A, subscribe(SubType::Exclusive), 10);
     assert_eq!(rig.messages(A)[0].1.ack_set, [0b110]);
 }
+
+#[test]
+#[should_panic(expected = "is not marked as unsaved")]
+fn an_ack_that_leaves_its_topic_unmarked_is_caught_at_once() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(1);
+    rig.consume(A, subscribe(pulsar_wire::SubType::Shared), 1);
+    rig.wait(1_000);
+    probe::plant(Some(probe::Bug::AckLeavesTopicUnmarked));
+    rig.tell(A, ack(&ids));
+}
+
+#[test]
+#[should_panic(expected = "loses [\"Terminated")]
+fn a_record_that_would_not_be_loaded_is_caught_as_its_snapshot_is_made() {
+    let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = 0);
+    probe::plant(Some(probe::Bug::LoadForgetsTermination));
+    super::operator::run(&mut rig, topics::admin::Verb::Terminate);
+}

@@ -65,7 +65,7 @@ fn apply_ack(
     if subscription.awaits_view() {
         prepared::on_plain_ack(shard, key, cx);
     }
-    if durable {
+    if durable && !probe::planted(probe::Bug::AckLeavesTopicUnmarked) {
         shard.writer.touch(key.ledger, cx.now);
     }
     if has_work || shard.table[key.ledger].producers.intake == Intake::Closed {

@@ -269,6 +269,9 @@ fn remove_consumers(
     }
     let subscription = shard.table.subscription(key).0;
     subscription.consumers.announce_change(was_active, cx.events);
+    if subscription.quirks.is_unsaved() {
+        shard.writer.touch(key.ledger, cx.now);
+    }
     if subscription.consumers.is_empty() {
         subscription.dispatcher.fetchers_mut().for_each(|fetcher| fetcher.cancel(&mut shard.reads, cx));
         subscription.rest(&mut cx.shared.stats);

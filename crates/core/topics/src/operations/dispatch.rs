@@ -59,7 +59,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         cx,
         alarm: Time::NEVER,
         deliveries: 0,
-        has_expired_any: false,
+        is_unsaved: false,
         passed_chunk: None,
         chunks_from: topic
             .producers
@@ -83,7 +83,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     };
     let new_table = work.as_mut().and_then(|work| work.advance(plan, &mut round));
     let lacks_shelf = work.is_some_and(|work| work.lacks_shelf());
-    let Round { alarm, deliveries, has_expired_any, passed_chunk, steps, steps_max, .. } = round;
+    let Round { alarm, deliveries, is_unsaved, passed_chunk, steps, steps_max, .. } = round;
     if let Some(offset) = passed_chunk {
         topic.producers.uploads.get_or_insert_default().note_passed(offset, &topic.entries.chain);
     }
@@ -91,7 +91,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     if topic.producers.intake == Intake::Closed {
         topic.subscriptions.announce_end(topic.entries.chain.stored_end(), cx.events);
     }
-    if has_expired_any {
+    if is_unsaved {
         shard.writer.touch(ledger, cx.now);
     }
     shard.load.deliveries += deliveries;

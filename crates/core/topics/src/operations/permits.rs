@@ -62,6 +62,9 @@ fn flow_with_quirks(
     consumer.permits.grant(counted.permits, &shard.pending);
     if counted.was_passed_over {
         subscription.choose_again(cx.events);
+        if subscription.quirks.is_unsaved() {
+            shard.writer.touch(key.ledger, cx.now);
+        }
     }
     if counted.may_be_ready {
         subscription.dispatcher.note_ready();

@@ -5,6 +5,7 @@
 //! Records refer only to confirmed entries, because recovery may keep a state entry and yet drop a
 //! topic's entry that was appended before it.
 
+mod audit;
 mod feed;
 mod format;
 mod loader;

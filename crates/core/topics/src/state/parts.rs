@@ -17,6 +17,11 @@ pub struct Checkpoint<'a> {
 }
 
 impl Saved for Checkpoint<'_> {
+    /// Without a new entry, names only forget what their producers will not resend. Housekeeping marks that.
+    fn is_lazy(&self) -> bool {
+        self.topic.entries.checkpoint == self.topic.entries.chain.stored_end()
+    }
+
     #[inline(always)]
     fn changes(self, out: &mut Records) {
         let Topic { entries, producers, source, .. } = self.topic;
@@ -117,6 +122,11 @@ impl Saved for &mut Sizes {
 pub struct Learnt<'a>(pub &'a mut Sizes);
 
 impl Saved for Learnt<'_> {
+    /// They matter only once those entries are acked, and an ack marks the topic.
+    fn is_lazy(&self) -> bool {
+        true
+    }
+
     #[inline(always)]
     fn changes(self, out: &mut Records) {
         out.extend(self.0.take_learnt().map(Record::Backlog));

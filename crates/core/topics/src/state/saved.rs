@@ -13,6 +13,12 @@ use crate::topic::{Intake, Life, Topic};
 
 /// A part of a topic that keeps track of what the state ledger lacks of it.
 pub(super) trait Saved {
+    /// Whether what has changed may wait for a commit that has another reason, so that nobody need mark its topic. A
+    /// successor must be right without that change.
+    fn is_lazy(&self) -> bool {
+        false
+    }
+
     /// Writes what has changed since the last call.
     fn changes(self, out: &mut Records);
 

@@ -23,6 +23,11 @@ impl Snapshot {
         Self { reached: LedgerId::STATE }
     }
 
+    /// Whether it has had a slice.
+    pub fn has_begun(&self) -> bool {
+        self.reached != LedgerId::STATE
+    }
+
     /// Whether a change to this topic must be written.
     pub fn has_reached(&self, ledger: LedgerId) -> bool {
         ledger <= self.reached

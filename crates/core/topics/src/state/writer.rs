@@ -18,6 +18,7 @@ use ledger::log::Log;
 use ledger::{ClosedGeneration, GenerationId, LedgerId, Now, Payload, Position, ShardId, Time};
 
 use super::snapshot::Snapshot;
+use super::{audit, saved};
 use crate::api::Events;
 use crate::entries::{Chain, LedgerStart, Offset};
 use crate::ledger_list::LedgerList;
@@ -144,6 +145,11 @@ impl Writer {
         if self.unsaved.add(ledger) {
             self.commit_at.get_or_insert_with(|| now.time + self.delay);
         }
+    }
+
+    /// Panics if a topic has changed, and nobody has [touched](Self::touch) it.
+    pub fn check_marks(&self, table: &mut Table) {
+        audit::check_marks(table, &self.unsaved);
     }
 
     /// Has the changes so far committed without the usual delay.
@@ -378,7 +384,7 @@ impl Writer {
                 table.prefetch_progress(ledgers);
             }
             for &ledger in ledgers {
-                super::saved::write_progress(&mut table[ledger], out);
+                saved::write_progress(&mut table[ledger], out);
             }
         }
         while self.unsaved.pop().is_some() {}
@@ -395,8 +401,13 @@ impl Writer {
             snapshot.write_progress(table, &mut self.unsaved, &mut commit.bytes);
             // The copy gets half of all that is written, or changes that outrun the disks would put its end off for ever.
             let slice_bytes = entry_bytes.max(commit.bytes.len() - unwritten);
+            let is_first = !snapshot.has_begun();
             if snapshot.write_slice(table, slice_bytes, &mut commit.bytes) {
                 commit.unfinished = None;
+                // Later slices have changes between them.
+                if is_first && probe::audits_state() {
+                    audit::check_snapshot(&commit.bytes, table);
+                }
             }
             self.commit_at.take_if(|_| !self.snapshot_needed);
             commit.answers = self.waiting.len();

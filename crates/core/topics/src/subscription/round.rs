@@ -49,7 +49,8 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     /// When the topic needs another round even if nothing happens.
     pub alarm: Time,
     pub deliveries: u64,
-    pub has_expired_any: bool,
+    /// Whether it has changed anything that the state ledger keeps, such as a durable cursor.
+    pub is_unsaved: bool,
     /// The oldest chunk that has been acked because others follow it.
     pub passed_chunk: Option<Offset>,
     /// No chunk lies before this.

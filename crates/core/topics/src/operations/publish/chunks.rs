@@ -60,6 +60,7 @@ pub fn admit(
     } else {
         uploads.track_from(topic.entries.chain.stored_end());
         uploads.append(piece, bytes, sender);
+        shard.writer.touch(ledger, cx.now);
         return true;
     };
     topic.producers.names.retract(producer.name);

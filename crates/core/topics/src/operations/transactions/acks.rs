@@ -156,6 +156,9 @@ fn try_hold(
     cx.shared.stats.acks += holds.len() as u64;
     let subscription = shard.table.subscription(key).0;
     subscription.quirks.on_ack(ack.is_cumulative);
+    if subscription.quirks.is_unsaved() {
+        shard.writer.touch(key.ledger, cx.now);
+    }
     for hold in holds {
         subscription.dispatcher.holds_mut().add(id, hold.clone());
         shard.writer.record(

@@ -242,7 +242,7 @@ impl Dispatcher {
         round: &mut Round<impl Log, impl Events>,
     ) {
         if self.pass_over(parts, offset, entry, round)
-            || (!parts.consumers.are_shared() && self.pass_taken(parts, anyone, offset, entry))
+            || (!parts.consumers.are_shared() && self.pass_taken(parts, anyone, offset, entry, round))
             || parts.is_filtered_out(entry)
         {
             return;

@@ -80,7 +80,7 @@ impl Dispatcher {
         if slot.is_some() && parts.consumers[taker].quirks.taken_of(offset, entry).is_some() {
             if entry.summary.batch_size.is_none() {
                 slot = None;
-            } else if self.pass_taken(parts, taker, offset, entry) {
+            } else if self.pass_taken(parts, taker, offset, entry, round) {
                 return;
             }
         }
@@ -111,7 +111,7 @@ impl Dispatcher {
                 return;
             }
             self.settle(parts, Span::Unsent(next..end), Cause::Void);
-            round.has_expired_any = true;
+            round.is_unsaved = true;
         }
     }
 
@@ -126,12 +126,13 @@ impl Dispatcher {
     ) -> bool {
         if round.void.is_some_and(|void| void.contains(offset)) {
             self.settle(parts, Span::Entry(offset), Cause::Void);
+            round.is_unsaved = true;
             return true;
         }
         if entry.is_lost() {
             let lost = Cause::Dropped(DropReason::Lost, Loss::of_single(1));
             self.settle(parts, Span::Entry(offset), if entry.is_vacancy() { Cause::Void } else { lost });
-            round.has_expired_any = true;
+            round.is_unsaved = true;
         }
         entry.is_lost() || self.pass_chunk(parts, offset, entry, round)
     }
@@ -144,8 +145,10 @@ impl Dispatcher {
         taker: usize,
         offset: Offset,
         entry: &CachedEntry,
+        round: &mut Round<impl Log, impl Events>,
     ) -> bool {
         let Some(taken) = parts.consumers[taker].quirks.taken_of(offset, entry) else { return false };
+        round.is_unsaved |= parts.durable;
         match taken {
             Taken::All => self.settle(parts, Span::Entry(offset), Cause::BeforeStart),
             Taken::Messages { count, of } => {

@@ -83,7 +83,7 @@ impl Dispatcher {
         }
         self.settle(parts, Span::Entry(offset), Cause::NeedsNoAck);
         round.passed_chunk = Some(offset.min(round.passed_chunk.unwrap_or(offset)));
-        round.has_expired_any = true;
+        round.is_unsaved = true;
         true
     }
 
@@ -209,7 +209,7 @@ impl Dispatcher {
                     Span::Entry(last),
                     if round.is_persistent { lost } else { Cause::NeedsNoAck },
                 );
-                round.has_expired_any = true;
+                round.is_unsaved = true;
                 self.sharing.may_unpark = true;
             }
         }

@@ -68,7 +68,7 @@ impl Dispatcher {
                 parts.make_room(taker, offset, &entry, round).then_some(())?;
                 reading.walk.advance();
                 round.steps += parts.steps_for(&entry);
-                if reading.under_way.is_some() || self.is_wanted(&row, &entry, taker, parts) {
+                if reading.under_way.is_some() || self.is_wanted(&row, &entry, taker, parts, round) {
                     self.emit_row(&row, entry, taker, reading, parts, round);
                 } else {
                     self.next = offset + 1;
@@ -109,7 +109,7 @@ impl Dispatcher {
         self.next = offsets.end;
         if !reading.is_in_order || offsets.start == parts.cursor.floor() {
             self.settle(parts, Span::Unsent(offsets), cause);
-            round.has_expired_any |= parts.durable;
+            round.is_unsaved |= parts.durable;
         } else if let Cause::Dropped(reason, loss) = cause {
             // The reader's next ack will take the cursor past them.
             parts.cursor.count(reason, loss);
@@ -117,17 +117,26 @@ impl Dispatcher {
     }
 
     /// Acks what the row leaves out of its entry. Returns whether anything is left to send.
-    fn is_wanted(&mut self, row: &Row, entry: &CachedEntry, taker: usize, parts: &mut Parts) -> bool {
+    fn is_wanted(
+        &mut self,
+        row: &Row,
+        entry: &CachedEntry,
+        taker: usize,
+        parts: &mut Parts,
+        round: &mut Round<impl Log, impl Events>,
+    ) -> bool {
         let offset = row.offset;
         if piece_of(entry).is_some_and(|piece| piece.index > 0) {
             // Its first chunks were in a block that is lost, and that has been counted.
             self.settle(parts, Span::Entry(offset), Cause::Void);
+            round.is_unsaved |= parts.durable;
         }
-        self.pass_taken(parts, taker, offset, entry);
+        self.pass_taken(parts, taker, offset, entry, round);
         if (row.hides_messages() || parts.cursor.ack_set(offset).is_some())
             && let Some(survivors) = row.survivor_bits()
         {
             self.settle(parts, Span::AllBut(offset, &survivors), Cause::Compacted);
+            round.is_unsaved |= parts.durable;
         }
         !(parts.cursor.is_acked(offset) || parts.is_filtered_out(entry) || self.is_held(offset))
     }
