@@ -31,6 +31,10 @@ impl AbsentStart {
         self.id = start.map(Box::new);
     }
 
+    pub fn is_unsaved(&self) -> bool {
+        self.is_unsaved
+    }
+
     pub fn load(&mut self, saved: Option<(i64, i64)>) {
         self.id = saved.map(|(ledger, entry)| Box::new(MessageId { ledger, entry }));
     }

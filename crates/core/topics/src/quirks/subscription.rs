@@ -240,7 +240,7 @@ impl SubscriptionQuirks {
 impl SubscriptionQuirks {
     /// Whether the state ledger should hear of a change before any delivery.
     pub fn is_unsaved(&self) -> bool {
-        self.skip_watch.is_unsaved() || self.is_mixing_unsaved
+        self.skip_watch.is_unsaved() || self.absent_start.is_unsaved() || self.is_mixing_unsaved
     }
 
     /// What a commit must say.

@@ -8,7 +8,8 @@ use formats::STATE_LEDGER;
 use ledger::LedgerId;
 
 use super::replay::Replay;
-use super::saved::{self, Records, Saved, Visit};
+use super::saved::{Records, Saved};
+use super::write::{self, Visit};
 use crate::ledger_list::LedgerList;
 use crate::stored::{Header, Record};
 use crate::topic::{Life, Table};
@@ -23,7 +24,7 @@ pub fn check_marks(table: &mut Table, unsaved: &LedgerList) {
     }
     for ledger in table.ledgers().filter(|ledger| !unsaved.as_slice().contains(ledger)) {
         if table[ledger].life == Life::Live && table[ledger].subscriptions.len() <= PARTS_MAX {
-            saved::each_part(&mut table[ledger], 0, &mut Unmarked(ledger));
+            write::each_part(&mut table[ledger], 0, &mut Unmarked(ledger));
         }
     }
 }
@@ -66,7 +67,7 @@ pub fn check_snapshot(snapshot: &[u8], table: &mut Table) {
         }
         // A successor gets the rest of the chain from the generations' records.
         std::mem::swap(&mut own.entries.chain, &mut copy.entries.chain);
-        saved::write_all(copy, usize::MAX, &mut again);
+        write::all(copy, usize::MAX, &mut again);
         std::mem::swap(&mut own.entries.chain, &mut copy.entries.chain);
     }
     if again != snapshot {

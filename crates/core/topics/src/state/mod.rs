@@ -16,6 +16,7 @@ mod salvage;
 mod salvaged_transactions;
 mod saved;
 mod snapshot;
+mod write;
 mod writer;
 
 pub use self::format::StateError;

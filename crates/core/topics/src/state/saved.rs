@@ -1,15 +1,11 @@
-//! What a topic writes to the state ledger.
+//! The parts of a topic that change with the traffic, as the state ledger's writer sees them.
 //!
-//! A rare change is one record, which its operation hands to the writer as it makes the change. A part that changes with
-//! the traffic is [`Saved`] instead: an operation only marks its topic as unsaved, and the next commit asks each part what
-//! is new. [`each_part`] is the only list of those, so no part can be in the commits and be missing from the snapshots.
+//! A rare change is one record, which its operation hands to the writer as it makes the change. For these parts an operation
+//! only marks its topic as unsaved, and the next commit asks each part what is new.
 
 use ledger::LedgerId;
-use records::intents::IntentId;
 
-use super::parts::{Acks, Anchor, Checkpoint, Delays, Drops, Founding, InUse, Labels, Learnt, Quirks};
-use crate::stored::{EntriesRecord, FeedRecord, Record};
-use crate::topic::{Intake, Life, Topic};
+use crate::stored::Record;
 
 /// A part of a topic that keeps track of what the state ledger lacks of it.
 pub(super) trait Saved {
@@ -47,111 +43,4 @@ impl<'a> Records<'a> {
     pub fn extend(&mut self, records: impl IntoIterator<Item = Record>) {
         records.into_iter().for_each(|record| self.push(&record));
     }
-}
-
-/// Something that is done with each part. A closure would not do, since the parts' types differ.
-pub(super) trait Visit {
-    fn visit(&mut self, part: impl Saved);
-}
-
-/// Visits a topic's parts, in the order in which a successor must load them. A snapshot has only about `name_bytes` of its
-/// producers' names.
-#[inline]
-pub(super) fn each_part(topic: &mut Topic, name_bytes: usize, visitor: &mut impl Visit) {
-    visitor.visit(Checkpoint { topic, name_bytes });
-    visitor.visit(Anchor(&mut topic.entries));
-    if let Some(uploads) = topic.producers.uploads.as_deref_mut() {
-        visitor.visit(uploads);
-    }
-    visitor.visit(&mut topic.entries.timeline);
-    visitor.visit(&mut topic.sizes);
-    visitor.visit(Learnt(&mut topic.sizes));
-    visitor.visit(&mut topic.places);
-    visitor.visit(InUse(None, &mut topic.expected_clients));
-    for subscription in topic.subscriptions.iter_mut().filter(|subscription| subscription.durable) {
-        visitor.visit(Founding(subscription, &topic.entries.chain));
-        visitor.visit(InUse(Some(subscription.id), &mut subscription.expected_clients));
-        visitor.visit(Quirks(subscription));
-        visitor.visit(Acks(subscription));
-        visitor.visit(Drops(subscription));
-        visitor.visit(Delays(subscription));
-        visitor.visit(Labels(subscription));
-    }
-}
-
-struct Changes<'a>(Records<'a>);
-
-impl Visit for Changes<'_> {
-    #[inline(always)]
-    fn visit(&mut self, part: impl Saved) {
-        part.changes(&mut self.0);
-    }
-}
-
-struct Everything<'a>(Records<'a>);
-
-impl Visit for Everything<'_> {
-    fn visit(&mut self, part: impl Saved) {
-        part.snapshot(&mut self.0);
-    }
-}
-
-/// Writes what has changed in a topic's parts since the last call.
-pub(super) fn write_progress(topic: &mut Topic, out: &mut Vec<u8>) {
-    each_part(topic, 0, &mut Changes(Records::new(topic.ledger, out)));
-}
-
-/// Writes all that is durable of a topic, but only about `name_bytes` of its producers' names. The others must
-/// follow by [`write_names`](super::parts::write_names). Its progress must have just been written.
-pub(super) fn write_all(topic: &mut Topic, name_bytes: usize, out: &mut Vec<u8>) {
-    write_head(topic, &mut Records::new(topic.ledger, out));
-    each_part(topic, name_bytes, &mut Everything(Records::new(topic.ledger, out)));
-    write_tail(topic, &mut Records::new(topic.ledger, out));
-}
-
-/// Writes what rare changes have made of the topic itself.
-fn write_head(topic: &mut Topic, out: &mut Records) {
-    let mut write = |record: Record| out.push(&record);
-    write(if topic.life == Life::Live { Record::Created(topic.name.clone()) } else { Record::Vacant });
-    if let Some(generation) = topic.named_until {
-        write(Record::Entries(EntriesRecord::NamedUntil(generation)));
-    }
-    Record::ordinal_of(topic).into_iter().for_each(&mut write);
-    FeedRecord::all_of(topic).for_each(&mut write);
-    topic.limits_seen.map(Record::LimitsSeen).into_iter().for_each(&mut write);
-    write(Record::trimmed(topic.entries.chain.base()));
-    if topic.entries.chain.start() > topic.entries.chain.base().offset {
-        write(Record::Entries(EntriesRecord::StartsAt(topic.entries.chain.start())));
-    }
-    topic.producers.names.bygone.save().into_iter().for_each(&mut write);
-    topic.producers.names.drop_span.save().into_iter().for_each(&mut write);
-    if let Some(epoch) = topic.producers.exclusive_epoch {
-        write(Record::ExclusiveEpoch(epoch));
-    }
-    if topic.producers.intake != Intake::Open {
-        write(Record::Terminated);
-    }
-    if let Some(IntentId(deletion)) = topic.held_for {
-        write(Record::Held(Some(deletion)));
-    }
-    if !topic.unsubscribed.is_empty() {
-        write(Record::FormerSubscriptions(topic.unsubscribed.clone()));
-    }
-    if topic.awaits_inheritance {
-        write(Record::AwaitsInheritance(true));
-    }
-    if !topic.grown.is_empty() {
-        write(Record::Grown(topic.grown.clone()));
-    }
-    if topic.subscriptions.own_unacked_max.is_some() {
-        write(Record::UnackedMax(topic.subscriptions.own_unacked_max));
-    }
-}
-
-/// Writes what rare changes have made of its features, whose records refer to its subscriptions and readers.
-fn write_tail(topic: &mut Topic, out: &mut Records) {
-    let mut write = |record: Record| out.push(&record);
-    topic.save_transactions().map(Record::Transaction).for_each(&mut write);
-    topic.devices.iter().flat_map(|devices| devices.save()).map(Record::Devices).for_each(&mut write);
-    topic.save_compaction().map(Record::Compaction).for_each(&mut write);
 }

@@ -7,7 +7,8 @@
 use ledger::LedgerId;
 
 use super::parts::write_names;
-use super::saved::{self, Records};
+use super::saved::Records;
+use super::write;
 use crate::ledger_list::LedgerList;
 use crate::topic::Table;
 
@@ -16,16 +17,18 @@ use crate::topic::Table;
 pub struct Snapshot {
     /// The last topic that it has begun. Only that one may have names left to copy.
     reached: LedgerId,
+    /// Whether it has several slices, or a topic's names in several records.
+    is_divided: bool,
 }
 
 impl Snapshot {
     pub fn new() -> Self {
-        Self { reached: LedgerId::STATE }
+        Self { reached: LedgerId::STATE, is_divided: false }
     }
 
-    /// Whether it has had a slice.
-    pub fn has_begun(&self) -> bool {
-        self.reached != LedgerId::STATE
+    /// Whether it has each topic once, and no change between them.
+    pub fn is_in_one_piece(&self) -> bool {
+        !self.is_divided
     }
 
     /// Whether a change to this topic must be written.
@@ -38,10 +41,7 @@ impl Snapshot {
         let mut unwanted = Vec::new();
         while let Some(ledger) = unsaved.pop() {
             unwanted.clear();
-            saved::write_progress(
-                &mut table[ledger],
-                if self.has_reached(ledger) { out } else { &mut unwanted },
-            );
+            write::progress(&mut table[ledger], if self.has_reached(ledger) { out } else { &mut unwanted });
         }
     }
 
@@ -54,19 +54,23 @@ impl Snapshot {
             let is_last = self.reached.0 as usize == table.len();
             match table.get_mut(self.reached).filter(|topic| topic.producers.names.has_uncopied()) {
                 None if is_last => return true,
-                _ if room == 0 => return false,
+                _ if room == 0 => {
+                    self.is_divided = true;
+                    return false;
+                }
                 Some(topic) => {
+                    self.is_divided = true;
                     probe::reached("state: a topic's names take several slices of a snapshot");
-                    saved::write_progress(topic, out);
+                    write::progress(topic, out);
                     write_names(topic, room, &mut Records::new(self.reached, out));
                 }
                 None => {
                     self.reached.0 += 1;
                     table.prefetch_for_walk(self.reached);
                     unwanted.clear();
-                    saved::write_progress(&mut table[self.reached], &mut unwanted);
+                    write::progress(&mut table[self.reached], &mut unwanted);
                     table[self.reached].tidy_sizes(None);
-                    saved::write_all(&mut table[self.reached], room, out);
+                    write::all(&mut table[self.reached], room, out);
                 }
             }
         }

@@ -18,7 +18,7 @@ use ledger::log::Log;
 use ledger::{ClosedGeneration, GenerationId, LedgerId, Now, Payload, Position, ShardId, Time};
 
 use super::snapshot::Snapshot;
-use super::{audit, saved};
+use super::{audit, write};
 use crate::api::Events;
 use crate::entries::{Chain, LedgerStart, Offset};
 use crate::ledger_list::LedgerList;
@@ -384,7 +384,7 @@ impl Writer {
                 table.prefetch_progress(ledgers);
             }
             for &ledger in ledgers {
-                saved::write_progress(&mut table[ledger], out);
+                write::progress(&mut table[ledger], out);
             }
         }
         while self.unsaved.pop().is_some() {}
@@ -401,13 +401,11 @@ impl Writer {
             snapshot.write_progress(table, &mut self.unsaved, &mut commit.bytes);
             // The copy gets half of all that is written, or changes that outrun the disks would put its end off for ever.
             let slice_bytes = entry_bytes.max(commit.bytes.len() - unwritten);
-            let is_first = !snapshot.has_begun();
             if snapshot.write_slice(table, slice_bytes, &mut commit.bytes) {
-                commit.unfinished = None;
-                // Later slices have changes between them.
-                if is_first && probe::audits_state() {
+                if probe::audits_state() && snapshot.is_in_one_piece() {
                     audit::check_snapshot(&commit.bytes, table);
                 }
+                commit.unfinished = None;
             }
             self.commit_at.take_if(|_| !self.snapshot_needed);
             commit.answers = self.waiting.len();

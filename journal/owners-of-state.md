@@ -1,0 +1,42 @@
+# One owner for the cursor, and one list of what is saved
+
+**Verdict: only `settle` and `rewind` move a cursor, a topic's busy parts are listed once behind the trait `Saved`, and two checks watch what is saved. This stands.**
+The code is in `topics/src/subscription/{progress.rs,dispatcher/settle.rs}` and `topics/src/state/{saved,parts,write,audit}.rs`.
+
+## The problem
+
+Most of the losses that tests had found were in `topics`. There, 34 calls in 17 files moved a public cursor, three of them past its dispatcher, and to count a drop was a separate call that each had to remember.
+Commits and snapshots each had their own list of a topic's parts, and nothing checked that an operation had marked its topic as unsaved.
+
+## First, the guard
+
+`make fingerprint` hashed only when each packet arrived where, so a refactoring could have changed an ID or a saved record unseen. It now hashes the bytes of every command, message, stored entry and letter too.
+The planted bug `skip-subscription-id` changes nothing but an ID in the state ledger. It keeps the old half of the fingerprint, and changes the new one.
+The metadata's records are not hashed, since the simulator does not encode a watch's news.
+
+## The cursor
+
+| Option | Result |
+|---|---|
+| A private field and an accessor | Not built. It would have changed 170 lines that only read, and the subscription's own files could still have moved the cursor. |
+| A wrapper that derefs to a read-only cursor, in one file with `settle` | The compiler then lets nothing else move it. But that file and the dispatcher's `Parts` import each other, which the test of the structure forbids. |
+| **The same wrapper in a file of its own** | Chosen. The compiler keeps all code outside `subscription` out. Inside, only `settle.rs` calls `movable`. |
+
+`settle` takes a span and a cause, and is inlined so that each caller keeps its own arm. A drop cannot be settled without its `Loss`, and an invariant demands that each is reported before the step ends.
+Two counts are still made apart from it: a reset's, because a rewind follows, and a device's, because a message may be only a part of its entry.
+
+## What is saved
+
+A part has `changes` and `snapshot`. We meant to give it `apply` too, and did not: the records are one frozen enum, and a single exhaustive `match` shows that each is loaded, which a chain of parts that each try a record would not.
+The snapshots' order was first made that of the commits, in a commit of its own, so that the refactoring could keep the fingerprint.
+
+The simulator and the topics' tests now check two things after each step.
+
+- **A topic that is not marked has nothing to write.** Two parts say that they are lazy: the sizes that a read has taught, and names that have only forgotten fingerprints.
+- **A snapshot loads, and saves again to the same bytes.** Only a snapshot that is made in one slice is checked, which happened in 380 of 400 seeds. It found no fault.
+
+The first check found [five changes that nobody had marked](bugs/changes-waited-for-another-commit.md) in its first 400 seeds and 1,000 tests.
+
+## Costs
+
+COSTS
