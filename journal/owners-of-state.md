@@ -39,4 +39,12 @@ The first check found [five changes that nobody had marked](bugs/changes-waited-
 
 ## Costs
 
-COSTS
+Instructions for each message in a release build, by `pulsar/src/tests/costs.rs` under callgrind. They include the test's own rig.
+
+| After | Published, delivered and acked | Only published |
+|---|--:|--:|
+| Neither change | 9,199 | 6,384 |
+| `settle` | 9,208 | 6,390 |
+| `Saved` too | 9,236 | 6,391 |
+
+The aim was no rise at all, and it was missed by 0.4%.
