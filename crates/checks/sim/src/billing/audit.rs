@@ -9,6 +9,7 @@ use pulsar_wire::TransactionAction::{self as Ending, Abort, Commit};
 
 use super::paper::{Paper, Scan};
 use crate::check::{ensure, violated};
+use crate::clock::Clock;
 use crate::scenario::Scenario;
 
 /// A message id. Those of one topic rise.
@@ -178,9 +179,12 @@ impl Audit {
         );
     }
 
-    pub fn on_not_found(&self, id: TransactionId, now: Time) {
+    /// Whatever wall clocks do, a coordinator keeps an ending for a sixth of its memory, by a clock that may run fast or leap.
+    pub fn on_not_found(&self, id: TransactionId, now: Time, leaps: Duration) {
         let age = now - self.transactions[&id].asked_at;
-        ensure!(!self.has_true_clocks || age >= self.memory, Transactions, "{id} is not found after {age:?}");
+        let held = Duration::from_millis(Clock::least_true_millis(self.memory.as_millis() as u64 / 6, true));
+        let may_be_forgotten = if self.has_true_clocks { age >= self.memory } else { age + leaps >= held };
+        ensure!(may_be_forgotten, Transactions, "{id} is not found after {age:?}");
     }
 
     pub fn on_stored(&mut self, book: usize, place: Place, paper: Paper, now: Time) {

@@ -378,7 +378,7 @@ impl Worker {
         };
         match ending {
             Some(ending) => audit.learn(job.id, ending, "its coordinator", env.now()),
-            None => audit.on_not_found(job.id, env.now()),
+            None => audit.on_not_found(job.id, env.now(), Duration::from_millis(env.checker.leaps_millis)),
         }
         self.follow_up(env, ending, audit);
         ending

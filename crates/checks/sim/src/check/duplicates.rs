@@ -78,6 +78,7 @@ impl Checker {
 
     /// A broker's monotonic clock leaps ahead.
     pub fn on_leap(&mut self, millis: u64) {
+        self.leaps_millis += millis;
         self.topics.iter_mut().for_each(|topic| topic.patience.leaps.push((self.wall_millis, millis)));
     }
 

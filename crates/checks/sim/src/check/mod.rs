@@ -106,8 +106,8 @@ pub struct Checker {
     limits_hold_from: u64,
     has_true_clocks: bool,
     began_at_level_1: bool,
-    /// How far the brokers' wall clocks have jumped, all together and in either direction.
-    pub wall_jumps_millis: u64,
+    /// By how much brokers' monotonic clocks have leapt ahead in all.
+    pub leaps_millis: u64,
     ledgers: Ledgers,
     histories: Histories,
     rebuilds: rebuilds::Rebuilds,
@@ -171,7 +171,7 @@ impl Checker {
             now: 0,
             wall_millis: 0,
             limits_hold_from: 0,
-            wall_jumps_millis: 0,
+            leaps_millis: 0,
             has_true_clocks: scenario.has_true_clocks(),
             histories: Histories::new(scenario),
             rebuilds: Default::default(),

@@ -323,10 +323,7 @@ impl World {
             Fault::MisleadRecovery => self.mislead_recovery()?,
             Fault::JumpClock => match on_either {
                 Host::Broker(_) => {
-                    let (clock, now) = (&mut self.brokers[broker].clock, self.env.now());
-                    let before = clock.read(now).wall;
-                    self.env.checker.on_leap(clock.jump(&mut self.nemesis.dice));
-                    self.env.checker.wall_jumps_millis += clock.read(now).wall.0.abs_diff(before.0);
+                    self.env.checker.on_leap(self.brokers[broker].clock.jump(&mut self.nemesis.dice))
                 }
                 _ => _ = self.storage[node].clock.jump(&mut self.nemesis.dice),
             },

@@ -11,6 +11,7 @@ use pulsar_wire::{
 
 use super::history::{History, POSITIONS, Report, Sending};
 use crate::billing::{Endpoints, News};
+use crate::check::violated;
 use crate::client::Kind;
 use crate::dice::Dice;
 use crate::env::Env;
@@ -20,8 +21,6 @@ use crate::scenario::Scenario;
 
 const SENDINGS_MAX: usize = 120;
 const CALL_PATIENCE: Duration = Duration::from_millis(1_500);
-/// More than a run lasts, and than skewed clocks differ by.
-const UNJUMPED_MILLIS_MAX: u64 = 1_800_000;
 const LZ4: u32 = 1;
 
 pub struct Depot {
@@ -35,8 +34,6 @@ pub struct Depot {
     next_at: Time,
     /// The request id of the phase's last call.
     call: u64,
-    /// How far clocks must have jumped for the coordinator to forget a transaction.
-    memory_millis: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -54,16 +51,7 @@ impl Depot {
             (dice.within(2..=16), dice.pick(&[0.0, 0.0, 0.1]), dice.pick(&[0.0, 0.1]));
         let mut endpoints = Endpoints::new(host, Kind::Java, scenario.brokers, dice);
         endpoints.add(POSITIONS, None);
-        Self {
-            endpoints,
-            trucks,
-            sealing,
-            transacting,
-            phase: Phase::Plain,
-            next_at: Time(0),
-            call: 0,
-            memory_millis: scenario.tuning.topics.transaction_memory_seconds * 1000 - UNJUMPED_MILLIS_MAX,
-        }
+        Self { endpoints, trucks, sealing, transacting, phase: Phase::Plain, next_at: Time(0), call: 0 }
     }
 
     pub fn tick(&mut self, env: &mut Env, history: &mut History) {
@@ -183,14 +171,9 @@ impl Depot {
                 }
                 Phase::Plain
             }
-            // A clock that has jumped makes the coordinator forget early.
-            (Phase::Ending(_, first, wish), Some(ServerError::TransactionNotFound))
-                if env.checker.wall_jumps_millis >= self.memory_millis =>
-            {
-                if wish == Commit {
-                    history.in_doubt.push(first..history.sendings.len());
-                }
-                Phase::Plain
+            // Whatever its wall clock does, a coordinator keeps an ending for an hour, which is far longer than a run.
+            (Phase::Ending(id, ..), Some(ServerError::TransactionNotFound)) => {
+                violated!(Transactions, "the coordinator has forgotten {id}")
             }
             _ => return,
         };

@@ -1,7 +1,6 @@
 //! All that the depot has sent and the viewers have seen, and the rules that relate the two.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use crate::billing::Place;
 use crate::check::ensure;
@@ -39,8 +38,6 @@ pub struct History {
     pub sendings: Vec<Sending>,
     /// How many of those have been answered, and are behind no open transaction.
     pub settled: usize,
-    /// The sendings of each transaction whose commit was asked for, and whose coordinator has forgotten it.
-    pub in_doubt: Vec<Range<usize>>,
     pub views: Vec<Vec<Sight>>,
     pub is_winding_down: bool,
     /// Whether all are settled, and no more will come.
@@ -60,11 +57,9 @@ fn apply<'a>(table: &mut Table<'a>, (key, value): &'a Report) {
 impl History {
     pub fn judge(&self) {
         let mut states = vec![Table::new()];
-        for (number, sending) in self.sendings.iter().enumerate() {
+        for sending in &self.sendings {
             let mut next = states[states.len() - 1].clone();
-            for report in
-                sending.reports.iter().filter(|_| self.is_committed(number) && sending.place.is_some())
-            {
+            for report in sending.reports.iter().filter(|_| sending.is_committed && sending.place.is_some()) {
                 apply(&mut next, report);
             }
             states.push(next);
@@ -72,17 +67,6 @@ impl History {
         for (number, sights) in self.views.iter().enumerate() {
             self.judge_view(number, sights, &states);
         }
-    }
-
-    /// A transaction that is in doubt has committed, whole, if any view has a part of it.
-    fn is_committed(&self, sending: usize) -> bool {
-        let Some(all) = self.in_doubt.iter().find(|all| all.contains(&sending)) else {
-            return self.sendings[sending].is_committed;
-        };
-        self.views
-            .iter()
-            .flatten()
-            .any(|sight| matches!(sight, Sight::Report { sending, .. } if all.contains(sending)))
     }
 
     /// `states` has the true table after each number of sendings.
@@ -93,7 +77,7 @@ impl History {
                 Sight::Report { sending, index, place, report } => {
                     let sent = &self.sendings[*sending];
                     ensure!(
-                        self.is_committed(*sending),
+                        self.sendings[*sending].is_committed,
                         Transactions,
                         "view {number} has {sight:?}, which was aborted"
                     );
