@@ -1,11 +1,11 @@
 //! The parts that one shard's topics have in common. Each owns its state, and the operations combine them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use budget::Charge;
+use ledger::ShardId;
 use ledger::log::Log;
 use ledger::meta::LimitsVersion;
-use ledger::{LedgerId, ShardId, Time};
 
 use crate::agenda::Agenda;
 use crate::api::Address;
@@ -13,10 +13,10 @@ use crate::entries::Offset;
 use crate::log::{HeldReceipts, PageWaiters, Pending, Publish, Reads, WaitingCharges};
 use crate::marked_ends::MarkedEnds;
 use crate::participant::Participant;
+use crate::quirks::LookupHolds;
 use crate::settings::TopicTuning;
 use crate::shared::Roster;
 use crate::state::Writer;
-use crate::stored::Host;
 use crate::topic::{Table, TopicBudget};
 
 /// A shard's work since the balancer last asked.
@@ -67,10 +67,7 @@ pub struct Shard {
     pub limits_noted: Option<Option<LimitsVersion>>,
     /// What tells a late request of an operator from one that is in time.
     pub changes: Changes,
-    /// Each topic and host with a consumer that may still have been sorting messages when this owner took over.
-    pub sorting_at_takeover: BTreeSet<(LedgerId, Host)>,
-    /// The same for consumers whose connections through a door have just ended, each with when it is surely done.
-    pub sorting_without_door: BTreeMap<(LedgerId, Host), Time>,
+    pub lookup_holds: LookupHolds,
     waiting_charges: WaitingCharges,
 }
 
@@ -114,8 +111,7 @@ impl Shard {
             history: Default::default(),
             is_moving: false,
             limits_noted: None,
-            sorting_at_takeover: BTreeSet::new(),
-            sorting_without_door: BTreeMap::new(),
+            lookup_holds: LookupHolds::default(),
             waiting_charges: WaitingCharges::default(),
         }
     }

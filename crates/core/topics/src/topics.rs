@@ -21,6 +21,7 @@ use crate::operations::{
     relayed_requests, report, requests, retention,
 };
 use crate::prefetch::{Pass, prefetch};
+use crate::quirks::LookupHold;
 use crate::quirks::SendDigest;
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
@@ -351,43 +352,28 @@ impl Topics {
         &self.shard.busiest
     }
 
-    /// Whether a consumer of this topic on that host could lose messages, if it reconnected just after the last owner's crash.
-    pub fn was_sorting(&self, topic: &TopicName, host: Host) -> bool {
-        self.shard
-            .table
-            .find(topic)
-            .is_some_and(|ledger| self.shard.sorting_at_takeover.contains(&(ledger, host)))
-    }
-
-    /// The same, on any host.
-    pub fn was_sorting_anywhere(&self, topic: &TopicName) -> bool {
-        let on_any_host = |ledger| (ledger, Host(0))..=(ledger, Host(u32::MAX));
-        let sorting = &self.shard.sorting_at_takeover;
-        self.shard.table.find(topic).is_some_and(|ledger| sorting.range(on_any_host(ledger)).next().is_some())
+    /// Whether a lookup from this host must wait, because a consumer there could lose messages if it reconnected now.
+    pub fn hold_of_lookup(
+        &self,
+        topic: &TopicName,
+        host: Host,
+        is_after_crash: bool,
+        now: Time,
+    ) -> LookupHold {
+        let judge = |ledger| self.shard.lookup_holds.on_lookup(ledger, host, is_after_crash, now);
+        self.shard.table.find(topic).map_or(LookupHold::None, judge)
     }
 
     /// Notes which of a connection's consumers could lose messages if they reconnected at once. Call it before
     /// [`Self::client_closed`], if the connection came through a door, whose broker may have crashed.
     pub fn note_lost_door(&mut self, client: ClientId, cx: &mut Context<impl Log, impl Events>) {
-        let (shard, now) = (&mut self.shard, cx.now.time);
-        shard.sorting_without_door.retain(|_, until| now < *until);
-        for key in detach::subscriptions_of(shard, client, cx.shared) {
+        let shard = &mut self.shard;
+        let at_risk = detach::subscriptions_of(shard, client, cx.shared).into_iter().filter_map(|key| {
             let topic = &shard.table[key.ledger];
-            let subscription = topic.subscriptions.iter().find(|each| each.id == key.id);
-            if let Some(host) = subscription.and_then(|found| found.host_that_may_skip(&topic.entries)) {
-                shard.sorting_without_door.insert((key.ledger, host), now + crate::quirks::SORTING_MAX);
-            }
-        }
-    }
-
-    /// Whether such a consumer of this topic on that host may still be sorting.
-    pub fn has_lost_its_door(&self, topic: &TopicName, host: Host, now: Time) -> bool {
-        let until = self
-            .shard
-            .table
-            .find(topic)
-            .and_then(|ledger| self.shard.sorting_without_door.get(&(ledger, host)));
-        until.is_some_and(|&until| now < until)
+            let subscription = topic.subscriptions.iter().find(|each| each.id == key.id)?;
+            Some((key.ledger, subscription.host_that_may_skip(&topic.entries)?))
+        });
+        shard.lookup_holds.on_lost_door(at_risk, cx.now.time);
     }
 
     /// Whether a deletion holds this topic, so that the catalogue must admit each attach.

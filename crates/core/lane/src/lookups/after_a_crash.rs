@@ -1,4 +1,4 @@
-//! Holding back the lookup of a consumer that [could skip messages](topics::Topics::was_sorting) if it reconnected at once.
+//! Holding back the lookup of a consumer that [could skip messages](topics::Topics::hold_of_lookup) if it reconnected at once.
 //!
 //! Only a shard's owner knows which those are, and only once it has loaded the shard. So for [`SORTING_MAX`] after a
 //! change of owner, other lanes send every lookup of such a client on to the owner.
@@ -7,8 +7,8 @@
 
 use ledger::ShardId;
 use records::TopicName;
-use topics::SORTING_MAX;
 use topics::stored::Host;
+use topics::{LookupHold, SORTING_MAX};
 
 use crate::cluster::Cluster;
 use crate::failover::Reason;
@@ -40,12 +40,12 @@ pub fn caution(topic: &TopicName, host: Host, shard: ShardId, shards: &Shards, c
     // Before a planned move, the last owner has waited for its consumers.
     let was_crash = matches!(owned.reason, Reason::OwnerFailed | Reason::OwnerGone | Reason::Unfinished);
     let is_after_crash = was_crash && now < owned.claimed_at + SORTING_MAX;
-    match owned.open().map(|open| &open.topics).filter(|topics| topics.is_ready()) {
-        Some(topics) if topics.has_lost_its_door(topic, host, now) => Caution::Hold,
-        _ if !is_after_crash => Caution::None,
-        None => Caution::Hold,
-        Some(topics) if topics.was_sorting(topic, host) => Caution::Hold,
-        Some(topics) if topics.was_sorting_anywhere(topic) => Caution::AskDirectly,
-        Some(_) => Caution::None,
+    let topics = owned.open().map(|open| &open.topics).filter(|topics| topics.is_ready());
+    match topics.map(|topics| topics.hold_of_lookup(topic, host, is_after_crash, now)) {
+        // Until the shard is loaded, any host may be at risk.
+        None if is_after_crash => Caution::Hold,
+        Some(LookupHold::Hold) => Caution::Hold,
+        Some(LookupHold::OtherHosts) => Caution::AskDirectly,
+        Some(LookupHold::None) | None => Caution::None,
     }
 }

@@ -272,7 +272,7 @@ fn open_names(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     forget_lost_entries(shard, cx);
     for topic in shard.table.iter_mut().filter(|topic| topic.life == Life::Live) {
         let hosts = topic.subscriptions.iter().filter_map(|each| each.host_that_may_skip(&topic.entries));
-        shard.sorting_at_takeover.extend(hosts.map(|host| (topic.ledger, host)));
+        shard.lookup_holds.on_takeover(topic.ledger, hosts);
         topic.all_expected_clients().for_each(|each| each.await_saved(cx.now.time + RETURN_AFTER_TAKEOVER));
         topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
         topic.settle_uploads(&mut cx.shared.budgets);

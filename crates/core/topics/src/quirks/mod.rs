@@ -6,6 +6,7 @@
 //!
 //! - [`ConsumerQuirks`], for attach, permits, delivery, ack, seek and eviction.
 //! - [`SubscriptionQuirks`], for what outlives a consumer's attachment.
+//! - [`LookupHolds`], for the lookups that must wait.
 //! - [`ArrivingReader`], for where a reader goes on.
 //! - [`Client`], for producers, whose workarounds keep their state with the connection or with their name.
 //!
@@ -69,6 +70,7 @@ pub use self::returning_reader::{ArrivingReader, Known, Settlement};
 pub use self::second_attach::EarlierAnswers;
 pub use self::sibling_seeks::OTHER_SEEKS_MAX;
 pub use self::size_limit::Outgrown;
+pub use self::skip_at_a_crash::{LookupHold, LookupHolds};
 pub use self::slow_sorting::{QUIET, QUIET_BEFORE_SEEK, SORTING_MAX};
 pub use self::stale_acks::GATHERED_ACKS;
 pub use self::subscription::{Joining, SubscriptionQuirks};
