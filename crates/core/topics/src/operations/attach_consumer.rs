@@ -309,10 +309,8 @@ pub fn welcome_consumer(
     };
     let subscription = shard.table.subscription(key).0;
     subscription.welcome(handle);
-    let (kind, may_be_returning) =
-        (subscription.consumers.kind(), subscription.durable && subscription.quirks.has_lost_consumer());
+    let (kind, welcome) = (subscription.consumers.kind(), subscription.on_welcome(handle, cx.now.time));
     let consumer = subscription.consumers.with_handle(handle);
-    let welcome = consumer.quirks.on_welcome(kind, may_be_returning, cx.now.time);
     if welcome.is_sent_back {
         cx.events.emit(address, Event::Evicted(None));
     }

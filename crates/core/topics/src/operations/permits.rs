@@ -3,10 +3,10 @@
 use ledger::log::Log;
 
 use super::{detach, quiet_eviction, readers};
-use crate::api::{ClientId, Event, Events, Handle};
-use crate::quirks::{Departure, Grant};
+use crate::api::{ClientId, Events, Handle};
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
+use crate::subscription::AfterGrant;
 
 /// Gives a consumer more permits. Returns whether it has at most woken the topic besides.
 pub fn flow(
@@ -43,66 +43,23 @@ fn flow_with_quirks(
     permits: u32,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    evict_after_late_seek(shard, handle, key, permits, cx);
-    let subscription = shard.table.subscription(key).0;
-    let consumer = subscription.consumers.with_handle(handle);
-    let address = consumer.address;
-    match consumer.quirks.judge_grant(permits, consumer.welcomed, cx.now.time) {
-        Grant::Count => {}
-        Grant::CountAndPause => consumer.quirks.pause(cx.shared.connections.pause(address, cx.events), true),
-        Grant::Ignore => return,
-        Grant::Repeat => return shard.agenda.wake(key.ledger),
-        Grant::EndOfSeeks => return quiet_eviction::review_soon(shard, key.ledger, cx.now.time),
-        Grant::Evict => return detach::evict(shard, address, cx),
+    let (sequel, must_review) = shard.table.subscription(key).0.on_grant(handle, permits, &shard.pending, cx);
+    if must_review {
+        quiet_eviction::review_soon(shard, key.ledger, cx.now.time);
     }
-    let counted = consumer.quirks.count_grant(permits, consumer.welcomed);
-    if let Some(padding) = counted.padding {
-        cx.events.emit(address, Event::LatePadding(padding));
-    }
-    consumer.permits.grant(counted.permits, &shard.pending);
-    if counted.was_passed_over {
-        subscription.choose_again(cx.events);
-        if subscription.quirks.is_unsaved() {
-            shard.writer.touch(key.ledger, cx.now);
+    match sequel {
+        AfterGrant::Nothing => {}
+        AfterGrant::Wake => shard.agenda.wake(key.ledger),
+        AfterGrant::Evict(address) => detach::evict(shard, address, cx),
+        AfterGrant::Counted { has_heard_its_mark, is_unsaved } => {
+            if is_unsaved {
+                shard.writer.touch(key.ledger, cx.now);
+            }
+            wake_if_behind(shard, key);
+            if has_heard_its_mark {
+                readers::forget(shard, key, handle, cx);
+            }
         }
-    }
-    if counted.may_be_ready {
-        subscription.dispatcher.note_ready();
-    }
-    wake_if_behind(shard, key);
-    if counted.has_heard_its_mark {
-        readers::forget(shard, key, handle, cx);
-    }
-}
-
-/// Has a durable consumer attach again if this grant shows that its seek of several topics has only now ended. It has dropped
-/// the first that it was sent meanwhile, which then comes again. One that resumes after a pause may grant as much, and is
-/// spared if it acks that entry before its quiet ends.
-fn evict_after_late_seek(
-    shard: &mut Shard,
-    handle: Handle,
-    key: SubscriptionKey,
-    permits: u32,
-    cx: &Context<impl Log, impl Events>,
-) {
-    let subscription = shard.table.subscription(key).0;
-    // One that returns from this eviction with entries unacked is not watched again.
-    let is_at_its_seek = subscription.quirks.stale_acks_from() <= subscription.cursor.floor();
-    let consumer = subscription.consumers.with_handle(handle);
-    let address = consumer.address;
-    if let Some(dropped) = consumer.quirks.shows_late_seek(permits, is_at_its_seek)
-        && !subscription.cursor.is_acked(dropped)
-        && subscription.unsorted_since(handle).is_some()
-    {
-        quiet_eviction::begin(shard, key, |other| other == address, cx.now.time);
-        shard
-            .table
-            .subscription(key)
-            .0
-            .consumers
-            .with_handle(handle)
-            .quirks
-            .depart(Departure::UnlessAcked(dropped));
     }
 }
 

@@ -1,26 +1,17 @@
 //! Evicting consumers only once their clients have come to rest, since [some would lose their order](crate::quirks::QUIET).
 
-use std::collections::BTreeSet;
-
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
 
 use super::detach;
 use crate::api::{Address, Events};
-use crate::quirks::{Departure, QUIET};
-use crate::settings::CLIENT_POLL;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
+use crate::subscription::Departures;
 
 /// Stops a subscription's deliveries, and has the consumers that `leaves` picks evicted when they have come to rest.
 pub fn begin(shard: &mut Shard, key: SubscriptionKey, leaves: impl Fn(Address) -> bool, now: Time) {
-    let subscription = shard.table.subscription(key).0;
-    if subscription.consumers.iter().all(|consumer| consumer.quirks.departure().is_none()) {
-        subscription.quirks.keep_quiet(QUIET, now);
-    }
-    for consumer in subscription.consumers.iter_mut().filter(|consumer| leaves(consumer.address)) {
-        consumer.quirks.depart(Departure::AfterQuiet);
-    }
+    shard.table.subscription(key).0.begin_departures(leaves, now);
     review_soon(shard, key.ledger, now);
 }
 
@@ -45,29 +36,9 @@ pub fn finish_if_due(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl 
 
 /// Returns when to look again, if the subscription's consumers cannot go yet.
 fn finish(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl Events>) -> Option<Time> {
-    let (subscription, now) = (shard.table.subscription(key).0, cx.now.time);
-    subscription
-        .consumers
-        .iter_mut()
-        .for_each(|consumer| consumer.quirks.spare_if_acked(&subscription.cursor));
-    let leaving = subscription.consumers.iter().filter(|consumer| consumer.quirks.departure().is_some());
-    let leaving: BTreeSet<_> = leaving.map(|consumer| consumer.address).collect();
-    let (due, seeks_again) = match subscription.consumers.first().and_then(|first| first.quirks.departure()) {
-        Some(Departure::AfterSeeks(time)) => (time, subscription.seek.is_under_way()),
-        _ => (subscription.quirks.quiet_until(), false),
-    };
-    if !leaving.is_empty() && now < due {
-        return Some(due);
+    match shard.table.subscription(key).0.review_departures(cx.now.time) {
+        Departures::NotBefore(time) => return Some(time),
+        Departures::Due(leaving) => detach::evict_some(shard, key, |address| leaving.contains(&address), cx),
     }
-    let may_be_spared = subscription
-        .consumers
-        .iter()
-        .any(|it| matches!(it.quirks.departure(), Some(Departure::UnlessAcked(_))));
-    let awaits_acks =
-        if may_be_spared { subscription.may_be_sorting(now) } else { subscription.could_lose_unsorted(now) };
-    if seeks_again || (!leaving.is_empty() && awaits_acks) {
-        return Some(now + CLIENT_POLL);
-    }
-    detach::evict_some(shard, key, |address| leaving.contains(&address), cx);
     None
 }

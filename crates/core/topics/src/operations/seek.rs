@@ -18,7 +18,7 @@ use crate::api::{
 use crate::cursor::ACK_SET_WORDS_MAX;
 use crate::entries::Offset;
 use crate::log::Action;
-use crate::quirks::{Departure, OTHER_SEEKS_MAX, PackedStart, QUIET_BEFORE_SEEK};
+use crate::quirks::{Departure, OTHER_SEEKS_MAX, PackedStart};
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -49,22 +49,16 @@ pub fn seek(
     let Some(key) = cx.shared.attachments.subscription_of(handle).filter(|_| is_attached) else {
         return cx.shared.on_stray(address, Request::Seek(request_id, target), cx.events);
     };
-    let seeker = shard.table.subscription(key).0.consumers.with_handle(handle).quirks.place();
-    if let Err(refusal) = kept_start::check_room(&shard.table[key.ledger], seeker, cx.shared) {
+    let terms = shard.table.subscription(key).0.on_seek_request(handle, &target, cx.now.time);
+    if let Err(refusal) = kept_start::check_room(&shard.table[key.ledger], terms.place, cx.shared) {
         let refusal = Refusal { kind: RefusalKind::ConsumerBusy, ..refusal };
         return cx.events.emit(address, Event::Refused(request_id, refusal));
     }
-    let subscription = shard.table.subscription(key).0;
-    let is_durable = subscription.durable;
-    if let SeekTarget::Entry(..) = target
-        && let Err(refusal) = subscription.consumers.with_handle(handle).quirks.check_seek_to_id(is_durable)
-    {
+    if let Some(refusal) = terms.refusal {
         return send_back(shard, key, address, request_id, refusal, cx);
     }
     let asker = Asker::Client(address, request_id);
-    let keeps_start = subscription.consumers.with_handle(handle).quirks.keeps_start();
-    let rests_at = subscription.unsorted_since(handle).map(|sent| sent + QUIET_BEFORE_SEEK);
-    let rests_at = rests_at.filter(|&time| cx.now.time < time);
+    let (subscription, rests_at) = (shard.table.subscription(key).0, terms.not_before);
     let now = cx.now.wall;
     let begin = |mut search: Box<Search>, shard: &mut Shard| {
         search.read_at = now;
@@ -83,7 +77,7 @@ pub fn seek(
         }
         SeekTarget::Entry(part, index) if part.unacked.len() <= ACK_SET_WORDS_MAX => match rests_at {
             Some(_) => begin(Search::for_entry(part.clone(), asker), shard),
-            None => seek_entry(shard, key, part, index.filter(|_| keeps_start), asker, cx),
+            None => seek_entry(shard, key, part, index.filter(|_| terms.keeps_start), asker, cx),
         },
         SeekTarget::Time(time) => {
             begin(Search::for_seek(*time, &shard.table[key.ledger].entries, asker), shard)

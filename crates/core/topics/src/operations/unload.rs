@@ -1,7 +1,5 @@
 //! Making all of a topic's producers and consumers attach again, at an operator's request.
 
-use std::collections::BTreeSet;
-
 use ledger::LedgerId;
 use ledger::log::Log;
 
@@ -9,7 +7,6 @@ use super::{detach, quiet_eviction};
 use crate::api::{Address, Events};
 use crate::shard::Shard;
 use crate::shared::Context;
-use crate::subscription::Consumer;
 
 /// Evicts all but those whose clients would not get over it. Consumers that need quiet, and may have messages on
 /// their way, are first left in that.
@@ -24,15 +21,9 @@ pub fn begin(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, imp
         detach::evict(shard, producer, cx);
     }
     for key in shard.table[ledger].subscription_keys() {
-        let subscription = shard.table.subscription(key).0;
-        let is_fragile =
-            |it: &&Consumer| it.quirks.is_fragile(it.permits.total() > 0, subscription.unacked_by(it));
-        let fragile = subscription.consumers.iter().filter(is_fragile);
-        let spared: BTreeSet<_> = fragile.map(|it| it.address).collect();
-        let leaves = |address| !spared.contains(&address);
-        if subscription.consumers.need_quiet()
-            && subscription.consumers.iter().any(|it| subscription.unacked_by(it) > 0)
-        {
+        let unloading = shard.table.subscription(key).0.on_unload();
+        let leaves = |address| !unloading.spared.contains(&address);
+        if unloading.needs_quiet {
             quiet_eviction::begin(shard, key, leaves, cx.now.time);
         } else {
             detach::evict_some(shard, key, leaves, cx);

@@ -55,7 +55,7 @@ mod warning_lookups;
 pub use self::chunk_receipts::HELD_RECEIPTS_ASSURED;
 pub use self::client::Client;
 pub use self::closed_producer::{Presence, RETURN_WHEN_ASKED};
-pub use self::consumer::{ConsumerQuirks, Departure, Grant};
+pub use self::consumer::{ConsumerQuirks, Departure, Grant, Welcome};
 pub use self::empty_queue::CountCheck;
 pub use self::first_deliveries::{Progress, Taken};
 pub use self::hasty_producer::{AbsentProducers, Patience};

@@ -1,11 +1,19 @@
 //! What the [workarounds](crate::quirks) need to know of several parts of a subscription at once.
+//!
+//! An operation calls one hook for each event, and carries out its verdict.
+
+mod departures;
+mod grants;
+mod seeks;
 
 use ledger::Time;
 
+pub use self::departures::Departures;
+pub use self::grants::AfterGrant;
 use super::{Consumer, Subscription};
 use crate::api::{Ack, Address, Event, Events, Handle, MessageId, SubscriptionKind};
 use crate::entries::{Chain, Entries};
-use crate::quirks::{CountCheck, SORTING_MAX};
+use crate::quirks::{CountCheck, SORTING_MAX, Welcome};
 use crate::stored::Host;
 
 /// Consumers whose clients sort messages on a thread of their own.
@@ -21,7 +29,7 @@ impl Subscription {
     }
 
     /// Whether such a consumer has lately been sent entries, and has yet to show by its acks that it has sorted them.
-    pub fn may_be_sorting(&self, now: Time) -> bool {
+    fn may_be_sorting(&self, now: Time) -> bool {
         now < self.quirks.sent_at() + SORTING_MAX
             && self.consumers.kind() != SubscriptionKind::Shared
             && self.consumers.iter().any(|consumer| self.has_unsorted(consumer))
@@ -34,7 +42,7 @@ impl Subscription {
     }
 
     /// The time of the last delivery, if this is such a consumer and has not acked all.
-    pub fn unsorted_since(&self, handle: Handle) -> Option<Time> {
+    fn unsorted_since(&self, handle: Handle) -> Option<Time> {
         self.has_unsorted(&self.consumers[self.consumers.index_of(handle)]).then(|| self.quirks.sent_at())
     }
 
@@ -58,6 +66,16 @@ impl Subscription {
         let is_unsent = |offset| offset >= self.quirks.stale_acks_from() && !self.cursor.is_acked(offset);
         let mut parts = ack.entries.iter().flatten();
         parts.any(|part| chain.find_for(self.view().is_some(), part.id).is_ok_and(is_unsent))
+    }
+}
+
+/// Attaching.
+impl Subscription {
+    /// How a consumer's attach is answered.
+    pub fn on_welcome(&mut self, handle: Handle, now: Time) -> Welcome {
+        let (kind, may_be_returning) =
+            (self.consumers.kind(), self.durable && self.quirks.has_lost_consumer());
+        self.consumers.with_handle(handle).quirks.on_welcome(kind, may_be_returning, now)
     }
 }
 
