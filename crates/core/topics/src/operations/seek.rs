@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
+use ledger::WallTime;
 use ledger::log::Log;
-use ledger::{Time, WallTime};
 
 use super::{detach, kept_start, latest, quiet_eviction, readers};
 use crate::api::admin::{Outcome, ResetStep};
@@ -18,7 +18,6 @@ use crate::api::{
 use crate::cursor::ACK_SET_WORDS_MAX;
 use crate::entries::Offset;
 use crate::log::Action;
-use crate::quirks::{Departure, OTHER_SEEKS_MAX, PackedStart};
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -272,26 +271,6 @@ fn count_withheld_drops(
     subscription.note_drop(DropReason::Skipped, loss, &topic.name, cx.shared, cx.now.time);
 }
 
-/// Whether the consumer at `address` will grant permits when all its reader's seeks have ended, if it is attached then.
-fn tells_of_its_end(
-    shard: &mut Shard,
-    key: SubscriptionKey,
-    address: Address,
-    known: Option<MessageId>,
-    now: Time,
-) -> bool {
-    let subscription = shard.table.subscription(key).0;
-    let [consumer] = &subscription.consumers[..] else { return false };
-    let tells = consumer.address == address
-        && consumer.quirks.tells_of_its_seeks()
-        && !(subscription.durable || subscription.consumers.are_shared());
-    let reader = consumer.quirks.place().filter(|_| tells);
-    let topic = &shard.table[key.ledger];
-    let Some(place) = reader.and_then(|reader| topic.places.get(reader)) else { return false };
-    // A part grants nothing after a seek that it has made by itself.
-    !known.is_some_and(|id| place.may_seek_by_itself(id, topic.entries.chain.start(), now))
-}
-
 /// Refuses an operator's rewind that the limits would undo, or that would end a consumer. A client's seek is its own
 /// affair, and the client for C++ ends its process if two topics refuse one.
 fn check_reset(
@@ -370,26 +349,14 @@ fn move_knowingly(
         subscription.seek.set_lone_seeker(Some(*address));
     }
     subscription.kept_until = cx.now.time + RECONNECTION;
-    let has_bystanders = subscription.consumers.len() > 1 || is_operators;
-    let sender = if let Asker::Client(address, _) = asker { Some(address) } else { None };
-    let laden = (is_durable && has_bystanders).then(|| subscription.count_laden(sender));
-    let is_one_of_several = match asker {
-        Asker::Client(address, _) => {
-            subscription.consumers.at(address).is_some_and(|it| it.quirks.seeks_with_siblings())
-        }
-        Asker::Relay(id) => cx.shared.relayed_requests.get_mut(id).is_some_and(|it| it.seeks_with_siblings()),
-        Asker::Operator(_) => false,
-    };
-    if is_one_of_several {
-        subscription.quirks.await_other_seeks(cx.now.time);
-    }
     let target = known.map(|(id, _)| id);
-    // Another consumer's client would take a packed id for one below its last cumulative ack, and drop the message.
-    subscription.quirks.packed_start = PackedStart::of(target.filter(|_| subscription.consumers.len() == 1));
-    if matches!(asker, Asker::Client(address, _) if tells_of_its_end(shard, key, address, target, cx.now.time))
-    {
-        let consumer = &mut shard.table.subscription(key).0.consumers[0];
-        consumer.quirks.depart(Departure::AfterSeeks(cx.now.time + OTHER_SEEKS_MAX));
+    let has_siblings = matches!(asker, Asker::Relay(id)
+        if cx.shared.relayed_requests.get_mut(id).is_some_and(|it| it.seeks_with_siblings()));
+    let topic = &mut shard.table[key.ledger];
+    let subscription = topic.subscriptions.with_id(key.id).expect("it is being moved");
+    let known_to_topic = (&topic.places, &topic.entries.chain);
+    let parting = subscription.on_cursor_move((asker, has_siblings), target, known_to_topic, cx.now.time);
+    if parting.seeker_stays {
         quiet_eviction::review_soon(shard, key.ledger, cx.now.time);
     } else {
         detach::evict_consumers(shard, key, cx);
@@ -404,7 +371,7 @@ fn move_knowingly(
     }
     let (subscription, chain) = shard.table.subscription(key);
     subscription.rewind(offset);
-    subscription.quirks.on_seek(offset, chain.stored_end(), laden);
+    subscription.quirks.on_seek(offset, chain.stored_end(), parting.laden);
     if !unacked.is_empty() {
         subscription.settle(Span::AllBut(offset, unacked), Cause::BeforeStart);
     }

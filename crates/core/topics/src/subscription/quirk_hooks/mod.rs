@@ -18,16 +18,6 @@ use crate::stored::Host;
 
 /// Consumers whose clients sort messages on a thread of their own.
 impl Subscription {
-    /// How many consumers, other than the `seeker`, may have gathered acks that they have yet to send.
-    pub fn count_laden(&self, seeker: Option<Address>) -> usize {
-        let active = self.consumers.active().filter(|_| self.cursor.floor() < self.dispatcher.next());
-        let others = self.consumers.iter().filter(|consumer| Some(consumer.address) != seeker);
-        others
-            .filter(|consumer| consumer.unacked > 0 || Some(consumer.handle) == active)
-            .filter(|consumer| consumer.quirks.keeps_gathered_acks())
-            .count()
-    }
-
     /// Whether such a consumer has lately been sent entries, and has yet to show by its acks that it has sorted them.
     fn may_be_sorting(&self, now: Time) -> bool {
         now < self.quirks.sent_at() + SORTING_MAX
