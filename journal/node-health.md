@@ -1,6 +1,6 @@
 # One model of a storage node's health
 
-**Verdict.** A stream goes at the pace of its ack quorum. A further seat slows it only for a second after a whole quorum has had a queue, and never while it is silent.
+**Verdict.** A stream goes at the pace of its ack quorum. A seat that is far behind that quorum slows it only for a second after a whole quorum has had a queue, and never while it is silent.
 **This stands.** It replaces the rules of [false-verdicts.md](false-verdicts.md).
 
     cargo test --profile soak -p sim --test late_rack --test overload --test sickness

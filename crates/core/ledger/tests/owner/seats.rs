@@ -269,3 +269,20 @@ fn a_seat_that_lags_holds_nobody_back_and_in_the_end_gets_only_what_needs_it() {
     tick_after(&mut cluster, 0);
     assert_eq!((entry_ids(&c), entry_ids(&flush(&mut cluster)[2])), (vec![], vec![vec![5]]));
 }
+
+/// Each frame takes longer than a ping may, and one seat is a frame behind the others.
+#[test]
+fn a_seat_is_not_left_out_because_large_frames_keep_its_pings_waiting() {
+    let mut cluster = Cluster::serving();
+    cluster.broker("old").unanswering.extend(SEATS);
+    send_megabyte(&mut cluster);
+    tick_after(&mut cluster, 0);
+    let [a, b, _] = send_megabyte(&mut cluster);
+    tick_after(&mut cluster, 300);
+    send_megabyte(&mut cluster);
+    send_megabyte(&mut cluster);
+    tick_after(&mut cluster, 1_000);
+    answer(&mut cluster, "a", &a[0], Ok(()));
+    answer(&mut cluster, "b", &b[0], Ok(()));
+    assert_eq!(send_megabyte(&mut cluster).map(|frames| frames.len()), [1, 1, 1]);
+}

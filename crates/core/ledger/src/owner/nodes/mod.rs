@@ -163,7 +163,7 @@ impl Node {
 
     /// Whether it has a connection, but has stopped answering pings, or most likely has.
     pub fn is_silent(&self) -> bool {
-        self.vitals.is_silent
+        self.vitals.is_silent()
     }
 
     /// Whether its wait is longer than its syncs explain.

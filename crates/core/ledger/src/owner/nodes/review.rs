@@ -83,7 +83,8 @@ impl Nodes {
             let is_suspected = node.record.rack.is_some() && rack.ignoring_pings >= SILENT_IN_RACK;
             let is_silent = node.vitals.ignores_pings(now) || (is_suspected && !node.has_just_spoken(now));
             node.vitals.distance = rack.least_trip.unwrap_or_default();
-            self.changed |= std::mem::replace(&mut node.vitals.is_silent, is_silent) != is_silent;
+            self.changed |= node.vitals.silent_at.is_some() != is_silent;
+            node.vitals.silent_at = is_silent.then_some(now);
         }
     }
 

@@ -40,8 +40,8 @@ pub(super) struct Vitals {
     pub waited: Duration,
     /// The least round trip to any node of its rack.
     pub distance: Duration,
-    /// The verdict of the last review, until the node is heard.
-    pub is_silent: bool,
+    /// When the last review took place, if that found it silent.
+    pub silent_at: Option<Time>,
     /// The verdict of the last review: its queue, however long, is the fault of a shortage.
     pub is_excused: bool,
     mean: Wait,
@@ -62,7 +62,7 @@ impl Default for Vitals {
             sync: Duration::ZERO,
             waited: Duration::ZERO,
             distance: Duration::ZERO,
-            is_silent: false,
+            silent_at: None,
             is_excused: false,
             mean: Wait::default(),
             trips: Default::default(),
@@ -95,7 +95,7 @@ impl Vitals {
 
     pub fn on_disconnected(&mut self) {
         self.pings.clear();
-        (self.ponged_at, self.least_trip, self.is_silent) = (None, None, false);
+        (self.ponged_at, self.least_trip, self.silent_at) = (None, None, None);
     }
 
     /// Whether only a ping now would keep it among those that have [just spoken](Self::has_just_spoken).
@@ -110,6 +110,11 @@ impl Vitals {
     /// Its round trip, if it has answered a ping so recently that it has had no time to fall sick.
     pub fn fresh_trip(&self, now: Time) -> Option<Duration> {
         self.ponged_at.filter(|&at| now - at < PATIENCE).map(|_| self.last_trip())
+    }
+
+    /// Whether the last review found it silent, and it has not spoken since.
+    pub fn is_silent(&self) -> bool {
+        self.silent_at.is_some_and(|at| self.heard_at < at)
     }
 
     /// Whether it has said anything so recently that it cannot be silent.
@@ -141,7 +146,7 @@ impl Vitals {
 
     /// Whether its wait is longer than its syncs explain. A write waits for up to two.
     pub fn has_queue(&self, now: Time) -> bool {
-        !self.is_silent && Reference(self.wait(now).total().saturating_sub(2 * self.sync)).is_loaded()
+        !self.is_silent() && Reference(self.wait(now).total().saturating_sub(2 * self.sync)).is_loaded()
     }
 
     fn last_trip(&self) -> Duration {
@@ -167,7 +172,7 @@ impl Peer {
     pub fn of(node: &Vitals, is_in_use: bool, now: Time) -> Option<Self> {
         let Wait { disk, link } = node.wait(now);
         let wait = Wait { disk: disk.max(node.mean.disk), link: link.max(node.mean.link) };
-        let counts = (is_in_use || node.fresh_trip(now).is_some()) && !node.is_silent;
+        let counts = (is_in_use || node.fresh_trip(now).is_some()) && !node.is_silent();
         counts.then(|| Self { wait, is_sick: node.gauge.is_sick(now), is_in_use })
     }
 }

@@ -1,7 +1,7 @@
 //! Which seats' [windows](crate::owner::window) hold a lane back.
 //!
-//! A stream goes at the pace of its ack quorum, which is its promptest seats. A further seat has a say only while it is not
-//! silent and waits about as long as they do, or while [a shortage](crate::owner::nodes) is acute. So an overload costs no
+//! A stream goes at the pace of its ack quorum, which is its promptest seats. A further seat has a say only while it
+//! waits about as long as they do, or while [a shortage](crate::owner::nodes) is acute. So an overload costs no
 //! entry a copy, and one late seat costs no client any time. A seat that has neither a say nor an excuse is left out of
 //! frames once its queue is long. It fetches what it has missed when the generation is closed.
 //!
@@ -69,7 +69,7 @@ impl Pacing {
                 seat,
                 wait: age.saturating_sub(node.distance()),
                 room: node.window.room(self.slack_min, self.now),
-                has_say: !has_stopped && (!node.is_silent() || probe::planted(Bug::ThirdSeatHoldsLane)),
+                has_say: false,
                 is_excused: node.is_excused(),
                 is_overdue: age > node.window.horizon() + PATIENCE,
                 has_stopped,
@@ -80,11 +80,11 @@ impl Pacing {
         let slowest_of_quorum = links.get(self.ack_quorum - 1).filter(|link| !link.has_stopped)?;
         let tolerance = Reference(slowest_of_quorum.wait).tolerance();
         let is_acute = nodes.shortage().is_acute(self.now);
-        for (place, link) in links.iter_mut().enumerate() {
+        for link in &mut links {
             let is_late = link.wait > tolerance
                 && !(link.is_excused && is_acute)
                 && !probe::planted(Bug::ThirdSeatHoldsLane);
-            link.has_say = place < self.ack_quorum || (link.has_say && !is_late);
+            link.has_say = !link.has_stopped && !is_late;
         }
         Some(links)
     }
