@@ -70,3 +70,21 @@ Pinging every node three times a second would be simpler, but grows with the squ
 - An overload begins with up to 1.5 rolls for each shard, where it had up to 0.5.
 - A rack whose disks are all too slow is tried node by node, each for about half a second. No publish waits for that.
 - A rack's distance is the least round trip on the open connections. If a route becomes longer for good, the rack counts as slow until its links are opened again.
+
+## Real processes
+
+These are single runs of a debug build, on a machine that was four to seven times oversubscribed, at 8,000 messages a second. The old build is a release build. The drills' limits cannot be judged from them.
+
+| | Before | After |
+|---|---|---|
+| One rack of 18 nodes is silent, and all disks pause for 0.4 s | five stalls of 2.2 s | one of 430 ms; in the drill, 469 ms |
+| A node is killed among 1,024 shards on two lanes: the longest publish, beside that of ten quiet seconds | 106 ms beside 37; 144 beside 30 | 50 ms beside 19; 106 beside 27 |
+| All disks carry half of the load for 40 s | | 1.28 of the capacity, no roll, and no seat left out |
+| 5% of all packets are lost for 30 s | no roll, on another day | 181 rolls of 1,024 shards, and one seat left out |
+
+When the silent rack returned, 1,024 rolls and their repairs took the longest publish to 480 ms and the median to 40, for seven seconds. The simulator shows 7 ms there. The brokers got less CPU in those seconds than before, so we blame the machine, but have not shown that.
+
+## New nodes take their share
+
+Six nodes that joined eighteen took 26% of an old node's entries, and 3% where each lane keeps to one set of seats. A lane rolled only while a node had under half of its share, and with racks one seat was enough.
+Raising that half would not have helped a rack's only preferred node, which has no peer to be compared with. So every shard now rolls once, from 5 s after the last join and over 26 s. New nodes then had 97% (`make drills DRILLS=storage-growth`).

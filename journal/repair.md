@@ -95,7 +95,41 @@ from two sets of seats, and so got half of the work. One run each, scheduled ahe
 | **64** | 28,800 | 47.0 | 0.85, of a quiet p99 of 10 ms |
 | 80 | 28,800 | 51.1 | 1.7 |
 
-Choosing targets by their queues would reach the limit on every node, and was not built.
+## A target gets work as it finishes it
+
+Targets were drawn once, so a repair lasted as long as its slowest. Now each planner looks at its unfinished repairs four times a second. When a target has none left, the planner gives it the end of the longest queue
+(`storage-engine/src/reconciler/stealing.rs`). That is an ordinary edit of the record, so no format changed. A queue of four or fewer may be under way, and is spared until the thief has waited for an eighth of the time that it worked.
+
+| | Drawn once | The thief takes half | **It takes a part by what each has done** |
+|---|--:|--:|--:|
+| Simulator: nine nodes, one disk at an eighth of the limit. The time over what the quick targets need, in 7 seeds | 11 to 18 | 0.95 to 1.04 | **0.97 to 1.03** |
+| Real processes: five nodes and 400 MB, one survivor syncs in 30 ms | 12 s | 5.3 s | **3.5 s** |
+
+The real figures are single runs on a machine that was four to seven times oversubscribed, read off counters once a second, and the last two are of a debug build. Without the slow disk that repair took 1.7 s.
+Among five nodes, a slow node's generation has only one other possible target, which ended with 176 MB. So 1.3 times needs more nodes. Halving was the first rule, and spent its last three seconds on six rounds of ever less work.
+
+Three designs were thought through and not built. A *window* of repairs for each target fails in a large cluster, where 50 planners would each fill their own. A target that *declines* work by its own rate
+cannot tell a slow link from a slow source. And a node that *advertises* its queue in its lease would make every other node review all its generations at each change.
+
+    cargo test --profile soak -p sim --test repair_pace
+
+## Young data has few sources, and that stays
+
+On 80 nodes, a lost node with 2.9 GB was repaired at 1.9 MB/s for each survivor, from its five neighbours on [the ring](copysets.md). The goal was 42. We computed each node's loss with the shipping ring, for 80 nodes in three racks
+and 40 lanes of 12 MB/s, with sources that give 50 MB/s and targets that take 67. The calculation gives the same 1.9. It has each generation's two sources share it equally, where real pulls prefer the quicker.
+
+| The ring is shuffled every | Age of the data | On the lost node | Sources | Repair, median | MB/s for each survivor | Generations a day, with 1,024 shards |
+|---|---|--:|--:|--:|--:|--:|
+| **Hour, as now** | 15 minutes | 16 GB | 4 | 108 s | 1.9 | 25,000 |
+| | 1 hour | 65 GB | 4 | 432 s | 1.9 | |
+| | 10 hours | 648 GB | 29 | 1,080 s | 7.6 | |
+| 5 minutes | 15 minutes | 16 GB | 11 | 54 s | 3.8 | 295,000 |
+| | 1 hour | 65 GB | 32 | 108 s | 7.6 | |
+| 25 s | 15 minutes | 16 GB | 50 | 16 s | 12.4 | 3.5 million |
+
+So even 140 times the generations would not reach the goal, and young data is already repaired sooner than old: 3 TB take 29 minutes, because with three racks only the lost node's own rack can receive. That caps any repair at 22 MB/s for each survivor.
+Moving a lane at each roll for size would not help, since at this load a shard fills a generation only every 35 minutes. Lanes that shuffled at moments of their own would also load the nodes unevenly.
+An operator who prefers quick repair to few records can shorten `roll_age_seconds`. A ring that turns each rack by the golden ratio would repeat no neighbour for half a day, and should take the 1,080 s to about 430. It was not built.
 
 ## Wrong guesses
 

@@ -86,6 +86,7 @@ fn endure(
     begin: impl FnOnce(&Cluster, &Load) -> Result<Due>,
     end: impl FnOnce() -> Result<()>,
 ) -> Result<Vec<Figure>> {
+    const MISSED: &str = "copies that a seat missed";
     let seconds = stage.args.shortage_seconds;
     let mut traffic = Traffic::lasting(stage, seconds + 15);
     traffic.options = "--keep-alive-ms 30000 --max-pending 500000 --shed".into();
@@ -102,6 +103,7 @@ fn endure(
 
     let shards: f64 = before.by_node("ledgerline_broker_shards ").values().sum();
     let rolls = after.growth(&before, "ledgerline_broker_rolls_total");
+    let missed = after.growth(&before, "ledgerline_broker_missed_copies_total");
     let delivered = report.deliveries(traffic.after(0..seconds)) as f64 / SUBSCRIPTIONS / seconds as f64;
     let figures = [
         Figure::at_least(
@@ -111,6 +113,8 @@ fn endure(
         ),
         Figure::at_most("rolls for each shard", rolls.map(|rolls| rolls / shards), 1.0),
         Figure::at_most("shards moved", after.growth(&before, SHARDS_LOST), due.moves),
+        // A seat that a new owner has fenced refuses what the old one still sends.
+        if due.moves == 0.0 { Figure::at_most(MISSED, missed, 0.0) } else { Figure::shown(MISSED, missed) },
         Figure::shown("worst stall, s", report.worst_stall_seconds()),
         Figure::shown(
             "publish p99 10 s after the end, ms",

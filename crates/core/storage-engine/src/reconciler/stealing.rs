@@ -1,8 +1,8 @@
 //! Giving repairs to the targets that have finished theirs.
 //!
 //! A planner draws targets at random, and knows nothing of their speed, so a repair would last as long as its slowest
-//! target. It therefore watches the repairs that it has planned. When a target has none left, the planner takes half of the
-//! longest queue for it, from the end that is pulled last. A wrong choice costs a needless copy and nothing else. See
+//! target. It therefore watches the repairs that it has planned. When a target has none left, the planner shares the longest
+//! queue out between it and that queue's target, in proportion to what each has done. A wrong choice costs a needless copy and nothing else. See
 //! `journal/repair.md`.
 
 use std::cmp::Reverse;
@@ -81,15 +81,15 @@ impl Stealing {
         }
     }
 
-    /// Only a target that has done less than the thief loses work, so a slow one never takes from a quick one.
+    /// The thief gets the end of the queue, which would be pulled last.
     fn steal_for(&mut self, thief: &Holder, cx: &mut Context) {
         let Target { done_bytes, began_at, impatient_at, .. } = self.target(thief);
         let is_impatient =
             *impatient_at.get_or_insert(cx.now + (cx.now - *began_at) / PATIENCE_PART) < cx.now;
         let (done_bytes, spared) = (*done_bytes, if is_impatient { 0 } else { PULLS_MAX });
-        let mut victims = Vec::from_iter(self.targets.iter().filter(|(_, victim)| {
-            victim.queue.len() > spared && victim.done_bytes < done_bytes && !probe::planted(Bug::NoStealing)
-        }));
+        let has_enough =
+            |(_, victim): &(_, &Target)| victim.queue.len() > spared && !probe::planted(Bug::NoStealing);
+        let mut victims = Vec::from_iter(self.targets.iter().filter(has_enough));
         victims.sort_by_key(|(_, victim)| Reverse(victim.queue.values().sum::<u64>()));
         let can_move = |&(key, seat): &(Key, usize)| {
             let (state, repair) = (&cx.generations[&key], Repair { seat, target: thief.clone() });
@@ -97,8 +97,10 @@ impl Stealing {
             closed.is_some_and(|closed| reassign(closed, &repair, &cx.roster, cx.replication).is_some())
         };
         let loot = victims.into_iter().find_map(|(holder, victim)| {
+            let part = done_bytes as f64 / (done_bytes + victim.done_bytes) as f64;
+            let count = (part * victim.queue.len() as f64).round() as usize;
             let last_first = victim.queue.keys().skip(spared).rev().copied();
-            let seats = Vec::from_iter(last_first.filter(can_move).take(victim.queue.len().div_ceil(2)));
+            let seats = Vec::from_iter(last_first.filter(can_move).take(count));
             (!seats.is_empty()).then(|| (holder.clone(), seats))
         });
         let Some((victim, seats)) = loot else { return };
