@@ -20,8 +20,17 @@ const DOUBT_MAX: i64 = 10_000_000;
 pub struct Readings {
     own: i64,
     /// The other machines, each with its clock if any of its nodes has answered.
-    others: BTreeMap<Machine, Option<i64>>,
+    others: BTreeMap<Machine, Option<Reading>>,
     storage_answers: usize,
+}
+
+/// Another machine's clock, as one answer shows it.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// If the answer was made in the middle of its round trip.
+    pub clock: i64,
+    /// Half of that round trip.
+    pub error_max: i64,
 }
 
 /// Nodes that are known to share a clock have the same one.
@@ -52,10 +61,10 @@ impl Readings {
     }
 
     /// Takes a node's answer. One from the broker's own machine, which is none of the others, has no vote.
-    pub fn add(&mut self, machine: &str, is_storage: bool, clock: i64) {
+    pub fn add(&mut self, machine: &str, is_storage: bool, reading: Reading) {
         self.storage_answers += usize::from(is_storage);
         if let Some(vote) = self.others.get_mut(machine) {
-            vote.get_or_insert(clock);
+            vote.get_or_insert(reading);
         }
     }
 
@@ -74,8 +83,8 @@ impl Readings {
             // The machine's own clock is known more exactly than any answer.
             _ if bounds.are_near(self.own) => self.own,
             Some(present) if bounds.allow(present.offset) => present.offset,
-            Some(present) => bounds.nearest_to(present.offset),
-            None => bounds.settle(self.own)?,
+            Some(present) => self.never_ahead(bounds.nearest_to(present.offset)),
+            None => self.never_ahead(bounds.settle(self.own)?),
         };
         let was_borne_out = present.is_some_and(|present| present.is_borne_out && present.offset == offset);
         Some(Setting { offset, is_borne_out: was_borne_out || offset <= bounds.earliest + DOUBT_MAX })
@@ -94,12 +103,21 @@ impl Readings {
             votes.pop();
         }
         let voters = votes.len();
-        Some(Setting { offset: Bounds::of(votes, voters)?.settle(self.own)?, is_borne_out: false })
+        let offset = self.never_ahead(Bounds::of(votes, voters)?.settle(self.own)?);
+        Some(Setting { offset, is_borne_out: false })
+    }
+
+    /// The offset to go by, when this vote has won. An answer may have been made at the end of its round trip, and a
+    /// broker that was ahead of that machine would deliver delayed messages early.
+    fn never_ahead(&self, vote: i64) -> i64 {
+        let answers =
+            self.others.values().flatten().filter(|reading| reading.clock == vote && vote != self.own);
+        vote - answers.map(|reading| reading.error_max).max().unwrap_or(0)
     }
 
     /// The machine's own comes last.
     fn votes(&self) -> Vec<i64> {
-        self.others.values().flatten().copied().chain([self.own]).collect()
+        self.others.values().flatten().map(|reading| reading.clock).chain([self.own]).collect()
     }
 }
 
@@ -144,9 +162,13 @@ mod tests {
     fn readings(own: i64, others: &[Option<i64>]) -> Readings {
         let mut readings = Readings::new(own, (0..others.len()).map(|number| number.to_string()));
         for (number, clock) in others.iter().enumerate() {
-            clock.iter().for_each(|&clock| readings.add(&number.to_string(), true, clock));
+            clock.iter().for_each(|&clock| readings.add(&number.to_string(), true, exactly(clock)));
         }
         readings
+    }
+
+    fn exactly(clock: i64) -> Reading {
+        Reading { clock, error_max: 0 }
     }
 
     fn first(own: i64, others: &[Option<i64>]) -> Option<Setting> {
@@ -164,6 +186,19 @@ mod tests {
         }
     }
 
+    /// Each answer was made at the end of a round trip of 0.6 s, and so seems to be 0.3 s ahead.
+    #[test]
+    fn a_broker_that_goes_by_the_others_is_never_ahead_of_them() {
+        let machines = ["a", "b", "c"];
+        let mut readings = Readings::new(DAY, machines.map(Machine::from));
+        for machine in machines {
+            readings.add(machine, true, Reading { clock: 300_000, error_max: 300_000 });
+        }
+        assert_eq!(readings.by_majority(None), RIGHT);
+        assert_eq!(readings.by_majority(Some(Setting { offset: DAY, is_borne_out: false })), RIGHT);
+        assert_eq!(readings.by_those_present(2).unwrap().offset, 0);
+    }
+
     #[test]
     fn a_broker_starts_with_most_nodes_absent_but_drops_nothing() {
         let others = [Some(5), Some(-5), None, None, None, None, None];
@@ -175,12 +210,12 @@ mod tests {
     #[test]
     fn nodes_on_one_machine_have_one_vote() {
         let mut readings = Readings::new(DAY, ["b".into(), "c".into()]);
-        readings.add("own", true, DAY);
-        readings.add("own", true, DAY);
+        readings.add("own", true, exactly(DAY));
+        readings.add("own", true, exactly(DAY));
         assert_eq!((readings.by_majority(None), readings.by_those_present(2)), (None, None));
-        readings.add("b", true, 0);
+        readings.add("b", true, exactly(0));
         assert_eq!((readings.by_majority(None), readings.by_those_present(2)), (None, None));
-        readings.add("c", true, 0);
+        readings.add("c", true, exactly(0));
         assert_eq!(readings.by_majority(None), RIGHT);
     }
 

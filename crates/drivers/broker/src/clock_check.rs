@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use control::clocks::{Machine, Readings, Setting};
+use control::clocks::{Machine, Reading, Readings, Setting};
 use futures_util::{StreamExt, stream};
 use ledger::{NodeName, StorageState};
 use records::Change;
@@ -155,10 +155,11 @@ fn machine_of(address: &str) -> Machine {
 }
 
 /// The offset that would make this process's time equal to that node's clock. No wall clock of this machine enters into it.
-async fn clock_of(address: &str) -> Option<i64> {
+async fn clock_of(address: &str) -> Option<Reading> {
     let (url, began) = (format!("http://{address}{}", transport::status::CLOCK_PATH), Clock::since_boot());
     let theirs: u64 = transport::json::decode(transport::call::get(&url, PATIENCE).await.ok()?).ok()?;
     let took = Some(Clock::since_boot() - began).filter(|&took| took <= PATIENCE)?;
     // No sum overflows with a clock that is within thousands of years.
-    Some(theirs.min(1 << 50) as i64 * 1000 - (began + took / 2).as_micros() as i64)
+    let clock = theirs.min(1 << 50) as i64 * 1000 - (began + took / 2).as_micros() as i64;
+    Some(Reading { clock, error_max: took.as_micros().div_ceil(2) as i64 })
 }
