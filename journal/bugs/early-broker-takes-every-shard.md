@@ -7,7 +7,7 @@ It takes all 120 shards. But the balancer gives shards to a broker that has none
 
 **The claiming stays.** A broker cannot tell others that are booting from others that are dead. One attempt let it take only three times its share at first. When
 the others did not come, 52 of 120 topics then waited for over 45 s, which `hangs/lone-broker` now guards against. A broker that inherits far more topics than in that case loads them slowly,
-which is [a known issue](../../docs/reference/known-issues.md#stalls) of its own.
+which is [a known issue](../../docs/reference/known-issues.md#stalls-when-a-machine-fails) of its own.
 
 **The relief is quicker now.** The balancer waited 2 to 4 s before it planned for newcomers, waited for a plan that was under way, and sat out disks that had been behind, as they are after a power cut.
 When most brokers have no shard, it now plans half a second after the last has joined. With six brokers, 30,000 topics and a lead of 20 s, the first move came 1.3 s after the others' start and not 2.9,
