@@ -1,4 +1,4 @@
-//! Sends that are not judged new.
+//! Telling new sends from the others, and answering for those.
 
 use ledger::LedgerId;
 use ledger::log::Log;
@@ -7,7 +7,7 @@ use message::{Body, Metadata};
 use super::incoming::Incoming;
 use super::refusals::{fail_send, resume};
 use crate::api::{Address, Event, Events, RefusalKind};
-use crate::deduplication::{NameId, Verdict};
+use crate::deduplication::{NameId, Stamp, Verdict};
 use crate::entries::Spot;
 use crate::log::{Action, Resend};
 use crate::operations::{detach, retention};
@@ -15,9 +15,29 @@ use crate::quirks::SendDigest;
 use crate::shard::Shard;
 use crate::shared::Context;
 
+/// The stamp of a send that is new. Any other has been answered for.
+#[inline]
+pub fn deduplicate(
+    shard: &mut Shard,
+    incoming: Incoming,
+    metadata: &Metadata,
+    body: &Body,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Option<Stamp> {
+    let producers = &mut shard.table[incoming.ledger].producers;
+    debug_assert!(!producers.is_rule_stale(&cx.shared.policies), "admission has reviewed the rule");
+    match producers.judge(incoming.producer.name, incoming.address.client, metadata, body, cx.shared) {
+        Verdict::New(stamp) => Some(stamp),
+        verdict => {
+            carry_out(shard, incoming, verdict, (metadata, body), cx);
+            None
+        }
+    }
+}
+
 /// Does what the verdict on a send calls for, instead of storing it.
 #[inline(never)]
-pub fn carry_out(
+fn carry_out(
     shard: &mut Shard,
     incoming: Incoming,
     verdict: Verdict,
@@ -33,6 +53,7 @@ pub fn carry_out(
             detach::evict(shard, address, cx)
         }
         Verdict::Resend(offset) => {
+            assert!(offset < topic.entries.chain.stored_end(), "only a confirmed entry can be resent");
             probe::reached("publish: a duplicate");
             cx.shared.stats.duplicates += 1;
             let is_early_chunk = metadata.chunk.is_some_and(|chunk| !chunk.is_last());

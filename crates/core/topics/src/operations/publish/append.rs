@@ -1,0 +1,88 @@
+//! Appending a send that is new and admitted. Nothing can refuse it any more.
+
+use ledger::log::Log;
+use ledger::{LedgerId, Payload};
+use message::{Body, Metadata};
+use probe::Bug;
+
+use super::incoming::Incoming;
+use crate::api::{Delivery, Event, Events, MessageId};
+use crate::entries::Summary;
+use crate::log::{Action, Publish};
+use crate::operations::feed;
+use crate::operations::transactions::sends;
+use crate::participant::Membership;
+use crate::shard::Shard;
+use crate::shared::Context;
+
+/// Counts the send against its topic's rate, and in its transaction.
+#[inline]
+pub fn account(
+    shard: &mut Shard,
+    incoming: Incoming,
+    metadata: &Metadata,
+    body: &Body,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if let Some(throttles) = &mut shard.table[incoming.ledger].subscriptions.throttles
+        && let Some(until) = throttles.count_publish(
+            Summary::of(metadata).messages().into(),
+            body.bytes.len() as u64,
+            cx.now.time,
+        )
+    {
+        cx.shared.rests.begin(incoming.address.client, until, cx.now.time);
+    }
+    if let Some(member) = Membership::of(metadata) {
+        sends::appended(shard, member.id, cx);
+    }
+}
+
+/// Appends the entry of a topic that is in no feed.
+#[inline]
+pub fn alone(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<impl Log, impl Events>) {
+    let stored = shard.table[publish.ledger].producers.names.mark(publish.name, publish.stamp, body);
+    append(shard, publish, stored, cx);
+}
+
+/// Appends the entry, and right behind it the pointer in its topic's feed.
+#[inline]
+pub fn with_pointer(
+    shard: &mut Shard,
+    publish: Publish,
+    metadata: &Metadata,
+    body: &Body,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let stored = shard.table[publish.ledger].producers.names.mark(publish.name, publish.stamp, body.clone());
+    append(shard, publish, stored.clone(), cx);
+    feed::index::append(shard, publish.ledger, &stored, metadata, cx);
+}
+
+fn append(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<impl Log, impl Events>) {
+    if probe::planted(Bug::DeliverBeforeConfirmed) {
+        deliver_early(shard, publish.ledger, &body, cx);
+    }
+    let ticket = cx.log.append(publish.ledger, Payload::with_crc(body.crc, body.bytes));
+    shard.pending.push(ticket, Action::Publish(publish));
+}
+
+/// The planted bug: shows an entry under the id that it will probably get.
+fn deliver_early(shard: &Shard, ledger: LedgerId, body: &Body, cx: &mut Context<impl Log, impl Events>) {
+    let topic = &shard.table[ledger];
+    let last = topic.entries.chain.id_before(topic.entries.chain.stored_end());
+    let id = MessageId { entry: last.entry + 4, ..last };
+    let consumers = topic.subscriptions.iter().flat_map(|subscription| subscription.consumers.first());
+    for consumer in consumers.filter(|consumer| consumer.welcomed && last != MessageId::EARLIEST) {
+        let delivery = Delivery {
+            id,
+            partition: None,
+            redeliveries: 0,
+            unacked: &[],
+            batch_size: None,
+            epoch: None,
+            body,
+        };
+        cx.events.emit(consumer.address, Event::Delivery(delivery));
+    }
+}
