@@ -233,7 +233,9 @@ fn enrol(
     cx: &mut Context<impl Log, impl Events>,
 ) -> Handle {
     let topic = &mut shard.table[ledger];
-    topic.producers.count += usize::from(matches!(party, Party::Producer(_)));
+    if matches!(party, Party::Producer(_)) {
+        topic.producers.note_attached();
+    }
     let identity = match (party, &waiting.attach.role) {
         (Party::Producer(producer), _) => {
             Clients::named(topic.producers.names.get(producer.name).map(|name| name.text.as_str()))

@@ -4,15 +4,17 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use rand::RngExt;
 use records::SchemaVersion;
+use smol_str::SmolStr;
 
+use super::producer_quirks::{Applicant, ProducerQuirks};
 use super::{blocked_attach, create, detach};
 use crate::api::{
     Access, Address, Attach, Counting, Event, Events, Handle, NAME_BYTES_MAX, ProducerAttached,
     ProducerOptions, Refusal, RefusalKind, Role,
 };
-use crate::deduplication::{HashKey, Naming};
+use crate::deduplication::{HashKey, NameId, Naming};
 use crate::log::Action;
-use crate::quirks::{AMBIGUOUS_BATCH, Patience, Presence};
+use crate::quirks::Presence;
 use crate::settings::CLIENT_POLL;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Demand, Party, Producer, Shared};
@@ -77,125 +79,136 @@ pub fn admit_producer(
     request: &ProducerOptions,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(LedgerId, Producer), Obstacle> {
-    let Attach { address, .. } = *attach;
-    let client = address.client;
     // A repeated request replaces the attachment, behind the receipts that are still to come.
-    let previous = producer_at(shard, address, cx).and_then(|(ledger, producer)| {
+    let previous = producer_at(shard, attach.address, cx).and_then(|(ledger, producer)| {
         Some((ledger, shard.table[ledger].producers.names.get(producer.name)?.text.clone()))
     });
-    detach::remove_attachment(shard, address, cx);
+    detach::remove_attachment(shard, attach.address, cx);
     validate(attach, request, cx.shared)?;
     let ledger = create::topic_for(shard, &attach.topic, cx)?;
-    if let Some(name) = request.initial_subscription.as_deref() {
-        shard.table[ledger].check_room_for_subscription(name, Demand::New, cx.shared)?;
-    }
-    let retention = cx.shared.policies.retention_of(&shard.table[ledger].name);
-    shard.table[ledger].producers.check_intake(request)?;
-    let passes_limits = request.is_for_wills || request.only_asks;
-    if !passes_limits {
-        shard.table[ledger].review_policies(&cx.shared.policies);
-        shard.table[ledger].check_backlog(retention.unwrap_or_default(), cx.now.wall)?;
-        if let Some(feed) = shard.table[ledger].source.as_ref().map(|source| &shard.table[source.feed]) {
-            feed.check_backlog(cx.shared.policies.retention_of(&feed.name).unwrap_or_default(), cx.now.wall)?;
-        }
-    }
-    let subject = cx.shared.connections.subject(client);
-    let text = match request.name.as_deref() {
-        None => previous.filter(|(was, _)| *was == ledger).map(|(_, text)| text),
-        Some(text) => {
-            free_name(shard, ledger, text, &subject, request, cx)?;
-            Some(text.into())
-        }
-    };
-    let restamps = cx.shared.connections.client(client).restamps_resends();
-    let text = text.unwrap_or_else(|| Naming::generate(restamps, &mut cx.shared.secrets));
-    let grant = match shard.table[ledger].producers.check_kept_place(request, cx.now.time) {
-        Ok(AccessGrant::Free) => shard.table[ledger].producers.check_access(request.access)?,
-        Ok(AccessGrant::ByForce) => AccessGrant::ByForce,
-        Err(obstacle) => {
-            shard.agenda.retry_standbys_by(cx.now.time + CLIENT_POLL);
-            return Err(obstacle);
-        }
-    };
-    if let AccessGrant::Free = grant
-        && !passes_limits
-    {
-        shard.table[ledger].check_producer_cap(client, &cx.shared.policies)?;
-    }
-    if let Some(lost) = cx.shared.connections.lost_producers(client)
-        && request.reconnections > 0
-        && lost.may_have_stragglers(address.attachment)
-    {
-        let before_pointer = shard.receipt_before_pointer.filter(|(send, ..)| send.ledger == ledger);
-        let unanswered = before_pointer.map(|(send, ..)| send.name);
-        if shard.table[ledger].producers.names.note_return(&text, &subject, unanswered) {
-            cx.shared.connections.mute(address);
-        }
-        detach::hang_up(shard, client, cx);
-        return Err(RefusalKind::TryAgain.because("attach this producer on a new connection").into());
-    }
-    if shard.table[ledger].producers.names.take_failure_of_sends(&text, &subject) && request.reconnections > 0
-    {
-        return Err(RefusalKind::BacklogFailsProducers.because(AMBIGUOUS_BATCH).into());
-    }
-    let patience = cx.shared.connections.take_patience(address, request.reconnections);
-    if patience == Patience::Lost {
-        // Its next sends would be stored ahead of those that were dropped. After a refusal it waits for its answer.
-        return Err(RefusalKind::TryAgain.because("this producer has sent before it was attached").into());
-    }
-    if let AccessGrant::ByForce = grant {
-        detach::evict_producers(shard, ledger, cx);
-        blocked_attach::fence_queued(shard, ledger, cx);
-    }
+    let applicant = Applicant { address: attach.address, ledger, request };
+    let previous = previous.filter(|(was, _)| *was == ledger).map(|(_, text)| text);
 
-    super::rule::review(shard, ledger, cx);
-    let topic = &mut shard.table[ledger];
-    if request.access != Access::Shared {
-        let epoch = topic.producers.grant_exclusive(address, request.exclusive_epoch);
-        shard.writer.record(ledger, &Record::ExclusiveEpoch(epoch), cx.now);
-    }
-    let new_key = HashKey(cx.shared.secrets.random());
-    topic.review_policies(&cx.shared.policies);
-    if cx.shared.connections.client(client).serves_callers_in_turn() {
-        // This caller waits for its own topic's rate, and not for the last caller's.
-        cx.shared.rests.forget(client);
-        if let Some(throttles) = &mut topic.subscriptions.throttles
-            && let Some(until) = throttles.next_publish(cx.now.time)
-        {
-            cx.shared.rests.begin(client, until, cx.now.time);
-        }
-    }
-    topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
-    let name = topic.producers.names.hold((text, subject), address, new_key);
-    if let Patience::Doubtful { stray } = patience {
-        topic.producers.names.edit_quirks(name, |quirks| quirks.expect_early_sends(stray));
-    }
-    let count = cx.shared.connections.client(client).count_at_attach(&topic.name, request);
-    topic.producers.names.begin_count(name, count, topic.producers.rule);
-    shard.writer.touch(topic.ledger, cx.now);
-    cx.shared.stats.producers += 1;
+    check_topic(shard, applicant, cx)?;
+    let identity = choose_name(shard, applicant, previous, cx)?;
+    let grant = check_access(shard, applicant, cx)?;
+    let quirks = ProducerQuirks::on_attach(shard, applicant, &identity, cx)?;
 
+    // Nothing refuses it from here on.
+    take_access(shard, applicant, grant, cx);
+    let name = take_name(shard, applicant, identity, cx);
+    let producer = quirks.on_admitted(shard, applicant, name, cx.shared);
     if let Some(name) = request.initial_subscription.as_deref()
         && shard.table[ledger].subscriptions.named(name).is_none()
     {
         let start = shard.table[ledger].entries.chain.start();
         create::create_subscription(shard, ledger, name, true, start, cx);
     }
-    let presence = Presence::of(cx.shared.connections.client(client), request.reconnections);
-    let (reconnections, is_returning) = (request.reconnections, request.exclusive_epoch.is_some());
-    let lost = cx.shared.connections.lost_producers(client);
-    let must_resume = reconnections > 0 && lost.is_some_and(|lost| lost.must_resume(address.attachment));
-    let producer = Producer {
-        name,
-        welcomed: false,
-        only_asks: request.only_asks,
-        reconnections,
-        is_returning,
-        must_resume,
-        has_unmixed_batches: request.has_unmixed_batches,
-        presence,
-    };
     Ok((ledger, producer))
+}
+
+/// Refuses the producer if its topic takes none, or is at a limit.
+fn check_topic(
+    shard: &mut Shard,
+    applicant: Applicant,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(), Obstacle> {
+    let Applicant { ledger, request, .. } = applicant;
+    let topic = &mut shard.table[ledger];
+    if let Some(name) = request.initial_subscription.as_deref() {
+        topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
+    }
+    topic.producers.check_intake(request)?;
+    if applicant.passes_limits() {
+        return Ok(());
+    }
+    topic.review_policies(&cx.shared.policies);
+    let feed = topic.source.as_ref().map(|source| source.feed);
+    for topic in [ledger].into_iter().chain(feed).map(|ledger| &shard.table[ledger]) {
+        topic.check_backlog(cx.shared.policies.retention_of(&topic.name).unwrap_or_default(), cx.now.wall)?;
+    }
+    Ok(())
+}
+
+/// The text and the subject of the name that it will hold. A request without one keeps that of its `previous` attachment.
+fn choose_name(
+    shard: &mut Shard,
+    Applicant { address, ledger, request }: Applicant,
+    previous: Option<SmolStr>,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(SmolStr, SmolStr), Obstacle> {
+    let subject = cx.shared.connections.subject(address.client);
+    if let Some(text) = request.name.as_deref() {
+        free_name(shard, ledger, text, &subject, request, cx)?;
+        return Ok((text.into(), subject));
+    }
+    let restamps = cx.shared.connections.client(address.client).restamps_resends();
+    Ok((previous.unwrap_or_else(|| Naming::generate(restamps, &mut cx.shared.secrets)), subject))
+}
+
+/// What it takes for the producer to get the access that it asks for, if it can.
+fn check_access(
+    shard: &mut Shard,
+    applicant: Applicant,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<AccessGrant, Obstacle> {
+    let Applicant { address, ledger, request } = applicant;
+    let topic = &mut shard.table[ledger];
+    let grant = match topic.producers.check_kept_place(request, cx.now.time) {
+        Ok(AccessGrant::Free) => topic.producers.check_access(request.access)?,
+        Ok(AccessGrant::ByForce) => AccessGrant::ByForce,
+        Err(obstacle) => {
+            shard.agenda.retry_standbys_by(cx.now.time + CLIENT_POLL);
+            return Err(obstacle);
+        }
+    };
+    if matches!(grant, AccessGrant::Free) && !applicant.passes_limits() {
+        topic.check_producer_cap(address.client, &cx.shared.policies)?;
+    }
+    Ok(grant)
+}
+
+fn take_access(
+    shard: &mut Shard,
+    Applicant { address, ledger, request }: Applicant,
+    grant: AccessGrant,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if let AccessGrant::ByForce = grant {
+        detach::evict_producers(shard, ledger, cx);
+        blocked_attach::fence_queued(shard, ledger, cx);
+    }
+    super::rule::review(shard, ledger, cx);
+    let topic = &mut shard.table[ledger];
+    if request.access != Access::Shared {
+        assert_eq!(topic.producers.count(), 0, "exclusive access goes only to a topic's one producer");
+        let epoch = topic.producers.grant_exclusive(address, request.exclusive_epoch);
+        shard.writer.record(ledger, &Record::ExclusiveEpoch(epoch), cx.now);
+    }
+    topic.review_policies(&cx.shared.policies);
+    if cx.shared.connections.client(address.client).serves_callers_in_turn() {
+        // This caller waits for its own topic's rate, and not for the last caller's.
+        cx.shared.rests.forget(address.client);
+        if let Some(throttles) = &mut topic.subscriptions.throttles
+            && let Some(until) = throttles.next_publish(cx.now.time)
+        {
+            cx.shared.rests.begin(address.client, until, cx.now.time);
+        }
+    }
+}
+
+fn take_name(
+    shard: &mut Shard,
+    Applicant { address, ledger, .. }: Applicant,
+    identity: (SmolStr, SmolStr),
+    cx: &mut Context<impl Log, impl Events>,
+) -> NameId {
+    let topic = &mut shard.table[ledger];
+    topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
+    let name = topic.producers.names.hold(identity, address, HashKey(cx.shared.secrets.random()));
+    shard.writer.touch(ledger, cx.now);
+    cx.shared.stats.producers += 1;
+    name
 }
 
 /// The producer that is attached at this address, and its topic.
@@ -268,7 +281,7 @@ pub fn welcome_producer(
     if client.overtakes_sends() && producer.reconnections > 0 {
         topic.producers.names.edit_quirks(producer.name, |quirks| quirks.doubt_pongs());
     }
-    let (names, rule) = (&mut topic.producers.names, topic.producers.rule);
+    let (rule, names) = (topic.producers.rule(), &mut topic.producers.names);
     let mut last_sequence = names.welcome(producer.name, client.habits(), producer.reconnections, rule);
     let recounts = client.counting() == Counting::Recounting;
     if recounts && producer.is_returning {

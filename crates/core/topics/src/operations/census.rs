@@ -57,7 +57,7 @@ impl Count {
     pub fn visit(&mut self, topic: &mut Topic, now: WallTime, shared: &Shared) {
         if topic.producers.names.len() > NAMES_WALKED_MAX {
             self.crowded.insert(topic.ledger);
-        } else if topic.producers.count > 0 {
+        } else if topic.producers.count() > 0 {
             let attached: SmallVec<[_; 4]> = topic.producers.names.attached_ids().collect();
             attached.into_iter().for_each(|(name, client)| self.sample(topic, name, client, shared));
         }
@@ -72,7 +72,7 @@ impl Count {
             namespace.lists_topics() && namespace.topics.len() < self.bounds.topics_and_subscriptions;
         let load = Load {
             topics: 1,
-            producers: topic.producers.count as u64,
+            producers: topic.producers.count() as u64,
             rates,
             stored_bytes: topic.entries.chain.bytes_from(0),
             ..Load::default()

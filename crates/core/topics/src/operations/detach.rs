@@ -42,10 +42,7 @@ pub fn remove_attachment(
             let Topic { name, producers, expected_clients, .. } = &mut shard.table[ledger];
             let sent_at = producers.names.has_sent(producer.name).then_some(producer.reconnections);
             let was_paused = producers.names.is_paused(producer.name);
-            // If Pulsar's rule has just been turned on, the name's number must stay.
-            producers.rule = cx.shared.policies.rule_of(name);
-            producers.remove(address, producer.name, cx.shared);
-            producers.count -= 1;
+            producers.remove(address, producer.name, name, cx.shared);
             if expected_clients.note_departure(identity) || producers.names.has_changes() {
                 shard.writer.touch(ledger, cx.now);
             }

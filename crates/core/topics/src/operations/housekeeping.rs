@@ -275,12 +275,12 @@ fn review_names(
     }
     super::rule::tidy(shard, ledger, cx);
     let (topic, shared) = (&mut shard.table[ledger], &mut *cx.shared);
+    let (rule, attached) = (topic.producers.rule(), topic.producers.count());
     let names = &mut topic.producers.names;
-    let expired =
-        names.review(quota, topic.producers.rule, &shared.tuning, &mut shared.connections, cx.events);
+    let expired = names.review(quota, rule, &shared.tuning, &mut shared.connections, cx.events);
     shared.stats.fingerprints_expired += expired.all;
     shared.stats.fingerprints_expired_early += expired.early;
-    if names.len() > topic.producers.count {
+    if names.len() > attached {
         shard.writer.note_ageing(cx.now.time);
     }
     if names.has_changes() {

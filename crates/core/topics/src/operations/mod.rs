@@ -36,6 +36,7 @@ pub mod permits;
 pub mod postponed_receipts;
 pub mod prefetch;
 mod prepared;
+pub mod producer_quirks;
 pub mod publish;
 pub mod questions;
 pub mod quiet_eviction;

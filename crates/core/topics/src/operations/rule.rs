@@ -13,7 +13,7 @@ use crate::shared::Context;
 pub fn review(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     let topic = &mut shard.table[ledger];
     topic.producers.review_rule(&topic.name, &cx.shared.policies);
-    topic.producers.names.drop_span.open(topic.producers.rule);
+    topic.producers.names.drop_span.open(topic.producers.rule());
     save(shard, ledger, cx);
 }
 
@@ -21,10 +21,10 @@ pub fn review(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, im
 pub fn tidy(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     let topic = &mut shard.table[ledger];
     topic.producers.review_rule(&topic.name, &cx.shared.policies);
-    if topic.producers.count > 0 {
-        topic.producers.names.drop_span.open(topic.producers.rule);
+    if topic.producers.count() > 0 {
+        topic.producers.names.drop_span.open(topic.producers.rule());
     }
-    topic.producers.names.close_drop_span(topic.producers.rule, topic.entries.chain.stored_end());
+    topic.producers.names.close_drop_span(topic.producers.rule(), topic.entries.chain.stored_end());
     save(shard, ledger, cx);
 }
 

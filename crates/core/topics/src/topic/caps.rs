@@ -10,14 +10,14 @@ use crate::shared::Policies;
 
 impl Topic {
     pub fn check_producer_cap(&self, newcomer: ClientId, policies: &Policies) -> Result<(), Obstacle> {
-        if !Caps::is_reached(policies.caps_of(&self.name).producers, || self.producers.count) {
+        if !Caps::is_reached(policies.caps_of(&self.name).producers, || self.producers.count()) {
             return Ok(());
         }
         let rivals = || self.producers.names.attached().map(|(address, _)| address.client);
         // Devices count as one producer, with their wills.
         let of_devices = rivals().chain([newcomer]).filter(|&client| client == ClientId::DEVICES).count();
         if !Caps::is_reached(policies.caps_of(&self.name).producers, || {
-            self.producers.count - of_devices.saturating_sub(1)
+            self.producers.count() - of_devices.saturating_sub(1)
         }) {
             return Ok(());
         }

@@ -174,7 +174,7 @@ impl Topic {
     }
 
     pub fn has_producers_or_readers(&self) -> bool {
-        self.producers.count > 0
+        self.producers.count() > 0
             || self.subscriptions.iter().any(|each| !each.durable && !each.consumers.is_empty())
     }
 

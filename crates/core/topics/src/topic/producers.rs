@@ -27,14 +27,14 @@ pub struct Producers {
     /// Who is attached under each name, and what is stored under it.
     pub names: Names,
     /// What the topic's policies call a duplicate, as of the last [review](Self::review_rule).
-    pub rule: Rule,
+    rule: Rule,
     /// The edition of the policies at that review.
     rule_edition: u64,
     /// Boxed, since most topics never have a chunk.
     pub uploads: Option<Box<Uploads>>,
     pub intake: Intake,
     /// How many are attached. The names of those that have left can be far more.
-    pub count: usize,
+    count: usize,
     /// It rises whenever a new producer gets exclusive access.
     pub exclusive_epoch: Option<u64>,
     exclusive: Option<Address>,
@@ -51,6 +51,23 @@ pub enum AccessGrant {
 }
 
 impl Producers {
+    /// What the topic calls a duplicate.
+    #[inline]
+    pub fn rule(&self) -> Rule {
+        self.rule
+    }
+
+    /// How many are attached.
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Counts a producer that has taken a name, and has been given its attachment.
+    pub fn note_attached(&mut self) {
+        self.count += 1;
+    }
+
     /// Whether the policies have changed since the rule was last reviewed.
     #[inline]
     pub fn is_rule_stale(&self, policies: &Policies) -> bool {
@@ -162,7 +179,10 @@ impl Producers {
     }
 
     /// Lets a producer go. Its name is remembered if it may have something to resend.
-    pub fn remove(&mut self, producer: Address, name: NameId, shared: &mut Shared) {
+    pub fn remove(&mut self, producer: Address, name: NameId, topic: &TopicName, shared: &mut Shared) {
+        // If Pulsar's rule has just been turned on, the name's number must stay.
+        self.rule = shared.policies.rule_of(topic);
+        self.count = self.count.checked_sub(1).expect("a producer that leaves was counted");
         self.names.release(name, self.rule, &shared.connections);
         self.exclusive.take_if(|exclusive| *exclusive == producer);
         shared.stats.producers -= 1;

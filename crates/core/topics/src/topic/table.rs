@@ -171,7 +171,7 @@ impl Table {
             assert_eq!(topic.life == Life::Free, self.free.contains(&topic.ledger));
             assert!(topic.source.as_ref().is_none_or(|source| self.feeds.contains(&source.feed)));
             assert!(self.has_tables_of(topic.ledger), "a table is whole before anybody uses it");
-            assert_eq!(topic.producers.count, topic.producers.names.attached().count());
+            assert_eq!(topic.producers.count(), topic.producers.names.attached().count());
             assert!(topic.subscriptions.is_sorted_by(|first, second| first.id < second.id));
         }
         assert!(self.last_ordinal.is_none() || self.last_ordinal == self.highest_ordinal());

@@ -80,7 +80,7 @@ fn store(
         publish.stamp,
         &entry.body,
         messages,
-        producers.rule,
+        producers.rule(),
     );
     topic.sizes.push(Size::of(&entry));
     let chunk = entry.summary.is_chunk.then(|| entry.body.clone());
