@@ -8,9 +8,7 @@ use ledger::log::Log;
 use ledger::meta::LimitsVersion;
 
 use crate::agenda::Agenda;
-use crate::api::Address;
-use crate::entries::Offset;
-use crate::log::{HeldReceipts, PageWaiters, Pending, Publish, Reads, WaitingCharges};
+use crate::log::{PageWaiters, Pending, Reads, Receipts, WaitingCharges};
 use crate::marked_ends::MarkedEnds;
 use crate::participant::Participant;
 use crate::quirks::LookupHolds;
@@ -42,12 +40,8 @@ pub struct Shard {
     pub writer: Writer,
     /// What waits for its log.
     pub pending: Pending,
-    /// For each producer, how many actions wait for a commit.
-    pub postponed_actions: BTreeMap<Address, usize>,
-    /// For some producers, the receipts of a message's chunks that wait for its last one.
-    pub held_receipts: BTreeMap<Address, HeldReceipts>,
-    /// The receipt of a source's entry whose pointer is the next to be confirmed, with its offset and whether it is an early chunk.
-    pub receipt_before_pointer: Option<(Publish, Offset, bool)>,
+    /// What the log has confirmed, and its producers may not be told yet.
+    pub receipts: Receipts,
     /// Its reads in flight.
     pub reads: Reads,
     /// The requests that wait for pages.
@@ -98,9 +92,7 @@ impl Shard {
             roster: Roster::default(),
             writer: Writer::default(),
             pending: Pending::default(),
-            postponed_actions: BTreeMap::new(),
-            held_receipts: BTreeMap::new(),
-            receipt_before_pointer: None,
+            receipts: Receipts::default(),
             reads: Reads::default(),
             page_waiters: PageWaiters::default(),
             agenda: Agenda::default(),

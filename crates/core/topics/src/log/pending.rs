@@ -46,8 +46,8 @@ pub enum Action {
     Resent(Resend),
     /// Answers a send whose entry is at this offset, and may be a chunk that others follow.
     Receipt(Publish, Offset, bool),
-    /// An action for this producer that has waited for a commit.
-    Postponed(Address, Box<Action>),
+    /// Runs the first action in this producer's queue of [receipts](super::Receipts) that waits for a commit.
+    Postponed(Address),
     /// Holds back what this producer is told next, until all that the shard knows by then is saved.
     AwaitCommit(Address),
     /// Forgets the receipts that were held for a producer that has gone.
@@ -111,7 +111,6 @@ impl Action {
         match self {
             Self::Receipt(publish, offset, _) if publish.ledger == ledger => Some(*offset),
             Self::Resent(resend) if resend.ledger == ledger => Some(resend.offset),
-            Self::Postponed(_, action) => action.receipt_in(ledger),
             _ => None,
         }
     }
@@ -142,7 +141,7 @@ impl Action {
             | Self::AnnounceEviction(address)
             | Self::Refuse(address, ..)
             | Self::Unsubscribed(address, _)
-            | Self::Postponed(address, _)
+            | Self::Postponed(address)
             | Self::Receipt(Publish { address, .. }, ..)
             | Self::Resent(Resend { address, .. }) => Some(address.client),
             Self::Publish(_)
@@ -334,12 +333,4 @@ pub struct Resend {
     pub offset: Offset,
     /// Whether it is a chunk that others follow.
     pub is_early_chunk: bool,
-}
-
-/// The receipts of one message's chunks, which wait for that of its last. Each takes less than its entry's fingerprint.
-#[derive(Debug)]
-pub struct HeldReceipts {
-    pub first: Resend,
-    /// Where the chunks are, from the first on.
-    pub offsets: Vec<Offset>,
 }

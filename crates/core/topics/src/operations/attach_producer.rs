@@ -263,9 +263,9 @@ pub fn welcome_producer(
 ) {
     // It has repeated its attach in mid-message, and will write those chunks again, since their receipts must not go ahead.
     // To hang up is a last resort: an attach that loses its connection is repeated on the next one too.
-    if let Some(held) = shard.held_receipts.get(&address)
+    if let Some(held) = shard.receipts.held_chunks(address)
         && shard.roster.get(address) == Some(handle)
-        && !shard.table[held.first.ledger].producers.names.expect_copies(held.first.name, &held.offsets)
+        && !shard.table[held.first().ledger].producers.names.expect_copies(held.first().name, held.offsets())
     {
         return detach::hang_up(shard, address.client, cx);
     }

@@ -50,7 +50,7 @@ pub fn remove_attachment(
                 producers.uploads.is_some()
                     && cx.shared.connections.client(address.client).needs_chunk_receipts_held()
             };
-            if shard.held_receipts.contains_key(&address) || may_be_held() {
+            if shard.receipts.held_chunks(address).is_some() || may_be_held() {
                 shard.pending.after_barrier(cx.log, Action::DropHeldReceipts(address));
             }
             if producer.welcomed {
@@ -81,7 +81,7 @@ pub fn evict(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, imp
         return;
     }
     if matches!(address.attachment, Attachment::Producer(_))
-        && (!shard.pending.is_empty() || shard.postponed_actions.contains_key(&address))
+        && (!shard.pending.is_empty() || shard.receipts.awaits_commit(address))
     {
         shard.pending.after(Confirmation::default(), cx.log, Action::AnnounceEviction(address));
     } else {

@@ -40,6 +40,10 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
         }
     }
     for action in shard.pending.into_actions().chain(shard.writer.into_actions()) {
+        let action = match action {
+            Action::Postponed(producer) => shard.receipts.take_postponed(producer),
+            action => action,
+        };
         give_up(action, next_address, events, shared);
     }
     if let Some(participant) = shard.participant.take() {
@@ -135,7 +139,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
             shared.outcomes.push((id, Outcome::NotNow))
         }
         Action::AnnounceEviction(address) => shared.announce_eviction(address, next_address, events),
-        Action::Postponed(_, action) => give_up(*action, next_address, events, shared),
+        Action::Postponed(_) => unreachable!("what was postponed is given up in its place"),
         // A producer resends what it has no answer to.
         Action::Emit(_, Event::Stored(..) | Event::SendRefused(..))
         | Action::Refuse(..)

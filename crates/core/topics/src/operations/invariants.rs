@@ -47,6 +47,7 @@ impl Totals {
 pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
     shard.table.check_invariants();
     shard.pending.check_invariants();
+    shard.receipts.check_invariants(shard.pending.actions().chain(shard.writer.actions()));
     assert!(shard.limits_noted.is_none_or(|noted| noted == shard.table.limits_seen()), "the copy is right");
     let (mut consumers, mut present) = (0, Clients::NONE);
     for topic in shard.table.ledgers().map(|ledger| &shard.table[ledger]) {

@@ -6,8 +6,8 @@ use ledger::{Entry, Payload, Position};
 
 use super::takeover::Phase;
 use super::{
-    acknowledge, attach_consumer, attach_producer, compaction, feed, feed_life, operator, pages,
-    postponed_receipts, publish, questions, read_entries, seek,
+    acknowledge, attach_consumer, attach_producer, compaction, feed, feed_life, operator, pages, publish,
+    questions, read_entries, seek,
 };
 use crate::api::{Event, Events};
 use crate::entries::Fetched;
@@ -24,15 +24,15 @@ pub fn on_confirmed(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     while let Some((ticket, action)) = shard.pending.pop(confirmed) {
-        let waiter = if let Action::Postponed(address, _) = action { Some(address) } else { None };
-        let Some(action) = postponed_receipts::admit(shard, action) else { continue };
+        let waiter = if let Action::Postponed(address) = action { Some(address) } else { None };
+        let Some(action) = publish::in_turn(shard, action) else { continue };
         let mut own_entry =
             || entry.take().filter(|_| ticket == confirmed).expect("every append is reported");
         match action {
             Action::Publish(publish) => publish::published(shard, &publish, own_entry(), cx),
             Action::Index(indexing) => {
                 feed::index::join(shard, indexing, own_entry(), cx);
-                if let Some((send, offset, is_early_chunk)) = shard.receipt_before_pointer.take() {
+                if let Some((send, offset, is_early_chunk)) = shard.receipts.take_before_pointer() {
                     publish::answer_new(shard, &send, offset, is_early_chunk, cx)
                 }
             }
@@ -46,7 +46,7 @@ pub fn on_confirmed(
                 compaction::on_shelved(shard, shelf, topic, own_entry(), cx.now)
             }
             Action::AwaitCommit(_) => {}
-            Action::DropHeldReceipts(address) => drop(shard.held_receipts.remove(&address)),
+            Action::DropHeldReceipts(address) => drop(shard.receipts.take_chunks(address)),
             Action::Receipt(send, offset, is_early_chunk) => {
                 shard.table[send.ledger].producers.names.release_receipt(send.name);
                 publish::answer_new(shard, &send, offset, is_early_chunk, cx)
@@ -92,7 +92,7 @@ pub fn on_confirmed(
             }
         }
         // A paused producer's pong may have come while this waited, and no other need follow.
-        if let Some(address) = waiter.filter(|address| !shard.postponed_actions.contains_key(address))
+        if let Some(address) = waiter.filter(|&address| !shard.receipts.awaits_commit(address))
             && let Some((ledger, producer)) = attach_producer::producer_at(shard, address, cx)
             && shard.table[ledger].producers.names.is_paused(producer.name)
         {

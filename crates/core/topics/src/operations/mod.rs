@@ -33,7 +33,6 @@ pub mod paged_requests;
 pub mod pages;
 pub mod peek;
 pub mod permits;
-pub mod postponed_receipts;
 pub mod prefetch;
 mod prepared;
 pub mod producer_quirks;

@@ -43,8 +43,7 @@ impl ProducerQuirks {
         let (names, is_back) = (&mut shard.table[ledger].producers.names, request.reconnections > 0);
         let lost = cx.shared.connections.lost_producers(address.client);
         if is_back && lost.is_some_and(|lost| lost.may_have_stragglers(address.attachment)) {
-            let before_pointer = shard.receipt_before_pointer.filter(|(send, ..)| send.ledger == ledger);
-            if names.note_return(text, subject, before_pointer.map(|(send, ..)| send.name)) {
+            if names.note_return(text, subject, shard.receipts.name_before_pointer(ledger)) {
                 cx.shared.connections.mute(address);
             }
             detach::hang_up(shard, address.client, cx);

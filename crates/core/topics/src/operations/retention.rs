@@ -227,9 +227,9 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: LedgerStart, cx: &mut Contex
     probe::reached("retention: a chain is trimmed");
     let_go_before(shard, ledger, start.offset, cx);
     let topic = &mut shard.table[ledger];
-    let owes_receipts = !(shard.postponed_actions.is_empty() && shard.held_receipts.is_empty());
+    let owes_receipts = !shard.receipts.is_empty();
     let first_owed = || {
-        let actions = shard.pending.actions().chain(shard.writer.actions()).take_while(|_| owes_receipts);
+        let actions = shard.pending.actions().chain(shard.receipts.postponed()).take_while(|_| owes_receipts);
         actions.filter_map(|action| action.receipt_in(ledger)).min()
     };
     topic.producers.names.keep_ids(&topic.entries.chain, start.offset, owes_receipts, first_owed);

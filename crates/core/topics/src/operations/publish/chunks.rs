@@ -14,7 +14,7 @@ use crate::shared::{Context, Shared};
 
 /// Whether its receipt would have to be held, and there is no room for that.
 pub fn lacks_room(shard: &Shard, incoming: Incoming, metadata: &Metadata, shared: &Shared) -> bool {
-    let held = shard.held_receipts.get(&incoming.address).map_or(0, |held| held.offsets.len());
+    let held = shard.receipts.held_chunks(incoming.address).map_or(0, |held| held.offsets().len());
     metadata.chunk.is_some_and(|chunk| !chunk.is_last())
         && held >= HELD_RECEIPTS_ASSURED
         && !shard.table[incoming.ledger].producers.names.has_room(held as u64, &shared.tuning)

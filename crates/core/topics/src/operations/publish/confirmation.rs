@@ -1,15 +1,15 @@
 //! What follows from an entry's confirmation. Until then it is in nothing that a consumer or a producer can see.
 
 use ledger::log::Log;
-use ledger::{LedgerId, Payload, Position};
+use ledger::{Payload, Position};
 
-use super::receipts::answer_new;
+use super::receipts::answer_in_turn;
 use crate::api::{ClientId, Events};
 use crate::backlog::Size;
 use crate::entries::{CachedEntry, Offset, body_of, metadata_of};
-use crate::log::{Action, Publish};
+use crate::log::Publish;
 use crate::operations::transactions::sends;
-use crate::operations::{devices, latest, postponed_receipts};
+use crate::operations::{devices, latest};
 use crate::participant::Membership;
 use crate::shard::Shard;
 use crate::shared::Context;
@@ -23,7 +23,6 @@ pub fn published(
     (position, payload): (Position, Payload),
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let must_wait = shard.postponed_actions.contains_key(&publish.address);
     let entry = CachedEntry { body: body_of(payload), summary: publish.summary };
     let is_early_chunk = entry.is_early_chunk();
     count(shard, publish, &entry, cx);
@@ -42,26 +41,7 @@ pub fn published(
     latest::on_confirmed(shard, publish.ledger, offset, cx);
     shard.writer.touch(publish.ledger, cx.now);
     shard.agenda.wake(publish.ledger);
-    if must_wait {
-        shard.table[publish.ledger].producers.names.postpone_receipt(publish.name);
-        postponed_receipts::postpone(
-            shard,
-            publish.address,
-            Action::Receipt(*publish, offset, is_early_chunk),
-        );
-    } else if is_pointer_next(shard, publish.ledger, offset) {
-        shard.receipt_before_pointer = Some((*publish, offset, is_early_chunk));
-    } else {
-        answer_new(shard, publish, offset, is_early_chunk, cx);
-    }
-}
-
-/// A receipt waits for its entry's pointer, or the feed's end could be taken to lie before an acknowledged message.
-#[inline]
-fn is_pointer_next(shard: &Shard, ledger: LedgerId, offset: Offset) -> bool {
-    shard.table[ledger].source.is_some()
-        && matches!(shard.pending.actions().next(), Some(Action::Index(next))
-            if (next.pointer.source, next.pointer.offset) == (ledger, offset))
+    answer_in_turn(shard, publish, offset, is_early_chunk, cx);
 }
 
 /// Adds a confirmed entry to its topic, and returns its offset.

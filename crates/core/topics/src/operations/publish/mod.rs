@@ -19,7 +19,7 @@ use message::Body;
 
 pub use self::confirmation::published;
 pub use self::incoming::Incoming;
-pub use self::receipts::{answer, answer_new};
+pub use self::receipts::{answer, answer_new, in_turn};
 pub use self::refusals::{fail_send, refuse_resumably, resume};
 use crate::api::Events;
 use crate::entries::Summary;

@@ -132,7 +132,7 @@ pub fn resume(
     producer: Producer,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    if !shard.postponed_actions.contains_key(&address)
+    if !shard.receipts.awaits_commit(address)
         && shard.table[ledger].producers.names.may_resume(producer.name, &cx.shared.connections)
     {
         probe::reached("publish: a paused producer goes on");
