@@ -111,15 +111,24 @@ fn a_busy_topic_still_rolls_to_give_back_the_space_behind_its_start() {
 
 #[test]
 fn a_receipt_that_waits_keeps_its_id_however_many_ledgers_are_trimmed_meanwhile() {
-    let mut rig = Rig::new();
-    let retention = Retention { age_seconds: Some(0), ttl_seconds: Some(3_600), ..Retention::default() };
+    let mut rig = super::deduplication::by_number();
+    let retention = Retention { age_seconds: Some(0), ..Retention::default() };
     rig.shared.policies.set_retention("public/default".into(), Some(retention));
-    rig.produce(A, producer("truck"));
-    (0..20).for_each(|number| rig.tell(A, send("truck", number)));
+    rig.connect(A, "Pulsar-CPP-v4.2.0");
+    rig.produce(A, producer("p"));
+    rig.send_all(A, 0..4);
+    rig.ask(A, pulsar_wire::CloseProducer::default());
+    rig.produce(A, producer("p"));
+    rig.roll();
+    // This repeat changes what is known of Python's count, so all behind it waits for a commit.
+    [2].into_iter().chain(4..24).for_each(|number| rig.tell(A, send("p", number)));
+    // The repeat takes two barriers.
+    (0..2).for_each(|_| _ = rig.confirm_one());
     for _ in 0..20 {
         rig.confirm_one();
         rig.roll();
     }
+    assert_eq!(rig.receipts(A), []);
     rig.wait(6_000);
-    assert_eq!(rig.receipts(A), Vec::from_iter((1..=20).map(|generation| id_of(generation, 0))));
+    assert_eq!(rig.receipts(A)[1..], Vec::from_iter((2..=21).map(|generation| id_of(generation, 0))));
 }
