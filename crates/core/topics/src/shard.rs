@@ -1,7 +1,5 @@
 //! The parts that one shard's topics have in common. Each owns its state, and the operations combine them.
 
-use std::collections::BTreeMap;
-
 use budget::Charge;
 use ledger::ShardId;
 use ledger::log::Log;
