@@ -18,28 +18,19 @@ use crate::settings::RETURN_AFTER_EVICTION;
 use crate::shard::Shard;
 use crate::shared::{Context, Policies};
 
-/// The send's metadata, if its producer may send and the message is one that its topic takes.
+/// Whether the send's producer may send now.
 #[inline]
-pub fn inspect<'a>(
+pub fn may_send(
     shard: &mut Shard,
     incoming: Incoming,
-    body: &'a Body,
+    body: &Body,
     cx: &mut Context<impl Log, impl Events>,
-) -> Option<Metadata<'a>> {
-    if !incoming.producer.is_steady() && !steady(shard, incoming, body, cx) {
-        return None;
-    }
-    match parse(body, &shard.table[incoming.ledger].name, &cx.shared.policies) {
-        Ok(metadata) => Some(metadata),
-        Err(unfit) => {
-            turn_down(shard, incoming, unfit, cx);
-            None
-        }
-    }
+) -> bool {
+    incoming.producer.is_steady() || steady(shard, incoming, body, cx)
 }
 
 /// What to publish in the send's place, if it has a field that must not be stored as it came. Each call removes one.
-#[inline]
+#[inline(always)]
 pub fn normalise(shard: &Shard, incoming: Incoming, metadata: &Metadata, body: &Body) -> Option<Body> {
     if let Some(body) = body.with_token_moved(metadata) {
         return Some(body);
@@ -54,7 +45,7 @@ pub fn normalise(shard: &Shard, incoming: Incoming, metadata: &Metadata, body: &
 }
 
 /// Whether the send may be judged now. These checks hold for a resend too.
-#[inline]
+#[inline(always)]
 pub fn admit(
     shard: &mut Shard,
     incoming: Incoming,
@@ -63,7 +54,7 @@ pub fn admit(
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
     let Incoming { address, ledger, producer, send, .. } = incoming;
-    assert!(producer.welcomed, "a producer sends only once its name is durable");
+    debug_assert!(producer.welcomed, "a producer sends only once its name is durable");
     if metadata.transaction.is_some() && !admit_to_transaction(shard, incoming, metadata, body, cx) {
         return false;
     }
@@ -88,7 +79,7 @@ pub fn admit(
 }
 
 /// Whether a send that has been judged new may be stored. A resend is spared these checks, since it is owed its receipt.
-#[inline]
+#[inline(always)]
 pub fn admit_new(
     shard: &mut Shard,
     incoming: Incoming,
@@ -162,7 +153,7 @@ fn admit_to_transaction(
 }
 
 /// Why a send is not stored, whatever else its producer has sent.
-enum Unfit {
+pub enum Unfit {
     /// One of Pulsar's brokers has written it for another, and no consumer may see it.
     Marker,
     Refused(String),
@@ -170,7 +161,7 @@ enum Unfit {
 
 /// Parses the message's metadata, and checks that it asks for nothing that the topic refuses.
 #[inline]
-fn parse<'a>(body: &'a Body, topic: &TopicName, policies: &Policies) -> Result<Metadata<'a>, Unfit> {
+pub fn inspect<'a>(body: &'a Body, topic: &TopicName, policies: &Policies) -> Result<Metadata<'a>, Unfit> {
     let metadata = body.metadata().map_err(|error| Unfit::Refused(error.to_string()))?;
     let payload = body.payload().map_err(|error| Unfit::Refused(error.to_string()))?;
     if metadata.in_transaction && metadata.transaction.is_none() {
@@ -186,8 +177,14 @@ fn parse<'a>(body: &'a Body, topic: &TopicName, policies: &Policies) -> Result<M
     Ok(metadata)
 }
 
+/// Answers for a send that is unfit.
 #[cold]
-fn turn_down(shard: &mut Shard, incoming: Incoming, unfit: Unfit, cx: &mut Context<impl Log, impl Events>) {
+pub fn turn_down(
+    shard: &mut Shard,
+    incoming: Incoming,
+    unfit: Unfit,
+    cx: &mut Context<impl Log, impl Events>,
+) {
     let Incoming { address, ledger, producer, send, .. } = incoming;
     match unfit {
         // Its receipt must not overtake those of the sends that were ignored.

@@ -16,7 +16,7 @@ use crate::shard::Shard;
 use crate::shared::Context;
 
 /// Counts the send against its topic's rate, and in its transaction.
-#[inline]
+#[inline(always)]
 pub fn account(
     shard: &mut Shard,
     incoming: Incoming,
@@ -39,14 +39,14 @@ pub fn account(
 }
 
 /// Appends the entry of a topic that is in no feed.
-#[inline]
+#[inline(always)]
 pub fn alone(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<impl Log, impl Events>) {
     let stored = shard.table[publish.ledger].producers.names.mark(publish.name, publish.stamp, body);
     append(shard, publish, stored, cx);
 }
 
 /// Appends the entry, and right behind it the pointer in its topic's feed.
-#[inline]
+#[inline(always)]
 pub fn with_pointer(
     shard: &mut Shard,
     publish: Publish,

@@ -16,7 +16,7 @@ use crate::shard::Shard;
 use crate::shared::Context;
 
 /// The stamp of a send that is new. Any other has been answered for.
-#[inline]
+#[inline(always)]
 pub fn deduplicate(
     shard: &mut Shard,
     incoming: Incoming,

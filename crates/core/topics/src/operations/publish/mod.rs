@@ -29,7 +29,13 @@ use crate::shared::Context;
 /// Appends a send to its topic's ledger, unless it is a duplicate or is refused. A step that stops it has answered for it.
 #[inline]
 pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Context<impl Log, impl Events>) {
-    let Some(metadata) = admission::inspect(shard, incoming, &body, cx) else { return };
+    if !admission::may_send(shard, incoming, &body, cx) {
+        return;
+    }
+    let metadata = match admission::inspect(&body, &shard.table[incoming.ledger].name, &cx.shared.policies) {
+        Ok(metadata) => metadata,
+        Err(unfit) => return admission::turn_down(shard, incoming, unfit, cx),
+    };
     if let Some(body) = admission::normalise(shard, incoming, &metadata, &body) {
         return publish(shard, incoming, body, cx);
     }
