@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use metadata::catalogue::settings;
+use metadata::limits;
 use pulsar_wire::{Command, Flow, Subscribe};
 
 use crate::harness::{Cluster, RawClient, Snapshot, assert_mentions, eventually};
@@ -18,6 +19,18 @@ const TOPIC: &str = "persistent/public/default/topic";
 fn call(cluster: &Cluster, method: &str, path: &str, body: &str) {
     let answer = cluster.admin(&format!("{method} {path}"), body);
     assert_eq!(answer.status, 204, "{method} {path}: {}", answer.body);
+}
+
+/// Takes the steps of the admin API, as another broker would that has no shard.
+fn lift_without_a_broker(cluster: &Cluster) {
+    let lift = async |etcd: &metadata::Client| {
+        settings::change_retention(etcd, "public/default", |it| it.ttl_seconds = None).await.ok()?;
+        let heard = limits::await_brokers(etcd, "public/default", None, |_| None);
+        tokio::join!(limits::await_saved(etcd, etcd.settings()), heard);
+        metadata::Copies::follow(etcd).cover(etcd.catalogue_written()).await;
+        Some(())
+    };
+    eventually("the limit is lifted", || cluster.with_etcd(lift).is_some());
 }
 
 /// With a subscription that nobody reads, and a time to live of one second.
@@ -163,7 +176,7 @@ fn a_broker_that_is_cut_off_from_etcd_drops_nothing_by_a_limit_that_is_lifted_me
     cluster.restart("broker");
     assert_expires(&cluster);
     wire.cut();
-    eventually("the limit is lifted", || cluster.operate("retention set public/default --ttl none").0);
+    lift_without_a_broker(&cluster);
     produce_old(&cluster, "kept");
     let stored = Instant::now();
     eventually("housekeeping has looked", || stored.elapsed() > Duration::from_secs(9));
@@ -233,7 +246,7 @@ fn a_restore_from_before_a_lift_that_no_shard_had_saved_suspends_the_limit() {
     let mut cluster = expiring();
     cluster.kill("broker");
     let backup = cluster.snapshot("meta-0");
-    eventually("the limit is lifted", || cluster.operate("retention set public/default --ttl none").0);
+    lift_without_a_broker(&cluster);
     restore(&mut cluster, &backup);
     cluster.produce("topic", &["kept"]);
     let is_dropped = || cluster.admin(&format!("GET {TOPIC}/stats"), "").body.contains(r#""msgBacklog":0"#);

@@ -15,6 +15,7 @@ mod failure;
 mod feeds;
 mod handshake;
 mod input;
+mod limits;
 mod listing;
 mod namespaces;
 mod openapi;
@@ -47,6 +48,7 @@ pub use self::api::{Api, Broker};
 pub use self::caller::Pauses;
 pub use self::failure::Failure;
 pub use self::handshake::OWN_AGENT;
+pub use self::limits::LimitChange;
 pub use self::path::{cluster_name, escape, escape_subscription, name_cluster};
 pub use self::policies::grants::GRANTS_POLL;
 pub use self::relay::relay;
@@ -58,6 +60,7 @@ fn routes() -> Routes {
         namespaces::routes(),
         policies::routes(),
         deduplication::routes(),
+        limits::routes(),
         quota::routes(),
         retention::routes(),
         topics::routes(),

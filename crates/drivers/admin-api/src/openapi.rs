@@ -7,8 +7,8 @@ use serde_json::{Map, Value, json};
 
 use crate::route::{Operation, Routes, get};
 
-/// What brokers ask of each other.
-const INTERNAL: [&str; 4] = ["owner", "owners", "limitsHeard", "mirroredSchema"];
+/// What brokers, and the commands of their own build, ask of them.
+const INTERNAL: [&str; 5] = ["operator", "owner", "owners", "limitsHeard", "mirroredSchema"];
 
 /// Adds the route that describes them.
 pub fn described(routes: Routes) -> Routes {

@@ -1,16 +1,19 @@
 //! `ledgerline retention`: a namespace's policy. The brokers that own its topics apply it.
+//!
+//! It reads etcd, but every change goes through a broker's admin API, which alone knows when a change holds everywhere.
 
 use std::time::Duration;
 
+use admin_api::LimitChange;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use metadata::catalogue::{Failure, namespaces, settings};
+use metadata::catalogue::{Failure, namespaces};
 use metadata::{cluster, limits};
-use records::{BacklogPolicy, LIMITS_LEASE, LimitKinds, Retention};
+use records::{BacklogPolicy, LimitKinds, Retention};
+use serde_json::{Value, json};
 
 use super::Access;
-use crate::rest::whole_seconds;
-use crate::waiting::Waiting;
+use crate::rest::{self, whole_seconds};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -100,7 +103,7 @@ fn bytes(text: &str) -> Result<Limit, String> {
 impl Limits {
     /// Whoever writes a lone zero means no limit, and would lose messages at once. A limit that is kept counts too.
     fn check(&self, mut retention: Retention) -> Result<()> {
-        self.apply(&mut retention);
+        self.changes().into_iter().for_each(|change| change.apply(&mut retention));
         ensure!(
             self.age.or(self.size).is_none()
                 || (retention.age_seconds == Some(0)) == (retention.bytes == Some(0)),
@@ -114,35 +117,27 @@ impl Limits {
         Ok(())
     }
 
-    /// Whether each is a new limit. A repeat of a command that was cut short is not.
-    fn only_add_to(&self, before: Retention) -> bool {
-        [
-            (self.age, before.age_seconds),
-            (self.size, before.bytes),
-            (self.backlog, before.backlog_bytes),
-            (self.ttl, before.ttl_seconds),
-        ]
-        .into_iter()
-        .all(|(given, before)| given.is_none_or(|Limit(given)| given.is_some() && before.is_none()))
+    fn changes(&self) -> Vec<LimitChange> {
+        let changes = [
+            self.age.map(|Limit(value)| LimitChange::AgeSeconds(value)),
+            self.size.map(|Limit(value)| LimitChange::Bytes(value)),
+            self.backlog.map(|Limit(value)| LimitChange::BacklogBytes(value)),
+            self.hold.then_some(LimitChange::BacklogPolicy(BacklogPolicy::Hold)),
+            self.skip.then_some(LimitChange::BacklogPolicy(BacklogPolicy::Skip)),
+            self.ttl.map(|Limit(value)| LimitChange::TtlSeconds(value)),
+        ];
+        changes.into_iter().flatten().collect()
     }
+}
 
-    fn apply(&self, retention: &mut Retention) {
-        if self.hold {
-            retention.backlog_policy = BacklogPolicy::Hold;
-        } else if self.skip {
-            retention.backlog_policy = BacklogPolicy::Skip;
-        }
-        for (given, limit) in [
-            (self.age, &mut retention.age_seconds),
-            (self.size, &mut retention.bytes),
-            (self.backlog, &mut retention.backlog_bytes),
-            (self.ttl, &mut retention.ttl_seconds),
-        ] {
-            if let Some(Limit(value)) = given {
-                *limit = value;
-            }
-        }
-    }
+/// Asks one of the brokers that etcd lists.
+async fn post(etcd: &metadata::Client, namespace: &str, route: &str, body: Value) -> Result<()> {
+    let brokers = cluster::brokers(etcd).await?;
+    ensure!(!brokers.is_empty(), "nothing was changed: only a broker can change limits, and none is running");
+    let urls =
+        brokers.values().map(|broker| format!("http://{}:{}", broker.host, broker.http_port)).collect();
+    let path = format!("operator/{namespace}/{route}");
+    tokio::task::spawn_blocking(move || rest::Client::new(urls).post(&path, body)).await?.map(drop)
 }
 
 pub fn run(command: &Command) -> Result<()> {
@@ -155,17 +150,7 @@ pub fn run(command: &Command) -> Result<()> {
         if let Command::Set(limits) = command {
             let before = cluster::retention(&etcd, name).await?.unwrap_or_default();
             limits.check(before)?;
-            ensure_site_serves(&etcd).await?;
-            settings::change_retention(&etcd, name, |retention| limits.apply(retention)).await?;
-            ensure_site_serves(&etcd).await?;
-            if !limits.only_add_to(before) {
-                // By then a broker has either heard of the change, or stopped dropping messages.
-                tokio::time::sleep(LIMITS_LEASE + LIMITS_LEASE / 10).await;
-                let saved =
-                    tokio::time::timeout(SAVING_PATIENCE, limits::await_saved(&etcd, etcd.settings()));
-                let saved = Waiting::during("the storage nodes have not all saved the change yet", saved);
-                ensure!(saved.await.is_ok(), limits::NOT_SAVED);
-            }
+            post(&etcd, name, "limits", json!({ "changes": limits.changes() })).await?;
         }
         // A client's first use creates a namespace, so it is right to set limits beforehand. But so looks a typo.
         match namespaces::policies(&etcd, name).await {
@@ -186,7 +171,7 @@ pub fn run(command: &Command) -> Result<()> {
             let restored = describe(retention, unconfirmed)
                 .into_iter()
                 .filter_map(|(name, _, is_among)| is_among.then_some(name));
-            let limits = serde_json::json!({
+            let limits = json!({
                 "age_seconds": retention.age_seconds,
                 "size_bytes": retention.bytes,
                 "backlog_bytes": retention.backlog_bytes,
@@ -227,11 +212,6 @@ fn describe(retention: Retention, kinds: LimitKinds) -> [(&'static str, Option<S
     ]
 }
 
-/// Call it before a change and after it: one that is made during a hand-over may be missing at the other site.
-async fn ensure_site_serves(etcd: &metadata::Client) -> Result<()> {
-    metadata::backup::site::read(etcd).await?.map_or(Ok(()), |site| Err(site.value.into()))
-}
-
 fn confirm(args: &Confirmation) -> Result<()> {
     args.access.run(async |etcd| {
         let unconfirmed = limits::unconfirmed(&etcd).await?;
@@ -242,7 +222,10 @@ fn confirm(args: &Confirmation) -> Result<()> {
             if kinds.deduplication {
                 println!("{scope}: deduplication");
             }
-            ensure!(!args.yes || limits::confirm(&etcd, scope, record).await?, "{scope} has just changed; run this again");
+            if args.yes {
+                let namespace = Vec::from_iter(scope.split('/').take(2)).join("/");
+                post(&etcd, &namespace, "confirmation", json!({ "scope": scope, "revision": record.revision })).await?;
+            }
         }
         ensure!(
             args.yes || unconfirmed.is_empty(),

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use records::TopicName;
 
-use self::client::Client;
+pub use self::client::Client;
 use self::output::Shown;
 use crate::context::{self, Context};
 use crate::manifest::{Manifest, Role};

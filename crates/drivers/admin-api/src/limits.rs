@@ -1,0 +1,78 @@
+//! The routes of `ledgerline retention`. Pulsar's own round to minutes and megabytes, and need the namespace to exist.
+
+use metadata::catalogue::settings;
+use metadata::kv::Store;
+use metadata::{key, limits};
+use records::{BacklogPolicy, Retention};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{Api, DONE, Done};
+use crate::failure::Failure;
+use crate::input::Body;
+use crate::path::Names;
+use crate::retention::await_change;
+use crate::route::{Routes, post};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .route("/admin/v2/operator/{tenant}/{namespace}/limits", post(change))
+        .route("/admin/v2/operator/{tenant}/{namespace}/confirmation", post(confirm))
+}
+
+/// A new value for one of a namespace's limits. `None` removes it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+#[allow(missing_docs, reason = "they are the fields of `Retention`")]
+pub enum LimitChange {
+    AgeSeconds(Option<u64>),
+    Bytes(Option<u64>),
+    BacklogBytes(Option<u64>),
+    BacklogPolicy(BacklogPolicy),
+    TtlSeconds(Option<u64>),
+}
+
+impl LimitChange {
+    /// Leaves the other limits as they are.
+    pub fn apply(self, retention: &mut Retention) {
+        match self {
+            Self::AgeSeconds(value) => retention.age_seconds = value,
+            Self::Bytes(value) => retention.bytes = value,
+            Self::BacklogBytes(value) => retention.backlog_bytes = value,
+            Self::BacklogPolicy(value) => retention.backlog_policy = value,
+            Self::TtlSeconds(value) => retention.ttl_seconds = value,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Changes {
+    changes: Vec<LimitChange>,
+}
+
+async fn change(api: Api, names: Names, Body(Changes { changes }): Body<Changes>) -> Done {
+    let edit = |retention: &mut Retention| changes.iter().for_each(|change| change.apply(retention));
+    settings::change_retention(&api.store, names.namespace(), edit).await?;
+    await_change(&api, &names).await
+}
+
+/// The record of limits that an operator has been shown.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Shown {
+    /// The namespace, or one of its topics.
+    scope: String,
+    revision: ledger::Revision,
+}
+
+/// Puts limits in force again after a restore.
+async fn confirm(api: Api, names: Names, Body(Shown { scope, revision }): Body<Shown>) -> Done {
+    if !format!("{scope}/").starts_with(&format!("{}/", names.namespace())) {
+        return Err(Failure::malformed(format!("{scope} is not in {}", names.namespace())));
+    }
+    let record = api.store.get::<Retention>(key::retention(&scope)).await?;
+    match record.filter(|record| record.revision == revision) {
+        Some(record) if limits::confirm(&api.store, &scope, &record).await? => DONE,
+        Some(_) | None => Err(Failure::refused(format!("{scope} has just changed; run this again"))),
+    }
+}
