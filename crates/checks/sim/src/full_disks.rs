@@ -58,6 +58,7 @@ impl World {
     /// Every shard must still be taken over, and have a trim confirmed and made: that of its earlier generations' contents.
     pub(crate) fn demand_trims_on_full_disks(&mut self) {
         self.metadata.flakiness = 0.0;
+        self.metadata.interruptions = crate::interruptions::Interruptions::none();
         self.env.network.heal(&mut self.env.agenda);
         self.env.bucket.iter().for_each(crate::bucket::FaultyBucket::heal);
         self.run_for(FULL_FOR);

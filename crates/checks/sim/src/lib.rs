@@ -26,6 +26,7 @@ mod fault;
 mod full_disks;
 mod growth;
 mod host;
+mod interruptions;
 mod late_rack;
 mod layout;
 mod lease;

@@ -62,6 +62,9 @@ struct Args {
     /// Give every seed's producers schemas, and not only one in five.
     #[arg(long, conflicts_with_all = ["compare_paths", "billing", "routing", "bucket", "backups", "devices", "full_disks"])]
     schemas: bool,
+    /// The same, and let every seed interrupt requests to the metadata store between their transactions.
+    #[arg(long, conflicts_with_all = ["compare_paths", "billing", "routing", "bucket", "backups", "devices", "full_disks"])]
+    interrupted: bool,
     /// Begin every seed at the first level, and not only four in eleven.
     #[arg(long)]
     upgrade: bool,
@@ -83,6 +86,8 @@ impl Args {
             |run| Run { has_devices: true, ..run }.execute()
         } else if self.upgrade {
             |run| Run { is_upgraded: true, ..run }.execute()
+        } else if self.interrupted {
+            |run| Run { interrupts_requests: true, has_schemas: true, ..run }.execute()
         } else if self.schemas {
             |run| Run { has_schemas: true, ..run }.execute()
         } else if self.billing {

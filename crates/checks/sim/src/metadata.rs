@@ -12,13 +12,14 @@ use ledger::{
     ClosedGeneration, ClusterSettings, Incarnation, Key, NodeName, Revision, Seat, ShardId, ShardRecord,
     StorageRecord, Time,
 };
-use metadata_core::{MemoryStore, at_once, if_known, roll_call};
+use metadata_core::{MemoryStore, at_once, broker, if_known, roll_call, seats};
 use records::catalogue;
 
 use crate::check::ensure;
 use crate::dice::Dice;
 use crate::env::{Env, Event, Moment};
 use crate::host::{Address, Host};
+use crate::interruptions::{Interruptions, Progress, Request};
 use crate::mirrors::Mirrors;
 use crate::network::{Packet, Socket};
 use crate::trace::{abridge, note};
@@ -31,7 +32,7 @@ pub struct Caller {
     pub incarnation: Incarnation,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Inquiry {
     Broker(MetaId, Box<MetaRequest>),
     Catalogue(MetaId, Box<catalogue::Question>),
@@ -48,12 +49,41 @@ pub enum Finding {
 pub struct Question {
     caller: Caller,
     inquiry: Inquiry,
+    /// What is left of it, once some of its transactions have run.
+    rest: Option<Request<Finding>>,
     /// False once the caller has been told "unknown".
     is_awaited: bool,
     was_sent_before_restore: bool,
     was_held_up_before_restore: bool,
     /// How often the store had been rebuilt when it was sent.
     rebuilds: usize,
+}
+
+impl Inquiry {
+    fn begin(&self, author: Host) -> Request<Finding> {
+        let (inquiry, unanswered) = (self.clone(), self.unanswered());
+        Request::new(async move |store| {
+            let found = match inquiry {
+                Self::Broker(id, request) => broker::answer(&store, &author.name(), None, *request)
+                    .await
+                    .map(|it| Finding::Broker(id, it)),
+                Self::Catalogue(id, asked) => {
+                    let answer = metadata_core::catalogue::answer(&store, *asked).await;
+                    answer.map(|it| Finding::Catalogue(id, Some(it)))
+                }
+                Self::Storage(question) => seats::answer(&store, &question).await.map(Finding::Storage),
+            };
+            if_known(std::future::ready(found)).unwrap_or(unanswered)
+        })
+    }
+
+    fn unanswered(&self) -> Finding {
+        match self {
+            Self::Broker(id, _) => Finding::Broker(*id, MetaReply::Unknown),
+            Self::Catalogue(id, _) => Finding::Catalogue(*id, None),
+            Self::Storage(question) => Finding::Storage(question.unanswered()),
+        }
+    }
 }
 
 impl Question {
@@ -84,6 +114,7 @@ pub struct Metadata {
     write_quorum: usize,
     /// The chance that a caller hears "unknown" from a store that is up.
     pub flakiness: f64,
+    pub interruptions: Interruptions,
     /// Copies of the store, each with the one broker that uses it.
     pub copies: BTreeMap<Incarnation, MemoryStore>,
     /// The broker that is running on a copy now.
@@ -113,6 +144,7 @@ pub fn ask(env: &mut Env, caller: Caller, inquiry: Inquiry) {
     let question = Question {
         caller,
         inquiry,
+        rest: None,
         is_awaited: true,
         was_sent_before_restore: !env.checker.has_restored(),
         was_held_up_before_restore: false,
@@ -143,6 +175,7 @@ impl Metadata {
             dice,
             write_quorum: settings.replication.write_quorum(),
             flakiness,
+            interruptions: Interruptions::none(),
             copies: BTreeMap::new(),
             rehearsing: None,
             is_cold: false,
@@ -163,11 +196,7 @@ impl Metadata {
             return None;
         }
         if question.is_awaited && (!is_in_touch(env, host) || self.dice.chance(self.flakiness)) {
-            let finding = match &question.inquiry {
-                Inquiry::Broker(id, _) => Finding::Broker(*id, MetaReply::Unknown),
-                Inquiry::Catalogue(id, _) => Finding::Catalogue(*id, None),
-                Inquiry::Storage(question) => Finding::Storage(question.unanswered()),
-            };
+            let finding = question.inquiry.unanswered();
             env.agenda
                 .after(self.dice.millis(1..=2_000), Event::Answer(Box::new(Answer { caller, finding })));
             question.is_awaited = false;
@@ -189,15 +218,17 @@ impl Metadata {
         }
         let revision = self.store.revision();
         let store = self.copies.get(&caller.incarnation).unwrap_or(&self.store);
-        let finding = match &question.inquiry {
-            Inquiry::Catalogue(id, asked) => Finding::Catalogue(
-                *id,
-                Some(at_once(metadata_core::catalogue::answer(store, (**asked).clone()))),
-            ),
-            Inquiry::Broker(id, request) => {
-                Finding::Broker(*id, store.request(&host.name(), (**request).clone()))
+        let mut request = question.rest.take().unwrap_or_else(|| question.inquiry.begin(host));
+        let finding = match request.advance(store, host, &mut self.interruptions) {
+            Progress::Ended(finding) => finding,
+            Progress::Abandoned => question.inquiry.unanswered(),
+            Progress::Paused(delay) => {
+                question.rest = Some(request);
+                env.agenda.after(delay, Event::Question(question));
+                // A swap, a trim and a repair each write only in their last transaction.
+                self.notify(env);
+                return None;
             }
-            Inquiry::Storage(question) => Finding::Storage(self.store.answer(question)),
         };
         note!(
             env,

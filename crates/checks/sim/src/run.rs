@@ -17,6 +17,7 @@ use crate::devices::Fleet;
 use crate::dice::Dice;
 use crate::drill::Drill;
 use crate::fault::{Fault, Script};
+use crate::interruptions::Interruptions;
 use crate::mirrors::Mirrors;
 use crate::routing::Routing;
 use crate::scenario::Scenario;
@@ -41,6 +42,8 @@ const ROUTING_EVERY: u64 = 8;
 const SCHEMAS_EVERY: u64 = 5;
 /// In one seed in so many, storage nodes have memory for hardly any closed generation's record.
 const FEW_RECORDS_EVERY: u64 = 13;
+/// Eight seeds in so many interrupt requests to the metadata store.
+const INTERRUPTIONS_EVERY: u64 = 17;
 /// So many seeds in eleven begin at the first level. No other period has that factor, so they meet every feature.
 const UPGRADES_IN_ELEVEN: u64 = 4;
 
@@ -72,6 +75,8 @@ pub struct Run {
     pub has_schemas: bool,
     /// Whether the cluster begins at the first level. Most such runs finalize it while the faults go on.
     pub is_upgraded: bool,
+    /// Whether anything may come between two transactions of a request to the metadata store. Drills that judge time have none of it.
+    pub interrupts_requests: bool,
     /// Whether every disk fills up in the middle of the run.
     pub fills_disks: bool,
     /// It must make no difference. The seeds take each way in turn.
@@ -115,6 +120,7 @@ impl Run {
             has_schemas: seed >= FIXED_SEEDS && seed % SCHEMAS_EVERY == 1,
             flat_path: flat_paths(seed)[(seed % 3) as usize],
             is_upgraded: seed >= FIXED_SEEDS && seed % 11 < UPGRADES_IN_ELEVEN,
+            interrupts_requests: seed >= FIXED_SEEDS && seed % INTERRUPTIONS_EVERY < 8,
             fills_disks: false,
             traced: false,
         }
@@ -196,6 +202,12 @@ impl Run {
         let mut world = World::new(scenario, &mut dice, self.traced);
         world.env.checker.bucket = bucket.as_ref().map(|bucket| bucket.objects.clone()).unwrap_or_default();
         world.env.bucket = bucket;
+        let is_timed = world.scenario.drill.is_some_and(|drill| drill != Drill::Changes);
+        if (self.interrupts_requests || self.bug.is_some_and(Bug::needs_interruptions)) && !is_timed {
+            let kills_brokers = world.scenario.faults.contains(&Fault::KillBroker);
+            world.metadata.interruptions =
+                Interruptions::new(Dice::new(self.seed.rotate_left(48)), kills_brokers);
+        }
         world.metadata.mirrors =
             world.scenario.has_schemas.then(|| Mirrors::new(Dice::new(self.seed.rotate_left(40))));
         world.billing = billing.flatten();

@@ -273,6 +273,9 @@ impl World {
             if let Some(mirrors) = &self.metadata.mirrors {
                 self.env.checker.check_versions(&self.metadata.store, mirrors);
             }
+            if let Some(author) = self.metadata.interruptions.take_victim() {
+                self.crash(author, false);
+            }
             self.tend_mirrors();
             if addressee.is_some() && addressee == self.nemesis.bad_disk.map(Host::Storage) {
                 self.renew_budget();

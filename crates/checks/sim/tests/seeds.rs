@@ -47,6 +47,14 @@ fn the_fixed_seeds_keep_every_promise_with_schemas() {
 }
 
 #[test]
+fn the_fixed_seeds_keep_every_promise_when_requests_are_interrupted() {
+    let soak = Soak { seeds: 0..150, bug: None, faults: None, threads: threads(), failures_max: 1 };
+    let tally = soak.execute_by(|run| Run { interrupts_requests: true, has_schemas: true, ..run }.execute());
+    assert_eq!(tally.failures.first_key_value(), None, "`sim --interrupted --replay SEED` prints its trace");
+    assert!(tally.reached.contains_key("fault: a broker crashes between two transactions of a request"));
+}
+
+#[test]
 fn fixed_seeds_keep_every_promise_with_a_compacted_topic() {
     let soak = Soak { seeds: 0..100, bug: None, faults: None, threads: threads(), failures_max: 1 };
     let tally = soak.execute_by(|run| Run { routes: true, bills: false, ..run }.execute());
@@ -112,6 +120,7 @@ fn assert_caught(bug: Bug) {
     without.has_devices |= bug.needs_devices();
     without.is_upgraded |= bug.needs_upgrade();
     without.has_schemas |= bug.needs_schemas();
+    without.interrupts_requests |= bug.needs_interruptions();
     assert_eq!(without.execute().violation, None, "seed {seed} fails without {bug} too");
 }
 

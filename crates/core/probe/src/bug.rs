@@ -312,6 +312,9 @@ pub enum Bug {
     /// A broker admits a client's schema before its own copy of the schemas has that version.
     #[strum(props(needs = "schemas"))]
     AdmitBeforeMirrored,
+    /// A topic's index of schemas is written although another broker has changed it since it was read.
+    #[strum(props(needs = "interruptions"))]
+    SchemaIndexUnguarded,
     /// A storage node replaces its copy of the catalogue with that of a restored store.
     #[strum(props(caught_by = "the_catalogue_needs_each_of_its_rules"))]
     CopyRestoredStore,
@@ -548,9 +551,14 @@ impl Bug {
         self.get_str("needs") == Some("upgrade")
     }
 
+    /// Whether it shows only if something comes between two transactions of a request to the metadata store.
+    pub fn needs_interruptions(self) -> bool {
+        self.get_str("needs") == Some("interruptions")
+    }
+
     /// Whether only producers with schemas can meet it.
     pub fn needs_schemas(self) -> bool {
-        self.get_str("needs") == Some("schemas")
+        self.get_str("needs") == Some("schemas") || self.needs_interruptions()
     }
 
     /// Whether only clients that use transactions can meet it.

@@ -11,13 +11,14 @@ use ledger::{Revision, Time};
 use metadata_core::catalogue::{self, intents};
 use metadata_core::reinstate::last_change;
 use metadata_core::{at_once, copy};
-use records::intents::Call;
+use records::intents::{Call, Reply};
 use topics::admin::{Outcome, Request, RequestId};
 
 use super::task::{PATIENCE, Slot, Wish};
 use crate::env::Event;
 use crate::host::Host;
-use crate::metadata::{catalogue_of, is_in_touch};
+use crate::interruptions::{self, Progress};
+use crate::metadata::{Metadata, catalogue_of, is_in_touch};
 use crate::trace::note;
 use crate::world::World;
 
@@ -38,6 +39,24 @@ pub struct Asking {
     answer: Answer,
 }
 
+/// A call to the catalogue of which some transactions may have run.
+pub struct Calling {
+    task: usize,
+    author: Host,
+    call: Call,
+    request: interruptions::Request<Result<Reply, catalogue::Failure>>,
+    slot: Slot<Result<Reply, Failure>>,
+}
+
+impl Calling {
+    fn new(task: usize, author: Host, path: String, call: Call, slot: Slot<Result<Reply, Failure>>) -> Self {
+        let own = call.clone();
+        let request =
+            interruptions::Request::new(async move |store| intents::carry_out(&store, &path, own).await);
+        Self { task, author, call, request, slot }
+    }
+}
+
 pub enum Step {
     /// An answer reaches the author of this change.
     Answer(usize, Host, Box<dyn FnOnce()>),
@@ -45,6 +64,8 @@ pub enum Step {
     LateCall(String, Call),
     LateRequest(Request),
     Call(usize, Host, Wish),
+    /// A call goes on with its next transaction.
+    Resume(Box<Calling>),
     /// The author looks whether the catalogue is saved up to this revision.
     AwaitCopies(usize, Host, Revision, Slot<()>),
     Request(RequestId, Host),
@@ -117,11 +138,7 @@ impl World {
             }
             Step::Call(number, author, Wish::Catalogue(path, call, slot)) => {
                 if is_in_touch(&self.env, author) && !self.nemesis.dice.chance(self.metadata.flakiness) {
-                    let reply = run_now(intents::carry_out(&self.metadata.store, &path, call.clone()));
-                    note!(self.env, "metadata runs for change {number}: {call:?} -> {reply:?}");
-                    self.metadata.notify(&mut self.env);
-                    let latency = self.env.network.latency();
-                    return self.answer(latency, number, author, move || slot.fill(reply));
+                    return self.advance_call(Calling::new(number, author, path, call, slot));
                 }
                 self.hold_up(Step::LateCall(path, call));
                 let delay = self.nemesis.dice.millis(1..=2_000);
@@ -137,6 +154,16 @@ impl World {
                     .agenda
                     .after(RETRY, Event::Change(Box::new(Step::AwaitCopies(number, author, revision, slot))));
             }
+            Step::Resume(calling)
+                if self.changes.tasks.get(&calling.task).is_some_and(|it| self.is_alive(it)) =>
+            {
+                if is_in_touch(&self.env, calling.author) {
+                    return self.advance_call(*calling);
+                }
+                let Calling { task, author, slot, .. } = *calling;
+                self.answer(RETRY, task, author, move || slot.fill(Err(unanswered())));
+            }
+            Step::Resume(_) => {}
             Step::Call(..) => unreachable!("only the catalogue's calls travel so"),
             Step::LateCall(path, call) => {
                 self.changes.held_up -= 1;
@@ -178,6 +205,24 @@ impl World {
                 }
             }
         }
+    }
+
+    fn advance_call(&mut self, mut calling: Calling) {
+        let Metadata { store, interruptions, .. } = &mut self.metadata;
+        let progress = calling.request.advance(store, calling.author, interruptions);
+        let reply = match progress {
+            Progress::Ended(reply) => run_now(std::future::ready(reply)),
+            Progress::Abandoned => Err(unanswered()),
+            Progress::Paused(delay) => {
+                self.metadata.notify(&mut self.env);
+                return self.env.agenda.after(delay, Event::Change(Box::new(Step::Resume(calling.into()))));
+            }
+        };
+        let Calling { task, author, call, slot, .. } = calling;
+        note!(self.env, "metadata runs for change {task}: {call:?} -> {reply:?}");
+        self.metadata.notify(&mut self.env);
+        let latency = self.env.network.latency();
+        self.answer(latency, task, author, move || slot.fill(reply));
     }
 
     fn ask_owner(&mut self, asking: Asking, broker: Host) {

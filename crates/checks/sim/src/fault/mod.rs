@@ -377,6 +377,7 @@ impl World {
     pub fn heal(&mut self) {
         note!(self.env, "HEAL");
         self.metadata.flakiness = 0.0;
+        self.metadata.interruptions = crate::interruptions::Interruptions::none();
         self.nemesis.unbuilt.clear();
         self.env.network.heal(&mut self.env.agenda);
         self.apply(Act::MetadataReturns);

@@ -115,6 +115,9 @@ impl Kept {
         let is_empty = index == SchemaIndex::default();
         txn.then.push(if is_empty { Op::Delete(key.clone()) } else { Op::put(key.clone(), &index) });
         let charge = charge + index.cost(&self.name) - self.cost;
+        if probe::planted(probe::Bug::SchemaIndexUnguarded) {
+            return Change { txn, charge };
+        }
         Change { txn: txn.guarded(key, self.revision), charge }
     }
 }
