@@ -76,4 +76,4 @@ Now it waits for good, and says to name no rack, which changes nothing else for 
 - Each rebuild uses one of about 240 skips of the generations' numbers, and says how many are left.
 - The simulator drops its checks of topics for a shard whose newest generation is given up, which only the model covers. It excuses whatever a rebuild leaves aside.
 - The simulator's nodes copy the catalogue whole. The watch and the wait before an answer are tested on real processes only.
-- `import-shards` stays, since programs may call it.
+- `import-shards` stayed at first, and was deleted for release 0.2.0. A rebuild does its job, at the price of a restart.

@@ -1,10 +1,13 @@
 //! The metadata goes backwards, or exists twice. Two histories must never mix, and a shortened one must never
 //! be served in silence.
 
-use ledger::ShardId;
+use ledger::{ShardId, ShardRecord};
 use ledgerline::manifest::Node;
+use metadata::kv::Store;
+use metadata::{Client, key};
 use pulsar_wire::Command;
 
+use super::rebuild::{rebuild, replace_etcd};
 use crate::harness::{Cluster, RawClient, Snapshot, assert_mentions, eventually, http, metrics_of};
 
 const SIX_NODES: &str = "--storage 6 --brokers 1 --shards 1";
@@ -371,6 +374,14 @@ fn a_broker_on_a_copy_of_etcd_can_neither_write_nor_fence() {
     assert_eq!(cluster.consume("topic -n 2"), ["a", "b"]);
 }
 
+fn rebuild_etcd(cluster: &mut Cluster) {
+    replace_etcd(cluster, &["storage-0", "storage-1", "storage-2"]);
+    let (passed, printed) = rebuild(cluster, "--yes");
+    assert!(passed, "{printed}");
+    cluster.await_ready("storage");
+    cluster.start("broker");
+}
+
 fn topic_of_shard(shard: u32) -> String {
     let is_in_it = |name: &String| {
         ShardId::of_topic(&format!("persistent://public/default/{name}"), 2) == ShardId(shard)
@@ -379,7 +390,7 @@ fn topic_of_shard(shard: u32) -> String {
 }
 
 #[test]
-fn shards_that_lost_nothing_carry_on_and_the_others_are_imported_from_the_newer_copy() {
+fn shards_that_lost_nothing_carry_on_and_the_others_come_back_in_a_rebuild() {
     let mut cluster =
         Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 2 --set broker:roll_bytes=50000");
     let [rolled, spared] = [0, 1].map(topic_of_shard);
@@ -393,7 +404,6 @@ fn shards_that_lost_nothing_carry_on_and_the_others_are_imported_from_the_newer_
     cluster.produce(&rolled, &["c"]);
     cluster.produce(&spared, &["y"]);
     cluster.kill_all();
-    let newer = cluster.snapshot("meta-0");
 
     cluster.roll_back(&backup);
     cluster.start_all();
@@ -410,13 +420,8 @@ fn shards_that_lost_nothing_carry_on_and_the_others_are_imported_from_the_newer_
     }
     cluster.start("storage-0");
 
-    let from = start_copy_of_etcd(&mut cluster, &newer);
-    let (passed, listed) = cluster.operate(&format!("cluster import-shards --from {from}"));
-    assert!(!passed);
-    assert_mentions(&listed, &["Shard 0 can be brought forward", "nothing was changed"]);
-    assert_eq!(cluster.metric("broker", "ledgerline_broker_shards_forked"), 1.0);
-    let (passed, printed) = cluster.operate(&format!("cluster import-shards --from {from} --yes"));
-    assert!(passed, "{printed}");
+    rebuild_etcd(&mut cluster);
+    assert_eq!(cluster.consume(&format!("{spared} -s again -n 3")), ["x", "y", "z"]);
     cluster.produce(&rolled, &["d"]);
     assert_eq!(cluster.consume(&format!("{rolled} -n 4")), ["a", &big, "c", "d"]);
     eventually("every entry has its copies", || cluster.operate("cluster verify").0);
@@ -427,7 +432,7 @@ fn shards_that_lost_nothing_carry_on_and_the_others_are_imported_from_the_newer_
 
 /// etcd on a copy of a member's directory would call the other two, and be taken for the original.
 #[test]
-fn a_copy_of_one_of_three_members_is_imported_from_and_never_joins_them() {
+fn a_copy_of_one_of_three_members_never_joins_them() {
     let mut cluster = Cluster::up("--meta 3 --storage 3 --brokers 1 --shards 1");
     let members = ["meta-0", "meta-1", "meta-2"];
     cluster.produce("topic", &["a"]);
@@ -459,10 +464,15 @@ fn a_copy_of_one_of_three_members_is_imported_from_and_never_joins_them() {
     let flags = ["--copy".into(), "--set=members={}".into(), directory];
     let copy = cluster.start_twin("meta-0", "copy-of-etcd", 0, &flags);
     eventually("the copy is ready", || copy.is_ready());
-    let import = format!("cluster import-shards --from http://127.0.0.1:{} --yes", copy.ports[0]);
-    let (passed, printed) = cluster.operate(&import);
-    assert!(passed, "{printed}");
-    cluster.produce("topic", &["c"]);
-    assert_eq!(cluster.consume("topic -n 3"), ["a", "b", "c"]);
     cluster.await_ready("meta");
+    assert_eq!(cluster.admin("PUT tenants/later", "{}").status, 204);
+    // Each store has its own history: only the copy has the lost generation, and only the members have the tenant.
+    let read = async |etcd: &Client| {
+        let shard = etcd.get::<ShardRecord>(key::shard(ShardId(0))).await.unwrap().unwrap().value;
+        (shard.open_number(), etcd.despite_curfew().list(key::tenant("later")).await.unwrap().len())
+    };
+    let url = format!("http://127.0.0.1:{}", copy.ports[0]);
+    let of_members = cluster.with_etcd(read);
+    let of_copy = cluster.with_etcd(async |_| read(&Client::connect(&[url], None).await.unwrap()).await);
+    assert!(of_copy.0 > of_members.0 && (of_copy.1, of_members.1) == (0, 1), "{of_copy:?} {of_members:?}");
 }

@@ -89,7 +89,7 @@ def damaged_member(folder):
 
 
 def restored_policy(folder):
-    """etcd is restored from before a TTL was lifted. One shard carries on, and one is imported as the runbook says."""
+    """etcd is restored from before a TTL was lifted. One shard carries on, and one comes back in a rebuild, as the runbook says."""
     with Cluster(folder, ROLL_EARLY, meta=1, storage=3, brokers=1, shards=2) as cluster:
         cluster.up()
         cluster.must("PUT", "tenants/t", {})
@@ -100,34 +100,27 @@ def restored_policy(folder):
             by_shard[(ledger >> 36) % 2] = topic
             cluster.must("PUT", f"{topic.replace('://', '/')}/subscription/late", {"ledgerId": 2**63 - 1, "entryId": 0})
         require(len(by_shard) == 2, "all the topics are in one shard")
-        imported, quiet = by_shard.values()
+        stopped, quiet = by_shard.values()
         time.sleep(3)
         cluster.copy_disk("meta-0", folder / "backup")
         cluster.must("DELETE", "namespaces/t/n/messageTTL")
         time.sleep(6)
-        for topic in imported, quiet:
+        for topic in stopped, quiet:
             publish(cluster, topic, *"abc")
-        roll(cluster, imported)
-        publish(cluster, imported, PADDING)
+        roll(cluster, stopped)
+        publish(cluster, stopped, PADDING)
         time.sleep(7)
         cluster.kill()
-        cluster.copy_disk("meta-0", folder / "newer")
         cluster.replace_disk("meta-0", folder / "backup")
         cluster.up()
         require(wait_until(lambda: cluster.metric("broker_shards_forked", "broker"), 30), "no shard has stopped")
         time.sleep(8)
-        copy = ["meta", "--copy", "--name", "copy", "--data-dir", folder / "newer"]
-        cluster.loads.append(PROCESSES.start([os.environ["LEDGERLINE"], *copy], stderr=subprocess.DEVNULL))
-        require(wait_until(lambda: http("http://127.0.0.1:2381/ready")[0] == 200, 30), "the copy did not start")
-        bring_forward = lambda: cluster.command("cluster", "import-shards", "--from", "http://127.0.0.1:2379", "--yes")
-        if not bring_forward()[0]:
-            # An import that refuses has warned the operator.
-            cluster.must("DELETE", "namespaces/t/n/messageTTL")
-            require(*bring_forward())
+        require(*cluster.rebuild_etcd())
+        cluster.up("broker")
         time.sleep(8)
         client = stock_client(cluster.url)
-        got = [words(drain(client.subscribe(topic, "late"))) or "nothing" for topic in (quiet, imported)]
-        return got == ["a b c"] * 2, f"of a b c, the shard that carried on delivers {got[0]}, and the imported one {got[1]}"
+        got = [words(drain(client.subscribe(topic, "late"))) or "nothing" for topic in (quiet, stopped)]
+        return got == ["a b c"] * 2, f"of a b c, the shard that carried on delivers {got[0]}, and the stopped one {got[1]}"
 
 
 def reused_ids(folder):

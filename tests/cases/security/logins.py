@@ -238,8 +238,10 @@ def refusals_and_audit(_: Path) -> Verdict:
         cluster.http("POST", "/admin/v2/namespaces/public/default/messageTTL", clerk, 86399)
         cluster.http("DELETE", "/admin/v2/persistent/public/default/absent", clerk)
         os.environ.update(LEDGERLINE_CREDENTIALS=str(cluster.vault / f"hosts/{HOST}"), USER="ada")
-        for words in ("retention", "set", "public/default", "--age", "9h"), ("retention", "get", "public/default"), ("storage", "drain", "storage-0", "--cancel"):
-            require(*harness.ledgerline(*words, "--dir", cluster.folder / "cluster"))
+        for words in ("set", "public/default", "--age", "9h"), ("get", "public/default"):
+            require(*harness.ledgerline("retention", *words, "--dir", cluster.folder / "cluster"))
+        cluster.kill("storage-2")
+        require(*harness.ledgerline("storage", "forget", "storage-2", "--yes", "--dir", cluster.folder / "cluster"))
 
         def lines(*words: str) -> int:
             return sum(all(word in line for word in words) for line in cluster.log("broker-0").splitlines())
@@ -254,7 +256,7 @@ def refusals_and_audit(_: Path) -> Verdict:
             "a missing right is logged": lines("refused", "clerk", "invoices") == 1,
             "a change has one line": lines("audit", "clerk", "messageTTL", "86399", "204") == 1,
             "so has one that failed": lines("audit", "DELETE", "absent", "404") == 1,
-            "so has a command that writes to etcd": lines("audit", "ada ran", "storage drain") == 1,
+            "so has a command that writes to etcd": lines("audit", "ada ran", "storage forget") == 1,
             "and one that asks a broker": lines("audit", "limits", "32400", "204") == 1,
             "reads have none": lines("audit") == 4,
             "the vault lists the tokens that were issued": "--subject clerk" in (cluster.vault / "secret/audit.log").read_text(),

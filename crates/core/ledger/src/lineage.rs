@@ -92,9 +92,9 @@ impl Fork {
     /// What has happened, and what an operator can do.
     pub fn advice(&self) -> String {
         let remedy = if self.is_importing {
-            "An import of its records has begun; if that was interrupted, run `ledgerline cluster import-shards` again"
+            "Release 0.1.0 has left an import of its records unfinished; see `ledgerline cluster rebuild-metadata`"
         } else {
-            "Bring back the newest metadata, or see `ledgerline cluster import-shards` and `ledgerline cluster accept-loss`"
+            "Bring back the newest metadata, or see `ledgerline cluster rebuild-metadata` and `ledgerline cluster accept-loss`"
         };
         format!(
             "the metadata has gone backwards: storage nodes know of generation {} but etcd has no record of it. {remedy}",

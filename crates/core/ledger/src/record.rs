@@ -65,7 +65,8 @@ pub struct Fork {
     pub newest: Key,
     /// A storage node that knows of it.
     pub reported_by: NodeName,
-    /// An import is replacing the shard's records with another store's, so an operator cannot accept them yet.
+    /// Release 0.1.0 has begun to replace the shard's records with another store's, so an operator cannot accept them. No
+    /// later build sets it.
     pub is_importing: bool,
 }
 

@@ -71,7 +71,7 @@ fn newer_evidence_does_not_hide_that_an_import_has_begun() {
     assert!(importing.fork.as_ref().unwrap().is_importing);
     let fork = fork(9).stop(Some(importing)).fork.unwrap();
     assert!(fork.is_importing);
-    assert!(fork.advice().contains("import-shards` again"));
+    assert!(fork.advice().contains("import of its records unfinished"));
 }
 
 #[test]

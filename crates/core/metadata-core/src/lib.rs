@@ -13,8 +13,8 @@ mod recovery;
 mod store;
 
 pub use cluster::{
-    broker, bucket, copy, editions, feed, forgotten, founding, impasse, import, in_force, level, limits,
-    lineage, place, provider_keys, roll_call, seats,
+    broker, bucket, copy, editions, feed, forgotten, founding, impasse, in_force, level, limits, lineage,
+    place, provider_keys, roll_call, seats,
 };
 use cluster::{origin, starts};
 pub use memory::{MemoryStore, at_once, if_known, without_waiting};

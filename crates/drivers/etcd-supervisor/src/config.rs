@@ -48,7 +48,7 @@ pub struct Config {
     #[schemars(with = "Option<String>")]
     pub recover: Option<Recover>,
     // It lets a copy be read without its passing for the member. It is off by default because the directory can never
-    // be a member's again. Turn it on to import shards, or to rehearse a restore. See journal/power-cuts.md.
+    // be a member's again. Turn it on to rehearse a restore. See journal/power-cuts.md.
     /// Whether the directory is a copy of a member's. It is then served as a store of its own, which reaches no member.
     #[serde(default)]
     pub copy: bool,

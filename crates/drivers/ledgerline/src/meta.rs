@@ -28,7 +28,7 @@ pub struct Args {
     /// alone@..: the other disks are lost, so carry on from this one. Either is good for one start only.
     #[arg(long, value_name = "WAY@TERM.INDEX")]
     recover: Option<String>,
-    /// Serve a copy of one member's directory as a store of its own, for `cluster import-shards` or a rehearsal.
+    /// Serve a copy of one member's directory as a store of its own, for a rehearsal.
     ///
     /// It reaches no member. The directory can never be a member's again, so keep the original.
     #[arg(long)]

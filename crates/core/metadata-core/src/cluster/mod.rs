@@ -8,7 +8,6 @@ pub mod feed;
 pub mod forgotten;
 pub mod founding;
 pub mod impasse;
-pub mod import;
 pub mod in_force;
 pub mod level;
 pub mod limits;

@@ -42,8 +42,6 @@ pub enum Command {
     Restore(restore::Args),
     /// Stop for good, once the bucket has everything, so that another site can go on with nothing lost.
     HandOver(hand_over::Args),
-    /// After etcd has gone backwards: take the stopped shards' records from another copy of it.
-    ImportShards(maintenance::import_shards::Args),
     /// After more was lost, of disks or of etcd, than the cluster can survive: give up what is gone, and go on.
     AcceptLoss(maintenance::accept_loss::Args),
 }
@@ -61,7 +59,6 @@ pub fn run(command: Command) -> Result<()> {
         Command::RebuildMetadata(args) => rebuild::run(&args),
         Command::Restore(args) => restore::run(&args),
         Command::HandOver(args) => hand_over::run(&args),
-        Command::ImportShards(args) => maintenance::import_shards::run(&args),
         Command::AcceptLoss(args) => maintenance::accept_loss::run(&args),
     }
 }

@@ -8,7 +8,6 @@ pub mod drain;
 mod embedded;
 pub mod finalize;
 pub mod forget;
-pub mod import_shards;
 mod rebuildable;
 mod reliance;
 pub mod retention;
