@@ -153,7 +153,10 @@ impl World {
                     disks.iter_mut().filter_map(|disk| disk.read(key, ledger, entry).pop()).count()
                 };
                 let copies = count(&mut disks);
-                let needed = if may_be_short { needed.min(count(&mut disks_before)) } else { needed };
+                // One bad disk had one copy at most, so no more may be missing.
+                let least = if self.env.checker.has_restored() { 0 } else { needed - 1 };
+                let needed =
+                    if may_be_short { count(&mut disks_before).clamp(least, needed) } else { needed };
                 ensure!(
                     copies >= needed,
                     Durable,

@@ -12,11 +12,13 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use metadata_core::catalogue::CatalogueStore;
+use metadata_core::curfew::Curfew;
 use metadata_core::kv::{Outcome, Store, Txn};
-use metadata_core::{Error, MemoryStore, at_once};
+use metadata_core::{Error, MemoryStore, at_once, copy};
 
 use crate::dice::Dice;
 use crate::host::Host;
+use crate::metadata::is_under_curfew;
 
 type Slot = Rc<RefCell<Option<Outcome>>>;
 
@@ -66,8 +68,15 @@ impl<T> Request<T> {
         Self { queue, machine: Box::pin(async move { request(own).await }) }
     }
 
-    /// Runs at least one of its transactions, and more until it ends or is interrupted.
-    pub fn advance(&mut self, store: &MemoryStore, author: Host, between: &mut Interruptions) -> Progress<T> {
+    /// Runs at least one of its transactions, and more until it ends or is interrupted. If it `guards_catalogue`, it
+    /// treats that as the real client of etcd does.
+    pub fn advance(
+        &mut self,
+        store: &MemoryStore,
+        guards_catalogue: bool,
+        author: Host,
+        between: &mut Interruptions,
+    ) -> Progress<T> {
         let mut has_run_any = false;
         loop {
             if let Poll::Ready(outcome) = self.machine.as_mut().poll(&mut Context::from_waker(Waker::noop()))
@@ -77,7 +86,13 @@ impl<T> Request<T> {
             if has_run_any && let Some(interruption) = between.draw(author) {
                 return interruption;
             }
-            let (txn, slot) = self.queue.0.borrow_mut().pop_front().expect("it waits only for the store");
+            let (mut txn, slot) = self.queue.0.borrow_mut().pop_front().expect("it waits only for the store");
+            if guards_catalogue && Curfew::covers(&txn) {
+                if is_under_curfew(store) {
+                    return Progress::Abandoned;
+                }
+                copy::make_noticeable(&mut txn);
+            }
             *slot.borrow_mut() = Some(at_once(store.transact(txn)));
             has_run_any = true;
         }

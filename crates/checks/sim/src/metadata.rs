@@ -87,6 +87,20 @@ impl Inquiry {
 }
 
 impl Question {
+    /// The storage node that signs a roll call with it.
+    pub fn signer(&self) -> Option<usize> {
+        matches!(self.inquiry, Inquiry::Storage(reconcile::Question::Sign(..)))
+            .then(|| self.caller.address.host.number())
+    }
+
+    /// Tells its caller that the store has not answered.
+    pub fn turn_away(self, env: &mut Env) {
+        let answer = Answer { caller: self.caller, finding: self.inquiry.unanswered() };
+        if self.is_awaited {
+            env.agenda.after(Duration::from_millis(100), Event::Answer(Box::new(answer)));
+        }
+    }
+
     /// None of the store's processes or connections outlives a restore, and nor does what they hold. Only a caller that
     /// is still running can connect to the restored store.
     fn is_ended_by_restore(&self, env: &Env) -> bool {
@@ -133,6 +147,11 @@ pub struct Metadata {
 
 pub fn catalogue_of(store: &MemoryStore) -> Catalogue {
     at_once(metadata_core::copy::read_whole(store))
+}
+
+/// Whether nobody may read or change the catalogue, because it may be an old one.
+pub fn is_under_curfew(store: &MemoryStore) -> bool {
+    if_known(roll_call::read(store)).is_none_or(|roll| !roll.call.is_over)
 }
 
 pub fn is_in_touch(env: &Env, host: Host) -> bool {
@@ -219,7 +238,7 @@ impl Metadata {
         let revision = self.store.revision();
         let store = self.copies.get(&caller.incarnation).unwrap_or(&self.store);
         let mut request = question.rest.take().unwrap_or_else(|| question.inquiry.begin(host));
-        let finding = match request.advance(store, host, &mut self.interruptions) {
+        let finding = match request.advance(store, self.mirrors.is_some(), host, &mut self.interruptions) {
             Progress::Ended(finding) => finding,
             Progress::Abandoned => question.inquiry.unanswered(),
             Progress::Paused(delay) => {

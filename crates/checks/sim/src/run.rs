@@ -177,9 +177,7 @@ impl Run {
             scenario.reconcile.record_bytes = self.seed % 2 * 800;
         }
         scenario.seekers = self.seekers;
-        // No simulated node writes its copy of the catalogue back after a restore.
-        scenario.has_schemas =
-            (self.has_schemas || self.bug.is_some_and(Bug::needs_schemas)) && !scenario.restores_metadata();
+        scenario.has_schemas = self.has_schemas || self.bug.is_some_and(Bug::needs_schemas);
         // With dice of its own, so that the other seeds stay as they are.
         let billing = (self.bills || self.bug.is_some_and(Bug::needs_transactions))
             .then(|| Billing::draw(&mut scenario, Dice::new(!self.seed)));

@@ -252,7 +252,7 @@ impl Scenario {
 
     /// Whether the storage nodes keep their copies of the catalogue, which only a run that needs them pays for.
     pub fn copies_catalogue(&self) -> bool {
-        self.loses_metadata()
+        self.loses_metadata() || (self.has_schemas && self.restores_metadata())
     }
 
     pub fn loses_metadata(&self) -> bool {

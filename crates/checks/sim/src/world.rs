@@ -298,6 +298,12 @@ impl World {
     }
 
     fn dispatch(&mut self, event: Event) {
+        let event = match event {
+            Event::Question(it) if it.signer().is_some_and(|node| !self.reinstate_catalogue(node)) => {
+                return it.turn_away(&mut self.env);
+            }
+            event => event,
+        };
         let env = &mut self.env;
         match event {
             Event::Arrive(socket) => match env.network.address(socket).host {

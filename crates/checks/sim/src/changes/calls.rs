@@ -168,7 +168,11 @@ impl World {
             Step::LateCall(path, call) => {
                 self.changes.held_up -= 1;
                 note!(self.env, "metadata runs late: {call:?}");
-                _ = run_now(intents::carry_out(&self.metadata.store, &path, call));
+                let Metadata { store, interruptions, mirrors, .. } = &mut self.metadata;
+                let mut late = interruptions::Request::new(async move |store| {
+                    intents::carry_out(&store, &path, call).await
+                });
+                late.advance(store, mirrors.is_some(), Host::Metadata, interruptions);
                 self.metadata.notify(&mut self.env);
             }
             Step::LateRequest(request) => {
@@ -208,8 +212,8 @@ impl World {
     }
 
     fn advance_call(&mut self, mut calling: Calling) {
-        let Metadata { store, interruptions, .. } = &mut self.metadata;
-        let progress = calling.request.advance(store, calling.author, interruptions);
+        let Metadata { store, interruptions, mirrors, .. } = &mut self.metadata;
+        let progress = calling.request.advance(store, mirrors.is_some(), calling.author, interruptions);
         let reply = match progress {
             Progress::Ended(reply) => run_now(std::future::ready(reply)),
             Progress::Abandoned => Err(unanswered()),

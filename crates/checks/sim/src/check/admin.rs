@@ -164,15 +164,16 @@ impl Checker {
         if let Some((asked_at, Asked::Delete { topic, last_id })) = self.asked.remove(&(CONSOLE, id.0)) {
             self.forget_topic(topic);
             // It may have taken another's deletion for its own, if that was under way when it was asked.
-            let is_rival = |(_, asked): &(_, Asked)| matches!(asked, Asked::Delete { .. });
+            // All that the earliest of those was to delete must be gone.
+            let unanswered = self.asked.values().filter_map(|(asked_at, asked)| match asked {
+                Asked::Delete { last_id, .. } => Some((*asked_at, *last_id)),
+                _ => None,
+            });
             let deletions = &mut self.topics[topic].deletions;
-            if !self.asked.values().any(is_rival)
-                && deletions.iter().all(|earlier| earlier.done_at < asked_at)
-            {
-                deletions.push(Deletion { asked_at, done_at, last_id });
-            } else {
-                deletions.push(Deletion { asked_at: 0, done_at, last_id: (-1, -1) });
-            }
+            let overlapping =
+                deletions.iter().filter(|it| it.done_at >= asked_at).map(|it| (it.asked_at, it.last_id));
+            let (asked_at, last_id) = unanswered.chain(overlapping).fold((asked_at, last_id), Ord::min);
+            deletions.push(Deletion { asked_at, done_at, last_id });
         }
     }
 

@@ -6,13 +6,15 @@ use std::collections::BTreeSet;
 
 use ledger::Incarnation;
 use message::Body;
-use metadata_core::catalogue::{CatalogueStore, schemas};
+use metadata_core::MemoryStore;
+use metadata_core::catalogue::schemas;
 use pulsar_wire::Command;
 use records::TopicName;
 
 use super::answers::Line;
 use super::{Checker, Label, ensure};
 use crate::changes::run_now;
+use crate::metadata::is_under_curfew;
 use crate::mirrors::Mirrors;
 use crate::network::Socket;
 
@@ -84,14 +86,16 @@ impl Checker {
     }
 
     /// Asks the catalogue what a consumer would, of each delivery since the last call.
-    pub fn check_versions(&mut self, store: &impl CatalogueStore, mirrors: &Mirrors) {
+    pub fn check_versions(&mut self, store: &MemoryStore, mirrors: &Mirrors) {
         for Delivery { name, version, shape, typed_by } in std::mem::take(&mut self.versions_named.unjudged) {
             probe::reached("client: a delivery names a schema");
             let topic = TopicName::parse(&name).expect("the name is well formed");
             let version = version.try_into().ok().map(u64::from_be_bytes);
             let found = run_now(schemas::get(store, &topic.path(), version));
             ensure!(
-                version.is_some() && found.as_ref().is_ok_and(|(_, it)| it.definition == shape.schema().data),
+                version.is_some()
+                    && (found.as_ref().is_ok_and(|(_, it)| it.definition == shape.schema().data)
+                        || (self.has_restored() && is_under_curfew(store))),
                 RightAnswer,
                 "{name} delivers a message of {shape:?} under version {version:?}, which is {found:?}"
             );

@@ -10,16 +10,17 @@ use ledger::catalogue_copy::{Addition, Catalogue, Saved};
 use ledger::rebuild::{Finding, Overview, Survey};
 use ledger::{ClusterId, ClusterSettings, DiskId, Incarnation, Revision};
 use metadata_core::rebuild::{self, Failure, Surveyor};
+use metadata_core::reinstate::{self, Held};
 use metadata_core::{MemoryStore, at_once, cluster, copy, if_known, limits, roll_call, without_waiting};
 use storage_engine::identity::Identity;
-use storage_engine::{Settings, Setup, Surveyed};
+use storage_engine::{Settings, Setup, Surveyed, catalogue_file};
 
 use super::Act;
 use crate::check::{ensure, violated};
 use crate::disk::Disk;
 use crate::env::Event;
 use crate::host::Host;
-use crate::metadata::catalogue_of;
+use crate::metadata::{catalogue_of, is_under_curfew};
 use crate::network::Cut;
 use crate::trace::note;
 use crate::world::World;
@@ -67,6 +68,12 @@ impl World {
             return;
         };
         let Some(version) = if_known(roll_call::version(store)) else { return };
+        // The copy may be what a restored store must get back.
+        if self.scenario.restores_metadata()
+            && (is_under_curfew(store) || self.env.checker.predates_restore(seat.incarnation))
+        {
+            return;
+        }
         let copied = (seat.incarnation, catalogue_of(store));
         if self.nemesis.rebuilding.copied.get(&node) == Some(&copied) {
             return;
@@ -84,6 +91,24 @@ impl World {
             Ok(false) => {}
             Err(_) => self.crash(Host::Storage(node), true),
         }
+    }
+
+    /// Gives a restored store the node's copy of the catalogue, if that is newer. Returns whether the node may sign now.
+    pub fn reinstate_catalogue(&mut self, node: usize) -> bool {
+        if !self.scenario.restores_metadata() || !self.scenario.copies_catalogue() {
+            return true;
+        }
+        let Some(roll) = self.metadata.roll() else { return false };
+        let Ok((summary, records)) = catalogue_file::read(&self.storage[node].disk) else { return false };
+        let Some(version) = summary.version else { return true };
+        let (node, random) = (&Host::Storage(node).name(), self.nemesis.dice.any() as u32);
+        let held = Held { node, roll_call: version.roll_call, records: &records, is_contradicted: false };
+        let met = if_known(reinstate::meet(&self.metadata.store, roll.call.id, held, random));
+        if met == Some(true) {
+            probe::reached("restore: a node gives the store its catalogue back");
+        }
+        self.metadata.notify(&mut self.env);
+        met.is_some()
     }
 
     /// Nothing is repaired while the store is lost. And a rebuild cannot know what repair had moved to a disk that has

@@ -179,7 +179,8 @@ impl World {
         self.nemesis.is_restoring = true;
         let unattended = OBLIVIOUS_MAX + self.nemesis.dice.millis(1..=8_000);
         self.run_for(unattended);
-        if self.nemesis.dice.chance(0.3) {
+        // No promise covers the schemas that only skipped nodes knew.
+        if self.nemesis.dice.chance(0.3) && !self.scenario.has_schemas {
             self.skip_impatiently();
         }
         self.heal();
