@@ -20,3 +20,5 @@ The first needs its queue and its packet IDs kept. The second needs them gone, o
 It cannot happen while TLS passes through the proxy, since a device that has left finishes no handshake.
 
 So it is a term of the promises that the last call wins. `the_call_that_reaches_a_broker_last_has_the_session_although_a_proxy_has_held_it_back` asserts it.
+
+On a machine with a load of over 100, `devices/paused-proxy` failed for one truck of twenty in one of seven runs, and in one of six under release 0.1.0. That fits a close that comes too late, but it was not traced.

@@ -83,8 +83,9 @@ def paused_proxy(folder):
         time.sleep(3)
         kept, stored = work("second"), service.read_all()
         proxy.kill()
-        right = sum(stored[name] == ["first", "second"] for name in names)
-        return right == kept == len(names), f"of {len(names)} trucks, {kept} kept their sessions and {right} have each scan stored once"
+        wrong = {name: stored[name] for name in names if stored[name] != ["first", "second"]}
+        right = len(names) - len(wrong)
+        return right == kept == len(names), f"of {len(names)} trucks, {kept} kept their sessions and {right} have each scan stored once; the others have {wrong}"
 
 
 def cut_off_edge(folder):

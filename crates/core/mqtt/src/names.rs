@@ -36,6 +36,16 @@ pub fn session_name(subject: Option<&str>, client_id: &str) -> SmolStr {
     }
 }
 
+/// The name of the guest that publishes a session's wills. It is not the session's own, whose next connection may come first.
+pub fn guest_for_wills(session: &str) -> SmolStr {
+    format_smolstr!("wills:{session}")
+}
+
+/// The reverse of [`guest_for_wills`]. No session's own name begins so.
+pub fn session_of_wills(guest: &str) -> Option<&str> {
+    guest.strip_prefix("wills:")
+}
+
 /// The subject in a session's name. It is empty if there is none.
 pub fn subject_of(session: &str) -> Cow<'_, str> {
     let subject = session.strip_prefix("mqtt:").and_then(|rest| rest.split_once(':')).unwrap_or_default().0;

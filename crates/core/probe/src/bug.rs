@@ -478,6 +478,9 @@ pub enum Bug {
     /// A takeover does not hold the packet IDs of the entries beyond the checkpoint.
     #[strum(props(needs = "devices"))]
     ReplayForgetsHeldIds,
+    /// A device that is let in before its earlier will is stored publishes at once.
+    #[strum(props(needs = "devices"))]
+    PublishBeforeDueWill,
     /// Any message under a packet ID that an earlier connection has left is taken for a resend.
     #[strum(props(needs = "devices"))]
     HeldIdProvesResend,

@@ -29,7 +29,7 @@ pub use self::compaction::{
     ViewDoubt, ViewStart,
 };
 pub use self::devices::{
-    DeviceRecord, GuestRecord, Handing, Presence, RecoveredEntry, SavedFilters, SavedSession,
+    DeviceRecord, DueWill, GuestRecord, Handing, Presence, RecoveredEntry, SavedFilters, SavedSession,
 };
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
 pub use self::feed::{FeedRecord, Pointer};

@@ -57,6 +57,8 @@ pub struct Link {
     joining: Retry,
     /// Whether the token has been found to allow publishing here.
     pub may_publish: bool,
+    /// Whether its messages wait for the will of an earlier connection.
+    awaits_will: bool,
     /// The messages that are not known to be stored, from the one numbered `settled`. Those before `sent` are on their way.
     queue: VecDeque<Publication>,
     pub settled: u64,
@@ -150,6 +152,7 @@ impl Link {
             guest: None,
             joining: Retry::default(),
             may_publish: false,
+            awaits_will: false,
             queue: VecDeque::new(),
             settled: 0,
             sent: 0,
@@ -328,7 +331,10 @@ impl Link {
             self.stage = Stage::Joining;
         }
         match self.stage {
-            Stage::Admitted(..) => {
+            Stage::Admitted(guest, _) => {
+                if self.awaits_will && !self.queue.is_empty() && self.joining.is_due(now) {
+                    self.ask_to_use(guest, me, lane);
+                }
                 let asks = [
                     self.next_publish(now),
                     self.next_release(now),
@@ -342,11 +348,23 @@ impl Link {
             }
             Stage::Absent => self.repeat_change(index, me, lane),
             _ if !self.joining.is_due(now) => {}
-            Stage::Joined(guest) => {
-                let ask = HomeAsk::Use { edge: me.edge, topic: self.topic.clone(), guest };
-                lane.post(to_home(lane, &me.session, ask));
-            }
+            Stage::Joined(guest) => self.ask_to_use(guest, me, lane),
             Stage::Resuming | Stage::Joining => self.join(self.stage == Stage::Joining, index, me, lane),
+        }
+    }
+
+    fn ask_to_use(&self, guest: u64, me: &Identity, lane: &mut Lane) {
+        let ask = HomeAsk::Use { edge: me.edge, topic: self.topic.clone(), guest };
+        lane.post(to_home(lane, &me.session, ask));
+    }
+
+    /// Takes its home's answer to a guest's wish to use a topic, if that is this link's.
+    pub fn on_admitted(&mut self, (guest, slot): (u64, u8), awaits_will: bool) {
+        let is_will_stored = self.awaits_will && !awaits_will && self.stage == Stage::Admitted(guest, slot);
+        if self.stage == Stage::Joined(guest) || is_will_stored {
+            self.enter(Stage::Admitted(guest, slot));
+            self.guest = Some(guest);
+            self.awaits_will = awaits_will;
         }
     }
 
@@ -367,7 +385,7 @@ impl Link {
 
     /// An owner that is only slow is not sent its messages again. It is asked whether it has them.
     fn next_publish(&mut self, now: Time) -> Option<GuestAsk> {
-        if self.queue.is_empty() {
+        if self.queue.is_empty() || self.awaits_will {
             return None;
         }
         self.publishing.begin(now);

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use lane::{Lane, NoStore, Protocol};
 use ledger::{Epoch, Incarnation, Level, ShardId, Time};
+use probe::Bug;
 use records::{HOMES, Sharding, TopicName};
 use smol_str::SmolStr;
 use topics::devices::{Edge, EdgeNews, HomeAsk, Objection, Sender, SessionName, Terms, TopicAsk, TopicNews};
@@ -30,6 +31,8 @@ const ROUND: Duration = Duration::from_millis(500);
 const INVITATION_LASTS: Duration = Duration::from_secs(10);
 /// A connection that is being replaced has this long to report its end. It may have read a goodbye, which cancels its will.
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(2);
+/// For this long a connection waits until its session's wills are stored, so that as a rule they precede all that it does.
+const WILL_PATIENCE: Duration = Duration::from_secs(1);
 /// Stands for the keep-alive of a device that has none, once its edge has died.
 const ASSUMED_KEEP_ALIVE: Duration = Duration::from_secs(60);
 /// The time for which a device has been away is saved when it has grown by an eighth of its limit, and at least by this.
@@ -120,14 +123,10 @@ impl Homes {
                 let invitation = self.invitations.get_mut(&edge).expect("it has a ticket");
                 match standing_of(age_millis, (invitation.invited_at, clock), last_called_at) {
                     Standing::Newest => {
+                        let is_patient = visit.store.now().time - invitation.since < WILL_PATIENCE;
+                        let called_at = last_called_at.max(clock - age_millis);
                         if visit.make_way((is_clean, &terms), is_holder_dead, &mut invitation.dismissed)
-                            && visit.connect(
-                                edge,
-                                last_called_at.max(clock - age_millis),
-                                is_clean,
-                                terms,
-                                warrant,
-                            )
+                            && visit.connect(edge, called_at, (is_clean, is_patient), terms, warrant)
                         {
                             self.invitations.remove(&edge);
                         }
@@ -164,9 +163,15 @@ impl Homes {
                 store.post(to_edge(edge, EdgeNews::Invited(ticket)));
             }
             HomeAsk::Use { edge, topic, guest } => {
-                let news = visit
-                    .admit(edge, topic)
-                    .map_or_else(EdgeNews::Refused, |slot| EdgeNews::Admitted { guest, slot });
+                let must_wait = visit.has_due_will_for(&topic) && !probe::planted(Bug::PublishBeforeDueWill);
+                let news = match visit.admit(edge, topic) {
+                    Ok(slot) if must_wait => {
+                        probe::reached("devices: a connection is let in before an earlier will is stored");
+                        EdgeNews::AdmittedToRead { guest, slot }
+                    }
+                    Ok(slot) => EdgeNews::Admitted { guest, slot },
+                    Err(objection) => EdgeNews::Refused(objection),
+                };
                 store.post_when_durable(to_edge(edge, news));
             }
             HomeAsk::Close { edge, wants_will, expiry_seconds } => {
@@ -226,7 +231,8 @@ fn look_over(
     let mut last_called_at = 0;
     for (name, session) in store.sessions() {
         last_called_at = last_called_at.max(session.called_at);
-        if is_over(session.saved()) && must_remember(session.called_at, clock) {
+        if is_over(session.saved()) && session.due_wills.is_empty() && must_remember(session.called_at, clock)
+        {
             continue;
         }
         match patience_of(session.saved(), running) {
@@ -236,7 +242,7 @@ fn look_over(
             Some(_) => {}
             None => session.missed_since = None,
         }
-        if !session.saved().leaving.is_empty() && due.last() != Some(name) {
+        if !(session.saved().leaving.is_empty() && session.due_wills.is_empty()) && due.last() != Some(name) {
             due.push(name.clone());
         }
     }
@@ -326,7 +332,7 @@ impl Visit<'_, '_> {
 
     fn save(&mut self, saved: SavedSession) {
         let called_at = self.store.session(self.name).map_or(0, |session| session.called_at);
-        let is_gone = is_over(&saved) && !must_remember(called_at, self.clock);
+        let is_gone = is_over(&saved) && !must_remember(called_at, self.clock) && !self.has_due_wills();
         self.store.change(DeviceRecord::Session(self.name.clone(), (!is_gone).then(|| Box::new(saved))));
     }
 
@@ -347,12 +353,15 @@ impl Visit<'_, '_> {
         &mut self,
         edge: Edge,
         called_at: u64,
-        is_clean: bool,
+        (is_clean, is_patient): (bool, bool),
         terms: Terms,
         warrant: Option<SmolStr>,
     ) -> bool {
         let is_ending = self.load().is_some_and(|earlier| ends_session(&earlier.terms, is_clean, &terms));
         self.count_absence(is_ending);
+        if self.awaits_wills(is_patient) {
+            return false;
+        }
         if !is_clean && missing_copies::ask_for_copies(self.name, self.store, self.sharding) {
             return false;
         }
@@ -376,7 +385,9 @@ impl Visit<'_, '_> {
             }
         }
         let is_new = saved.birth == epoch;
-        let will_topic = saved.terms.will.as_ref().map(|will| will.topic.clone());
+        // A connection must hear from each topic in the list, and one that has never been used may have no owner.
+        let will = saved.terms.will.as_ref().filter(|_| self.store.level() < Level::TWO);
+        let will_topic = will.map(|will| will.topic.clone());
         let listed = will_topic.map(|topic| slot_of(&mut saved, topic)).transpose();
         if let Err(objection) = listed.and_then(|_| self.save_if_room(saved)) {
             self.store.post(to_edge(edge, EdgeNews::Refused(objection)));
@@ -450,6 +461,7 @@ impl Visit<'_, '_> {
     fn on_timer(&mut self, running: Option<&[Incarnation]>) {
         let now = self.store.now().time;
         self.ask_to_forget();
+        self.begin_will();
         let Some(session) = self.store.session(self.name) else { return };
         let missed_for = session.missed_since.map(|since| now - since);
         if patience_of(session.saved(), running).is_none_or(|patience| missed_for < Some(patience)) {
@@ -462,9 +474,12 @@ impl Visit<'_, '_> {
                 self.store.post_when_durable(to_edge(edge, EdgeNews::Refused(Objection::Superseded)));
             }
             Presence::Away(_) => self.count_absence(false),
-            Presence::Mourned(_) => self.begin_will(),
+            Presence::Mourned(_) => {}
             Presence::Ended => {
-                if !must_remember(session.called_at, self.clock) && is_over(session.saved()) {
+                if !must_remember(session.called_at, self.clock)
+                    && is_over(session.saved())
+                    && !self.has_due_wills()
+                {
                     self.store.change(DeviceRecord::Session(self.name.clone(), None));
                 }
             }
@@ -483,12 +498,7 @@ impl Visit<'_, '_> {
                 self.save(SavedSession { presence: Presence::Away(away), ..saved });
             }
         } else if saved.terms.will.is_some() {
-            self.save(SavedSession {
-                presence: Presence::Mourned(away),
-                epoch: self.store.next_epoch(),
-                ..saved
-            });
-            self.begin_will();
+            self.mourn(away);
         } else {
             begin_anew(&mut saved, self.store.next_epoch());
             self.save(SavedSession { presence: Presence::Ended, ..saved });
@@ -499,6 +509,10 @@ impl Visit<'_, '_> {
     fn ask_to_forget(&mut self) {
         let Some(SavedSession { birth, leaving, .. }) = self.load() else { return };
         for topic in &leaving {
+            // The topic would forget that it has stored that will.
+            if self.has_due_will_for(topic) {
+                continue;
+            }
             let ask = TopicAsk::Forget { name: self.name.name.clone(), birth };
             let sender = Sender::Home(self.name.clone(), birth);
             self.store.post_when_durable(to_topic(self.sharding.shard_of(topic), topic, sender, ask));

@@ -1,18 +1,24 @@
 //! Publishing a will that is due.
 //!
-//! It is the session's only message under an epoch of its own, so that its topic knows a repeat. The session takes no
-//! connection until it is stored, and the device's next messages follow it.
+//! It is its guest's only message under an epoch of its own, so that its topic knows a repeat. The device's next messages to that
+//! topic follow it. At level 1 the session takes no connection until then. At level 2 its wills wait in a queue and have a guest
+//! of their own, so a device whose will cannot be stored is let in to read, and to publish elsewhere.
 
-use ledger::Time;
+use ledger::{Level, Time};
 use probe::Bug;
+use records::TopicName;
 use security::{Rights, TokenError};
+use smol_str::SmolStr;
 use topics::devices::{Edge, EdgeNews, GuestAsk, Objection, Sender, Terms, TopicAsk, TopicNews};
-use topics::stored::{Presence, SavedSession};
+use topics::stored::{DeviceRecord, DueWill, Presence, SavedSession};
 
-use super::{FAREWELL_PATIENCE, Visit, ends_session, limit_of};
+use super::{FAREWELL_PATIENCE, Visit, ends_session, limit_of, slot_of};
 use crate::entries::body_of;
 use crate::letters::{to_edge, to_topic};
-use crate::names::subject_of;
+use crate::names::{guest_for_wills, subject_of};
+
+/// A session with so many wills that are due takes no connection until one is stored.
+const DUE_WILLS_MAX: usize = 256;
 
 impl Visit<'_, '_> {
     /// Ends the session's present connection, if the next would otherwise cancel a will that is due at that end. Returns
@@ -41,38 +47,79 @@ impl Visit<'_, '_> {
         is_silent
     }
 
-    pub(super) fn begin_will(&mut self) {
-        let Some(saved @ SavedSession { birth, epoch, .. }) = &self.load() else { return };
-        match self.check_warrant(saved) {
-            Ok(()) => {}
-            Err(error) if error.may_pass() || self.keys.is_some_and(|keys| keys().awaits_grants) => return,
-            Err(error) => {
-                return self.carry_out_will(*epoch, TopicNews::Refused(Objection::Unfit(error.to_string())));
+    /// The session's will has become due, after its device has been away for so many seconds.
+    pub(super) fn mourn(&mut self, away: u32) {
+        let (epoch, level) = (self.store.next_epoch(), self.store.level());
+        let Some(session) = self.store.session(self.name) else { return };
+        let saved = SavedSession { presence: Presence::Mourned(away), epoch, ..session.saved().clone() };
+        match due_will_of(&saved, session.warrant.clone()).filter(|_| level >= Level::TWO) {
+            Some(due) => {
+                self.store.change(DeviceRecord::DueWill(self.name.clone(), Some(Box::new(due))));
+                self.end_mourning(saved, away);
             }
+            None => self.save(saved),
         }
-        let name = self.name.name.clone();
-        self.ask_for_will(saved, TopicAsk::Join { name, birth: *birth, epoch: *epoch, may_create: true });
+        self.begin_will();
     }
 
-    fn check_warrant(&mut self, saved: &SavedSession) -> Result<(), TokenError> {
-        let warrant = self.store.session(self.name).and_then(|session| session.warrant.as_ref());
-        let Some((keys, will)) = self.keys.zip(saved.terms.will.as_ref()) else { return Ok(()) };
-        let Some(warrant) = warrant else {
+    fn end_mourning(&mut self, mut saved: SavedSession, away: u32) {
+        saved.terms.will = None;
+        self.save(SavedSession { presence: Presence::Away(away), ..saved });
+        self.count_absence(false);
+    }
+
+    /// Whether a connection must wait for the wills that are due. One that `is_patient` waits for any.
+    pub(super) fn awaits_wills(&mut self, is_patient: bool) -> bool {
+        let due = self.store.session(self.name).map_or(0, |session| session.due_wills.len());
+        due >= if is_patient { 1 } else { DUE_WILLS_MAX }
+    }
+
+    pub(super) fn has_due_wills(&mut self) -> bool {
+        self.awaits_wills(true)
+    }
+
+    pub(super) fn has_due_will_for(&mut self, topic: &TopicName) -> bool {
+        let session = self.store.session(self.name);
+        session.is_some_and(|session| session.due_wills.iter().any(|due| due.will.topic == *topic))
+    }
+
+    /// The will that is next, and the name of its guest.
+    fn next_will(&mut self) -> Option<(DueWill, SmolStr)> {
+        let session = self.store.session(self.name)?;
+        match session.due_wills.front() {
+            Some(due) => Some((due.clone(), guest_for_wills(&self.name.name))),
+            None => Some((due_will_of(session.saved(), session.warrant.clone())?, self.name.name.clone())),
+        }
+    }
+
+    pub(super) fn begin_will(&mut self) {
+        let Some((due @ DueWill { birth, epoch, .. }, name)) = &self.next_will() else { return };
+        match self.check_warrant(due) {
+            Ok(()) => {
+                let ask =
+                    TopicAsk::Join { name: name.clone(), birth: *birth, epoch: *epoch, may_create: true };
+                self.ask_for_will(due, ask);
+            }
+            Err(error) if error.may_pass() || self.keys.is_some_and(|keys| keys().awaits_grants) => {}
+            Err(error) => {
+                self.carry_out_will(*epoch, TopicNews::Refused(Objection::Unfit(error.to_string())))
+            }
+        }
+    }
+
+    fn check_warrant(&self, due: &DueWill) -> Result<(), TokenError> {
+        let Some(keys) = self.keys else { return Ok(()) };
+        let Some(warrant) = &due.warrant else {
             // An earlier build has saved it, or the cluster had no credentials. Only a grant can show its right.
-            return keys().check_producer(&subject_of(&self.name.name), Rights::default(), &will.topic);
+            return keys().check_producer(&subject_of(&self.name.name), Rights::default(), &due.will.topic);
         };
         let expires = keys().honour(warrant)?;
         // A connection ends with its token, and a will without a delay is part of that end.
-        if limit_of(&saved.terms) > 0 && expires <= self.store.now().wall {
-            Err(TokenError::Expired)
-        } else {
-            Ok(())
-        }
+        if due.was_delayed && expires <= self.store.now().wall { Err(TokenError::Expired) } else { Ok(()) }
     }
 
-    fn ask_for_will(&mut self, saved: &SavedSession, ask: TopicAsk) {
-        let Some(will) = &saved.terms.will else { return };
-        let sender = Sender::Home(self.name.clone(), saved.epoch);
+    fn ask_for_will(&mut self, DueWill { epoch, will, .. }: &DueWill, ask: TopicAsk) {
+        let sender = Sender::Home(self.name.clone(), *epoch);
         let letter = to_topic(self.sharding.shard_of(&will.topic), &will.topic, sender, ask);
         if probe::planted(Bug::WillBeforeDecision) {
             self.store.post(letter);
@@ -81,25 +128,55 @@ impl Visit<'_, '_> {
         }
     }
 
+    /// A will's guest is about to store it, and must be forgotten when the will's session has ended.
+    fn list_topic_of(&mut self, DueWill { birth, will, .. }: &DueWill) {
+        let Some(mut saved) = self.load() else { return };
+        let before = saved.topics.len() + saved.leaving.len();
+        let is_listed = saved.birth == *birth && slot_of(&mut saved, will.topic.clone()).is_ok();
+        if !is_listed && !saved.leaving.contains(&will.topic) {
+            saved.leaving.push(will.topic.clone());
+        }
+        if saved.topics.len() + saved.leaving.len() > before {
+            self.save(saved);
+        }
+    }
+
     pub(super) fn carry_out_will(&mut self, epoch: u64, news: TopicNews) {
-        let Some(mut saved) = self.load().filter(|saved| saved.epoch == epoch) else { return };
-        let (Presence::Mourned(away), Some(will)) = (saved.presence, &saved.terms.will) else { return };
+        let Some((due, guest)) = self.next_will().filter(|(due, _)| due.epoch == epoch) else { return };
         match news {
             TopicNews::Joined { guest, .. } => {
-                let mut publication = will.publication.clone();
+                self.list_topic_of(&due);
+                let mut publication = due.will.publication.clone();
                 publication.entry =
                     body_of(publication.entry).with_publish_time(self.store.now().wall.0).bytes;
                 let ask = GuestAsk::Publish { settled: 0, first: 0, publications: vec![publication] };
-                return self.ask_for_will(&saved, TopicAsk::As { guest, epoch, ask });
+                return self.ask_for_will(&due, TopicAsk::As { guest, epoch, ask });
             }
             TopicNews::Stored(1..) => probe::reached("devices: a will is published"),
             TopicNews::Refused(objection) => {
-                tracing::warn!(session = %self.name.name, topic = %will.topic, ?objection, "a will was refused");
+                tracing::warn!(session = %self.name.name, topic = %due.will.topic, ?objection, "a will was refused");
             }
             _ => return,
         }
-        saved.terms.will = None;
-        self.save(SavedSession { presence: Presence::Away(away), ..saved });
-        self.count_absence(false);
+        if guest != self.name.name {
+            self.store.change(DeviceRecord::DueWill(self.name.clone(), None));
+            self.begin_will();
+            self.ask_to_forget();
+        } else if let Some(saved @ SavedSession { presence: Presence::Mourned(away), .. }) = self.load() {
+            self.end_mourning(saved, away);
+        }
     }
+}
+
+/// The will of a session that is mourned.
+fn due_will_of(saved: &SavedSession, warrant: Option<SmolStr>) -> Option<DueWill> {
+    let will =
+        saved.terms.will.as_deref().filter(|_| matches!(saved.presence, Presence::Mourned(_)))?.clone();
+    Some(DueWill {
+        birth: saved.birth,
+        epoch: saved.epoch,
+        will,
+        warrant,
+        was_delayed: limit_of(&saved.terms) > 0,
+    })
 }

@@ -27,6 +27,7 @@ use self::outlet::Listening;
 use self::outlets::Outlets;
 use self::scouts::Scouts;
 use crate::letters::Asker;
+use crate::names::{guest_for_wills, session_of_wills};
 
 /// What a lane keeps for the guests of its topics, beside what those save.
 #[derive(Default)]
@@ -147,11 +148,15 @@ impl Owner {
         out: &mut impl Protocol,
     ) {
         let Host(_, topic) = host;
-        if let TopicAsk::Join { name, birth, .. } | TopicAsk::Forget { name, birth } = &ask
-            && let Some(past) = host.find_past(name, *birth, lane)
-        {
-            self.outlets.end(past, lane, out);
-            host.forget(past, lane, out);
+        if let TopicAsk::Join { name, birth, .. } | TopicAsk::Forget { name, birth } = &ask {
+            // Only the home knows when the past's wills are all stored.
+            let for_wills = matches!(ask, TopicAsk::Forget { .. }).then(|| guest_for_wills(name));
+            for name in [name].into_iter().chain(&for_wills) {
+                if let Some(past) = host.find_past(name, *birth, lane) {
+                    self.outlets.end(past, lane, out);
+                    host.forget(past, lane, out);
+                }
+            }
         }
         let letter = match ask {
             TopicAsk::As { guest, epoch, ask } => {
@@ -165,6 +170,10 @@ impl Owner {
                     && let Some(subscription) = host.doomed_subscription(&name, epoch, lane)
                 {
                     return self.scouts.send((topic, &subscription), &mut self.client, lane, out);
+                }
+                // Nothing that the will's own connection has sent may follow it.
+                if let Some(session) = session_of_wills(&name) {
+                    _ = host.join(session.into(), (birth, epoch), (false, true), lane);
                 }
                 match host.join(name, (birth, epoch), (may_create, asker.is_home()), lane) {
                     // The guest holds all its IDs only once the entries of its earlier connections are confirmed.

@@ -40,16 +40,17 @@ fn a_takeover_publishes_the_will_first_unless_it_resumes_the_session_within_the_
         (3600, 60, true, true),
         (3600, 60, false, false),
     ] {
-        let mut rig = Rig::new(Tuning::default());
-        let (watcher, first) = (watcher_of(&mut rig), rig.open_device());
-        exchange(&mut rig, first, call(false, expiry_seconds, delay_seconds));
-        let statuses = statuses_after(&mut rig, watcher, call(is_clean, expiry_seconds, delay_seconds));
-        assert_eq!(
-            statuses,
-            ["offline", "online"][usize::from(!is_published)..],
-            "{expiry_seconds} {delay_seconds}"
-        );
-        assert_eq!(farewell(&exchange(&mut rig, first, Vec::new())), Some(Code::SessionTakenOver));
+        for mut rig in [Rig::new(Tuning::default()), Rig::at_first_level(Tuning::default())] {
+            let (watcher, first) = (watcher_of(&mut rig), rig.open_device());
+            exchange(&mut rig, first, call(false, expiry_seconds, delay_seconds));
+            let statuses = statuses_after(&mut rig, watcher, call(is_clean, expiry_seconds, delay_seconds));
+            assert_eq!(
+                statuses,
+                ["offline", "online"][usize::from(!is_published)..],
+                "{expiry_seconds} {delay_seconds}"
+            );
+            assert_eq!(farewell(&exchange(&mut rig, first, Vec::new())), Some(Code::SessionTakenOver));
+        }
     }
 }
 
@@ -102,4 +103,58 @@ fn a_connection_that_may_have_had_its_session_does_not_apply_again_with_its_will
     rig.flush();
     assert_eq!(exchange(&mut rig, truck, Vec::new()), []);
     assert!(!rig.port.open.contains(&truck));
+}
+
+/// The wills' topic cannot be made for now. The truck loses its link three times, and once starts clean.
+#[test]
+fn a_device_whose_wills_cannot_be_stored_is_let_in_and_only_its_messages_to_their_topic_wait() {
+    let mut rig = Rig::new(Tuning::default());
+    rig.meta
+        .set_policies(records::DEFAULT_NAMESPACE, records::Policies { mqtt_levels: 1, ..Default::default() });
+    rig.tick(None);
+    let service = connected(&mut rig, "service", 0);
+    exchange(&mut rig, service, encode(message(1, "scans", 1)));
+    rig.port.is_catalogue_slow = true;
+    let mut truck = rig.open_device();
+    exchange(&mut rig, truck, call(false, 3600, 0));
+    for is_clean in [false, true, false] {
+        rig.input(Input::ClientClosed(truck));
+        truck = rig.open_device();
+        let mut answers = exchange(&mut rig, truck, call(is_clean, 3600, 0));
+        answers.extend(exchange(&mut rig, truck, encode(message(2, "scans", 1))));
+        answers.extend(exchange(&mut rig, truck, Vec::new()));
+        assert!(matches!(answers[..], [Packet::Connack(_), Packet::Puback(_)]), "{answers:?}");
+    }
+    assert_eq!(exchange(&mut rig, truck, online()), []);
+
+    rig.port.is_catalogue_slow = false;
+    let topic = "persistent://public/default/status".parse().unwrap();
+    let is_acknowledged = (0..40).any(|_| {
+        rig.tick(None);
+        rig.port.packets.iter().any(|(to, _)| *to == truck)
+    });
+    assert!(is_acknowledged);
+    // The three wills have come before that, and none comes twice.
+    for _ in 0..2 {
+        let lane = &mut rig.server.lane;
+        assert_eq!(lane.device_store(lane.shard_of(&topic), &topic).unwrap().end(), 4);
+        (0..40).for_each(|_| rig.tick(None));
+    }
+}
+
+#[test]
+fn a_session_that_has_left_a_will_is_charged_for_nothing_once_it_has_ended() {
+    let mut rig = Rig::new(Tuning::default());
+    let mut visit = || {
+        let truck = rig.open_device();
+        exchange(&mut rig, truck, call(true, 0, 0));
+        rig.input(Input::ClientClosed(truck));
+        (0..600).for_each(|_| rig.tick(None));
+        let lane = &mut rig.server.lane;
+        let store = lane.device_store(lane.shard_of(&deletions::topic()), &deletions::topic()).unwrap();
+        assert_eq!((store.number_of("mqtt:truck"), store.number_of("wills:mqtt:truck")), (None, None));
+        (store.end(), lane.stats().budgets.fixed_bytes)
+    };
+    let (first, second) = (visit(), visit());
+    assert_eq!((first.0, second), (1, (2, first.1)));
 }

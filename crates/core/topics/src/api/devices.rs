@@ -208,6 +208,8 @@ pub enum EdgeNews {
         topics: Vec<(TopicName, Option<Vec<Filter>>)>,
         history: History,
     },
+    /// The same as `Admitted`, but it must publish nothing there until it is admitted in full. An earlier will is to come first.
+    AdmittedToRead { guest: u64, slot: u8 },
 }
 
 /// Why a connection cannot go on. A text is for a person.

@@ -203,6 +203,7 @@ impl<'a> DeviceStore<'a> {
     pub fn change(&mut self, record: DeviceRecord) {
         let session = if let DeviceRecord::Session(name, _)
         | DeviceRecord::Warrant(name, _)
+        | DeviceRecord::DueWill(name, _)
         | DeviceRecord::Filters(name, ..) = &record
         {
             Some(name.clone())
@@ -258,6 +259,7 @@ impl<'a> DeviceStore<'a> {
 fn charge(name: &SessionName, session: &mut Session, budgets: &mut Budgets) {
     let bytes = Session::cost_of(name, session.saved())
         + session.filter_bytes()
+        + session.due_will_bytes()
         + session.warrant.as_ref().map_or(0, |warrant| warrant.len());
     session.charge = Some(budgets.fixed.account(name.namespace.as_str()).charge(bytes));
 }

@@ -7,7 +7,7 @@ mod guest;
 mod open_keys;
 mod retained;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use budget::Charge;
@@ -19,7 +19,7 @@ pub use self::guest::{Guest, Held};
 pub use self::retained::Retained;
 use crate::api::devices::{Filter, History, SessionName};
 use crate::log::Confirmation;
-use crate::stored::{DeviceRecord, GuestRecord, SavedFilters, SavedSession};
+use crate::stored::{DeviceRecord, DueWill, GuestRecord, SavedFilters, SavedSession};
 
 const SESSION_BYTES: usize = 384;
 const LISTED_TOPIC_BYTES: usize = 48;
@@ -61,6 +61,8 @@ pub struct Session {
     pub filters: BTreeMap<TopicName, SavedFilters>,
     /// See [`DeviceRecord::Began`]. Level 1 notes none.
     pub began: Option<History>,
+    /// The oldest is first.
+    pub due_wills: VecDeque<DueWill>,
     pub(crate) charge: Option<Charge>,
 }
 
@@ -77,6 +79,13 @@ impl Session {
             .flat_map(|copy| &copy.filters)
             .map(|filter| FILTER_BYTES + filter.text.len())
             .sum()
+    }
+
+    /// The same for its wills that are due.
+    pub(crate) fn due_will_bytes(&self) -> usize {
+        let bytes_of =
+            |due: &DueWill| due.will.publication.entry.len() + due.warrant.as_ref().map_or(0, SmolStr::len);
+        self.due_wills.iter().map(|due| size_of::<DueWill>() + bytes_of(due)).sum()
     }
 
     /// What its namespace pays for one.
@@ -151,10 +160,12 @@ impl Devices {
                     warrant: None,
                     filters: BTreeMap::new(),
                     began: None,
+                    due_wills: VecDeque::new(),
                     charge: None,
                 };
                 if let Some(earlier) = self.sessions.remove(&name) {
                     session.called_at = earlier.called_at;
+                    session.due_wills = earlier.due_wills;
                     session.warrant = earlier.warrant.filter(|_| session.saved.terms.will.is_some());
                     if earlier.saved.birth == session.saved.birth {
                         session.filters = earlier.filters;
@@ -169,6 +180,8 @@ impl Devices {
             DeviceRecord::Warrant(name, warrant) => self.sessions.get_mut(&name)?.warrant = warrant,
             DeviceRecord::Session(name, None) => _ = self.sessions.remove(&name)?,
             DeviceRecord::Began(name, history) => self.sessions.get_mut(&name)?.began = Some(history),
+            DeviceRecord::DueWill(name, Some(due)) => self.sessions.get_mut(&name)?.due_wills.push_back(*due),
+            DeviceRecord::DueWill(name, None) => _ = self.sessions.get_mut(&name)?.due_wills.pop_front()?,
             DeviceRecord::LastEpoch(epoch) => self.last_epoch = epoch,
             DeviceRecord::Clock(millis) => self.clock = millis,
             DeviceRecord::Called(name, millis) => self.sessions.get_mut(&name)?.called_at = millis,
@@ -217,9 +230,14 @@ impl Devices {
             let filters = session.filters.iter().map(|(topic, copy)| {
                 DeviceRecord::Filters(name.clone(), topic.clone(), Box::new(copy.clone()))
             });
+            let due_wills = session
+                .due_wills
+                .iter()
+                .map(|due| DeviceRecord::DueWill(name.clone(), Some(Box::new(due.clone()))));
             [saved, DeviceRecord::Called(name.clone(), session.called_at)]
                 .into_iter()
                 .chain(session.began.map(|history| DeviceRecord::Began(name.clone(), history)))
+                .chain(due_wills)
                 .chain(warrant)
                 .chain(filters)
         });

@@ -7,7 +7,7 @@ use records::TopicName;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::api::devices::{Edge, Filter, History, Place, Proof, SessionName, Terms};
+use crate::api::devices::{Edge, Filter, History, Place, Proof, SessionName, Terms, Will};
 
 /// What a home knows of its sessions, or a topic of its guests. A bare `u64` is a guest's number.
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,6 +45,23 @@ pub enum DeviceRecord {
     ShareBegan(SmolStr, Option<u64>),
     /// The history under which this session began.
     Began(SessionName, History),
+    /// One more of this session's wills is due. `None` says that the oldest is due no longer.
+    DueWill(SessionName, Option<Box<DueWill>>),
+}
+
+/// A will that is to be published. It outlasts later connections, and the session's end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DueWill {
+    /// That of the session which has left it.
+    pub birth: u64,
+    /// It is its own, so that its topic knows a repeat.
+    pub epoch: u64,
+    /// The message, and where it goes.
+    pub will: Will,
+    /// See [`DeviceRecord::Warrant`].
+    pub warrant: Option<SmolStr>,
+    /// Whether it has had a delay, and so is no part of its connection's end.
+    pub was_delayed: bool,
 }
 
 /// See [`DeviceRecord::Filters`].
@@ -143,7 +160,7 @@ pub enum Presence {
     Connected(Edge),
     /// It has none.
     Away(u32),
-    /// It has none, and its will is to be published before it gets another.
+    /// It has none, and its will is to be published before it gets another. Level 2 has a [`DueWill`] instead.
     Mourned(u32),
     /// The session is over, and goes once its topics have forgotten it.
     Ended,

@@ -62,12 +62,10 @@ impl Connection {
                 return self.on_news(EdgeNews::Connected { birth, epoch, topics }, cx);
             }
             (EdgeNews::Admitted { guest, slot }, _) => {
-                if let Some(link) =
-                    self.links.all.iter_mut().find(|link| link.stage() == Stage::Joined(guest))
-                {
-                    link.enter(Stage::Admitted(guest, slot));
-                    link.guest = Some(guest);
-                }
+                self.links.all.iter_mut().for_each(|link| link.on_admitted((guest, slot), false))
+            }
+            (EdgeNews::AdmittedToRead { guest, slot }, _) => {
+                self.links.all.iter_mut().for_each(|link| link.on_admitted((guest, slot), true))
             }
             (EdgeNews::FromTopic(index, news), _) if usize::from(index) < self.links.all.len() => {
                 self.on_topic_news(index, news, cx)?
