@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use budget::Charge;
-use ledger::WallTime;
+use ledger::{Level, WallTime};
 use mqtt_proto::v5::{self, DisconnectReasonCode as Code, Packet, Publish};
 use mqtt_proto::{Pid, QosPid, TopicName};
 use probe::Bug;
@@ -116,7 +116,7 @@ impl Publishing {
         }
         let id = publish.qos_pid;
         let held = if let QosPid::Level2(pid) = id {
-            self.find_held(pid, &publish, links.socket.version)?
+            self.find_held(pid, &publish, (links.socket.version, cx.lane.level()))?
         } else {
             None
         };
@@ -155,17 +155,28 @@ impl Publishing {
     }
 
     /// When the message is stored of which this is a resend, if it is one.
-    fn find_held(&self, pid: Pid, publish: &Publish, version: Version) -> Result<Option<Progress>, Refusal> {
+    fn find_held(
+        &self,
+        pid: Pid,
+        publish: &Publish,
+        (version, level): (Version, Level),
+    ) -> Result<Option<Progress>, Refusal> {
         let shows = |proof: Proof| {
             let digest = body_of(entry_of(publish, "", WallTime(0))).content_digest();
             (digest == proof.digest && (publish.dup || !proof.needs_mark))
                 || probe::planted(Bug::HeldIdProvesResend)
         };
+        let is_resend = |held: &Held| match held.proof {
+            Some(proof) => shows(proof),
+            // Level 1 has left this ID without a digest, so only the device's mark can show anything.
+            None if held.stored == 0 && level >= Level::TWO => publish.dup,
+            None => true,
+        };
         let mut all = self.held.range(under(pid.value()));
         if all.clone().any(|(_, held)| held.is_released) {
             return Err(Refusal::breach("a packet ID was used before its PUBCOMP"));
         }
-        if let Some((&(_, index), held)) = all.find(|(_, held)| held.proof.is_none_or(shows)) {
+        if let Some((&(_, index), held)) = all.find(|(_, held)| is_resend(held)) {
             probe::reached("devices: a resend at level 2 is not stored");
             return Ok(Some(Progress(index, held.stored)));
         }

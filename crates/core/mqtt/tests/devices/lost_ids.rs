@@ -364,3 +364,22 @@ fn the_doubt_after_an_accepted_loss_outlives_an_owner_that_has_committed_it() {
 fn the_doubt_after_an_accepted_loss_outlives_an_owner_that_has_committed_nothing() {
     scan_after_an_accepted_loss(Rig::new(Tuning::default()), true);
 }
+
+/// The disks may have been put back, and the truck sends a new scan under that ID.
+#[test]
+fn an_id_that_the_first_level_has_held_hides_no_new_message() {
+    for (has_returned, dup) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::at_first_level(Tuning::default());
+        watch_scans(&mut rig);
+        let truck = connected(&mut rig, "truck", 3600);
+        exchange(&mut rig, truck, scan("scans", 1, false));
+        finalize(&mut rig);
+        if has_returned {
+            resumed(&mut rig, "truck");
+        }
+        lose_power(&mut rig);
+        let (truck, _) = resumed(&mut rig, "truck");
+        exchange(&mut rig, truck, scan("scans", 2, dup));
+        assert_eq!(stored_scans(&mut rig), [1, 2], "{has_returned} {dup}");
+    }
+}
