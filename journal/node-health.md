@@ -24,7 +24,7 @@ For 10 s after each further sighting, no node that speaks is blamed or left out.
 ## The rivals
 
 All figures are from the simulator, in virtual time. *Late rack* is the longest wait of a publish while one rack of three is late, after all disks have paused for 0.4 s, over 12 seeds.
-*Overload* has all disks at half of the load for 30 s, with 16 shards, over 28 seeds, or 12 where marked.
+*Overload* has all disks at half of the load for 30 s, with 16 shards, over 28 seeds, or 12 where marked. The rules were tuned on those seeds, and "Wrong guesses" has the result on 56.
 
 | Design | Silent rack | Hung disks | Disks at a tenth | Overload: seeds that fail | New generations, median and most | Seeds in which a seat misses entries |
 |---|--:|--:|--:|--:|--:|--:|
@@ -53,7 +53,7 @@ A rack that is 70 ms away had 6 to 24 links called sick, and one publish waited 
 ## Wrong guesses
 
 - **That a mean would do without a regime.** We hoped that overload would raise the norm by itself. But the waits of overloaded nodes were 2 ms and 3 s at the same moment, since a node stops reading while it empties its buffer. No factor covers that.
-- **That a slow sync proves a fault even in a shortage.** A saturated disk's commits grow, and took 1.4 s beside peers' 40 ms. Only prompt peers now make a slow sync count.
+- **That a slow sync proves a fault even in a shortage.** A saturated disk's commits grow, and took 1.4 s beside peers' 40 ms. It now counts only if most nodes have been prompt for 10 s. Asking only whether they are prompt now was not enough, as fresh seeds showed: of 56, 8 failed, 5 lost copies and the worst stored 0.76. With the memory 4 fail, 2 lose copies and the worst stores 0.99.
 - **That 5 s without an answer means that a node has stopped.** Overloaded nodes read nothing for 8 s, and 3 of 28 seeds lost copies. One that speaks keeps its 10 s.
 - **Comparing the seats' rates** was thought through and not built. A node that serves two lanes gives each half, and under pacing all rates are equal anyway.
 
@@ -67,7 +67,7 @@ Pinging every node three times a second would be simpler, but grows with the squ
 
 - A late seat misses entries from 1.25 s on. `missed_copies_total` counts them, and `shards_with_holes` shows the open generations that lack a copy. The shard rolls 10 s after the seat has caught up, and repair then fills the holes.
 - If only one node is too slow for its load and no other can take its seats, that counts as a fault. Its entries have two copies until it catches up.
-- An overload begins with up to 1.5 rolls for each shard, where it had up to 0.5.
+- An overload can begin with up to 2.3 rolls for each shard, where it had up to 0.5. In 2 of 56 seeds a seat misses about ten entries in it. Those were not traced; one seed that was had a node that answered nothing for over 10 s.
 - A rack whose disks are all too slow is tried node by node, each for about half a second. No publish waits for that.
 - A rack's distance is the least round trip on the open connections. If a route becomes longer for good, the rack counts as slow until its links are opened again.
 

@@ -95,11 +95,15 @@ impl Nodes {
         }
         let peers = self.linked().filter_map(|(_, node)| Peer::of(&node.vitals, node.is_in_use(), now));
         let Some(norm) = vitals::norm(peers) else { return };
+        if norm.is_loaded() {
+            self.shortage.note_slow_peers(now);
+        }
+        let has_prompt_peers = !self.shortage.had_slow_peers(now);
         let tolerance = norm.tolerance() + if norm.is_loaded() { LOADED_MARGIN } else { Duration::ZERO };
         for (name, node) in self.by_name.iter_mut().filter(|(_, node)| node.is_linked()) {
             let (was_sick, wait) = (node.is_sick(now), node.wait(now));
             // Two slow disks of one write set make a shortage too, but prompt peers can end it.
-            let has_slow_disk = !norm.is_loaded() && node.sync_time() > tolerance;
+            let has_slow_disk = has_prompt_peers && node.sync_time() > tolerance;
             let has_fault = node.is_silent() || node.has_stopped(now) || has_slow_disk;
             node.vitals.is_excused = is_shortage && !has_fault;
             node.vitals.gauge.judge(wait > tolerance && !node.vitals.is_excused, elapsed, now);

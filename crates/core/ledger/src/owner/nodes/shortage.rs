@@ -21,6 +21,7 @@ const LASTS: Duration = crate::LEASE;
 pub(in crate::owner) struct Shortage {
     debt: Duration,
     seen_at: Option<Time>,
+    slow_peers_at: Option<Time>,
 }
 
 impl Shortage {
@@ -34,6 +35,16 @@ impl Shortage {
         if self.debt == BEGINS_AFTER || self.is_on(now) {
             self.seen_at = Some(now);
         }
+    }
+
+    /// Most nodes are slow just now.
+    pub(super) fn note_slow_peers(&mut self, now: Time) {
+        self.slow_peers_at = Some(now);
+    }
+
+    /// Whether the nodes that look prompt may only have drained, and could relieve nobody.
+    pub(super) fn had_slow_peers(&self, now: Time) -> bool {
+        self.slow_peers_at.is_some_and(|at| now - at < LASTS)
     }
 
     /// Whether a node's queue is no reason to avoid it, or to leave it out of frames.
