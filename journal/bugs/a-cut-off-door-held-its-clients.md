@@ -11,4 +11,4 @@ With only that, Java still stalled for 16 s: its lookups stayed on a connection 
 
 ## What is left
 
-Go's client takes the next address of its URL for the lookup, again for [our redirect](go-forgot-its-new-attach.md), and again for the attach. With three doors of which one is down, an attempt that runs alone always meets that one. Release 0.1.0 stalled for over 40 s in both of two runs after a broker was killed.
+Go's client takes the next address of its URL for each step of an attempt. With our redirect that made three steps, and so [it never got past one dead door of three](go-never-got-past-a-dead-door.md). That is mended, but each attempt can still meet the door that is down, and the client then doubles its pause. The slowest of 48 streams took 2.2 and 7.1 s after a kill, and 5.5 and 25.4 s after a cut, on a busy machine.
