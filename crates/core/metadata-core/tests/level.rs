@@ -172,3 +172,17 @@ fn no_copy_lowers_the_level() {
     assert_eq!(at_once(store.list(key::TENANTS.into())).len(), 3, "that copy counts as the newer");
     assert_eq!(at_once(in_force::level(&store)), Level::TWO);
 }
+
+#[test]
+fn the_level_that_a_restored_store_gets_back_does_not_make_its_catalogue_the_newer() {
+    let store = at_first_level();
+    register(&store, "node");
+    let backup = store.clone();
+    write(&store, [Op::put(key::tenant("confirmed"), &records::Tenant::default())]);
+    at_once(level::raise(&store));
+    while backup.revision() < store.revision() {
+        write(&backup, [Op::put(key::BARRIER.into(), &())]);
+    }
+    meet(&backup, &at_once(copy::read_whole(&store)));
+    assert_eq!(at_once(backup.list(key::TENANTS.into())).len(), 1);
+}

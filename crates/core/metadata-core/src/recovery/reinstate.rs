@@ -36,8 +36,11 @@ pub fn last_change(records: &Catalogue) -> Option<(&String, &Write)> {
     written.max_by_key(|(_, write)| write.revision)
 }
 
+/// How recent a catalogue is. The level does not count, since a restored store gets that back before any comparison.
 pub(crate) fn changed_at(records: &Catalogue) -> Revision {
-    last_change(records).map_or(Revision::ABSENT, |(_, write)| write.revision)
+    let counts = |key: &str| copy::is_kept(key) && !level::is_its_key(key);
+    let written = records.iter().filter(|(key, write)| counts(key) && write.value.is_some());
+    written.map(|(_, write)| write.revision).max().unwrap_or(Revision::ABSENT)
 }
 
 /// Sees to it that the store's catalogue is no older than this copy, if the roll call `call` is still under way. The
