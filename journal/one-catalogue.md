@@ -33,5 +33,5 @@ The key `catalogue-origin` says which catalogue etcd holds, and which node is re
 - If the writer dies for good, and etcd had been newer than every other copy, the roll call waits, and only a rebuild ends that.
 - A broker that was cut off from etcd since before the backup, and returns during the roll call, may tell the backup's number of partitions until the copy is back. This is from reading.
 
-`crates/core/metadata-core/tests/one_catalogue.rs` runs these rules a transaction at a time, through restores and nodes' deaths. The main simulator cannot, since each of its requests to etcd is atomic.
+`crates/core/metadata-core/tests/one_catalogue.rs` runs these rules a transaction at a time, through restores and nodes' deaths. The main simulator [interrupts requests too](interrupted-requests.md), but makes each reinstatement in one step.
 It found one fault before this landed: a second restore between two of a node's writes left a mixture that was marked as whole. The node now renews its claim before its last write.

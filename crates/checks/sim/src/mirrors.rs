@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::{Incarnation, Revision, RollCallId, Time};
-use metadata_core::catalogue::mirror::Mirror;
+use metadata_core::catalogue::mirror::{EverSaved, Mirror};
 use metadata_core::kv::Store;
 use metadata_core::{MemoryStore, at_once, copy, if_known, key, roll_call};
 
@@ -34,6 +34,7 @@ struct Follower {
     mirror: Option<(RollCallId, Mirror)>,
     /// How far it has heard that the catalogue is saved.
     saved: Revision,
+    ever_saved: EverSaved,
     /// The state of the store that it has last seen.
     seen: Option<(u64, Revision)>,
     is_due: bool,
@@ -52,7 +53,9 @@ impl Mirrors {
 
     /// Every running broker's mirror, with the revision up to which it may answer.
     pub fn all(&self) -> impl Iterator<Item = (Incarnation, &Mirror, Revision)> {
-        self.followers.values().filter_map(|it| Some((it.incarnation, &it.mirror.as_ref()?.1, it.saved)))
+        self.followers
+            .values()
+            .filter_map(|it| Some((it.incarnation, &it.mirror.as_ref()?.1, it.ever_saved.revision())))
     }
 
     /// Keeps back the answer to an admission that `store` has just given.
@@ -77,9 +80,17 @@ impl World {
             };
             if mirrors.followers.get(&number).is_none_or(|it| it.incarnation != incarnation) {
                 let (saved, seen) = (Revision::ABSENT, None);
-                mirrors
-                    .followers
-                    .insert(number, Follower { incarnation, mirror: None, saved, seen, is_due: false });
+                mirrors.followers.insert(
+                    number,
+                    Follower {
+                        incarnation,
+                        mirror: None,
+                        saved,
+                        ever_saved: EverSaved::default(),
+                        seen,
+                        is_due: false,
+                    },
+                );
             }
             let follower = mirrors.followers.get_mut(&number).expect("it was just put there");
             if follower.seen != Some(state) && !std::mem::replace(&mut follower.is_due, true) {
@@ -129,8 +140,9 @@ impl World {
         }
         follower.saved = match self.scenario.copies_catalogue() {
             true => at_once(copy::saved(store, self.scenario.settings.replication)),
-            false => Revision(u64::MAX),
+            false => store.revision(),
         };
+        follower.ever_saved.note(follower.saved);
         follower.seen = Some((self.metadata.stores_replaced, store.revision()));
         note!(
             self.env,

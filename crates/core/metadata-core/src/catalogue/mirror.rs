@@ -48,6 +48,27 @@ struct Copied {
     name: SmolStr,
 }
 
+/// How far the storage nodes have ever been known to have saved the catalogue.
+///
+/// The present count falls when a node of a new rack joins, or a disk is replaced. But a version that was saved may have
+/// been admitted, so messages may name it, and the mirror must go on telling it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EverSaved(Revision);
+
+impl EverSaved {
+    /// Takes the present count. A cluster without storage nodes counts everything as saved, which says nothing.
+    pub fn note(&mut self, saved: Revision) {
+        if saved != Revision(u64::MAX) {
+            self.0 = self.0.max(saved);
+        }
+    }
+
+    /// The revision up to which a mirror may answer.
+    pub fn revision(self) -> Revision {
+        self.0
+    }
+}
+
 impl Mirror {
     /// The first and the last prefix of the keys that one watch must cover, so that their writes come in order.
     pub const WATCHED: RangeInclusive<&str> = key::FEEDS..=key::SCHEMAS;

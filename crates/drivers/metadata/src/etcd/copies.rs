@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use ledger::catalogue_copy::{Saved, Version, Write, saved_up_to};
 use ledger::{NodeName, Revision, StorageRecord};
+use metadata_core::catalogue::mirror::EverSaved;
 use tokio::sync::watch;
 
 use super::Client;
@@ -19,6 +20,7 @@ use crate::{Error, Record, copy, key};
 #[derive(Clone)]
 pub struct Copies {
     saved: watch::Receiver<Option<Revision>>,
+    ever_saved: Arc<Mutex<EverSaved>>,
 }
 
 /// Each part is `None` until its watch has begun.
@@ -37,8 +39,9 @@ impl Copies {
     pub fn follow(client: &Client) -> Self {
         let (sender, receiver) = watch::channel((!client.is_copied()).then_some(Revision(u64::MAX)));
         let (known, replication) = (Arc::new(Mutex::new(Known::default())), client.settings().replication);
+        let ever_saved = Arc::<Mutex<EverSaved>>::default();
         for prefix in [key::STORAGE, key::CATALOGUE_SAVED].into_iter().filter(|_| client.is_copied()) {
-            let (sender, known) = (sender.clone(), Arc::clone(&known));
+            let (sender, known, ever_saved) = (sender.clone(), Arc::clone(&known), Arc::clone(&ever_saved));
             client.watch_events(prefix, move |events| {
                 let mut known = known.lock().expect("a panic ends the process");
                 match prefix {
@@ -46,17 +49,19 @@ impl Copies {
                     _ => apply(known.saved.get_or_insert_default(), prefix, events)?,
                 }
                 if let Known { nodes: Some(nodes), saved: Some(saved) } = &*known {
-                    sender.send_replace(Some(saved_up_to(nodes, saved, replication)));
+                    let saved = saved_up_to(nodes, saved, replication);
+                    ever_saved.lock().expect("a panic ends the process").note(saved);
+                    sender.send_replace(Some(saved));
                 }
                 Ok(())
             });
         }
-        Self { saved: receiver }
+        Self { saved: receiver, ever_saved }
     }
 
-    /// The revision up to which the catalogue is known to be saved.
-    pub fn saved(&self) -> Revision {
-        self.saved.borrow().unwrap_or(Revision::ABSENT)
+    /// The revision up to which the catalogue has at some time been known to be saved.
+    pub fn ever_saved(&self) -> Revision {
+        self.ever_saved.lock().expect("a panic ends the process").revision()
     }
 
     /// Returns once the write at this revision would outlive etcd.

@@ -107,3 +107,10 @@ fn a_mirror_knows_each_version_that_it_has_heard_of_and_mistakes_none_that_comes
         }
     }
 }
+
+#[test]
+fn what_was_saved_stays_so_when_a_new_rack_has_yet_to_copy_it() {
+    let mut saved = EverSaved::default();
+    [u64::MAX, 9, 24, 0].into_iter().for_each(|count| saved.note(Revision(count)));
+    assert_eq!(saved.revision(), Revision(24));
+}

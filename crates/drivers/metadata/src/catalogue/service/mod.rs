@@ -104,7 +104,7 @@ impl Service {
         let share = Share { kept: Some(Arc::clone(&kept)), ..self.share(question.namespace()) };
         self.resources.runtime.spawn(async move {
             let Service { mirroring, copies, .. } = &share.service;
-            if let Some(answer) = mirroring.read(|mirror| mirror.answer(&question, copies.saved())) {
+            if let Some(answer) = mirroring.read(|mirror| mirror.answer(&question, copies.ever_saved())) {
                 return reply(Some(answer), Room::default());
             }
             if let Question::MirroredSchema { .. } = question {
@@ -167,7 +167,7 @@ impl Share {
         topic: &str,
         version: Option<SchemaVersion>,
     ) -> Option<(SchemaVersion, Schema)> {
-        self.service.mirroring.read(|mirror| mirror.schema(topic, version, self.service.copies.saved()))
+        self.service.mirroring.read(|mirror| mirror.schema(topic, version, self.service.copies.ever_saved()))
     }
 
     /// Notes the records that it has read, and that it may have made the client's latest writes.
