@@ -53,6 +53,19 @@ Callgrind counted the instructions of a message through the `fuzz` rig's `many_r
 
 A subscription was charged `size_of` itself, so any change of its layout would have changed refusals. It now has a fixed price. The simulator never announces C++ or Python, so only `pulsar`'s tests speak for their workarounds.
 
+## One hook for each event
+
+The operations later asked several questions for one event, and had to know their order. These now ask once, and carry out a verdict. Each step left the digest of 500 seeds as it was (`af0dc2f767adf39f`), and by then the simulator had a client for C++ too.
+
+| Event | Hook | Verdict |
+|---|---|---|
+| A lookup, a takeover, a lost door | `LookupHolds`, which replaces two public fields of the shard | `LookupHold` |
+| A grant of permits | `Subscription::on_grant` | `AfterGrant` |
+| An unload; the review of departures | `on_unload`; `review_departures` | `Unloading`; `Departures` |
+| A request to seek; the cursor's move | `on_seek_request`; `on_cursor_move` | `SeekTerms`; `Parting` |
+
+None of these is on the path of an ordinary message, so no instructions were counted. A delivery, an ack and a consumer's admission still ask several questions each.
+
 ## Not shown
 
 `make audit WORKLOAD=broker-crash` ran once with the hold after a crash, at a load average of 95 to 127 on 32 cores. It kept the promises and **missed its limit** of 1 s: the longest stall was 3.96 s and began before the kill, and the kill's own was 2.87 s. The auditor itself lagged by 2 s. No publish took the hold's 4 s, but only a run on a quiet machine can show that the limit is met.

@@ -1,7 +1,8 @@
 //! What a whole lane does between the announcement of a planned move and the move.
 
-use ledger::ShardId;
+use lane::ClientId;
 use ledger::meta::Move;
+use ledger::{BrokerRecord, Incarnation, Level, ShardId, Timeouts};
 use message::{Body, Metadata};
 use pulsar::Input;
 use pulsar_wire::{Ack, AckId, Command, Flow, Frame, PROTOCOL_VERSION, Producer, SendMessage, Subscribe};
@@ -9,6 +10,8 @@ use records::Change;
 use rig::Rig;
 
 const SHARD: ShardId = ShardId(0);
+/// At a clean stop, it moves last.
+const LAST_TURN: ShardId = ShardId(7);
 
 fn announce_move(rig: &mut Rig, to: &str) {
     let epoch = rig.meta.shard(SHARD).unwrap().value.epoch;
@@ -132,4 +135,65 @@ fn shards_owned_after_each_tick(is_leaving: bool, repeats: usize, held: Option<S
         owned.push(rig.server.lane.stats().owned_shards);
     }
     owned
+}
+
+/// A consumer and a producer of Java's use the shard that has the last turn.
+fn with_eight_shards(level: Level) -> (Rig, ClientId) {
+    let mut rig = Rig::at_level(Default::default(), 8, level);
+    let client = rig.connect_as("Pulsar-Java-v4.2.4", PROTOCOL_VERSION);
+    rig.port.listener = Some(client);
+    let mut names = (0..).map(|number| format!("persistent://public/default/t{number}"));
+    let topic = names.find(|name| ShardId::of_topic(name, 8) == LAST_TURN).unwrap();
+    rig.send(client, Subscribe { topic: topic.clone(), subscription: "s".into(), ..Default::default() });
+    rig.send(client, Producer { topic, producer_name: Some("p".into()), ..Default::default() });
+    rig.tick(None);
+    rig.send(client, Flow { consumer_id: 0, permits: 100 });
+    (rig, client)
+}
+
+fn leaving(name: &str, incarnation: Incarnation) -> Input {
+    let (host, build) = (name.into(), "".into());
+    let record =
+        BrokerRecord { incarnation, host, port: 1, lanes: 1, http_port: 0, leaving: true, build, rack: None };
+    Input::Cluster(lane::Input::Change(Change::Broker(name.into(), Some(record))))
+}
+
+/// For how many heartbeats after a clean stop has begun this goes on.
+fn heartbeats_while(rig: &mut Rig, mut goes_on: impl FnMut(&mut Rig, u64) -> bool) -> u64 {
+    let passes = |&count: &u64| {
+        let has_gone_on = goes_on(rig, count);
+        rig.now.time.0 += Timeouts::default().heartbeat().as_micros() as u64;
+        rig.flush();
+        has_gone_on
+    };
+    (0..100).take_while(passes).count() as u64
+}
+
+#[test]
+fn a_clean_stop_silences_a_shard_only_just_before_its_turn_and_no_successor_comes_sooner() {
+    let silent_from = |level| {
+        let (mut rig, client) = with_eight_shards(level);
+        let me = rig.meta.shard(LAST_TURN).unwrap().value.owner;
+        rig.input(leaving(&me.name, me.incarnation));
+        heartbeats_while(&mut rig, |rig, sequence_id| {
+            let body =
+                Body::compose(&Metadata { producer_name: "p", sequence_id, ..Default::default() }, b"");
+            let send = SendMessage { sequence_id, ..Default::default() };
+            rig.send(client, Frame { command: send.into(), body: Some(body) });
+            rig.settle(None);
+            rig.port.heard.drain(..).any(|it| matches!(it, Command::Message(_)))
+        })
+    };
+    let (mut rig, _) = with_eight_shards(Level::NEWEST);
+    let mut record = rig.meta.shard(LAST_TURN).unwrap();
+    record.value.owner.name = "other".into();
+    record.value.epoch.0 += 1;
+    record.revision.0 += 100;
+    rig.input(leaving("other", record.value.owner.incarnation));
+    rig.input(Input::Cluster(lane::Input::Change(Change::Shard(LAST_TURN, record))));
+    let claimed_at = heartbeats_while(&mut rig, |rig, _| rig.server.lane.stats().owned_shards == 0);
+
+    assert_eq!(silent_from(Level::ONE), 0, "a broker of release 0.1.0 waits for no turn");
+    let quiet = Timeouts::default().heartbeat() * (claimed_at - silent_from(Level::NEWEST)) as u32;
+    assert!((400..=600).contains(&quiet.as_millis()), "{quiet:?}");
 }

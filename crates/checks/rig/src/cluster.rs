@@ -83,7 +83,7 @@ impl Rig {
         Self::at_level(tuning, 1, Level::ONE)
     }
 
-    fn at_level(tuning: Tuning, shards: u32, level: Level) -> Self {
+    pub fn at_level(tuning: Tuning, shards: u32, level: Level) -> Self {
         let replication = Replication::new(1, 1, 1).expect("the quorums are in order");
         let settings = ClusterSettings { id: CLUSTER, shards, replication };
         let me = Owner { name: BROKER.into(), incarnation: Incarnation(0) };

@@ -11,19 +11,22 @@ use std::time::Duration;
 
 use ledger::meta::Move;
 use ledger::protocol::Suspicion;
-use ledger::{NodeName, Replication, ShardId, Time, Timeouts};
+use ledger::{Level, NodeName, Replication, ShardId, Time, Timeouts};
 use serde::{Deserialize, Serialize};
 
 use self::slowness::Slowness;
 use crate::directory::{Directory, KnownShard};
 
-/// Planned moves are spread over this many heartbeats, so that their clients do not all reconnect at once.
+/// The balancer's moves are spread over this many heartbeats, so that their clients do not all reconnect at once.
 const PLANNED_HEARTBEATS: u32 = 25;
 /// A plan that moves most shards relieves a broker which had nearly all, and whose clients wait already.
 const RESCUE_HEARTBEATS: u32 = 6;
 /// A planned move begins this long after it is announced. Its owner stops some deliveries meanwhile, because a client
 /// that is still sorting messages into its queue when it is sent on can lose their order.
 const NOTICE: Duration = Duration::from_millis(400);
+/// The shards of a broker that is leaving take so many turns, a heartbeat apart. Its owner and its successor both know a
+/// shard's turn from its number, so deliveries need to stop only just before that.
+const LEAVING_TURNS: u32 = 8;
 /// An owner that needs longer for a shard says so at every heartbeat. That puts its move off for so many more.
 const HELD_HEARTBEATS: u32 = 7;
 
@@ -131,8 +134,10 @@ impl Failover {
             let Some(reason) = self.reason_in_records(shard, directory, now) else { continue };
             match reason {
                 Reason::Balancing if !takes_moves => continue,
-                Reason::OwnerLeaving | Reason::Balancing if planned_left == 0 => continue,
-                Reason::OwnerLeaving | Reason::Balancing => planned_left -= 1,
+                Reason::Balancing if planned_left == 0 => continue,
+                Reason::Balancing => planned_left -= 1,
+                // Its turns have spread these out, and its owner has been silent since just before this one's.
+                Reason::OwnerLeaving => {}
                 Reason::FirstUse | Reason::Unfinished | Reason::OwnerFailed | Reason::OwnerGone => {}
             }
             claims.push((shard, reason));
@@ -142,15 +147,24 @@ impl Failover {
 
     /// Whether another broker is about to claim one of this lane's shards. A move that has not happened in the usual
     /// time no longer counts, since its target may have failed.
-    pub fn is_moving(&self, shard: ShardId, directory: &Directory, now: Time) -> bool {
+    pub fn is_moving(&self, shard: ShardId, directory: &Directory, level: Level, now: Time) -> bool {
         let is_recent = |since: Time| {
             now < self.start_of_move(shard, since, directory)
                 + (PLANNED_HEARTBEATS + 10) * self.timeouts.heartbeat()
         };
         let is_planned = |step: &Move| step.shard == shard && directory.is_pending(step);
         let me = directory.member(directory.me());
-        me.is_some_and(|me| me.record.leaving && is_recent(me.since))
-            || (is_recent(directory.moves_since) && directory.moves.iter().any(is_planned))
+        // A broker of release 0.1.0 claims without waiting for a turn. And this is asked only at each heartbeat.
+        let turn = if level >= Level::TWO { self.turn_of(shard) } else { Duration::ZERO };
+        let is_near = |since: Time| now + self.timeouts.heartbeat() >= since + turn;
+        me.is_some_and(|me| {
+            me.record.leaving && is_near(me.since) && is_recent(me.since + self.turn_of(shard))
+        }) || (is_recent(directory.moves_since) && directory.moves.iter().any(is_planned))
+    }
+
+    /// How long after its owner has begun to leave a shard's move counts as announced.
+    fn turn_of(&self, shard: ShardId) -> Duration {
+        shard.0 % LEAVING_TURNS * self.timeouts.heartbeat()
     }
 
     /// When a planned move may begin, if it was announced at `since`.
@@ -186,7 +200,8 @@ impl Failover {
         } else if namesake.record.leaving {
             // The successor before this one spreads its claims out, and has not failed until well after that.
             let stagger = PLANNED_HEARTBEATS * self.timeouts.heartbeat() + self.timeouts.patience();
-            let notice = self.start_of_move(shard, unchanged_since, directory) - unchanged_since;
+            let announced_at = (namesake.since + self.turn_of(shard)).max(known.since);
+            let notice = self.start_of_move(shard, announced_at, directory) - unchanged_since;
             is_due(now - unchanged_since, notice, stagger).then_some(Reason::OwnerLeaving)
         } else if record.open.is_none() && record.fork.is_none() {
             let grace = self.timeouts.first_opening() + allowance;

@@ -468,7 +468,8 @@ impl Lane {
     fn review_moves(&mut self, out: &mut impl Protocol) -> bool {
         let now = self.cluster.env.now;
         let changes = self.shards.table.iter().filter_map(|owned| {
-            let is_moving = self.failover.is_moving(owned.id, &self.cluster.directory, now.time);
+            let is_moving =
+                self.failover.is_moving(owned.id, &self.cluster.directory, self.level(), now.time);
             (owned.open()?.topics.is_moving() != is_moving).then_some((owned.id, is_moving))
         });
         let changes: Vec<_> = changes.collect();

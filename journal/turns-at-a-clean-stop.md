@@ -1,0 +1,36 @@
+# A stopping broker's shards take turns
+
+**Verdict: each shard of a broker that stops has a turn, which its owner and its successor both compute from its number. Java's ordered consumers are silenced only just before that turn. It stands, but the balancer's moves do not use it yet.**
+
+## The problem
+
+A rolling restart of brokers stalled default Java consumers for 2 to 3 s at each broker, against 0.3 s for Python's. [Java needs 400 ms of quiet before a move](bugs/java-skipped-messages-at-a-move.md). The owner kept that quiet on all shards from the announcement on, since it could not know when the successor would claim which.
+
+## What was measured
+
+Three brokers, default Java, Go and Python clients, and debug builds on a machine with a load of over 100. Each topic gets a message every 200 ms, so the least possible figure is 0.2 s. These are Java's longest silences, in three runs each.
+
+| | The broker stops | It returns, and the balancer moves shards back |
+|---|---|---|
+| Before | 1.40, 1.41, 1.52 s | 1.94, 2.53, 2.57 s |
+| With eight turns, a heartbeat apart | 0.76, 0.80, 0.82 s | 1.81, 2.34, 2.55 s |
+
+**A wrong guess.** We took the whole stall for the stop's. The first measurement covered the stop and the return together, and so showed no gain at all.
+
+The aim was 0.5 s. The quiet itself and Java's backoff of 100 ms add up to that, and both sides act only at a heartbeat. To go lower, an owner would have to invite the claim as soon as all is acked.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The owner holds back each shard that it has not silenced yet. | Not built. A hold that is written late would let a claim come without any quiet. |
+| The owner predicts the successor's order. | Not built. Their views of the brokers can differ, with the same result. |
+| **A turn that depends only on the shard's number.** | Chosen. The turns also spread the claims out, so successors no longer ration them. |
+
+Release 0.1.0 claims without waiting for a turn. So an owner puts its silence off only at level 2, while a successor always waits.
+
+## What is left
+
+The balancer spreads its moves over 25 heartbeats, and silences all of them from the start. That is the larger stall, and the same cure should serve. Its turns must then agree with the faster pace of a rescue, which owner and target each judge by their own view.
+
+**Test.** `a_clean_stop_silences_a_shard_only_just_before_its_turn_and_no_successor_comes_sooner`.
