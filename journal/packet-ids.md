@@ -24,7 +24,7 @@ A session saves its home's history too, because the lost part may have held whol
 | Require `DUP` after every change of history. | Some clients never set it, and each power cut would then double their messages. A skip is an operator's act, and most likely has lost something. |
 | Put the expiry in the digest. | A bridge lowers it for each resend. |
 | Count inherited IDs towards the Receive Maximum, as before. | IDs that the device has released in a lost history are never released again, and would shrink its window for good. |
-| Delete the three patches. | A cluster at level 1 can save neither a digest nor a history, and a backup of 0.1.0 is restored at that level. They stay for guests without a history, in `restores_at_level_1.rs` and `note_history`, and can go with that level. |
+| Delete the three patches. | A cluster at level 1 can save neither a digest nor a history, and a backup of 0.1.0 has guests without either. They stay for guests without a history, in `restores_at_level_1.rs` and `note_history`, and can go with that level. |
 
 ## What it costs
 

@@ -383,3 +383,29 @@ fn an_id_that_the_first_level_has_held_hides_no_new_message() {
         assert_eq!(stored_scans(&mut rig), [1, 2], "{has_returned} {dup}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the new scan is lost")]
+fn known_issue_at_the_first_level_the_doubt_after_an_accepted_loss_outlives_its_owner() {
+    scan_after_an_accepted_loss(Rig::at_first_level(Tuning::default()), true);
+}
+
+#[test]
+#[should_panic(expected = "the scan is stored twice")]
+fn known_issue_at_the_first_level_a_message_that_is_under_way_at_a_restore_point_is_stored_once() {
+    interrupt_both_ways(Rig::at_first_level(Tuning::default()), |rig, _| restore(rig));
+}
+
+#[test]
+#[should_panic(expected = "the new scan is lost")]
+fn known_issue_an_id_of_the_first_level_hides_no_resent_message_at_its_device_s_first_return() {
+    let mut rig = Rig::at_first_level(Tuning::default());
+    watch_scans(&mut rig);
+    let truck = connected(&mut rig, "truck", 3600);
+    exchange(&mut rig, truck, scan("scans", 1, false));
+    finalize(&mut rig);
+    lose_power(&mut rig);
+    let (truck, _) = resumed(&mut rig, "truck");
+    exchange(&mut rig, truck, scan("scans", 2, true));
+    assert_eq!(stored_scans(&mut rig), [1, 2], "the new scan is lost");
+}

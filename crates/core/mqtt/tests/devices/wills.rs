@@ -59,19 +59,12 @@ fn a_goodbye_that_its_session_has_yet_to_hear_of_cancels_the_will_of_a_replaced_
     let mut rig = Rig::new(Tuning::default());
     let (watcher, first) = (watcher_of(&mut rig), rig.open_device());
     exchange(&mut rig, first, call(false, 3600, 0));
-    // The topic takes no producer for now, so this message keeps the goodbye from the session.
-    deletions::operate(&mut rig, topics::admin::Verb::Unload);
-    rig.port.is_catalogue_slow = true;
-    let position = encode(v5::Publish { qos_pid: QosPid::Level0, ..message(1, "position", 0) });
-    exchange(&mut rig, first, [position, encode(v5::Disconnect::new_normal())].concat());
+    // Storage is not answered for now, so this message keeps the goodbye from the session.
+    read(&mut rig, first, &mut [online(), encode(v5::Disconnect::new_normal())].concat());
     let second = rig.open_device();
-    exchange(&mut rig, second, call(false, 3600, 0));
-    rig.port.is_catalogue_slow = false;
-    (0..20).for_each(|_| rig.tick(None));
-    assert!(
-        matches!(exchange(&mut rig, second, Vec::new())[..], [] | [Packet::Connack(_)])
-            && rig.port.open.contains(&second)
-    );
+    read(&mut rig, second, &mut call(false, 3600, 0));
+    (0..8).for_each(|_| rig.flush());
+    assert!(matches!(exchange(&mut rig, second, Vec::new())[..], [Packet::Connack(_)]));
     assert!(!payloads(&exchange(&mut rig, watcher, Vec::new())).contains(&&b"offline"[..]));
 }
 
