@@ -10,8 +10,8 @@ import threading
 
 import pulsar
 from bucket import Bucket
-from deployment import expect
-from harness import PROCESSES, PROGRAMS, NotSetUp, http, require, wait_until
+from deployment import Deployment, expect
+from harness import PROCESSES, PROGRAMS, NotSetUp, http, ledgerline, require, wait_until
 from members import EARLIEST, Cluster, stock_client
 from trucks import MQTT_PORT, Truck
 
@@ -214,3 +214,48 @@ def rebuild_keeps_the_level(folder):
                 expect(wait_until(lambda: cluster.command("cluster", "finalize")[0], PATIENCE), "it is not finalized")
         expect("upgrade-level" in (said := cluster.refusal_of_old("broker-0")), f"release 0.1.0 says: {said}")
     return "it stays at each level"
+
+
+def standalone_finalizes_itself(folder):
+    old = Deployment(OLD, folder / "site")
+    new = Deployment(NEW, old.folder)
+    old.start()
+    stock_client(old.url).create_producer("trucks").send(b"before")
+    old.kill()
+    new.start()
+    expect("\nledgerline_level 2\n" in new.http("GET", "/metrics")[1], "it is not at level 2")
+    message = stock_client(new.url).create_reader("trucks", pulsar.MessageId.earliest).read_next(PATIENCE * 1000)
+    expect(message.data() == b"before", "the topic has changed")
+    new.kill()
+    said = PROCESSES.run(old.standalone_command(), PATIENCE)[1]
+    expect("upgrade-level" in said, f"release 0.1.0 says: {said}")
+    return "release 0.1.0 is barred"
+
+
+def restore_needs_the_points_level(folder):
+    """A cluster of level 2 is lost. The one that is to take its place was created by release 0.1.0, and has only just been upgraded."""
+    (folder / "bucket").mkdir()
+    bucket, shape = f"file://{folder}/bucket", {"meta": 1, "storage": 3, "brokers": 1, "shards": 1}
+    settings = [f"broker:bucket={bucket}", "broker:bucket_seconds=1"]
+    with Cluster(folder / "lost", *settings, **shape) as lost:
+        lost.up()
+        require(lost.publish([("trucks", "before")], PATIENCE), "nothing is confirmed")
+        # The first of these may have been cut before the receipt.
+        for _ in range(3):
+            known = set(folder.glob("bucket/*/points/*"))
+            require(wait_until(lambda known=known: set(folder.glob("bucket/*/points/*")) - known, PATIENCE), "no restore point came")
+    with Mixed(folder / "heir", *settings, **shape) as heir:
+        heir.up("meta")
+        for node in heir.nodes.values():
+            node["command"][0] = NEW
+        heir.restart("meta-0", NEW)
+        heir.up("storage")
+        etcd = f"http://127.0.0.1:{heir.nodes['meta-0']['ports'][0]}"
+        restore = lambda: ledgerline("cluster", "restore", "--from", bucket, "--etcd", etcd, "--yes", seconds=PATIENCE)
+        succeeded, said = restore()
+        expect(not succeeded and "finalize the upgrade first" in said, f"at level 1 it says: {said}")
+        expect(wait_until(lambda: heir.command("cluster", "finalize")[0], PATIENCE), "it is not finalized")
+        expect(*restore())
+        heir.up("broker")
+        expect(heir.payloads("trucks", PATIENCE) == ["before"] and heir.level() == "2", "the topic or the level has changed")
+    return "it is restored once it is finalized"
