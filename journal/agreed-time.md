@@ -25,7 +25,7 @@ A broker that has no time yet takes no shard and no device, is not ready, and st
 | **Let a first time come from those that are present.** | Chosen. It needs as many storage nodes as a write does, and two machines. A tie of four or more is decided without the broker's own vote, and a tie of two waits. |
 | Move only if the broker's own clock agrees with the majority. | Not built. It would protect a broker from storage nodes with bad clocks, but a machine that is frozen for an hour and not corrected would stay behind. |
 
-A first time from those present is right unless several machines are wrong. So the old guard stays for just that case: no limit drops a message until most of all machines have borne the time out. The plan was to delete it, with the coordinator's extra hour, which stays because `standalone` has only one clock. The keeper's correction of restore points is gone.
+A first time from those present is right unless several machines are wrong. So the old guard stays for just that case: no limit drops a message until most of all machines have borne the time out, or every machine outside one rack. An independent test showed the need for that second way: with a large rack lost, a subscription at a restarted broker waited at its first expired message. The plan was to delete it, with the coordinator's extra hour, which stays because `standalone` has only one clock. The keeper's correction of restore points is gone.
 
 ## Cost
 

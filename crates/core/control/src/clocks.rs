@@ -6,9 +6,10 @@
 //! Each machine has one vote, and those that are silent count among all. Otherwise a machine that is cut off would be
 //! borne out by its own other nodes. See journal/agreed-time.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use probe::Bug;
+use smol_str::SmolStr;
 
 /// Clocks that are so many microseconds apart agree. An answer can be off by half of it.
 const TOLERANCE: i64 = 1_000_000;
@@ -22,6 +23,8 @@ pub struct Readings {
     /// The other machines, each with its clock if any of its nodes has answered.
     others: BTreeMap<Machine, Option<Reading>>,
     storage_answers: usize,
+    /// Of the machines that name one.
+    racks: BTreeMap<Machine, SmolStr>,
 }
 
 /// Another machine's clock, as one answer shows it.
@@ -41,7 +44,7 @@ pub type Machine = String;
 pub struct Setting {
     /// In microseconds.
     pub offset: i64,
-    /// Whether most of all clocks have shown that it is not ahead. Until then no limit drops a message.
+    /// Whether most of all clocks, or all outside one rack, have shown that it is not ahead. Until then no limit drops a message.
     pub is_borne_out: bool,
 }
 
@@ -57,7 +60,39 @@ struct Bounds {
 impl Readings {
     /// Nobody has answered yet.
     pub fn new(own: i64, others: impl IntoIterator<Item = Machine>) -> Self {
-        Self { own, others: others.into_iter().map(|machine| (machine, None)).collect(), storage_answers: 0 }
+        Self {
+            own,
+            others: others.into_iter().map(|machine| (machine, None)).collect(),
+            storage_answers: 0,
+            racks: BTreeMap::new(),
+        }
+    }
+
+    /// Notes which rack a machine is in.
+    pub fn set_rack(&mut self, machine: Machine, rack: SmolStr) {
+        self.racks.insert(machine, rack);
+    }
+
+    /// The setting after a comparison in which every node has had its time.
+    pub fn conclude(&self, present: Option<Setting>, ack_quorum: usize) -> Option<Setting> {
+        let setting = self.by_majority(present).or_else(|| self.by_those_present(ack_quorum))?;
+        let is_borne_out = setting.is_borne_out || self.do_all_but_one_rack_bear_out(setting.offset);
+        Some(Setting { is_borne_out, ..setting })
+    }
+
+    /// A rack that is lost may have had most of the machines, and limits must go on without it.
+    fn do_all_but_one_rack_bear_out(&self, offset: i64) -> bool {
+        let silent = self.others.iter().filter(|(_, vote)| vote.is_none());
+        let silent = BTreeSet::from_iter(silent.map(|(machine, _)| self.racks.get(machine)));
+        // The broker's own machine counts too, if a storage node there names its rack.
+        let named =
+            self.racks.iter().filter(|(machine, _)| self.others.get(*machine).is_none_or(Option::is_some));
+        let answering =
+            BTreeSet::from_iter(named.map(|(_, rack)| rack).filter(|rack| !silent.contains(&Some(rack))));
+        silent.len() == 1
+            && !silent.contains(&None)
+            && answering.len() >= 2
+            && self.others.values().flatten().all(|reading| offset <= reading.clock + DOUBT_MAX)
     }
 
     /// Takes a node's answer. One from the broker's own machine, which is none of the others, has no vote.
@@ -93,7 +128,7 @@ impl Readings {
     /// A first setting by those that have answered, for when all have had their time and [most](Self::by_majority) have
     /// given none. A cluster must serve with a large rack absent, so it asks only for the storage nodes that a write
     /// needs. It is right unless several machines are wrong, and it drops nothing.
-    pub fn by_those_present(&self, ack_quorum: usize) -> Option<Setting> {
+    fn by_those_present(&self, ack_quorum: usize) -> Option<Setting> {
         let mut votes = self.votes();
         if self.storage_answers < ack_quorum || votes.len() < 2 {
             return None;
@@ -173,7 +208,7 @@ mod tests {
 
     fn first(own: i64, others: &[Option<i64>]) -> Option<Setting> {
         let readings = readings(own, others);
-        readings.by_majority(None).or_else(|| readings.by_those_present(2))
+        readings.conclude(None, 2)
     }
 
     #[test]
@@ -205,6 +240,24 @@ mod tests {
         assert_eq!(first(0, &others), Some(Setting { offset: 0, is_borne_out: false }));
         assert_eq!(first(DAY, &others), Some(Setting { offset: 5, is_borne_out: false }));
         assert_eq!(first(0, &[Some(0), None, None]), None, "it could not write either");
+    }
+
+    #[test]
+    fn every_machine_outside_one_rack_bears_a_time_out_although_that_rack_has_most() {
+        let is_borne_out = |racks: &str, own, present: [Option<i64>; 3]| {
+            let mut readings = readings(own, &[&present[..], &[None; 5]].concat());
+            racks
+                .chars()
+                .enumerate()
+                .for_each(|(number, rack)| readings.set_rack(number.to_string(), rack.to_string().into()));
+            readings.conclude(None, 2).unwrap().is_borne_out
+        };
+        assert!(is_borne_out("abbccccc", 0, [Some(0); 3]));
+        assert!(is_borne_out("abbccccc", DAY, [Some(0); 3]));
+        assert!(!is_borne_out("abbccccc", DAY, [Some(0), Some(DAY), Some(DAY)]), "one rack is fast");
+        assert!(!is_borne_out("abbccccc", 0, [Some(0), Some(0), None]), "a second rack is silent in part");
+        assert!(!is_borne_out("bbbccccc", 0, [Some(0); 3]), "only one rack answers");
+        assert!(!is_borne_out("abb", 0, [Some(0); 3]), "the silent ones name no rack");
     }
 
     #[test]
@@ -242,7 +295,7 @@ mod tests {
             let others =
                 Vec::from_iter(clocks[1..].iter().map(|&clock| dice.random_bool(0.6).then_some(clock)));
             let readings = readings(clocks[0], &others);
-            setting = readings.by_majority(setting).or_else(|| readings.by_those_present(2));
+            setting = readings.conclude(setting, 2);
             setting.is_none_or(|setting| setting.offset.abs() <= DOUBT_MAX + TOLERANCE)
         })
     }

@@ -22,12 +22,15 @@ const ASKED_AT_ONCE: usize = 64;
 /// The machine's clock has been set if it has moved by more microseconds than this against the steady one.
 const STEP_MIN: u64 = 100_000;
 
+/// A node's HTTP address, and its rack.
+type Peer = (String, Option<NodeName>);
+
 pub struct ClockCheck {
     me: NodeName,
     machine: Machine,
     ack_quorum: usize,
     /// The other nodes' HTTP addresses, by whether they are storage nodes and by name. `None` until the watch has begun.
-    addresses: Mutex<Option<BTreeMap<(bool, NodeName), String>>>,
+    addresses: Mutex<Option<BTreeMap<(bool, NodeName), Peer>>>,
     has_news: Notify,
     setting: watch::Sender<Option<Setting>>,
 }
@@ -53,13 +56,18 @@ impl ClockCheck {
         for change in changes {
             let (node, address) = match change {
                 Change::Broker(name, record) if *name != self.me => {
-                    let address =
-                        record.as_ref().map(|broker| format!("{}:{}", broker.host, broker.http_port));
+                    let address = record
+                        .as_ref()
+                        .map(|broker| (format!("{}:{}", broker.host, broker.http_port), broker.rack.clone()));
                     ((false, name.clone()), address)
                 }
                 Change::Storage(name, Some(node)) => {
                     // One that is drained may have been switched off.
-                    ((true, name.clone()), (node.state == StorageState::Active).then(|| node.http_address()))
+                    (
+                        (true, name.clone()),
+                        (node.state == StorageState::Active)
+                            .then(|| (node.http_address(), node.rack.clone())),
+                    )
                 }
                 _ => continue,
             };
@@ -111,9 +119,12 @@ impl ClockCheck {
     async fn compare(&self, own: i64) {
         // All are asked, since a fast minority would sooner or later be most of some sample.
         let Some(addresses) = self.addresses().clone() else { return };
-        let machines = addresses.values().map(|address| machine_of(address));
+        let machines = addresses.values().map(|(address, _)| machine_of(address));
         let mut readings = Readings::new(own, machines.filter(|machine| *machine != self.machine));
-        let ask = async |((is_storage, _), address): (_, String)| {
+        for (address, rack) in addresses.values() {
+            rack.iter().for_each(|rack| readings.set_rack(machine_of(address), rack.clone()));
+        }
+        let ask = async |((is_storage, _), (address, _)): (_, Peer)| {
             (machine_of(&address), is_storage, clock_of(&address).await)
         };
         let mut answers = stream::iter(addresses).map(ask).buffer_unordered(ASKED_AT_ONCE);
@@ -126,7 +137,7 @@ impl ClockCheck {
             }
         }
         let present = *self.setting.borrow();
-        self.go_by(readings.by_majority(present).or_else(|| readings.by_those_present(self.ack_quorum)), own);
+        self.go_by(readings.conclude(present, self.ack_quorum), own);
     }
 
     fn go_by(&self, setting: Option<Setting>, own: i64) {
@@ -141,7 +152,7 @@ impl ClockCheck {
         self.setting.send_replace(setting);
     }
 
-    fn addresses(&self) -> MutexGuard<'_, Option<BTreeMap<(bool, NodeName), String>>> {
+    fn addresses(&self) -> MutexGuard<'_, Option<BTreeMap<(bool, NodeName), Peer>>> {
         self.addresses.lock().expect("a panic ends the process")
     }
 }
