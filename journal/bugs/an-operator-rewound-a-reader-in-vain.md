@@ -1,6 +1,6 @@
 # An operator rewound a reader in vain
 
-**Found by** an independent test. An operator reset a Java reader that had read to the end. The request succeeded, and the reader got nothing again.
+**Found by** an independent test. An operator reset a Java reader that had read to the end. The request succeeded, and the reader got nothing again. Java 4.2.4 repeats that against release 0.1.0: of five messages, none comes again.
 
 **Cause.** A reader's position lives in its client. The client names its last message when it reconnects, and discards that one, or all that it has acked, when it comes again. No command tells it to forget.
 

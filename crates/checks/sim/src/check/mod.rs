@@ -26,6 +26,7 @@ mod rivals;
 mod schemas;
 mod seats;
 mod sender;
+mod starts;
 mod subscription;
 mod topic;
 mod violation;
@@ -427,7 +428,7 @@ impl Checker {
             let (_, owed) = entries.find(|(ordinal, stored)| {
                 subscription.owed(*ordinal, stored) != 0
                     && !may_be_skipped(*ordinal)
-                    && !self.may_have_aged_unseen(*index, *ordinal)
+                    && !self.has_aged_unseen(*index, *ordinal)
             })?;
             Some(format!("{name} of {} is still owed {:?}", topic.name, owed.position))
         })

@@ -173,11 +173,11 @@ impl Checker {
         closed.chain(unclosed.map(|written| &written.payload)).map(|payload| payload.bytes.len() as u64).sum()
     }
 
-    /// Whether retention may have moved the topic's start past this entry, with no sign of it. By true clocks a trim
+    /// Whether retention has rightly moved the topic's start past this entry, with no sign of it but the saved start. By true clocks a trim
     /// soon shows that. But a successor whose clock is behind keeps the rest of the ledger, and a Shared consumer shows no gap.
     /// So does a volume, if a size limit has passed only some of its generations, and so does a ledger that stays for
     /// the first chunks of a message which is within the limit, and has another between its chunks.
-    pub(super) fn may_have_aged_unseen(&self, index: usize, ordinal: Ordinal) -> bool {
+    pub(super) fn has_aged_unseen(&self, index: usize, ordinal: Ordinal) -> bool {
         let is_protected = |(earlier, stored): (Ordinal, &Stored)| {
             let mut subscriptions = self.subscriptions.iter();
             subscriptions.any(|((topic, _), each)| *topic == index && each.protects(earlier, stored))
@@ -199,8 +199,13 @@ impl Checker {
         let is_passed_and_kept = (self.trimmed_along_with(topic.shard, generation) > generation
             || topic.log.iter().enumerate().any(straddles))
             && retention.bytes.is_some_and(|limit| self.bytes_after(topic, generation) >= limit);
-        (is_passed_and_kept || (!self.has_true_clocks && retention.age_seconds.is_some()))
+        let has_aged = (is_passed_and_kept || (!self.has_true_clocks && retention.age_seconds.is_some()))
             && !topic.log[..=ordinal].iter().enumerate().any(is_protected)
+            && self.is_before_saved_start(topic, ordinal);
+        if has_aged {
+            probe::reached("retention: only the state ledger shows that an entry has gone");
+        }
+        has_aged
     }
 
     /// Once all is acked, an age limit must leave no message in any record. A wrong clock could delay that.
