@@ -39,3 +39,5 @@ Single messages and like batches are still counted rightly. The boundary for gap
 Plain equality is not possible from outside: an ack without a receipt may or may not have applied, and one that arrives after a limit is reached may or may not have won. The checker leaves exactly those entries open, and early chunks, and bounds the count from both sides.
 With none open, that is equality. A subscription that has sought gets only the lower bound, since it can lose an entry twice. The planted bug `acked-counts-as-dropped` shows that the upper bound bites.
 Aborted entries and tables are checked by directed tests in `pulsar/src/tests`, since the simulator's plain topics have neither.
+
+The checker also excused a subscription's gap wherever retention *might* have moved the topic's start inside a ledger that stays. It now reads the start from the state ledger (`sim/src/check/starts.rs`), and excuses only what lies before that. Two of 7,000 seeds need the excuse.

@@ -33,9 +33,13 @@ The snapshots' order was first made that of the commits, in a commit of its own,
 The simulator and the topics' tests now check two things after each step.
 
 - **A topic that is not marked has nothing to write.** Two parts say that they are lazy: the sizes that a read has taught, and names that have only forgotten fingerprints.
-- **A snapshot loads, and saves again to the same bytes.** Only a snapshot that is made in one slice is checked, which happened in 380 of 400 seeds. It found no fault.
+- **A snapshot loads, and saves again to the same bytes.** Only a snapshot that is made in one slice is checked, which happened in 380 of 400 seeds. A long soak then showed that a span of the timeline which had been merged before it was saved was loaded as two, and merged again only by the next load. We first took that for a late expiry, but the merge was within the promised bound. It is now loaded as one.
 
-The first check found [five changes that nobody had marked](bugs/changes-waited-for-another-commit.md) in its first 400 seeds and 1,000 tests.
+The first check found [five changes that nobody had marked](bugs/changes-waited-for-another-commit.md) in its first 400 seeds and 1,000 tests. One seed of the next 7,000 showed a reader's place that was noted as changed although it was not.
+
+## Not done
+
+The other fields of `Subscription`, `Topic` and `Shard` are still public. Rare changes are still made and recorded by two calls, and no check sees one that is made and never recorded.
 
 ## Costs
 
@@ -47,4 +51,5 @@ Instructions for each message in a release build, by `pulsar/src/tests/costs.rs`
 | `settle` | 9,208 | 6,390 |
 | `Saved` too | 9,236 | 6,391 |
 
-The aim was no rise at all, and it was missed by 0.4%.
+The aim was no rise at all, and it was missed by 0.4%. By function, all of the rise lies in library code and in `Sharing::unlend`, which the compiler now inlines differently; no step was added to a message's path.
+Asking it to inline `note_ack` too gave back 5 instructions, and was not kept. The fingerprints of 500 seeds were equal before and after each of the two refactorings.

@@ -183,6 +183,13 @@ impl Timeline {
                 published_max: last.published_max.saturating_add(span.published),
                 disorder: span.disorder,
             });
+            // Its owner may have merged it with several that were saved already.
+            while let [.., earlier, later] = &mut self.spans[..]
+                && later.stored_from <= earlier.stored_from
+            {
+                earlier.absorb(*later);
+                self.spans.pop();
+            }
         }
         self.saved = self.last();
     }
@@ -276,6 +283,19 @@ mod tests {
             assert!(expired == 0 || times[expired - 1] < now - ttl);
             assert!(times[expired] + FINEST_MILLIS.max(ttl / 8) >= now - ttl);
         }
+    }
+
+    #[test]
+    fn a_span_that_was_merged_before_it_was_saved_is_loaded_as_one() {
+        let (mut timeline, mut loaded) = (Timeline::default(), Timeline::default());
+        for end in 1..=3 {
+            timeline.record(end, WallTime(end * 1_000), WallTime(0));
+            if end == 3 {
+                timeline.thin(0, WallTime(100_000));
+            }
+            loaded.apply(&timeline.take_changes());
+        }
+        assert_eq!((loaded.spans.len(), &loaded.spans), (1, &timeline.spans));
     }
 
     #[test]

@@ -130,7 +130,8 @@ pub fn note_queued(
     let Topic { entries, places, .. } = &mut shard.table[ledger];
     if let Ok(offset) = entries.chain.find(last)
         && !entries.chain.is_foreign(last)
-        && let Some(place) = places.edit(reader).filter(|it| it.asked.is_some() && it.subscription.is_none())
+        && places.get(reader).is_some_and(|it| it.asked.is_some() && it.subscription.is_none())
+        && let Some(place) = places.edit(reader)
     {
         place.floor = place.floor.max(offset + 1);
         shard.writer.touch(ledger, cx.now);

@@ -150,12 +150,13 @@ fn note_late_ack(shard: &mut Shard, address: Address, ack: &Ack, cx: &mut Contex
     for EntryPart { id, unacked } in ack.entries.iter().flatten() {
         let chain = &topic.entries.chain;
         // After a seek, it is acking what it had from before.
-        if let Some(place) = topic.places.edit(reader).filter(|place| place.asked.is_some())
+        if let Some(place) = topic.places.get(reader).filter(|place| place.asked.is_some())
             && chain.knows(*id)
             && chain.find(*id) == Ok(place.floor)
             && !chain.is_foreign(*id)
             && is_whole
             && unacked.is_empty()
+            && let Some(place) = topic.places.edit(reader)
         {
             place.floor += 1;
             shard.writer.touch(ledger, cx.now);
