@@ -73,7 +73,10 @@ Pinging every node three times a second would be simpler, but grows with the squ
 
 ## Real processes
 
-These are single runs of a debug build, on a machine that was four to seven times oversubscribed, at 8,000 messages a second. The old build is a release build. The drills' limits cannot be judged from them.
+On a quiet EPYC at `f8822b1d`, `storage-crash-among-shards` met its limit of 25 ms in three runs of three. The longest publish took 20.9, 19.3 and 16.6 ms at the node's death, and 10.9, 8.0 and 6.4 ms at its return, beside a quiet p99 of 3.4 to 3.7.
+The ordinary path costs no more. At 150,000 messages a second, that commit took 39.7, 38.6 and 38.0 µs for a message, and release 0.1.0 took 37.5, 39.8 and 39.2, in alternating runs. The other drills have not run on a quiet machine.
+
+The figures below are single runs of a debug build, on a machine that was four to seven times oversubscribed, at 8,000 messages a second. The old build is a release build. The drills' limits cannot be judged from them.
 
 | | Before | After |
 |---|---|---|
