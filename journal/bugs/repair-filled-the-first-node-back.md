@@ -10,4 +10,6 @@
 
 **Cost.** While no node that could take an empty seat has more than a tenth of its disk free, the generation stays at two copies. `StorageFilling` has fired by then.
 
+**Limit.** The room is checked before each store of about 8 MiB, so the last store can go that far into the tenth, though never into the reserve. That fills only a tiny disk, such as the 16 MiB of `storage/repair-fills-a-third-disk`.
+
 **Tests.** `the_first_of_a_rack_to_return_gives_only_its_spare_room` and `repair_leaves_the_last_tenth_of_a_racks_only_node_to_publishes`.
