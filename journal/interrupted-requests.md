@@ -17,9 +17,10 @@
 
 The interruptions alone found nothing. In 3,000 seeds there were 68,000 pauses, 3,900 requests that were given up and 279 crashes, and no failure came of them. The guess had been that they would find bugs.
 
-Two faults came from modelling the catalogue's copies more truly, in runs with schemas: answers now wait until they are saved, and a restored store gets its catalogue back from the storage nodes.
+Three faults came from modelling the catalogue's copies more truly, in runs with schemas: answers now wait until they are saved, and a restored store gets its catalogue back from the storage nodes.
 
 - [The level made a restored catalogue look new](bugs/the-level-made-a-restored-catalogue-look-new.md).
+- [A rebuild renumbered a new feed's schemas](bugs/a-rebuild-renumbered-a-new-feeds-schemas.md).
 - [A broker's mirror](schemas-without-etcd.md) stopped telling a version when the count of its copies fell.
 
 ## What the checks still allow

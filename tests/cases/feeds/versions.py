@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pulsar
 from fleet import EARLIEST, FEED, ROUTE, TOPICS, begin, producer, take, verdict
-from harness import CONTROL, require
+from harness import CONTROL, require, wait_until
 from members import small_cluster, stock_client
 from pulsar.schema import AvroSchema
 from subscribers import drive
@@ -164,7 +164,21 @@ def deleted_feeds_schema_without_etcd(folder):
     return deleted_schema_without_etcd(folder, "vehicle-*")
 
 
+def declaration_waits_for_the_copies(folder):
+    """No storage node can save the catalogue while a feed is declared. A lost etcd would undo its first step, so no other may follow."""
+    with small_cluster(folder, "broker:wait_seconds=2") as cluster:
+        begin(cluster)
+        cluster.kill("storage")
+        require(cluster.admin("PUT", ROUTE)[0] == 503, "the declaration has not failed")
+        require(cluster.records("meta-0", "/ledgerline/feeds/"), "it has not begun")
+        if cluster.records("meta-0", "/ledgerline/topic/freight/eu/"):
+            return False, "the feed is listed, although its reservation is not saved"
+        cluster.up("storage")
+        return bool(wait_until(lambda: cluster.admin("PUT", ROUTE)[0] == 204, 60)), "it has waited, and is repeated"
+
+
 CASES = [
+    declaration_waits_for_the_copies,
     deleted_schema_without_etcd,
     deleted_feeds_schema_without_etcd,
     older_schemas,

@@ -110,3 +110,13 @@ pub enum Reply {
     Deletion(Option<Deletion>),
     Deletions(Vec<(TopicPath, Versioned<Deletion>)>),
 }
+
+impl Call {
+    /// Whether its reply must wait until the storage nodes have saved what it has read and written.
+    ///
+    /// Owners go on to store a feed's numbers for their schemas, and its messages under those. If etcd were then lost with
+    /// the records behind them, the same numbers could be given to other schemas.
+    pub fn awaits_copies(&self) -> bool {
+        matches!(self, Self::ReserveFeed | Self::AdoptSchemas(_) | Self::ListFeed(..))
+    }
+}

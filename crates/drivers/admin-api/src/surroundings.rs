@@ -70,7 +70,7 @@ impl Surroundings for Api {
     }
 
     fn catalogue<'a>(&'a self, topic: &'a str, call: Call) -> Pending<'a, Result<Reply, Failure>> {
-        Box::pin(carry_out(&self.store, topic, call))
+        Box::pin(carry_out_and_save(&self.store, topic, call, self.patience()))
     }
 
     fn ask<'a>(&'a self, topic: &'a TopicName, verb: Verb) -> Pending<'a, Result<Outcome, Failure>> {
@@ -107,7 +107,9 @@ impl Surroundings for Api {
 impl Surroundings for Alone<'_> {
     fn catalogue<'a>(&'a self, topic: &'a str, call: Call) -> Pending<'a, Result<Reply, Failure>> {
         let namespace = if topic.is_empty() { "" } else { namespace_of(topic) };
-        Box::pin(async move { carry_out(&self.catalogue.share(namespace), topic, call).await })
+        Box::pin(async move {
+            carry_out_and_save(&self.catalogue.share(namespace), topic, call, self.patience()).await
+        })
     }
 
     fn ask<'a>(&'a self, topic: &'a TopicName, verb: Verb) -> Pending<'a, Result<Outcome, Failure>> {
@@ -150,4 +152,20 @@ impl Surroundings for Alone<'_> {
     fn fresh_id(&self) -> IntentId {
         IntentId(rand::random())
     }
+}
+
+async fn carry_out_and_save(
+    store: &Share,
+    topic: &str,
+    call: Call,
+    patience: Duration,
+) -> Result<Reply, Failure> {
+    let awaits_copies = call.awaits_copies();
+    let reply = carry_out(store, topic, call).await?;
+    if awaits_copies && timeout(patience, store.saved()).await.is_err() {
+        return Err(
+            Kind::Unavailable.because("too few storage nodes have saved the feed; repeat this once they run")
+        );
+    }
+    Ok(reply)
 }

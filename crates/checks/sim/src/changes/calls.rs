@@ -67,7 +67,7 @@ pub enum Step {
     /// A call goes on with its next transaction.
     Resume(Box<Calling>),
     /// The author looks whether the catalogue is saved up to this revision.
-    AwaitCopies(usize, Host, Revision, Slot<()>),
+    AwaitCopies(usize, Host, Revision, Box<dyn FnOnce()>),
     Request(RequestId, Host),
     Outcome(RequestId, Outcome),
     GiveUp(RequestId),
@@ -111,12 +111,7 @@ impl World {
         for wish in wishes {
             match wish {
                 Wish::Sleep(duration, slot) => self.answer(duration, number, author, move || slot.fill(())),
-                Wish::Saved(slot) => {
-                    let catalogue = catalogue_of(&self.metadata.store);
-                    let revision =
-                        last_change(&catalogue).map_or(Revision::ABSENT, |(_, write)| write.revision);
-                    self.send_change_step(Step::AwaitCopies(number, author, revision, slot));
-                }
+                Wish::Saved(slot) => self.await_copies(number, author, move || slot.fill(())),
                 Wish::Catalogue(..) => self.send_change_step(Step::Call(number, author, wish)),
                 Wish::Owner(topic, verb, slot) => {
                     let (request, until) = (Request { topic, verb }, self.env.now() + PATIENCE);
@@ -145,14 +140,14 @@ impl World {
                 self.answer(delay, number, author, move || slot.fill(Err(unanswered())));
             }
             Step::AwaitCopies(number, ..) if !self.changes.tasks.contains_key(&number) => {}
-            Step::AwaitCopies(number, author, revision, slot) => {
+            Step::AwaitCopies(number, author, revision, fill) => {
                 let saved = at_once(copy::saved(&self.metadata.store, self.scenario.settings.replication));
                 if saved >= revision && is_in_touch(&self.env, author) {
-                    return self.answer(Duration::ZERO, number, author, move || slot.fill(()));
+                    return self.answer(Duration::ZERO, number, author, fill);
                 }
                 self.env
                     .agenda
-                    .after(RETRY, Event::Change(Box::new(Step::AwaitCopies(number, author, revision, slot))));
+                    .after(RETRY, Event::Change(Box::new(Step::AwaitCopies(number, author, revision, fill))));
             }
             Step::Resume(calling)
                 if self.changes.tasks.get(&calling.task).is_some_and(|it| self.is_alive(it)) =>
@@ -225,8 +220,17 @@ impl World {
         let Calling { task, author, call, slot, .. } = calling;
         note!(self.env, "metadata runs for change {task}: {call:?} -> {reply:?}");
         self.metadata.notify(&mut self.env);
+        if call.awaits_copies() && self.scenario.has_schemas && self.scenario.copies_catalogue() {
+            return self.await_copies(task, author, move || slot.fill(reply));
+        }
         let latency = self.env.network.latency();
         self.answer(latency, task, author, move || slot.fill(reply));
+    }
+
+    fn await_copies(&mut self, task: usize, author: Host, fill: impl FnOnce() + 'static) {
+        let catalogue = catalogue_of(&self.metadata.store);
+        let revision = last_change(&catalogue).map_or(Revision::ABSENT, |(_, write)| write.revision);
+        self.send_change_step(Step::AwaitCopies(task, author, revision, Box::new(fill)));
     }
 
     fn ask_owner(&mut self, asking: Asking, broker: Host) {

@@ -1,0 +1,9 @@
+# A rebuild renumbered the schemas of a feed that was being declared
+
+**Found by** the simulator, once it could lose etcd at any moment of a run with schemas. A feed delivered a message under the version of another schema. Release 0.1.0 has the fault.
+
+**Cause.** To declare a feed, the catalogue gives each of its sources' schemas a number in the feed, and their owners store those numbers. The admin API waited for the storage nodes' copies only before its final answer. If etcd was lost in between, the owners had numbers that the rebuilt catalogue then gave to other schemas.
+
+**Fix.** The three steps of a declaration wait for the copies before any owner hears of them.
+
+**Test.** The case `feeds/declaration-waits-for-the-copies`. The simulator's runs with schemas model the same wait.
