@@ -7,3 +7,4 @@ Independent tests and checks saw each of these once or twice, or found it by rea
 
 **By reading**
 
+- On a very busy machine, `a_request_that_has_waited_for_etcd_writes_nothing_once_its_caller_has_hung_up` once found the time to live written. The likely cause is that the connection's thread closes the socket, but only aborts the handler, which notes the hang-up on the catalogue's thread (`run_on` in `broker/src/threads.rs`). If that thread is starved, it can take etcd's answer first. The connection's own thread should set the flag.

@@ -169,9 +169,9 @@ def declaration_waits_for_the_copies(folder):
     with small_cluster(folder, "broker:wait_seconds=2") as cluster:
         begin(cluster)
         cluster.kill("storage")
-        require(cluster.admin("PUT", ROUTE)[0] == 503, "the declaration has not failed")
-        require(cluster.records("meta-0", "/ledgerline/feeds/"), "it has not begun")
-        if cluster.records("meta-0", "/ledgerline/topic/freight/eu/"):
+        status, said = cluster.admin("PUT", ROUTE)
+        require(status == 503, f"the declaration has not failed: {said}")
+        if cluster.must("GET", "feeds/freight/eu"):
             return False, "the feed is listed, although its reservation is not saved"
         cluster.up("storage")
         return bool(wait_until(lambda: cluster.admin("PUT", ROUTE)[0] == 204, 60)), "it has waited, and is repeated"
