@@ -21,6 +21,9 @@ jobs:
       options: --init --privileged
     steps:
       - uses: actions/checkout@v4
+        with:
+          # The cases about upgrades build release 0.1.0 from its commit.
+          fetch-depth: 0
       - run: .ci/run
 
   advisories:

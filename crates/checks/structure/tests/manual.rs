@@ -42,6 +42,16 @@ fn every_link_leads_to_a_file_and_a_heading_that_exist() {
     assert!(dead.is_empty(), "these links are dead:\n{}", dead.join("\n"));
 }
 
+#[test]
+fn the_index_of_bugs_lists_every_one() {
+    let index = root().join("journal/bugs/README.md");
+    let listed: BTreeSet<_> =
+        links_of(&index).iter().map(|link| index.with_file_name(&link.target)).collect();
+    let bugs = files_in(&root().join("journal/bugs"), "md");
+    let missing: Vec<_> = bugs.iter().filter(|&bug| *bug != index && !listed.contains(bug)).collect();
+    assert!(missing.is_empty(), "run scripts/index-bugs, which adds {missing:?}");
+}
+
 struct Link {
     target: String,
     title: String,
