@@ -32,6 +32,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A broker with a slow clock expired a backlog that others had dated correctly](slow-successor-expired-a-backlog.md)
 - [A broker with slow consumers kept the buffers that it had freed](freed-buffers-stayed-resident.md)
 - [A broker without etcd told an old number of partitions, and a subscription missed messages](a-cut-off-broker-told-old-partitions.md)
+- [A broker without the bucket could trim what a restore point needed](a-broker-without-the-bucket-trimmed.md)
 - [A broker's dead machine held its clients for a minute or more](silent-broker-held-its-clients.md)
 - [A broker's fast clock expired a device's orders](a-fast-clock-expired-a-devices-orders.md)
 - [A broker's restart stranded a compaction's blocks](a-restart-strands-a-compaction.md)
@@ -52,6 +53,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A compaction of uneven messages ate the reserve](a-table-was-sized-by-the-mean.md)
 - [A compaction that rivals had crowded out waited for twice its room](a-crowded-out-compaction-asked-for-too-much.md)
 - [A connected device missed orders after its subscription's deletion, or was sent away at each return](a-deletion-between-two-runs.md)
+- [A connected device thwarts the deletion of its namespace](a-device-thwarted-its-namespaces-deletion.md)
 - [A connection that its device had given up took the session back](an-old-connection-took-a-session-back.md)
 - [A consumer stayed without messages after a subscribe of its own had timed out](a-new-topics-subscribe-timed-out.md)
 - [A consumer with a schema read a wrong value while etcd was away](a-typed-consumer-needed-etcd.md)
@@ -63,6 +65,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A crowded lane stored resends twice, and forgot Pulsar's last sequence ID](takeover-evicted-its-own-fingerprints.md)
 - [A damaged chunk stayed on disk after all in it had died](a-dead-chunk-stayed-stuck.md)
 - [A damaged etcd member whose revision had stopped was never replaced](a-stopped-member-was-never-outvoted.md)
+- [A damaged marker of a hand-over failed every restore](a-damaged-marker-failed-every-restore.md)
 - [A damaged pack went unnoticed while the disks had its generation](a-damaged-pack-went-unnoticed.md)
 - [A damaged record was believed wherever no second member contradicted it](a-damaged-record-was-believed.md)
 - [A dead broker in the service URL stopped a feed's consumer from subscribing](a-dead-broker-in-the-url.md)
@@ -212,6 +215,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A rebuild forgot a rack](a-rebuild-forgot-a-rack.md)
 - [A rebuild gave up the disks' copies of all that was archived](a-rebuild-dropped-the-disks-copies.md)
 - [A rebuild of etcd dropped the shards that had just been restored](a-rebuild-dropped-restored-shards.md)
+- [A rebuild renumbered the schemas of a feed that was being declared](a-rebuild-renumbered-a-new-feeds-schemas.md)
 - [A rebuild soon after a restore from a bucket had to give something up](a-rebuild-lacked-unopened-shards.md)
 - [A rebuilt cluster passed for a copy](a-rebuild-passed-for-a-copy.md)
 - [A receipt followed one that was withheld, because a topic with many names was deleted](a-deletion-forgot-a-withheld-receipt.md)
@@ -294,6 +298,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A storage node took another build's files for damage](unreadable-files-taken-for-damage.md)
 - [A store that refuses missing objects stopped uploads and restores](a-refusal-hid-a-missing-object.md)
 - [A stray file kept a retired token key valid](a-stray-file-kept-a-retired-key.md)
+- [A stuck shard blamed the storage nodes for a missing object](a-stuck-shard-blamed-the-storage-nodes.md)
 - [A stuck view kept every later table](a-stuck-view-pins-every-table.md)
 - [A subscribe that came late took its own reader's place](a-late-subscribe-took-a-readers-place.md)
 - [A subscription at the latest began inside a commit](the-latest-began-inside-a-commit.md)
@@ -336,9 +341,9 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A warning of the JVM failed a test by chance](a-jvm-warning-failed-a-test.md)
 - [A web page deleted a topic](web-page-deleted-a-topic.md)
 - [A will locked its device out, or was dropped](a-will-locked-its-device-out.md)
-- [A will that cannot be stored locks its device out](an-unstorable-will-locks-its-device-out.md)
+- [A will that cannot be stored locked its device out](an-unstorable-will-locks-its-device-out.md)
 - [A worker that subscribed again to its share lost a batch, or ended the broker](an-old-ack-met-a-new-tap.md)
-- [A write can fail without any sync reporting it](a-write-can-fail-unreported.md)
+- [A write could fail without any sync reporting it](a-write-can-fail-unreported.md)
 - [A wrong clock expired what a restore point needed](a-wrong-clock-expired-what-a-point-needed.md)
 - [A wrong clock shut a broker out of its bucket](a-wrong-clock-shut-a-broker-out-of-its-bucket.md)
 - [A zero on the command line deleted everything](zero-on-the-command-line.md)
@@ -440,6 +445,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Equal message ids in two topics](equal-ids-in-two-topics.md)
 - [Expired retained messages kept their room](expired-retained-messages-kept-their-room.md)
 - [Faults of readers that seek or resume](faults-of-readers-that-seek-or-resume.md)
+- [Five changes waited for some other commit](changes-waited-for-another-commit.md)
 - [Five kinds of memory were in no budget](memory-that-no-budget-saw.md)
 - [Flink's source skips the rest of a batch, and repeats after a reconnection](flinks-source-skips-and-repeats.md)
 - [Four excuses of the promise check were too wide](four-excuses-were-wide.md)
@@ -605,6 +611,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The last ID named a message that retention had cut in two](last-id-named-a-message-cut-in-two.md)
 - [The last ID named an entry that nobody is shown](the-last-id-named-a-void-entry.md)
 - [The last message ID named a chunk of an unfinished message](last-id-named-an-unfinished-message.md)
+- [The level made a restored catalogue look newer than its copies](the-level-made-a-restored-catalogue-look-new.md)
 - [The loss of a generation with very many topics could not be accepted](a-large-loss-could-not-be-accepted.md)
 - [The new rules for held messages stalled workers](the-rules-for-held-messages-stalled-workers.md)
 - [The next chunk completed a torn header, and was hidden by it](the-next-chunk-completed-a-torn-header.md)
