@@ -4,6 +4,7 @@ Independent tests and checks saw each of these once or twice, or found it by rea
 
 **Seen**
 
+- On a machine with a load of over 200, `a_subscription_that_is_made_anew_during_a_growth_gets_the_new_partitions` once found a backlog of 0 in place of 1. If the count was right, a subscription that was deleted and made anew during a growth missed the new partition's first message. 61 further runs, one at a time, did not show it. Release 0.1.0 was not tried.
 
 **By reading**
 
