@@ -30,7 +30,7 @@ The catalogue's own code reads the mirror, as if that were the store, so the num
 
 An admission is answered once the broker's mirror has reached the newest schema record that the admission has read or written. A consumer with a schema is admitted by the topic's owner, and so is every producer that comes later. So that owner knows every version that it can deliver to that consumer, feeds included, since a source and its partition of the feed share a shard.
 
-The simulator checks both halves at each delivery: no broker's mirror mistakes the version, and the delivering broker's knows it. It catches the planted bug `admit-before-mirrored` within the first 20 seeds.
+The simulator checks both halves at each delivery: no broker's mirror mistakes the version, and the delivering broker's knows it. It catches the planted bug `admit-before-mirrored` in about one seed of a hundred.
 
 A takeover does not wait for the mirror. That would have covered consumers without a schema too, but it would let one namespace's flood of schemas slow down every failover.
 
