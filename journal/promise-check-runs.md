@@ -80,7 +80,7 @@ their timing. "Client bug" means that an application got a wrong answer although
 ## Runs since release 0.1.0
 
 [The check was mended first](promise-check-loose-spots.md). The machine had two to four times as many runnable threads as cores. "Clean" means that every finding had an excuse.
-The builds after `c27398b7` were optimised a little less than a release. No run lost a message or stored one twice.
+The builds after `c27398b7` were optimised a little less than a release, and the last three runs had the debug build. No run lost a message or stored one twice.
 
 | Commit | Scenario and seed | Faults | Acknowledged | Outcome |
 |---|---|--:|--:|---|
@@ -96,6 +96,9 @@ The builds after `c27398b7` were optimised a little less than a release. No run 
 | `46537da3` | `clocks`, 191843 | 24 | 118,756 | **D11 and D205 broke: 2 of 5,719 delayed messages came 1 ms early.** A broker whose clock was two days fast had just become the only one. It takes its time from the others' answers, which can be off by half a round trip. |
 | `6dff7b0d` | `rebuild`, 114664 | 8 | 58,670 | Clean |
 | `6dff7b0d` | `upgrade`, 276086 | 47 | 144,809 | Clean |
+| `c3a73dd7` | `disks`, 272802 | 13 | 67,968 | Clean |
+| `c3a73dd7` | `storage`, 300712 | 10 | 62,206 | Clean |
+| `1ab91b97` | `mixed`, 249846 | 38 | 97,914 | Clean. One fix came after it, to the declaration of feeds. |
 
 ### Attempts on single fixes
 
@@ -108,4 +111,17 @@ Each was a separate program with stock clients against three racks, written with
 | Schemas without etcd | Python brought 264 typed producers to topics that were deleted 24 times, through 45 s without etcd, a restore and a rebuild. | `e2069e8b` decoded two values wrongly. | `55caae4c`: all 2,945 values and 312 schemas were right. |
 | The end of Pulsar's deduplication | It was switched 37 times while answers were dropped and 24 brokers were killed. | `46537da3` stored 19 of 34,433 messages twice. | `9ca2f13a`: all 66,050 were right. |
 | A node's health | Java's billing and Paho's trucks ran while racks were cut off, emptied and restarted. | Not tried | `55caae4c`: 17,009 receipts and 7,476 commits were right. |
-| The agreed time | A broker whose clock was a day fast started, and could not get the time. An operator then expired messages older than an hour through it. | Not tried | **`46537da3` dropped a message that was seconds old.** With a right clock it did not. |
+| The agreed time | A broker whose clock was a day fast started, and could not get the time. An operator then expired messages older than an hour through it. | Not tried | **`46537da3` dropped a message that was seconds old.** With a right clock it did not. `6e39f86a` refused the request. |
+
+A second tester made the following attempts, mostly with scripted clients, and with no other load on the cluster.
+
+| Fix | Attempt | Outcome |
+|---|---|---|
+| Packet IDs | Five trucks went on at QoS 2 in a history that was then lost. All disks were put back, once or twice, or etcd's loss was accepted. | `6dff7b0d` held in a new cluster. **In one that was upgraded and finalized, two new messages were confirmed and not stored**, under IDs that had been held since level 1. `d397db6a` stored both. One of ten runs with an accepted loss after the upgrade did not end within its minute, and was not traced. |
+| The mend of that | A truck with such an ID returned, and lost its link before its resend. The cluster then started cold. | **`d397db6a` stored the resend twice**, although it had `DUP`. That is among the known issues. |
+| The agreed time | One of three racks was lost, and the rest started cold. | At `6e39f86a` a broker that was a day fast did no harm. **But if the lost rack had five of the seven storage nodes, a subscription behind an expired message got nothing** in the 25 s that it was watched. `3b239131` held, also with a broker or a storage node that was a day fast. |
+| Rebuilds | A cluster with nodes of both builds lost etcd, and a node or a rack. Either build's command rebuilt it. | At `c3a73dd7` and `d397db6a` every message, the policy and the level came back. With one node lost, one rack alone confirmed nothing. A rack that is named as lost is forgotten, so one of the other two can then confirm alone. |
+| A week of names | 150 producers resent 1,500 messages after takeovers, a cold start and a rebuild. Only 2 s were assured, and all wall clocks had moved by six days. | `c3a73dd7` stored each once, at both levels. Memory was never short, and the steady clocks saw under a minute. |
+| Views at the latest | 117 views began beside open transactions, among random writes, tombstones, compactions and four killed brokers. | At `c3a73dd7` each ended with the true values. None was refused, since no batch was encrypted or compressed. |
+
+Not tried were packet IDs after a restore from a bucket or after `cluster skip-absent`. The scenario `clocks` has not run again since its two early messages were mended.
