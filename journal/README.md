@@ -23,6 +23,8 @@ Begin with [the ten key decisions](../docs/internals/decisions.md), which gives 
 
 ## Records
 
+[What is left on the way to 0.2.0](open-work.md) lists the open work, with the next step of each.
+
 [Measurements](measurements.md), [the cost of the fixes](cost-of-the-fixes.md), [the simulator's long runs](soaks.md), [the promise check's runs](promise-check-runs.md) and the changes [up to `dafac1f`](changes-up-to-dafac1f.md) and [up to release 0.1.0](changes-up-to-0.1.0.md).
 
 ## Bugs

@@ -1,0 +1,59 @@
+# What is left on the way to 0.2.0
+
+**This is a record** of what had been tried and was still open when the upgrade level, the known losses and the model of a node's health had been merged. [The known issues](../docs/reference/known-issues.md) have what a user can meet. Each line links to the entry with the figures.
+
+## Losses and wrong answers
+
+| Open | The next step |
+|---|---|
+| A subscription that was made anew during a growth [once missed a message](bugs/untraced-leads.md). | Force the orders of the growth's copying, the deletion and the new subscribe. Try 0.1.0 too. |
+| An admin request [can be written after its caller has hung up](bugs/untraced-leads.md). | Have the connection's own thread set `Caller::has_left`. |
+| Pulsar's deduplication can be turned on [between a claim and its fences](bugs/resends-behind-dropped-repeats.md#when-the-policy-changes). | Record in the shard's record that it is fenced. |
+| A relayed seek [can undo a later one](bugs/a-cut-off-owner-passed-an-old-seek-on.md) after two moves. | Have the relay carry the generation in which it was read, and save the generation of a subscription's last seek. |
+| A packet ID of level 1 [has no digest](packet-ids.md). | Releasing every such ID would double the messages under way at each ordinary upgrade, so we kept them. A digest could be computed from the stored entry. |
+| Deleting a topic forgets that Go uses transactions there. | Refuse the deletion under an open transaction, or keep the mark in the catalogue. |
+| A view of a topic that 0.1.0 had prepared but not yet compacted is not doubted. | Extend the doubt in `operations/earlier_tables.rs`. |
+| etcd [calls a revoked member](bugs/a-certificate-could-not-be-revoked.md) for six seconds, and two other gaps only raise an alert. | Restart the members in turn. |
+| [Seeds that fail](bugs/open-seeds.md). | Trace them. |
+
+These fixes have had no independent attempt: the paused producer of Go's, the changed tests of repair's last tenth, the narrower excuse for an aged entry, and the clock's lead of a millisecond. A real replicator has not met the refusal of chunks, and Go's own suite has not run since its plain acks are refused.
+
+The simulator does not run the agreed time, toggle Pulsar's deduplication, shorten the week of names, ask for a schema, or put a topic's state back under a device that subscribes. It demands an exact count of drops only where no ack is in doubt. Its fingerprint leaves the metadata's records out.
+
+## Failures
+
+| Aim | Now | The next step |
+|---|---|---|
+| A silent rack and a pause of all disks cost one stall of 0.5 s | [One of 0.43 s](node-health.md) | On a busy machine the drill `silent-rack` missed its limits on p99, with 480 ms at the rack's return. Run it, `storage-restarts`, `silent-zones` and `packet-loss` on a quiet one. |
+| A storage node's death costs 25 ms | 17 to 21 ms | |
+| A clean stop costs default Java 0.5 s | [0.8 s](turns-at-a-clean-stop.md), and 1.8 to 2.6 s at the balancer's moves | Give those moves turns too. Successors no longer ration a stop's claims, and no drill has run since. |
+| A cut-off door costs 4 s | 3.0 to 3.6 s for Java and Python, and up to 25 s for Go | |
+| Inheriting 10,000 topics costs 1 s, or 3 s without slack | [1.5 to 1.7 s, and 3 to 9 s](overload.md) | Make loading and attaching cheaper. Weighing the sockets gained nothing. |
+| Repair moves 42 MB/s for each survivor | 1.9 for young data | [Three racks cap any repair at 22](repair.md), because only one rack can receive. A returned zone's 6 MB/s is not traced. |
+| One slow disk makes repair 1.3 times as long | About twice, on five nodes | |
+| Default clients leave a silent broker in 2 s | Not begun | |
+| Overload costs no third copy | 4 of 56 simulated overloads fail, two of them with about ten copies missed | Trace them. |
+| Aborts do not fill a namespace | Not begun | Page the void ranges out. |
+
+[At full size](where-the-time-goes.md) the tail matters most: the balancer gives starved brokers more shards, and one topic's backlog is read at 100,000 messages a second.
+
+## The fleet
+
+- A keeper still rereads etcd, so two million topics cannot come online.
+- [Every broker now mirrors all schemas](schemas-without-etcd.md). That was measured only at 60 MB. Its memory is outside the broker's budget, and its first copy must end before etcd compacts, which is a minute. With a schema on each of two million topics it needs another look.
+- [Names that are kept for a week](a-week-of-names.md) keep their volumes' pages loaded, which was not measured.
+- A session's left topics still count against its 64. To free a place within a connection needs a number for each tenancy in the notes between edge and owner, a durable departure of the guest, a use that replaces a slot and is safe against late copies, serials that go on across links, and a release of the slot's packet IDs.
+- `deploy/haproxy.cfg` and the chart carry no MQTT.
+
+## Upgrades
+
+The console shows neither builds nor the level, the chart does not roll by itself, and no drill judges an upgrade's stalls. The crates' version is still 0.1.0.
+
+## The code and the manual
+
+- [The cursor and the saved state have one owner each](owners-of-state.md), but the fields of `Topic`, `Shard` and `Subscription` are still public. No check sees a rare change that is made and never recorded; a snapshot could be compared with a replay of the commits before it.
+- [The queue of receipts](the-steps-of-a-send.md) owns three of the five mechanisms that hold one back.
+- The workarounds for deliveries, acks and a consumer's admission are not yet behind one hook each. Nobody has switched each workaround off under Go 0.22 and Java 5 to see whether it is still needed.
+- The private terms have not been given the field's words.
+- The runbooks, the architecture, the page on the protocol and the clients' tables of faults keep their terse style. No stranger has yet done ten tasks from the manual alone.
+- The optimisation profile is stale.
