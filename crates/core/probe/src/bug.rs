@@ -488,7 +488,7 @@ pub enum Bug {
     #[strum(props(needs = "devices"))]
     TakeoverCancelsWill,
     /// A device is told that a packet ID is released before that is saved.
-    #[strum(props(needs = "devices"))]
+    #[strum(props(needs = "devices", caught_by = "a_release_is_completed_only_once_it_is_saved"))]
     CompleteBeforeRelease,
     /// A topic takes messages from a connection that has been replaced.
     #[strum(props(needs = "devices"))]

@@ -280,6 +280,24 @@ fn a_release_frees_an_id_at_a_topic_that_has_missed_an_earlier_one() {
     assert_eq!(stored_scans(&mut rig), [1, 1]);
 }
 
+/// A successor would still hold the ID, and take an equal message under it for a resend.
+#[test]
+fn a_release_is_completed_only_once_it_is_saved() {
+    let is_completed = |is_saved: bool| {
+        let mut rig = Rig::new(Tuning::default());
+        let (truck, _) = resumed(&mut rig, "truck");
+        let answers = exchange(&mut rig, truck, scan("scans", 1, false));
+        assert!(matches!(answers[..], [Packet::Pubrec(_)]), "{answers:?}");
+        rig.port.loses_entries = !is_saved;
+        let answers = exchange(&mut rig, truck, encode(v5::Pubrel::new_success(Pid::default())));
+        answers.iter().any(|packet| matches!(packet, Packet::Pubcomp(_)))
+    };
+    assert!(is_completed(true));
+    assert!(!is_completed(false));
+    probe::plant(Some(probe::Bug::CompleteBeforeRelease));
+    assert!(is_completed(false));
+}
+
 #[test]
 fn a_takeover_alone_calls_for_no_release() {
     let mut rig = rig_with_an_absent_truck();
