@@ -14,7 +14,7 @@
 | Deleting a topic forgets that Go uses transactions there. | Refuse the deletion under an open transaction, or keep the mark in the catalogue. |
 | A view of a topic that 0.1.0 had prepared but not yet compacted is not doubted. | Extend the doubt in `operations/earlier_tables.rs`. |
 | etcd [calls a revoked member](bugs/a-certificate-could-not-be-revoked.md) for six seconds, and two other gaps only raise an alert. | Restart the members in turn. |
-| [Seeds that fail](bugs/open-seeds.md). | Trace them. |
+| [Eleven of 100,000 seeds fail](bugs/open-seeds.md). | Trace them, beginning with the Exclusive subscription and the chunks. Then soak each mode, and `--interrupted`. |
 
 These fixes have had no independent attempt to break them: the doubts about views and schemas of 0.1.0, Python's delayed twins, the file that stays open until its sync, the revoked member, a storage node's records that wait for repair, the gap of an absent device, Java 5, the paused producer of Go's, the cut-off door, unanswered uploads, stale names, wills that wait, and a feed's declaration. Packet IDs were not tried after a restore from a bucket or `cluster skip-absent`. The promise check's `clocks` has not run since a clock's lead of a millisecond was mended, and no test asserts that one wrong clock moves the time by only about a second. A real replicator has not met the refusal of chunks, and Go's own suite has not run since its plain acks are refused.
 
@@ -55,5 +55,5 @@ The console shows neither builds nor the level, the chart does not roll by itsel
 - [The queue of receipts](the-steps-of-a-send.md) owns three of the five mechanisms that hold one back.
 - The workarounds for deliveries, acks and a consumer's admission are not yet behind one hook each. Nobody has switched each workaround off under Go 0.22 and Java 5 to see whether it is still needed.
 - The private terms have not been given the field's words.
-- The runbooks, the architecture, the page on the protocol and the clients' tables of faults keep their terse style. No stranger has yet done ten tasks from the manual alone.
+- The runbooks, the architecture, the page on the protocol and the clients' tables of faults keep their terse style. A model that had not seen the project did ten tasks from the manual alone, and seven pages were mended for what had stopped it. It also met three faults: `cluster init --credentials` accepts a vault without the nodes' host, `cluster status` and `cluster up` do not know that a node is forgotten, and `topics compaction` shows 0 B before the first pass.
 - The optimisation profile is stale.

@@ -224,3 +224,7 @@ with smaller budgets: ack: refused for want of memory; dispatch: a round runs ou
 | traffic: a resumed client keeps its place | 48,690 | 246,212 |
 | traffic: a throttled client is kept alive | 98,973 | 400,715 |
 | writer: resent after silence | 27,001 | 70,161 |
+
+## With the upgrade level and the model of a node's health
+
+At `3b239131`, 11 of 100,000 fresh seeds [failed](bugs/open-seeds.md), in 536 s on 32 cores beside a test run. The other modes had only 2,000 or 3,000 seeds each, on earlier commits.

@@ -5,6 +5,21 @@ Those that begin with 42 fail at `649cfcc6`, those with 28 at `1620a49e`, those 
 
 The controls below ran on a scratch build, which fails each seed at the same instant, and can change one setting from the moment of healing on. Their times are those of the whole run.
 
+## Eleven of 100,000 at 3b239131
+
+**Open.** Each seed is 620601000 followed by the digits below, and needs no flag. Only the ends of their traces were read, and no control was run.
+
+| Seeds | What the checker says | What the replay shows |
+|---|---|---|
+| 01693, 22989, 26717, 41005 | A scan is delivered twice at QoS 2. | All four begin at level 1, are finalized, and have a cold start or a rebuild among their faults. That fits [a packet ID without a digest](an-accepted-loss-brought-packet-ids-back.md#what-was-left), which is a known double. |
+| 36079, 99503 | A second consumer is let into an Exclusive subscription. | Both begin at level 1. In the first, the consumer that was attached has a seek under way, which has had no answer. In the second, two subscribes are answered in one flush, together with a close. Whether the product or the checker is wrong is not known. |
+| 69170, 77413 | A last chunk is refused, although the chunks before it are stored. | Both are at level 2, and the error says that an earlier chunk is missing. In the first, chunks of two messages arrive mixed. The producer is told, so nothing is lost silently. |
+| 41259 | Without one rack, billing lacks an invoice. | Not read. |
+| 55896 | After healing, a producer cannot look its topic up. | Not read. |
+| 82938 | A storage node is still behind on one generation at the end. | Not read. |
+
+Two more fail at `2f9c839c`, with a consumer that cannot subscribe after healing. In 79219200000573, `append_bytes` is 4, all three disks stay behind, and a shard is still being fenced after two minutes. In 79219200001602, a shard is stuck on two lost disks after several rebuilds.
+
 ## Three of 100,000 at d3a8b05a
 
 **Closed**, since [entries are now counted](../counting-drops.md), and messages only estimated. 75567700001000, 75567700020769 and 75567700036103 count 411 of 417, 18 of 21 and 37 of 38 drops. A dump of the sizes at each drop shows [sums of unlike batches](a-new-limit-miscounted-its-drops.md) that a cursor or a read had cut by an estimate. No message is dropped wrongly.
