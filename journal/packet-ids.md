@@ -33,4 +33,4 @@ An equal message under the same ID is taken for a resend if it has `DUP`, or if 
 
 ## Tests
 
-`mqtt/tests/devices/lost_ids.rs` has each fault at both levels. In the simulator one truck acts as if it had released its messages in a lost history, which catches the planted bug `held-id-proves-resend`. The digest hides the older planted bug `complete-before-release` from the simulator, whose trucks never send one message twice: a search of several thousand seeds did not catch it. `a_release_is_completed_only_once_it_is_saved` now catches it directly. The simulator does not put a topic's state back under a subscriber; the cases `devices/ids-after-*` do.
+`mqtt/tests/devices/lost_ids.rs` has each fault at both levels. In the simulator one truck acts as if it had released its messages in a lost history, which catches the planted bug `held-id-proves-resend`. The digest hides the older planted bug `complete-before-release` from the simulator, whose trucks never send one message twice: a search of several thousand seeds did not catch it. `a_release_is_completed_only_once_it_is_saved` now catches it directly. At level 1, which has no digests, that bug would still drop different messages, so the search could be pointed at seeds that begin there. The simulator does not put a topic's state back under a subscriber; the cases `devices/ids-after-*` do.
