@@ -85,7 +85,7 @@ pub struct Workload {
     /// Deal that popularity out afresh at each step
     #[arg(long, help_heading = "Traffic")]
     pub move_hot_topics: bool,
-    /// Each topic gets one, and the rest go by traffic [default: 2.58 for each topic]
+    /// Each topic gets one, and the rest go by traffic [default: 2.58 for each topic, or one with --mqtt]
     #[arg(long, help_heading = "Traffic")]
     pub producers: Option<usize>,
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(MIN_BYTES as i64..=MAX_BYTES), help_heading = "Traffic")]
@@ -161,6 +161,9 @@ pub struct Workload {
     #[arg(long, default_value_t = 60, value_name = "SECONDS", help_heading = "Clients")]
     pub patience: u64,
 
+    #[command(flatten)]
+    pub devices: Devices,
+
     /// [default: one for each 40,000 messages a second, and at most one for each core]
     #[arg(long, help_heading = "Processes")]
     pub threads: Option<NonZeroUsize>,
@@ -176,7 +179,26 @@ pub struct Workload {
     pub start_at: Option<u64>,
 }
 
+#[derive(clap::Args)]
+pub struct Devices {
+    /// Make each producer an MQTT device that calls any of these addresses, keeps a session and publishes at QoS 1.
+    /// The namespace needs --mqtt-levels 1
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", conflicts_with_all = ["batch_ms", "schema"], help_heading = "Devices")]
+    pub mqtt: Vec<String>,
+    /// Have each device leave a will, and retain its status
+    #[arg(long, requires = "mqtt", help_heading = "Devices")]
+    pub mqtt_will: bool,
+    /// Have each device subscribe to orders in its own topic. None are sent
+    #[arg(long, requires = "mqtt", help_heading = "Devices")]
+    pub mqtt_listen: bool,
+}
+
 impl Workload {
+    /// Whether the producers are MQTT devices.
+    pub fn has_devices(&self) -> bool {
+        !self.devices.mqtt.is_empty()
+    }
+
     /// The run's length in seconds.
     pub fn end(&self) -> u64 {
         self.warmup + self.duration

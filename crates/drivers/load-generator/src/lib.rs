@@ -1,4 +1,5 @@
-//! A load generator that checks every message. It speaks only the Pulsar protocol, so it works against Pulsar too.
+//! A load generator that checks every message. It speaks Pulsar's protocol, so it works against Pulsar too. Its producers
+//! can also be MQTT devices, which `fleet` keeps connected.
 //!
 //! The `plan` gives each thread whole topics, with their producers and their consumers. A thread
 //! therefore sees both ends of every message that it checks, and shares nothing on the hot path:
@@ -12,6 +13,7 @@
 mod args;
 mod check;
 mod feed;
+mod fleet;
 mod measure;
 mod payload;
 mod plan;

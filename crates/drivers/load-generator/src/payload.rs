@@ -18,6 +18,20 @@ pub struct Stamp {
     pub due: Nanos,
 }
 
+impl Stamp {
+    /// The one that a payload claims to have.
+    pub fn of(payload: &[u8]) -> Option<Self> {
+        if payload.len() < MIN_BYTES {
+            return None;
+        }
+        Some(Self {
+            producer: u32::from_le_bytes(*payload.first_chunk()?),
+            sequence: u64::from_le_bytes(*payload[4..].first_chunk()?),
+            due: u64::from_le_bytes(*payload[12..].first_chunk()?),
+        })
+    }
+}
+
 pub struct Payloads {
     secret: u64,
     scratch: Vec<u8>,
@@ -41,14 +55,7 @@ impl Payloads {
 
     /// The stamp, if the payload is exactly what [`make`](Self::make) gave for it.
     pub fn verify(&mut self, topic: u32, payload: &[u8]) -> Option<Stamp> {
-        if payload.len() < MIN_BYTES {
-            return None;
-        }
-        let stamp = Stamp {
-            producer: u32::from_le_bytes(*payload.first_chunk()?),
-            sequence: u64::from_le_bytes(*payload[4..].first_chunk()?),
-            due: u64::from_le_bytes(*payload[12..].first_chunk()?),
-        };
+        let stamp = Stamp::of(payload)?;
         (self.make(topic, stamp, payload.len()) == payload).then_some(stamp)
     }
 }

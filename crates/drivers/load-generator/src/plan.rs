@@ -105,7 +105,8 @@ impl Plan {
 
 fn topics(workload: &Workload) -> Result<Part> {
     let count = workload.topics.get();
-    let producers = workload.producers.unwrap_or((count as f64 * PRODUCERS_PER_TOPIC).round() as usize);
+    let per_topic = if workload.has_devices() { 1.0 } else { PRODUCERS_PER_TOPIC };
+    let producers = workload.producers.unwrap_or((count as f64 * per_topic).round() as usize);
     ensure!(producers >= count, "each topic needs a producer; raise --producers to {count}");
     ensure!((0.0..=4.0).contains(&workload.zipf), "--zipf must be from 0 to 4");
     let prefix =

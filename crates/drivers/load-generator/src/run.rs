@@ -9,6 +9,7 @@ use pulsar_client::neighbours;
 
 use crate::args::{Args, Merge};
 use crate::feed::Feed;
+use crate::fleet;
 use crate::measure::{Second, Servers};
 use crate::plan::Plan;
 use crate::report::{Report, progress};
@@ -40,6 +41,11 @@ fn measure(args: &Args) -> Result<Report> {
         let topics = plan.parts.iter_mut().flat_map(|part| &mut part.topics);
         let mut names: Vec<_> = topics.map(|topic| &mut topic.name).collect();
         neighbours::move_near(&mut names, &manifest.service_url, args.workload.slice, count.get())?;
+    }
+    if let Some(address) = args.workload.devices.mqtt.first() {
+        let topic = &plan.parts[0].topics[0].name;
+        fleet::check_name(topic)?;
+        fleet::levels::check(address, topic)?;
     }
     let shared = Shared::new(&manifest.service_url, args, &plan);
     let mut servers = Servers::new(&manifest, &args.workload.server_pids);

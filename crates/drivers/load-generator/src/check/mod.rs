@@ -81,6 +81,8 @@ pub struct TopicCheck {
     early: BTreeMap<Entry, Id>,
     /// Receipted without an id, as Pulsar does for a duplicate, and not delivered yet.
     unplaced: BTreeSet<Entry>,
+    /// The sequence numbers that a device has sent again, by producer. Those may be stored twice.
+    resent: BTreeMap<u32, Ranges>,
     subscriptions: Vec<Seen>,
 }
 
@@ -103,6 +105,7 @@ impl TopicCheck {
             producers: vec![Receipted::default(); producers],
             early: BTreeMap::new(),
             unplaced: BTreeSet::new(),
+            resent: BTreeMap::new(),
             subscriptions: (0..subscriptions).map(seen).collect(),
         }
     }
@@ -114,6 +117,11 @@ impl TopicCheck {
     /// Whatever is first sent now must get a higher id than this.
     pub fn floor(&self) -> Option<Id> {
         self.highest_id
+    }
+
+    /// Notes that a device has sent a message again at QoS 1, so that it may come under a second id.
+    pub fn allow_copy(&mut self, producer: u32, sequence: u64) {
+        self.resent.entry(producer).or_default().insert(sequence.into()..u128::from(sequence) + 1);
     }
 
     /// Takes the receipt of the producer's oldest unanswered entry, which was sent at `floor`.
@@ -159,6 +167,9 @@ impl TopicCheck {
                 Some((Kind::AckForgotten, "after its ack was confirmed"))
             }
             (true, true) => None,
+            (true, false) if self.resent.get(&entry.producer).is_some_and(|own| own.contains(sequence)) => {
+                None
+            }
             (true, false) => Some((Kind::Duplicated, "after coming under another id")),
             (false, true) => Some((Kind::WrongId, "but another message has that id")),
             (false, false) => self.misorder(seen, subscription.sharing, entry, id),
@@ -221,7 +232,11 @@ impl TopicCheck {
         seen.totals.messages += u64::from(entry.count);
         seen.totals.place(entry, id);
         // It has seen only stored messages, so as many means the same ones.
-        if seen.totals.messages == self.stored.messages && seen.totals.digest != self.stored.digest {
+        // Two subscriptions may each have seen another copy of a resend first.
+        if self.resent.is_empty()
+            && seen.totals.messages == self.stored.messages
+            && seen.totals.digest != self.stored.digest
+        {
             seen.totals.digest = self.stored.digest;
             let (topic, name) = (&self.name, &subscription.name);
             let example = format_args!("{topic}, {name}: some message up to {id} has another id elsewhere");

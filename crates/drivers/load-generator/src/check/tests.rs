@@ -79,6 +79,16 @@ fn redeliveries_are_lawful_and_counted_once() {
 }
 
 #[test]
+fn only_what_a_device_has_sent_again_may_come_under_a_second_id() {
+    for (resent, verdict) in [(1, vec![]), (0, vec![Kind::Duplicated])] {
+        let mut history = History::new().deliver_in_turn(FAILOVER, &[0, 1]);
+        history.check.allow_copy(0, resent);
+        assert!(!history.deliver(FAILOVER, (0, 1), 2));
+        assert_eq!(history.verdict(FAILOVER), verdict);
+    }
+}
+
+#[test]
 fn an_acknowledged_message_that_never_comes_is_lost() {
     assert_eq!(History::with_receipts(3).deliver_in_turn(SHARED, &[0, 2]).verdict(SHARED), [Kind::Lost]);
     assert_eq!(History::with_receipts(3).deliver_in_turn(FAILOVER, &[0, 1]).verdict(FAILOVER), [Kind::Lost]);

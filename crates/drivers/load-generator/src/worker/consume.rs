@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use super::Worker;
 use super::state::{Consumer, Group, SentAck, schema};
 use crate::check::{Entry, Id, Kind};
+use crate::fleet::is_status;
 use crate::payload::{Payloads, Stamp};
 use crate::subscription::Subscription;
 
@@ -62,7 +63,7 @@ impl Worker<'_> {
 
     /// Where a handle's consumer is, unless it is a producer's handle or nobody's.
     fn consumer_index(&self, handle: Handle) -> Option<usize> {
-        handle.checked_sub(self.producers.len()).filter(|&index| index < self.consumers.len())
+        handle.checked_sub(self.first_consumer()).filter(|&index| index < self.consumers.len())
     }
 
     pub(super) fn on_attaching(&mut self, handle: Handle) {
@@ -96,7 +97,7 @@ impl Worker<'_> {
     }
 
     fn grant(&mut self, index: usize) {
-        let (consumer, handle) = (&mut self.consumers[index], self.producers.len() + index);
+        let (handle, consumer) = (self.first_consumer() + index, &mut self.consumers[index]);
         if consumer.owed >= self.shared.workload.permits.div_ceil(2)
             && self.groups[consumer.subscription].reading
             && !(consumer.may_hang && self.groups[consumer.subscription].hanging)
@@ -117,6 +118,9 @@ impl Worker<'_> {
                 self.take_delivery(index, id, &sound);
                 sound.entry.count
             }
+            None if self.fleet.is_some() && body.metadata().is_ok_and(|own| is_status(own.partition_key)) => {
+                1
+            }
             None => {
                 let topic = &self.topics[self.consumers[index].topic];
                 let example =
@@ -132,14 +136,19 @@ impl Worker<'_> {
 
     /// `None` unless this was published to the topic, or to a source of the partition, that it has come from.
     fn inspect(&mut self, topic: usize, body: &Body) -> Option<Sound> {
-        let metadata = body.metadata().ok()?;
+        let mut metadata = body.metadata().ok()?;
         let origin = match self.shared.workload.feed {
             true => self.source_of(topic, metadata.producer_name)?,
             false => &self.topics[topic],
         };
         let (number, first_producer) =
             (origin.number, origin.in_feed.map_or(0, |place| place.first_producer));
-        let mut sound = verify(&mut self.payloads, number, &metadata, body.payload().ok()?)?;
+        let payload = body.payload().ok()?;
+        if self.fleet.is_some() {
+            // MQTT has no place for it but the payload.
+            metadata.sequence_id = Stamp::of(payload)?.sequence;
+        }
+        let mut sound = verify(&mut self.payloads, number, &metadata, payload)?;
         sound.entry.producer += first_producer;
         Some(sound)
     }
@@ -156,7 +165,7 @@ impl Worker<'_> {
         self.last_progress = self.now;
         if !spec.durable {
             report.counts.read_back += count;
-            self.client.resume_from(self.producers.len() + index, MessageId::new(id.ledger(), id.entry()));
+            self.client.resume_from(self.first_consumer() + index, MessageId::new(id.ledger(), id.entry()));
             return;
         }
         report.counts.delivered += count;
@@ -192,7 +201,7 @@ impl Worker<'_> {
     }
 
     fn send_acks(&mut self, index: usize) {
-        let (consumer, handle) = (&mut self.consumers[index], self.producers.len() + index);
+        let (handle, consumer) = (self.first_consumer() + index, &mut self.consumers[index]);
         if consumer.unsent_acks.is_empty() || !self.client.is_attached(handle) {
             consumer.unsent_acks.clear();
             return;

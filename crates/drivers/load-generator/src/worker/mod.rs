@@ -1,6 +1,7 @@
 //! One thread: an event loop that publishes, consumes and checks its own topics.
 
 mod consume;
+mod devices;
 mod partitions;
 mod phases;
 mod publish;
@@ -20,6 +21,7 @@ pub use shared::Shared;
 use state::{Consumer, Group, Place, Producer, key_period};
 
 use crate::check::{Kind, TopicCheck};
+use crate::fleet::Fleet;
 use crate::payload::Payloads;
 use crate::plan::Part;
 use crate::recorder::Recorder;
@@ -56,6 +58,8 @@ impl Topic {
 pub struct Worker<'a> {
     shared: &'a Shared<'a>,
     client: Client,
+    /// Present if the producers are devices. The client then has only the consumers.
+    fleet: Option<Fleet<'a>>,
     recorder: Recorder<'a>,
     payloads: Payloads,
     schedule: Schedule,
@@ -108,6 +112,7 @@ impl<'a> Worker<'a> {
         let mut worker = Self {
             shared,
             client: Client::new(shared.service_url, shared.settings, shared.clock)?,
+            fleet: workload.has_devices().then(|| Fleet::new(&workload.devices, shared.clock)).transpose()?,
             recorder: Recorder::new(&plan.steps, &shared.timeline),
             payloads: Payloads::new(),
             schedule: Schedule::new(&plan.steps, shares.collect(), workload.move_hot_topics, seed),
@@ -142,6 +147,7 @@ impl<'a> Worker<'a> {
         ensure!(!self.shared.is_abandoned(), "another thread has failed");
         let clock = self.shared.clock;
         let timeout = self.next_send().map_or(TICK, |due| due.saturating_sub(clock.now()).min(TICK));
+        let timeout = self.hear_devices(timeout)?;
         let mut notices = std::mem::take(&mut self.notices);
         self.client.receive(timeout, &mut notices)?;
         self.now = clock.now();
@@ -151,6 +157,7 @@ impl<'a> Worker<'a> {
         self.publish_due();
         self.send_due_acks();
         self.client.flush();
+        self.fleet.iter_mut().for_each(Fleet::flush);
         let flushed = clock.now();
         for due in self.taken.drain(..) {
             self.recorder.sent(due, flushed);
@@ -173,31 +180,67 @@ impl<'a> Worker<'a> {
             Notice::Frame(_) => {}
             Notice::Attaching(handle) => self.on_attaching(handle),
             Notice::Attached { handle, last_sequence_id } => {
-                if self.start.is_none() {
-                    self.shared.attached.fetch_add(1, Relaxed);
-                    self.last_progress = self.now;
-                }
-                if let Some(since) = self.detached_at.remove(&handle) {
-                    self.note_return(handle, since);
-                }
-                if handle < self.producers.len() {
+                self.note_attached(handle + self.devices());
+                if handle < self.first_consumer() {
                     self.on_producer_attached(handle, last_sequence_id)?;
                 } else {
                     self.on_consumer_attached(handle);
                 }
             }
             Notice::Detached(handle) => {
-                if self.start.is_none() {
-                    self.shared.attached.fetch_sub(1, Relaxed);
-                }
-                self.recorder.report.counts.detachments += 1;
-                self.detached_at.insert(handle, self.now);
+                self.note_detached(handle + self.devices());
                 self.on_detached(handle);
             }
-            Notice::Fatal(why) if self.start.is_none() => bail!(why),
-            Notice::Fatal(why) => self.violation(Kind::Protocol, format_args!("{why}")),
+            Notice::Fatal(why) => self.on_fatal(why)?,
         }
         Ok(())
+    }
+
+    fn on_fatal(&mut self, why: String) -> Result<()> {
+        if self.start.is_none() {
+            bail!(why);
+        }
+        self.violation(Kind::Protocol, format_args!("{why}"));
+        Ok(())
+    }
+
+    /// How many of the producers are devices: all, or none.
+    fn devices(&self) -> usize {
+        if self.fleet.is_some() { self.producers.len() } else { 0 }
+    }
+
+    /// The client's handle for it.
+    fn first_consumer(&self) -> Handle {
+        self.producers.len() - self.devices()
+    }
+
+    /// How many producers and consumers are without a broker.
+    fn unattached(&self) -> usize {
+        self.client.unattached() + self.fleet.as_ref().map_or(0, Fleet::offline)
+    }
+
+    /// Why the latest attempt to attach failed.
+    fn trouble(&self) -> &str {
+        self.fleet.as_ref().filter(|fleet| fleet.offline() > 0).map_or(self.client.trouble(), Fleet::trouble)
+    }
+
+    /// This `handle` counts the producers first, even if they are devices, and then the consumers.
+    fn note_attached(&mut self, handle: Handle) {
+        if self.start.is_none() {
+            self.shared.attached.fetch_add(1, Relaxed);
+            self.last_progress = self.now;
+        }
+        if let Some(since) = self.detached_at.remove(&handle) {
+            self.note_return(handle, since);
+        }
+    }
+
+    fn note_detached(&mut self, handle: Handle) {
+        if self.start.is_none() {
+            self.shared.attached.fetch_sub(1, Relaxed);
+        }
+        self.recorder.report.counts.detachments += 1;
+        self.detached_at.insert(handle, self.now);
     }
 
     fn note_return(&mut self, handle: Handle, since: Nanos) {

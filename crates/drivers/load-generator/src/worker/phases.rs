@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use pulsar_client::clock::{Nanos, SECOND, seconds};
 
 use super::{TICK, Worker};
+use crate::fleet::Fleet;
 use crate::report::Report;
 
 /// How much of the backlog one thread keeps in flight.
@@ -28,19 +29,20 @@ impl Worker<'_> {
         self.follow_script(start)?;
         let finished =
             self.wait_until(Self::is_drained)? && (!self.shared.workload.read_back || self.read_back()?);
+        self.fleet.iter_mut().for_each(Fleet::leave);
         Ok(self.judge(finished))
     }
 
     fn attach_all(&mut self) -> Result<()> {
-        let attached = self.wait_until(|worker| worker.client.unattached() == 0)?;
-        ensure!(attached, "cannot attach to {}: {}", self.shared.service_url, self.client.trouble());
+        let attached = self.wait_until(|worker| worker.unattached() == 0)?;
+        ensure!(attached, "cannot attach to {}: {}", self.shared.service_url, self.trouble());
         let report = &mut self.recorder.report;
         report.setup_seconds = seconds(self.now);
         report.counts.threads = 1;
         report.counts.topics = self.producers.last().map_or(0, |last| last.topic as u64 + 1);
         report.counts.producers = self.producers.len() as u64;
         report.counts.consumers = self.consumers.len() as u64;
-        report.counts.sockets = self.client.sockets() as u64;
+        report.counts.sockets = (self.client.sockets() + self.fleet.as_ref().map_or(0, Fleet::online)) as u64;
         Ok(())
     }
 
@@ -59,7 +61,7 @@ impl Worker<'_> {
             left -= count;
             self.shared.backlog_bytes.fetch_add(count as u64 * u64::from(bytes), Relaxed);
             self.turn()?;
-            ensure!(!self.is_out_of_patience(), "cannot write the backlog: {}", self.client.trouble());
+            ensure!(!self.is_out_of_patience(), "cannot write the backlog: {}", self.trouble());
         }
         Ok(())
     }
@@ -84,7 +86,10 @@ impl Worker<'_> {
                 self.turn()?;
             }
             match event {
-                Event::Reconnect => self.client.drop_all_sockets(),
+                Event::Reconnect => {
+                    self.client.drop_all_sockets();
+                    self.drop_devices()?;
+                }
                 Event::Leave { subscription } => self.set_reading(subscription, false),
                 Event::Hang { subscription, hanging } => self.set_hanging(subscription, hanging),
                 Event::Return { subscription } => self.set_reading(subscription, true),
@@ -118,11 +123,11 @@ impl Worker<'_> {
         self.turn()?;
         // These say nothing about the cluster.
         self.recorder.report.counts.detachments = detachments;
-        if !self.wait_until(|worker| worker.client.unattached() == 0)? {
+        if !self.wait_until(|worker| worker.unattached() == 0)? {
             return Ok(false);
         }
         self.add_next_subscription();
-        self.wait_until(|worker| worker.client.unattached() == 0 && worker.is_drained())
+        self.wait_until(|worker| worker.unattached() == 0 && worker.is_drained())
     }
 
     fn is_drained(&self) -> bool {
@@ -167,8 +172,8 @@ impl Worker<'_> {
                 self.pending,
                 self.unanswered_acks(),
                 self.missing(),
-                self.client.unattached(),
-                self.client.trouble()
+                self.unattached(),
+                self.trouble()
             ));
         }
         for topic in &self.topics[self.consumed.clone()] {

@@ -38,7 +38,10 @@ impl Worker<'_> {
                     schema: schema.clone(),
                     ..Default::default()
                 };
-                self.client.add(pool, Request::Produce(Box::new(request)));
+                match &mut self.fleet {
+                    Some(fleet) => fleet.add(&topic.name, number),
+                    None => _ = self.client.add(pool, Request::Produce(Box::new(request))),
+                }
                 let pending = VecDeque::new();
                 self.producers.push(Producer {
                     topic: index,
@@ -107,12 +110,15 @@ impl Worker<'_> {
         let producer = &mut self.producers[handle];
         producer.pending.extend(producer.open.take());
         let index = producer.pending.len() - 1;
-        if self.client.is_attached(handle) {
+        if self.fleet.is_some() || self.client.is_attached(handle) {
             self.transmit(handle, index);
         }
     }
 
     fn transmit(&mut self, handle: Handle, index: usize) {
+        if self.fleet.is_some() {
+            return self.transmit_from_device(handle, index);
+        }
         let (producer, workload) = (&mut self.producers[handle], self.shared.workload);
         let Pending { sequence, ref dues, message_bytes, .. } = producer.pending[index];
         let (topic, bytes, count) =
@@ -175,18 +181,24 @@ impl Worker<'_> {
     }
 
     pub(super) fn on_receipt(&mut self, receipt: SendReceipt) {
-        let Some(producer) = self.producers.get_mut(receipt.producer_id as usize) else {
-            self.violation(Kind::Protocol, format_args!("{receipt:?} is for no producer"));
-            return;
-        };
+        match receipt.producer_id as Handle {
+            handle if handle < self.first_consumer() => {
+                self.take_receipt(handle, receipt.sequence_id, Id::of(receipt.message_id))
+            }
+            _ => self.violation(Kind::Protocol, format_args!("{receipt:?} is for no producer")),
+        }
+    }
+
+    pub(super) fn take_receipt(&mut self, handle: Handle, sequence: u64, id: Option<Id>) {
+        let producer = &mut self.producers[handle];
         let (topic, report) = (&mut self.topics[producer.topic], &mut self.recorder.report);
         let oldest = producer.pending.front().map_or(producer.written, |pending| pending.sequence);
-        if receipt.sequence_id < oldest {
+        if sequence < oldest {
             // The message was sent twice, and both sends have been answered.
             return;
         }
-        if receipt.sequence_id > oldest || oldest >= producer.written {
-            let (name, sequence) = (topic.check.name(), receipt.sequence_id);
+        if sequence > oldest || oldest >= producer.written {
+            let name = topic.check.name();
             let example = format_args!(
                 "{name}: {} got a receipt for {sequence} while {oldest} had none",
                 producer.name
@@ -197,7 +209,7 @@ impl Worker<'_> {
         let Pending { sequence, dues, floor, .. } =
             producer.pending.pop_front().expect("it has been written");
         let entry = Entry { producer: producer.number, sequence, count: dues.len() as u32 };
-        topic.check.receipted(entry, floor, Id::of(receipt.message_id), &mut report.violations);
+        topic.check.receipted(entry, floor, id, &mut report.violations);
         report.counts.acknowledged += dues.len() as u64;
         for &due in &dues {
             self.recorder.published(topic.check.name(), topic.last_receipt, due, self.now);

@@ -72,9 +72,9 @@ pub struct SentAck {
 /// Each topic's messages have one of these keys.
 pub const KEYS: &[u8] = b"abcdefghijklmnop";
 
-/// A batch is routed whole, and a feed by the source, so with either a producer keeps to one key.
+/// A batch is routed whole, and a feed by the source, so with either a producer keeps to one key. A device has one too.
 pub fn key_period(workload: &Workload) -> u64 {
-    if workload.batch_ms > 0 || workload.feed { 1 } else { KEYS.len() as u64 }
+    if workload.batch_ms > 0 || workload.feed || workload.has_devices() { 1 } else { KEYS.len() as u64 }
 }
 
 /// What producers and consumers bring, if the workload has a schema. It is as large as a vehicle's might be.

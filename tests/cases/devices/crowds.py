@@ -1,0 +1,36 @@
+"""Many devices at once, which `ledgerline bench` plays and checks."""
+
+import json
+import os
+
+from depot import fleet, port_of, restart
+from harness import PROCESSES, ledgerline, require, wait_until
+
+
+def bench_flags(cluster, folder, flags):
+    addresses = ",".join(f"127.0.0.1:{port_of(name)}" for name in cluster.names("broker"))
+    return ["bench", "--url", cluster.url, "--mqtt", addresses, "--json", f"{folder}/run.json", *flags.split()]
+
+
+def fleet_through_a_kill(folder):
+    """Trucks with wills and filters publish while a broker dies. Three subscriptions of their feed miss nothing."""
+    with fleet(folder, brokers=3, levels=1) as (cluster, _), open(f"{folder}/bench.log", "w+") as log:
+        cluster.must("PUT", "feeds/public/default/truck-*")
+        flags = "--topic-prefix truck --feed --topics 1500 --mqtt-will --mqtt-listen --rate 1000 --warmup 0 --duration 10 --read-back"
+        bench = PROCESSES.start([os.environ["LEDGERLINE"], *bench_flags(cluster, folder, flags)], stdout=log, stderr=log)
+        printed = lambda: open(log.name).read()
+        require(wait_until(lambda: "running for" in printed() or bench.poll() is not None, 120), printed())
+        restart(cluster, "broker-1")
+        if bench.wait() != 0:
+            return False, printed()
+        counts = json.load(open(f"{folder}/run.json"))["counts"]
+        return counts["delivered"] == 3 * counts["acknowledged"] == 3 * counts["read_back"] > 0, f"{counts}"
+
+
+def bench_needs_one_level(folder):
+    with fleet(folder, brokers=1, levels=2) as (cluster, _):
+        has_passed, output = ledgerline(*bench_flags(cluster, folder, "--topics 1 --duration 1"))
+        return not has_passed and "--mqtt-levels 1" in output, output
+
+
+ALL = [fleet_through_a_kill, bench_needs_one_level]
