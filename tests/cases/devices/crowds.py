@@ -2,6 +2,7 @@
 
 import json
 import os
+from pathlib import Path
 
 from depot import fleet, port_of, restart
 from harness import PROCESSES, ledgerline, require, wait_until
@@ -18,12 +19,12 @@ def fleet_through_a_kill(folder):
         cluster.must("PUT", "feeds/public/default/truck-*")
         flags = "--topic-prefix truck --feed --topics 1500 --mqtt-will --mqtt-listen --rate 1000 --warmup 0 --duration 10 --read-back"
         bench = PROCESSES.start([os.environ["LEDGERLINE"], *bench_flags(cluster, folder, flags)], stdout=log, stderr=log)
-        printed = lambda: open(log.name).read()
+        printed = Path(log.name).read_text
         require(wait_until(lambda: "running for" in printed() or bench.poll() is not None, 120), printed())
         restart(cluster, "broker-1")
         if bench.wait() != 0:
             return False, printed()
-        counts = json.load(open(f"{folder}/run.json"))["counts"]
+        counts = json.loads(Path(folder, "run.json").read_text())["counts"]
         return counts["delivered"] == 3 * counts["acknowledged"] == 3 * counts["read_back"] > 0, f"{counts}"
 
 
