@@ -4,6 +4,7 @@ import os
 
 import accepted
 import catalogue
+import many_topics
 import restores
 import store
 from harness import by_name
@@ -12,4 +13,4 @@ from harness import by_name
 os.environ["ETCD_ENABLE_GRPC_GATEWAY"] = "true"
 
 SECONDS = 280
-CASES = by_name(*store.CASES, *catalogue.CASES, *restores.CASES, *accepted.CASES)
+CASES = by_name(*store.CASES, *catalogue.CASES, *many_topics.CASES, *restores.CASES, *accepted.CASES)

@@ -1,7 +1,8 @@
 //! Keeping this node's [copy of the catalogue](ledger::catalogue_copy) up to date.
 //!
-//! A copy begins with a snapshot, and then takes each write. After any trouble, and once it has more than doubled, a new one
-//! is begun. During a roll call the copy stays as it is, and the store may [get it back](metadata::reinstate).
+//! A copy begins with a snapshot, and then takes each write. Every change of the catalogue waits for that, so a file that has
+//! doubled is compacted between saves, and the store is read again only once it cannot say what came next.
+//! During a roll call the copy stays as it is, and the store may [get it back](metadata::reinstate).
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -15,9 +16,9 @@ use metadata::copy::{self, Snapshot};
 use metadata::latecomer::{self, Returned};
 use metadata::reinstate::{self, Held};
 use metadata::{Client, inheritance, key, roll_call};
-use storage_engine::catalogue_file::{self, Writer};
-use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use storage_engine::catalogue_file::{self, Compaction, Step, Writer};
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::{Directory, Error, Server};
 
@@ -29,10 +30,8 @@ const SIGNING_PATIENCE: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// Every busy node raises its disk's mark each second. Nobody waits for those, so they share a sync.
 const MARKS_DELAY: Duration = Duration::from_secs(10);
-/// A smaller file is not worth a new snapshot.
-const REWRITE_BYTES_MIN: u64 = 4 << 20;
-/// If the disk is this many of the store's answers behind, the copy is begun afresh.
-const QUEUE_MAX: usize = 1 << 16;
+/// A smaller file is not worth a compaction.
+const COMPACTION_BYTES_MIN: u64 = 4 << 20;
 
 /// What the node's other threads see of the keeper.
 #[derive(Default)]
@@ -67,6 +66,15 @@ struct Keeper {
     handed_in: Cell<RollCallId>,
 }
 
+/// What the store has delivered and the file lacks. It holds each key once, so the catalogue's size bounds it.
+struct Unsaved {
+    writes: Catalogue,
+    /// The version that they lead to.
+    version: Version,
+    /// Whether somebody may be waiting for one of them.
+    is_awaited: bool,
+}
+
 /// Why a copy has ended.
 #[derive(Debug, thiserror::Error)]
 enum Break {
@@ -76,8 +84,8 @@ enum Break {
     Store(#[from] metadata::Error),
     #[error("the disk is full")]
     Full,
-    #[error("it has doubled in size")]
-    Outgrown,
+    #[error("its file is damaged")]
+    Damaged,
     #[error("another roll call has begun")]
     RollCall,
 }
@@ -111,7 +119,7 @@ impl Keeper {
                 Break::Store(metadata::Error::Fatal(_)) => return Ok(()),
                 Break::Store(_) | Break::RollCall => sleep(RETRY).await,
                 Break::Full => sleep(RETRY_WHEN_FULL).await,
-                Break::Outgrown => {}
+                Break::Damaged => tracing::warn!("the copy of the catalogue is damaged, and is made anew"),
             }
         }
     }
@@ -209,78 +217,108 @@ impl Keeper {
     async fn keep_one_copy(&self, call: RollCallId) -> Result<Infallible, Break> {
         let start = self.version_under(call).await?;
         self.check_store(call).await?;
-        let writer = self.write_snapshot().await?;
-        let whole_at = self.version_under(call).await?.revision;
-        let (sender, queue) = mpsc::channel(QUEUE_MAX);
-        let mut is_whole = false;
-        let mut deliver = move |writes: Vec<_>, version: Version| {
-            let was_whole = std::mem::replace(&mut is_whole, version.revision >= whole_at);
-            if was_whole && writes.is_empty() {
-                return Ok(());
-            }
-            sender
-                .try_send((writes, version))
-                .map_err(|_| metadata::Error::Unknown("the disk is too slow".into()))
+        let unsaved =
+            watch::Sender::new(Unsaved { writes: Catalogue::new(), version: start, is_awaited: false });
+        let deliver = |writes: Vec<(String, Write)>, version| {
+            unsaved.send_modify(|unsaved| {
+                unsaved.is_awaited |= writes.iter().any(|(key, _)| !key.starts_with(key::MARKS));
+                unsaved.writes.extend(writes);
+                unsaved.version = version;
+            });
+            Ok(())
         };
-        deliver(Vec::new(), start)?;
         let (saved, unreported) = watch::channel(Revision::ABSENT);
+        // The watch runs beside the snapshot, which may take longer than the store remembers its history.
         tokio::select! {
             Err(error) = self.etcd.follow_copied(start, deliver) => Err(error.into()),
-            ended = self.save(writer, queue, whole_at, &saved) => ended,
+            ended = self.write_copy(call, &unsaved, &saved) => ended,
             never = self.report(unreported) => match never {},
         }
     }
 
+    async fn write_copy(
+        &self,
+        call: RollCallId,
+        unsaved: &watch::Sender<Unsaved>,
+        saved: &watch::Sender<Revision>,
+    ) -> Result<Infallible, Break> {
+        let mut writer = self.write_snapshot().await?;
+        let whole_at = until_answered(async || roll_call::version(&self.etcd).await).await?;
+        if whole_at.roll_call != call {
+            return Err(Break::RollCall);
+        }
+        let mut news = unsaved.subscribe();
+        drop(news.wait_for(|unsaved| unsaved.version >= whole_at).await);
+        self.save(&mut writer, unsaved, saved)?;
+        self.shared.is_done.store(true, Relaxed);
+        loop {
+            let length_max = COMPACTION_BYTES_MIN.max(2 * writer.length());
+            while writer.length() < length_max {
+                drop(news.wait_for(|unsaved| !unsaved.writes.is_empty()).await);
+                drop(timeout(MARKS_DELAY, news.wait_for(|unsaved| unsaved.is_awaited)).await);
+                self.save(&mut writer, unsaved, saved)?;
+                tokio::task::yield_now().await;
+            }
+            self.compact(&mut writer, unsaved, saved).await?;
+        }
+    }
+
+    /// A page that fails is asked for again. If the store has been restored meanwhile, the watch ends the copy.
     async fn write_snapshot(&self) -> Result<Writer, Break> {
         let mut writer = Writer::begin(&*self.directory)?;
         let mut snapshot = Snapshot::default();
-        while let Some(page) = snapshot.next(&self.etcd).await? {
+        while let Some(page) = until_answered(async || snapshot.next(&self.etcd).await).await? {
             fits(writer.add(&*self.directory, &Addition::Page(page))?)?;
         }
-        for shard in inheritance::shards(&self.etcd).await? {
-            fits(
-                writer
-                    .add(&*self.directory, &Addition::Page(inheritance::records(&self.etcd, shard).await?))?,
-            )?;
+        for shard in until_answered(async || inheritance::shards(&self.etcd).await).await? {
+            let page = until_answered(async || inheritance::records(&self.etcd, shard).await).await?;
+            fits(writer.add(&*self.directory, &Addition::Page(page))?)?;
         }
         Ok(writer)
     }
 
     /// All that has gathered during one sync shares the next.
-    async fn save(
+    fn save(
         &self,
-        mut writer: Writer,
-        mut queue: mpsc::Receiver<(Vec<(String, Write)>, Version)>,
-        whole_at: Revision,
+        writer: &mut Writer,
+        unsaved: &watch::Sender<Unsaved>,
         saved: &watch::Sender<Revision>,
-    ) -> Result<Infallible, Break> {
-        let doubled = REWRITE_BYTES_MIN.max(2 * writer.length());
-        // A node saves nothing while it takes a snapshot, so the nodes must not all take theirs together.
-        let length_max = rand::random_range(doubled..2 * doubled);
-        while writer.length() < length_max {
-            let mut gathered = Vec::new();
-            queue.recv_many(&mut gathered, QUEUE_MAX).await;
-            let (due, mut seen) = (Instant::now() + MARKS_DELAY, 0);
-            while gathered[seen..]
-                .iter()
-                .flat_map(|(writes, _)| writes)
-                .all(|(key, _)| key.starts_with(key::MARKS))
-                && *saved.borrow() != Revision::ABSENT
-                && Instant::now() < due
-            {
-                seen = gathered.len();
-                _ = timeout_at(due, queue.recv_many(&mut gathered, QUEUE_MAX)).await;
-            }
-            let &(_, version) = gathered.last().expect("the watch ends only with this");
-            let writes = gathered.into_iter().flat_map(|(writes, _)| writes).collect();
-            fits(writer.add(&*self.directory, &Addition::Writes(writes, version))?)?;
-            if version.revision >= whole_at {
-                fits(writer.save(&*self.directory)?)?;
-                saved.send_replace(version.revision);
-                self.shared.is_done.store(true, Relaxed);
+    ) -> Result<(), Break> {
+        let (version, mut writes) = (unsaved.borrow().version, Vec::new());
+        unsaved.send_modify(|unsaved| {
+            writes.extend(std::mem::take(&mut unsaved.writes));
+            unsaved.is_awaited = false;
+        });
+        fits(writer.add(&*self.directory, &Addition::Writes(writes, version))?)?;
+        fits(writer.save(&*self.directory)?)?;
+        saved.send_replace(version.revision);
+        Ok(())
+    }
+
+    async fn compact(
+        &self,
+        writer: &mut Writer,
+        unsaved: &watch::Sender<Unsaved>,
+        saved: &watch::Sender<Revision>,
+    ) -> Result<(), Break> {
+        // The records of restored shards are kept until the store says that none is needed any more.
+        let inherited = timeout(RETRY, inheritance::shards(&self.etcd)).await;
+        let needs_none = matches!(inherited, Ok(Ok(shards)) if shards.is_empty());
+        let keeps = if needs_none { copy::is_copied } else { |_: &str| true };
+        let mut compaction = Compaction::begin(&*self.directory, writer, keeps)?;
+        loop {
+            compaction = match compaction.step(&*self.directory, writer)? {
+                Step::More(rest) => rest,
+                Step::Done => return Ok(()),
+                Step::Full => return Err(Break::Full),
+                Step::Damaged => return Err(Break::Damaged),
+            };
+            tokio::task::yield_now().await;
+            if unsaved.borrow().is_awaited {
+                self.save(writer, unsaved, saved)?;
+                tokio::task::yield_now().await;
             }
         }
-        Err(Break::Outgrown)
     }
 
     async fn report(&self, mut saved: watch::Receiver<Revision>) -> Infallible {
@@ -300,4 +338,16 @@ impl Keeper {
 
 fn fits(has_fitted: bool) -> Result<(), Break> {
     has_fitted.then_some(()).ok_or(Break::Full)
+}
+
+/// Repeats a read for as long as the store does not answer it.
+async fn until_answered<T>(
+    mut read: impl AsyncFnMut() -> Result<T, metadata::Error>,
+) -> Result<T, metadata::Error> {
+    loop {
+        match read().await {
+            Err(metadata::Error::Unknown(_)) => sleep(RETRY).await,
+            answer => return answer,
+        }
+    }
 }

@@ -12,6 +12,7 @@ mod gate;
 mod limits;
 mod mirroring;
 mod resources;
+mod saving_lag;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -30,6 +31,7 @@ pub use self::limits::Limits;
 use self::mirroring::Mirroring;
 use self::resources::Resources;
 pub use self::resources::Work;
+use self::saving_lag::SavingLag;
 use super::listing::is_long;
 use super::mirror::Mirror;
 use super::usage::Change;
@@ -48,6 +50,7 @@ pub struct Service {
     feeds: Feeds,
     copies: Copies,
     mirroring: Mirroring,
+    saving_lag: SavingLag,
 }
 
 /// The catalogue's store as one namespace may use it.
@@ -77,7 +80,8 @@ impl Service {
         let (copies, mirroring) = (Copies::follow(&client), Mirroring::start(&client));
         let resources = Arc::new(Resources::new(client, limits));
         tokio::spawn(Arc::clone(&resources).measure_store());
-        Self { resources, committers: Committers::default(), feeds: Feeds::default(), copies, mirroring }
+        let (committers, feeds) = Default::default();
+        Self { resources, committers, feeds, copies, mirroring, saving_lag: SavingLag::new() }
     }
 
     /// Says which broker this is, so that the owners of new topics can learn of its watchers.
@@ -229,6 +233,11 @@ impl CatalogueStore for Share {
     }
 
     async fn commit(&self, namespace: &str, change: Change) -> Result<bool, Failure> {
+        let Service { saving_lag, copies, .. } = &self.service;
+        if change.charge().grows() {
+            let written = || self.service.client().catalogue_written();
+            saving_lag.wait(written, |revision| copies.cover(revision)).await?;
+        }
         self.check_wanted()?;
         let verdict = self.service.committers.commit(&self.service.resources, namespace, change).await;
         self.rest_on(std::iter::empty(), true);

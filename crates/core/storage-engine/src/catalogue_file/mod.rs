@@ -13,12 +13,15 @@
 //! | 4 | CRC32C of the body |
 //! | the body | the version of the metadata format, and the addition in postcard |
 
+mod compaction;
+
 use std::io::ErrorKind;
 
 use bytes::Buf;
 use ledger::catalogue_copy::{Addition, Catalogue, Summary, Version, Write};
 use ledger::{Payload, contents};
 
+pub use self::compaction::{Compaction, Step};
 use crate::error::{DIRECTORY, DiskResult, fitted};
 use crate::{Access, Disk, Fatal, Result};
 
