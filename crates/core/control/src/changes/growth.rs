@@ -141,9 +141,7 @@ impl<'a> Heirs<'a> {
     /// One with messages is spared: it is a partition that a restore has forgotten. Returns false if another growth has listed
     /// some meanwhile, so that it must begin again.
     async fn disinherit(&self) -> Result<bool, Failure> {
-        let count = self.author.partitions(self.topic).await?.len();
-        let listed = count.saturating_sub(self.old.len());
-        let unlisted = self.added.get(listed..).unwrap_or_default();
+        let (count, unlisted) = self.unlisted().await?;
         let copies = for_each(unlisted, |heir| async move {
             let report = self.author.inspect(heir, true).await?;
             let copies =
@@ -156,26 +154,27 @@ impl<'a> Heirs<'a> {
                 holders.entry(name).or_default().push(heir.clone());
             }
         }
-        let are_unlisted = || async {
-            Ok(self.author.partitions(self.topic).await?.len() == count
-                || probe::planted(Bug::GrowthTakesBackTheListed))
-        };
         for (name, heirs) in holders {
-            if !self.remove(name, &heirs, are_unlisted).await? {
+            if !self.take_back(name, &heirs, count).await? {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// Spares a subscription that has consumers. Returns false if it has stopped because something no longer `holds`.
-    async fn remove<F: Future<Output = Result<bool, Failure>>>(
-        &self,
-        name: SmolStr,
-        heirs: &[TopicName],
-        holds: impl Fn() -> F,
-    ) -> Result<bool, Failure> {
-        match self.change_while(heirs, &Verb::Unsubscribe { name, force: false }, holds).await {
+    /// How many partitions are listed, and the new ones that are not.
+    async fn unlisted(&self) -> Result<(usize, &'a [TopicName]), Failure> {
+        let count = self.author.partitions(self.topic).await?.len();
+        Ok((count, self.added.get(count.saturating_sub(self.old.len())..).unwrap_or_default()))
+    }
+
+    /// Removes copies for as long as only `count` partitions are listed, and returns false if that has ended first. A listed
+    /// partition may have a new subscription of that name, or its bookmark. A subscription that has consumers is spared.
+    async fn take_back(&self, name: SmolStr, heirs: &[TopicName], count: usize) -> Result<bool, Failure> {
+        let are_unlisted = || async {
+            Ok(self.unlisted().await?.0 == count || probe::planted(Bug::GrowthTakesBackTheListed))
+        };
+        match self.change_while(heirs, &Verb::Unsubscribe { name, force: false }, are_unlisted).await {
             Err(Failure { kind: Kind::Refused, .. }) => Ok(true),
             outcome => outcome,
         }
@@ -218,8 +217,9 @@ impl<'a> Heirs<'a> {
         let mut subscriptions = self.bequest().await?;
         let names: BTreeSet<_> = subscriptions.keys().cloned().collect();
         for name in self.copied.difference(&names) {
-            // It was deleted while it was being copied.
-            self.remove(name.clone(), self.added, || async { Ok(true) }).await?;
+            // Its consumer has deleted it while it was being copied.
+            let (count, unlisted) = self.unlisted().await?;
+            self.take_back(name.clone(), unlisted, count).await?;
         }
         if are_listed && !self.copied.is_empty() {
             // One that was copied may have been deleted since and made anew on the old partitions alone, or taken back.
@@ -291,3 +291,6 @@ impl<'a> Heirs<'a> {
         Ok(!must_wait)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -256,7 +256,7 @@ pub enum Condition {
 }
 
 /// A moment in the life of a topic and its shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     /// No two owners have the same generation open.
     pub(crate) generation: GenerationId,
