@@ -89,7 +89,7 @@ impl Api {
         broker: &Arc<dyn Broker>,
         work: Work,
     ) -> Result<Self, Failure> {
-        let caller = Caller::arrive();
+        let caller: Arc<Caller> = parts.extensions.remove().expect("`watch_caller` has seen the request");
         let catalogue =
             broker.catalogue().ok_or_else(|| Failure::unavailable("this broker is waiting for etcd"))?;
         // Requests about the whole cluster share a placeholder for a namespace.

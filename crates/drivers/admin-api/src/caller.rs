@@ -7,6 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
 use tokio::time::{Instant, sleep};
 
 use crate::failure::Failure;
@@ -57,13 +60,14 @@ impl Pauses {
     }
 }
 
+/// Whoever has sent a request.
 pub struct Caller {
     arrived: Instant,
     has_left: AtomicBool,
 }
 
 /// Lives as long as the connection waits for the answer.
-pub struct Connected(Arc<Caller>);
+struct Connected(Arc<Caller>);
 
 impl Drop for Connected {
     fn drop(&mut self) {
@@ -71,30 +75,32 @@ impl Drop for Connected {
     }
 }
 
+/// The middleware that notes when a request's caller hangs up. It must run on the connection's own thread: a starved thread
+/// behind that one could take etcd's answer before it hears of a hang-up.
+pub async fn watch_caller(mut request: Request, next: Next) -> Response {
+    let caller = Arc::new(Caller { arrived: Instant::now(), has_left: AtomicBool::new(false) });
+    request.extensions_mut().insert(Arc::clone(&caller));
+    let _connected = Connected(caller);
+    next.run(request).await
+}
+
 impl Caller {
-    pub fn arrive() -> Arc<Self> {
-        Arc::new(Self { arrived: Instant::now(), has_left: AtomicBool::new(false) })
-    }
-
-    pub fn connected(self: &Arc<Self>) -> Connected {
-        Connected(Arc::clone(self))
-    }
-
+    /// Whether its connection has stopped waiting for the answer.
     pub fn has_left(&self) -> bool {
         self.has_left.load(Ordering::Relaxed)
     }
 
     /// Whether the broker has stood still for long since the request could have arrived.
-    pub fn has_met_pause(&self, pauses: &Pauses) -> bool {
+    pub(crate) fn has_met_pause(&self, pauses: &Pauses) -> bool {
         pauses.tick().long_pause_ended.is_some_and(|ended| self.arrived < ended + BACKLOG)
     }
 
-    pub fn may_have_given_up(&self, pauses: &Pauses) -> bool {
+    pub(crate) fn may_have_given_up(&self, pauses: &Pauses) -> bool {
         self.has_met_pause(pauses) || self.has_left()
     }
 
     /// Fails if the caller may have given up.
-    pub async fn check(&self, pauses: &Pauses) -> Result<(), Failure> {
+    pub(crate) async fn check(&self, pauses: &Pauses) -> Result<(), Failure> {
         if let Some(ended) = pauses.tick().short_pause_ended {
             tokio::time::sleep_until(ended + TICK).await;
         }

@@ -45,7 +45,7 @@ use axum::http::{Method, Uri};
 use axum::routing::any;
 
 pub use self::api::{Api, Broker};
-pub use self::caller::Pauses;
+pub use self::caller::{Caller, Pauses, watch_caller};
 pub use self::failure::Failure;
 pub use self::handshake::OWN_AGENT;
 pub use self::limits::LimitChange;
@@ -76,7 +76,7 @@ fn routes() -> Routes {
     parts.into_iter().fold(Routes::new(), Routes::merge)
 }
 
-/// The routes under `/admin`, `/lookup` and `/topics`.
+/// The routes under `/admin`, `/lookup` and `/topics`. They must be served behind [`watch_caller`].
 pub fn router(broker: Arc<dyn Broker>) -> Router {
     openapi::described(routes())
         .into_router()

@@ -155,7 +155,6 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
     let work = if work == Work::Publish && is_small { Work::SmallPublish } else { work };
     let api = Api::enter(&mut parts, &broker, work).await?;
     let pass = Arc::clone(&api.pass);
-    let _connected = api.caller.connected();
     if parts.method != Method::GET && matches!(work, Work::Request) {
         api.check_caller().await?;
     }

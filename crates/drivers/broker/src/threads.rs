@@ -40,10 +40,12 @@ pub async fn start_catalogue(
 
 /// The same routes, with their handlers run on `thread`.
 pub fn serve_on(thread: Handle, routes: Router) -> Router {
-    routes.layer(middleware::from_fn(move |request: Request, next: Next| {
-        let thread = thread.clone();
-        async move { run_on(&thread, next.run(request)).await }
-    }))
+    routes
+        .layer(middleware::from_fn(move |request: Request, next: Next| {
+            let thread = thread.clone();
+            async move { run_on(&thread, next.run(request)).await }
+        }))
+        .layer(middleware::from_fn(admin_api::watch_caller))
 }
 
 /// The work is abandoned if its caller is.
@@ -51,4 +53,38 @@ async fn run_on<T: Send + 'static>(thread: &Handle, work: impl Future<Output = T
     let mut task = JoinSet::new();
     task.spawn_on(work, thread);
     task.join_next().await.expect("just spawned").expect("a panic ends the process")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, mpsc};
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+    use transport::status::axum::routing::get;
+    use transport::status::axum::{self, Extension};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_hang_up_is_noted_although_the_handlers_thread_gets_no_turn() {
+        let (callers, mut arrived) = tokio::sync::mpsc::unbounded_channel();
+        let (_held, release) = mpsc::channel::<()>();
+        let release = Arc::new(std::sync::Mutex::new(release));
+        let handler = move |Extension(caller): Extension<Arc<admin_api::Caller>>| async move {
+            callers.send(caller).unwrap();
+            let _ = release.lock().unwrap().recv();
+        };
+        let routes = serve_on(spawn("starved").unwrap(), Router::new().route("/", get(handler)));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(axum::serve(listener, routes).into_future());
+
+        socket.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+        let caller = arrived.recv().await.unwrap();
+        assert!(!caller.has_left());
+        socket.shutdown().await.unwrap();
+        assert_eq!(socket.read(&mut [0]).await.unwrap(), 0);
+        assert!(caller.has_left());
+    }
 }
