@@ -47,7 +47,7 @@ Each broker reads all schemas when it starts, and admits no client with a schema
 
 - A broker that reaches neither etcd nor any other broker cannot know a version that was added after it was cut off. Java's client then throws after 20 s. Python's asks the next broker of its URL, and decodes with its own schema if no broker in that URL answers for 30 s.
 - Java's client also throws if the broker that it picks from its URL is dead. No server hears of that question.
-- A plain topic with a name like `x-partition-20240101`, made by a build so early that it shares the schemas of `x`, still needs etcd. Only the list of topics shows that it does, and that is not mirrored.
+- A plain topic with a name like `x-partition-20240101`, made by a build so early that it shares the schemas of `x`, needs etcd until it has admitted a client with a schema. That gives it its own copy of those versions.
 - Until an upgrade is finalized, no broker asks another.
 - Java's `AUTO_CONSUME` brings no schema, so it is not admitted. It throws if etcd goes away before any running broker's mirror has the version, as it might in the first moments after all brokers have restarted.
 - Without etcd, "the latest version" is the latest that the broker has heard of. Every message that has a schema names its own version.

@@ -57,6 +57,16 @@ fn a_content_that_many_topics_share_is_kept_once_and_for_as_long_as_any_has_it()
 }
 
 #[test]
+fn a_topic_that_has_shared_its_namesakes_versions_is_mirrored_once_it_admits_a_client() {
+    let (store, namesake, dated) = (store(), "public/default/v", "public/default/v-partition-20270109");
+    assert_eq!((write(&store, namesake, 1), write(&store, namesake, 2)), (Some(0), Some(1)));
+    // An earlier build made it, without an index.
+    at_once(store.transact(Txn::of([Op::put(key::topic(dated), &0_u32)])));
+    assert_eq!(write(&store, dated, 2), Some(1));
+    assert_eq!(mirror_of(&store).schema(dated, Some(0), ALL_SAVED), Some((0, avro(1, namesake))));
+}
+
+#[test]
 fn a_version_that_a_restore_could_undo_is_not_told() {
     let store = store();
     write(&store, SOURCE, 0);

@@ -7,7 +7,7 @@ use records::versions::{Aside, Summary, check_size, unfit};
 use records::{Compatibility, Reach, Schema, SchemaVersion, compatibility};
 
 use super::index::Index;
-use super::kept::change_of;
+use super::kept::{Kept, change_of};
 use crate::catalogue::usage::Change;
 use crate::catalogue::{CatalogueStore, Failure};
 use crate::key;
@@ -150,6 +150,7 @@ pub async fn admit(
     rule: Compatibility,
     reach: Reach,
 ) -> Result<SchemaVersion, Failure> {
+    Kept::part_from_namesake(store, topic).await?;
     loop {
         let offer = Offer::new(store, topic, schema).await?;
         let history = offer.index.history();

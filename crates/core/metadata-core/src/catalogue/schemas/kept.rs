@@ -78,6 +78,19 @@ impl Kept {
         txn.guarded(key, self.revision)
     }
 
+    /// Ends a plain topic's sharing of its namesake's versions. Only the list of topics shows that sharing, so a broker's
+    /// mirror could not tell the topic's schemas.
+    pub async fn part_from_namesake(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
+        while partition_of(topic).is_some() && !may_name_partition(topic) {
+            let own = Self::own_of(store, topic).await?;
+            if own.name == topic {
+                break;
+            }
+            own.copy_to(store, topic).await?;
+        }
+        Ok(())
+    }
+
     /// Gives a plain topic that has shared these versions a copy of its own. Each step can be repeated.
     pub async fn copy_to(&self, store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
         let unless_copied = |txn: Txn| txn.guarded(key::schema_index(topic), Revision::ABSENT);
