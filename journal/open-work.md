@@ -6,12 +6,9 @@
 
 | Open | The next step |
 |---|---|
-| A subscription that was made anew during a growth [once missed a message](bugs/untraced-leads.md). | Force the orders of the growth's copying, the deletion and the new subscribe. Try 0.1.0 too. |
-| An admin request [can be written after its caller has hung up](bugs/untraced-leads.md). | Have the connection's own thread set `Caller::has_left`. |
 | Pulsar's deduplication can be turned on [between a claim and its fences](bugs/resends-behind-dropped-repeats.md#when-the-policy-changes). | Record in the shard's record that it is fenced. |
 | A relayed seek [can undo a later one](bugs/a-cut-off-owner-passed-an-old-seek-on.md) after two moves. | Have the relay carry the generation in which it was read, and save the generation of a subscription's last seek. |
 | A packet ID of level 1 [has no digest](packet-ids.md). | Releasing every such ID would double the messages under way at each ordinary upgrade, so we kept them. A digest could be computed from the stored entry. |
-| Deleting a topic forgets that Go uses transactions there. | Refuse the deletion under an open transaction, or keep the mark in the catalogue. |
 | A view of a topic that 0.1.0 had prepared but not yet compacted is not doubted. | Extend the doubt in `operations/earlier_tables.rs`. |
 | etcd [calls a revoked member](bugs/a-certificate-could-not-be-revoked.md) for six seconds, and two other gaps only raise an alert. | Restart the members in turn. |
 | [Eleven of 100,000 seeds fail](bugs/open-seeds.md). | Trace them, beginning with the Exclusive subscription and the chunks. Then soak each mode, and `--interrupted`. |

@@ -76,6 +76,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A deleted tenant's time to live dropped its successor's messages](a-deleted-tenants-limit-came-back.md)
 - [A deleted topic's partitions came back as plain topics](partitions-came-back-as-plain-topics.md)
 - [A deletion could hide a restore of etcd](a-deletion-hid-a-restore.md)
+- [A deletion forgot Go's transactions](a-deletion-forgot-gos-transactions.md)
 - [A deletion gave a schema's number another meaning](a-deletion-gave-a-schemas-number-away.md)
 - [A deletion was several steps, and anything could come between them](a-deletion-was-several-steps.md)
 - [A deposed owner delivered expired messages](deposed-owner-delivered-expired-messages.md)
@@ -115,6 +116,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A grant on a topic reached too far, and lasted too long](a-grant-reached-too-far.md)
 - [A growth missed a new subscription, and a deletion missed a growth](a-growth-missed-what-came-meanwhile.md)
 - [A growth spoiled a compacted topic, in two ways](a-growth-spoiled-a-compacted-topic.md)
+- [A growth took back a new subscription's bookmark](a-growth-took-back-a-bookmark.md)
 - [A hand-over and a restore vouched for objects that were gone](a-hand-over-vouched-for-a-hole.md)
 - [A hand-over reported success before the bucket had its marker](a-hand-over-ended-before-its-marker.md)
 - [A healthy etcd member set its data aside](a-failed-start-was-taken-for-a-bad-disk.md)
@@ -294,6 +296,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A standby's idle restore points hid the backup](a-standbys-idle-points-hid-the-backup.md)
 - [A start at a chunked message names its first chunk](a-start-at-a-first-chunk.md)
 - [A start or a seek at the latest tore a commit](the-latest-tore-a-commit.md)
+- [A starved thread missed a hang-up](a-starved-thread-missed-a-hang-up.md)
 - [A state ledger that could not be true ended the broker](topic-starts-in-the-future.md)
 - [A storage node took another build's files for damage](unreadable-files-taken-for-damage.md)
 - [A store that refuses missing objects stopped uploads and restores](a-refusal-hid-a-missing-object.md)

@@ -33,7 +33,7 @@ pub use self::devices::{
 };
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
 pub use self::feed::{FeedRecord, Pointer};
-pub use self::quirks::{PossibleZero, QuirkRecord, SkipRisk};
+pub use self::quirks::{FormerUse, PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 pub use self::transactions::{CoordinatorRecord, SavedHold, SavedSet, Sighting, TransactionRecord};
 pub use crate::api::Host;

@@ -97,6 +97,32 @@ fn an_operator_lifts_the_refusal_until_the_next_announcement() {
 }
 
 #[test]
+fn the_refusal_belongs_to_the_name_whether_that_is_announced_before_or_after_its_deletion() {
+    for (is_announced_first, crashes) in [(true, 0), (true, 2), (false, 0), (false, 2)] {
+        let mut rig = with_gos_producer();
+        if is_announced_first {
+            rig.announce();
+        }
+        assert_eq!(run(&mut rig, Verb::Delete), Outcome::Done);
+        if !is_announced_first {
+            rig.announce();
+        }
+        (0..crashes).for_each(|_| rig.crash());
+        rig.disconnect(A);
+        rig.shared.connections.on_closed(A);
+        rig.heard(A);
+        assert_eq!(rig.return_as(A, 1), None);
+        assert!(rig.fails(A, batch(0, 2)));
+
+        assert_eq!(run(&mut rig, Verb::AllowBatches), Outcome::Done);
+        assert_eq!(run(&mut rig, Verb::Delete), Outcome::Done);
+        rig.crash();
+        assert_eq!(rig.return_as(A, 1), None);
+        assert!(!rig.fails(A, batch(2, 2)), "what is lifted stays lifted");
+    }
+}
+
+#[test]
 fn a_producer_that_never_hears_of_the_failure_is_told_again() {
     let mut rig = with_gos_producer();
     rig.announce();

@@ -250,6 +250,16 @@ fn a_plain_ack_is_believed_if_it_names_one_message_or_is_another_clients() {
 }
 
 #[test]
+fn a_subscription_that_is_made_anew_inherits_the_refusal() {
+    let mut application = Application::new(SubType::Shared, false, 3);
+    let name = subscribe(SubType::Shared).subscription.into();
+    assert_eq!(run(&mut application.rig, Verb::Unsubscribe { name, force: true }), Outcome::Done);
+    application.reconnect(Step::Crash);
+    application.batch = application.rig.fill_with(1, |_, metadata| metadata.batch_size = Some(3))[0];
+    assert!(!application.ack_plainly(0b011));
+}
+
+#[test]
 fn an_operator_lifts_the_refusal_for_later_owners_too() {
     let mut application = Application::new(SubType::Shared, false, 3);
     assert_eq!(run(&mut application.rig, Verb::AllowBatches), Outcome::Done);

@@ -4,13 +4,14 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use records::TopicName;
 
+use super::transactions::announcements;
 use super::{bookmarks, feed_life, heirs};
 use crate::api::admin::Outcome;
 use crate::api::{Event, Events, Refusal, RefusalKind};
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
-use crate::stored::Record;
+use crate::stored::{FormerUse, Record};
 use crate::subscription::{Asker, Properties, Subscription};
 
 /// The ledger of a topic, which is created if it is new and there is room for it. Nothing is appended to it before
@@ -46,6 +47,7 @@ pub fn topic_for(
     }
     feed_life::on_created(shard, ledger, is_feeds, cx.now);
     heirs::on_created(shard, ledger, cx);
+    announcements::on_topic_created(shard, ledger, cx);
     cx.shared.stats.topics += 1;
     Ok(ledger)
 }
@@ -88,6 +90,7 @@ pub fn create_subscription(
         shard.writer.record(ledger, &Record::Subscribed(id, name.into()), cx.now);
         shard.writer.touch(topic.ledger, cx.now);
         bookmarks::forget(shard, ledger, name, cx.now);
+        announcements::on_subscribed(shard, SubscriptionKey { ledger, id }, name, cx);
     }
     SubscriptionKey { ledger, id }
 }
@@ -134,6 +137,10 @@ pub fn remove_subscription(shard: &mut Shard, key: SubscriptionKey, cx: &mut Con
     }
     if subscription.durable {
         shard.writer.record(key.ledger, &Record::Unsubscribed(key.id), cx.now);
+    }
+    if subscription.quirks.may_mix_acks() {
+        let topic = shard.table[key.ledger].name.clone();
+        announcements::remember(shard, &topic, FormerUse::acks(&subscription.name), cx);
     }
 }
 

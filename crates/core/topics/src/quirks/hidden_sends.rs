@@ -57,6 +57,10 @@ impl Announcers {
         messages > 1 && client.hides_transactions() && self.subjects.contains(&client.subject)
     }
 
+    pub fn subjects(&self) -> impl Iterator<Item = &SmolStr> {
+        self.subjects.iter()
+    }
+
     pub fn save(&self) -> impl Iterator<Item = TransactionRecord> {
         self.subjects.iter().cloned().map(record_of)
     }

@@ -1,6 +1,7 @@
 //! The state ledger's records of workarounds for clients. A variant's place in its list is its number.
 
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 
 use super::subscription_id::SubscriptionId;
 use crate::api::Host;
@@ -18,6 +19,19 @@ pub enum QuirkRecord {
     OwnSeek(u64, i64, i64),
     /// Whether a consumer of Go's may have acked in a transaction.
     MixesAcks(SubscriptionId, bool),
+    /// A use by Go's transactions of the name with this hash. It is written about the first topic, and outlives it.
+    FormerUse(u64, FormerUse),
+    /// An operator has lifted all such uses of that name.
+    FormerUsesLifted(u64),
+}
+
+/// What Go's transactions did with a topic or a subscription that has since been deleted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FormerUse {
+    /// Clients with this subject sent in them.
+    Sends(SmolStr),
+    /// They acked on the subscription whose name has this hash.
+    Acks(u64),
 }
 
 /// Whether a subscription's consumer could lose messages, if it reconnected at once after a crash.

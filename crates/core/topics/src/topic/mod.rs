@@ -50,7 +50,7 @@ use crate::entries::{Entries, Offset, metadata_of};
 use crate::expected_clients::ExpectedClients;
 use crate::feed::{FeedPartition, Source, Translation};
 use crate::places::Places;
-use crate::quirks::{Announcers, Known};
+use crate::quirks::{Announcers, FormerUses, Known};
 use crate::sessions::Devices;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
 use crate::subscription::Fetcher;
@@ -122,6 +122,8 @@ pub struct Topic {
     policies_edition: u64,
     /// The newest limits that its shard has seen. Only the first place of the table has them, whatever topic is there.
     pub limits_seen: Option<LimitsVersion>,
+    /// What Go's transactions have done with the shard's deleted topics. Only the first place has that, too.
+    pub former_uses: Option<Box<FormerUses>>,
     /// When to look again at the consumers that are to be evicted after their quiet.
     pub evictions_at: Option<Time>,
     /// If it is deleted, the last generation whose state may name it.
@@ -167,6 +169,7 @@ impl Topic {
             ttl_seconds: None,
             policies_edition: 0,
             limits_seen: None,
+            former_uses: None,
             evictions_at: None,
             named_until: None,
             charge: None,
