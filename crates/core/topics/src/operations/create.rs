@@ -4,8 +4,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use records::TopicName;
 
-use super::transactions::announcements;
-use super::{bookmarks, feed_life, heirs};
+use super::{bookmarks, feed_life, former_uses, heirs};
 use crate::api::admin::Outcome;
 use crate::api::{Event, Events, Refusal, RefusalKind};
 use crate::entries::Offset;
@@ -47,7 +46,7 @@ pub fn topic_for(
     }
     feed_life::on_created(shard, ledger, is_feeds, cx.now);
     heirs::on_created(shard, ledger, cx);
-    announcements::on_topic_created(shard, ledger, cx);
+    former_uses::on_topic_created(shard, ledger, cx);
     cx.shared.stats.topics += 1;
     Ok(ledger)
 }
@@ -90,7 +89,7 @@ pub fn create_subscription(
         shard.writer.record(ledger, &Record::Subscribed(id, name.into()), cx.now);
         shard.writer.touch(topic.ledger, cx.now);
         bookmarks::forget(shard, ledger, name, cx.now);
-        announcements::on_subscribed(shard, SubscriptionKey { ledger, id }, name, cx);
+        former_uses::on_subscribed(shard, SubscriptionKey { ledger, id }, name, cx);
     }
     SubscriptionKey { ledger, id }
 }
@@ -140,7 +139,7 @@ pub fn remove_subscription(shard: &mut Shard, key: SubscriptionKey, cx: &mut Con
     }
     if subscription.quirks.may_mix_acks() {
         let topic = shard.table[key.ledger].name.clone();
-        announcements::remember(shard, &topic, FormerUse::acks(&subscription.name), cx);
+        former_uses::remember(shard, &topic, FormerUse::acks(&subscription.name), cx);
     }
 }
 

@@ -17,6 +17,7 @@ pub mod dispatch;
 pub mod earlier_tables;
 pub mod feed;
 pub mod feed_life;
+mod former_uses;
 pub mod handover;
 pub mod heirs;
 pub mod housekeeping;

@@ -420,7 +420,7 @@ pub fn delete(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, im
         create::remove_subscription(shard, key, cx);
     }
     feed_life::on_deleted(shard, ledger, cx.now);
-    announcements::on_topic_deleted(shard, ledger, cx);
+    super::former_uses::on_topic_deleted(shard, ledger, cx);
     super::compaction::on_deleted(shard, ledger, cx);
     cx.shared.leftovers.take(&mut shard.table.delete(ledger).names);
     shard.changes.absent_at = shard.changes.note();
