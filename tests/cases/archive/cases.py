@@ -116,6 +116,41 @@ def history_is_read_and_sought(folder):
         return read == list(range(len(times))), f"the slowest seek took {slowest:.2f} s, and one reader got {speed:.0f} MB/s"
 
 
+def feed_is_fetched_once(folder):
+    """A service starts when all of its backlog is in the bucket alone, in generations that the lane's cache cannot hold. It
+    reports the speed, and judges the bytes."""
+    megabytes, shards, size = (int(os.environ.get(name, usual)) for name, usual in [("MB", 200), ("SHARDS", 2), ("SIZE", 1000)])
+    with Bucket(Path(folder, "s3")) as bucket:
+        settings = f"bucket={bucket.url}", "bucket_seconds=3600", "generations_on_disk=0"
+        shape = {"meta": 1, "storage": 3, "brokers": 1, "shards": shards, "threads": 1}
+        with Cluster(Path(folder, "cluster"), 7000, *(f"broker:{each}" for each in settings), **shape) as cluster:
+            cluster.up()
+            require(*ledgerline("feeds", "create", "public/default/v-*", "--dir", cluster.folder))
+            client = pulsar.Client(cluster.url, logger=pulsar.ConsoleLogger(pulsar.LoggerLevel.Error))
+            client.subscribe("public/default/v-*", "billing", initial_position=pulsar.InitialPosition.Earliest).close()
+            count = megabytes * 10**6 // size
+            fleet = "--topics", 1000 * shards, "--topic-prefix", "v", "--message-bytes", size, "--no-subscriptions"
+            require(cluster.load(*fleet, "--backlog-mb", megabytes, "--rate", 1, "--duration", 1).wait() == 0, "the fleet could not publish")
+            config = cluster.folder / "broker-0/config.toml"
+            config.write_text(config.read_text().replace("bucket_seconds = 3600", "bucket_seconds = 2"))
+            cluster.kill("broker")
+            cluster.up("broker")
+            files = lambda: [file for file in cluster.data("storage-0").rglob("*") if "journal" not in str(file)]
+
+            def has_left_the_disks():
+                with contextlib.suppress(FileNotFoundError):
+                    return sum(file.stat().st_blocks * 512 for file in files()) < megabytes * 10**6 / 10
+
+            require(wait_until(has_left_the_disks, 200, 1), "the disks still have the history")
+            bucket.ranges.clear()
+            consumer = client.subscribe("public/default/v-*", "billing", pulsar.ConsumerType.Failover)
+            seen = {consumer.receive(60_000).data() for _ in range(count)}
+            seconds, fetched = time.monotonic() - bucket.ranges[0][0], sum(size for _, size in bucket.ranges)
+            times = fetched / (count * size)
+            said = f"{len(seen)} of {count} messages at {megabytes / seconds:.0f} MB/s; {len(bucket.ranges)} requests fetched {times:.2f} times their size"
+            return len(seen) == count and 0.9 < times < 1.3, said
+
+
 def lost_node_has_no_history_to_repair(folder):
     with archiving(folder, shards=1) as (bucket, cluster):
         fill(cluster, 100, 10)
@@ -195,6 +230,7 @@ CASES = by_name(
     bucket_is_down,
     uploader_is_killed,
     history_is_read_and_sought,
+    feed_is_fetched_once,
     lost_node_has_no_history_to_repair,
     retention_empties_the_bucket,
     full_disks_give_up_what_is_archived,

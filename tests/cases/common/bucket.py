@@ -1,6 +1,7 @@
 """A real S3 server on loopback, behind a proxy that gives each request 30 ms and that can fail."""
 
 import contextlib
+import re
 import socket
 import subprocess
 import threading
@@ -26,6 +27,8 @@ class Bucket:
         self.swallows, self.swallowed = None, 0
         # The method and the path of each request that has been passed on.
         self.requests = []
+        # The time and the size of each request for a part of an object, which only readers of messages make.
+        self.ranges = []
         threading.Thread(target=self._accept, args=[listener], daemon=True).start()
 
     def __enter__(self):
@@ -63,6 +66,8 @@ class Bucket:
                             pass
                         break
                     self.requests.append(tuple(line.decode().split()[:2]))
+                    if span := re.search(rb"\r\nrange: bytes=(\d+)-(\d+)", data):
+                        self.ranges.append((time.monotonic(), int(span[2]) + 1 - int(span[1])))
                     time.sleep(DELAY_SECONDS)
                 sink.sendall(data)
         with contextlib.suppress(OSError):

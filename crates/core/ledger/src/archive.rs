@@ -56,13 +56,23 @@ pub struct Block {
     pub crc: u32,
 }
 
+/// The order in which a shard's old entries are likely to be read. Packs are laid out to suit it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Order {
+    /// Only along each ledger.
+    #[default]
+    Ledgers,
+    /// Also across the ledgers by time, as a feed is.
+    Time,
+}
+
 /// A job for the bucket's threads. Each gets one [`ArchiveReply`], and any may get [`ArchiveReply::Failed`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ArchiveRequest {
     /// Asks whether the bucket has all of this record already.
     Check(Name, Box<ClosedGeneration>),
     /// Writes these entries, which may be in any order. Answered with [`ArchiveReply::Packed`].
-    Pack(Name, Vec<Vec<Entry>>),
+    Pack(Name, Order, Vec<Vec<Entry>>),
     /// Writes the head, unless a rival's is as good, and then checks it.
     Seal(Name, Box<ClosedGeneration>, Vec<Pack>),
     /// Writes and checks the index of a [draft](crate::volume), whose sources have these names.
@@ -103,6 +113,7 @@ pub struct ArchiveRead {
     /// Only a gather has them.
     pub more: Option<MoreEntries>,
     /// Present if the reader is likely to go on: the next generations that have this ledger, and are only in the bucket.
+    /// A gather names none.
     pub ahead: Option<Vec<Name>>,
 }
 

@@ -6,6 +6,7 @@
 
 pub use crate::id::Ticket;
 
+use crate::archive::Order;
 use crate::meta::Cause;
 use crate::protocol::{Class, MoreEntries, ReadId, Span};
 use crate::{ClosedGeneration, Entry, GenerationId, LedgerId, Payload, Position, RollCallId};
@@ -49,6 +50,9 @@ pub trait Log {
     fn is_archive_held_up(&self) -> bool {
         false
     }
+
+    /// Says how the shard's old entries are likely to be read. It affects only the speed of that.
+    fn expect_reads(&mut self, _order: Order) {}
 
     /// The roll call under which this owner has taken the shard over.
     fn roll_call(&self) -> RollCallId {

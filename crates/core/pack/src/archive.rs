@@ -1,21 +1,24 @@
 //! A bucket with the heads and blocks that have lately been fetched from it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures_util::FutureExt;
 use ledger::archive::Name;
-use ledger::{LedgerId, ShardId};
+use ledger::{GenerationId, LedgerId, ShardId};
 
 use crate::block::Unpacked;
 use crate::bucket::Bucket;
-use crate::cache::{Cache, Fetch};
+use crate::cache::{Cache, Fetch, Key};
 use crate::error::{Error, Result};
-use crate::head::{BlockNumber, Head, SortedHead};
+use crate::head::{BlockNumber, Head};
 use crate::names;
+use crate::sorted_head::SortedHead;
 
-/// One request fetches neighbouring blocks up to the next multiple of this number.
-pub(crate) const FETCH_BLOCKS: u32 = 16;
+/// One request fetches about the size of this many full blocks at most.
+pub(crate) const REQUEST_BLOCKS: u32 = 16;
+/// It goes over a gap of up to so many, since another request would cost more.
+const GAP_BLOCKS: u64 = 2;
 /// About what a cached block takes beside its bytes.
 const BLOCK_OVERHEAD_BYTES: u64 = 512;
 
@@ -34,23 +37,33 @@ impl Default for Settings {
     }
 }
 
+/// Tells readers apart, as far as their reads can.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Reader {
+    Ledger(ShardId, LedgerId),
+    /// A feed's subscriptions may be far apart.
+    Feed(ShardId, GenerationId),
+}
+
 /// The generations in a bucket. All of a broker's lanes share one.
 pub struct Archive<B> {
     /// The bucket itself.
     pub bucket: B,
     pub(crate) settings: Settings,
-    heads: Mutex<Cache<Name, SortedHead>>,
-    blocks: Mutex<Cache<(String, u32), Unpacked>>,
-    /// The ledgers of the last reads that fetched ahead, newest first.
-    pub(crate) last_reads: Mutex<VecDeque<(ShardId, LedgerId)>>,
+    pub(crate) cache: Mutex<Cache>,
+    /// Those of the last reads that fetched ahead, newest first.
+    pub(crate) last_reads: Mutex<VecDeque<Reader>>,
 }
 
 impl<B: Bucket> Archive<B> {
     /// Sends no request.
     pub fn new(bucket: B, settings: Settings) -> Self {
-        let heads = Cache::new(settings.cache_bytes / 4).into();
-        let blocks = Cache::new(settings.cache_bytes / 4 * 3).into();
-        Self { bucket, settings, heads, blocks, last_reads: Mutex::default() }
+        Self {
+            bucket,
+            settings,
+            cache: Cache::new(settings.cache_bytes).into(),
+            last_reads: Mutex::default(),
+        }
     }
 
     /// A generation's head, as the bucket has it now.
@@ -59,64 +72,79 @@ impl<B: Bucket> Archive<B> {
     }
 
     pub(crate) async fn cached_head(&self, name: Name) -> Result<Arc<SortedHead>> {
-        let known = lock(&self.heads).get(&name);
+        let known = lock(&self.cache).get(&Key::Head(name));
         if let Some(fetch) = known {
             return fetch.await;
         }
         let bucket = self.bucket.clone();
         let fetch =
             async move { Ok(Arc::new(SortedHead::new(fetch_head(&bucket, name).await?))) }.boxed().shared();
-        lock(&self.heads).put(name, fetch.clone(), size_of::<SortedHead>() as u64);
+        lock(&self.cache).put(Key::Head(name), fetch.clone(), size_of::<SortedHead>() as u64);
         let head = fetch.clone().await?;
-        lock(&self.heads).put(name, fetch, head.memory_bytes());
+        lock(&self.cache).put(Key::Head(name), fetch, head.memory_bytes());
         Ok(head)
     }
 
     /// An uploader may have replaced a head that was not whole.
     pub(crate) fn forget_head(&self, name: Name) {
-        lock(&self.heads).remove(&name);
+        lock(&self.cache).remove(&Key::Head(name));
     }
 
     /// The fetches of these blocks. No request is sent until one of them is awaited.
     pub(crate) fn fetch_blocks(
         &self,
-        head: &Arc<SortedHead>,
-        mut numbers: Vec<BlockNumber>,
+        head: &SortedHead,
+        numbers: &BTreeSet<BlockNumber>,
     ) -> BTreeMap<BlockNumber, Fetch<Unpacked>> {
-        numbers.sort_unstable();
-        numbers.dedup();
-        let mut fetches = BTreeMap::new();
-        let key = |(pack, block): BlockNumber| (head.pack_names[pack as usize].clone(), block);
-        let mut cache = lock(&self.blocks);
-        fetches.extend(numbers.iter().filter_map(|&number| Some((number, cache.get(&key(number))?))));
-        numbers.retain(|number| !fetches.contains_key(number));
-        for neighbours in numbers.chunk_by(|a, b| (a.0, a.1 + 1) == *b && b.1 % FETCH_BLOCKS != 0) {
-            let start = head.block(neighbours[0]).place.start;
-            let end = head.block(neighbours[neighbours.len() - 1]).place.end;
-            let (bucket, (pack, _)) = (self.bucket.clone(), key(neighbours[0]));
-            let all = async move { bucket.get_range(&pack, start..end).await?.ok_or(Error::Missing(pack)) };
+        let key =
+            |number| Key::Block(head.block(number).object.clone(), head.block(number).shape.place.start);
+        let mut cache = lock(&self.cache);
+        let mut fetches = BTreeMap::from_iter(
+            numbers.iter().filter_map(|&number| Some((number, cache.get(&key(number))?))),
+        );
+        let missing = Vec::from_iter(numbers.iter().copied().filter(|number| !fetches.contains_key(number)));
+        let mut rest = &missing[..];
+        while let Some(neighbours) =
+            rest.split_off(..self.request_length(head, rest)).filter(|it| !it.is_empty())
+        {
+            let first = head.block(neighbours[0]);
+            let (pack, start) = (first.object.clone(), first.shape.place.start);
+            let end = head.block(neighbours[neighbours.len() - 1]).shape.place.end;
+            let (bucket, object) = (self.bucket.clone(), pack.clone());
+            let all = async move {
+                bucket.get_range(&object, start..end).await?.ok_or_else(|| Error::Missing(object.to_string()))
+            };
             let all = all.boxed().shared();
             for &number in neighbours {
-                let (all, block, (pack, _)) = (all.clone(), head.block(number).clone(), key(number));
+                let (all, shape, pack) = (all.clone(), head.block(number).shape.clone(), pack.clone());
+                let bytes = shape.unpacked_bytes + BLOCK_OVERHEAD_BYTES;
                 let unpack = async move {
                     let all = all.await?;
                     let packed =
-                        all.get((block.place.start - start) as usize..(block.place.end - start) as usize);
-                    packed
-                        .and_then(|packed| Unpacked::new(&block, packed))
-                        .map(Arc::new)
-                        .ok_or(Error::Damaged(pack))
+                        all.get((shape.place.start - start) as usize..(shape.place.end - start) as usize);
+                    let block = packed.and_then(|packed| Unpacked::new(&shape, packed));
+                    block.map(Arc::new).ok_or_else(|| Error::Damaged(pack.to_string()))
                 };
                 let fetch = unpack.boxed().shared();
-                cache.put(
-                    key(number),
-                    fetch.clone(),
-                    head.block(number).unpacked_bytes + BLOCK_OVERHEAD_BYTES,
-                );
+                cache.put(key(number), fetch.clone(), bytes);
                 fetches.insert(number, fetch);
             }
         }
         fetches
+    }
+
+    /// How many of the first of these blocks one request fetches.
+    fn request_length(&self, head: &SortedHead, numbers: &[BlockNumber]) -> usize {
+        let block_bytes = self.settings.block_bytes as u64;
+        let goes_on = |pair: &&[BlockNumber]| {
+            let [first, last, next] = [numbers[0], pair[0], pair[1]].map(|number| head.block(number));
+            // Across columns, a gap is what a feed has read already, or will not want for long.
+            let gap_max = if last.column == next.column { GAP_BLOCKS * block_bytes } else { 0 };
+            Arc::ptr_eq(&last.object, &next.object)
+                && next.shape.place.start <= last.shape.place.end + gap_max
+                && next.shape.place.start < first.shape.place.start + u64::from(REQUEST_BLOCKS) * block_bytes
+        };
+        numbers.len().min(1 + numbers.windows(2).take_while(goes_on).count())
     }
 }
 

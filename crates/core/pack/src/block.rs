@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use ledger::archive::{Block, Pack};
+use ledger::archive::{Block, Order, Pack};
 use ledger::protocol::put;
 use ledger::{AppendTime, Entry, EntryId, LedgerId, Payload};
 use serde::{Deserialize, Serialize};
+
+use crate::layout;
 
 /// One entry. The head has its ledger and its ID.
 #[derive(Serialize, Deserialize)]
@@ -25,22 +27,34 @@ pub(crate) struct Unpacked {
     starts: Vec<u32>,
 }
 
-/// Sorts and compresses the entries. A block ends with the entry that takes it to `block_bytes`.
-pub(crate) fn pack(entries: &[Vec<Entry>], block_bytes: usize) -> (Pack, Vec<u8>) {
+/// What it takes to fetch a block and to check it.
+#[derive(Clone, Debug)]
+pub(crate) struct Shape {
+    pub place: Range<u64>,
+    pub unpacked_bytes: u64,
+    pub entries: u64,
+    crc: u32,
+}
+
+impl Shape {
+    pub fn of(block: &Block) -> Self {
+        let entries = block.entries.iter().map(|(_, run)| run.end - run.start).sum();
+        Self { place: block.place.clone(), unpacked_bytes: block.unpacked_bytes, entries, crc: block.crc }
+    }
+}
+
+/// Sorts and compresses the entries.
+pub(crate) fn pack(entries: &[Vec<Entry>], order: Order, block_bytes: usize) -> (Pack, Vec<u8>) {
     let mut sorted: Vec<_> = entries.iter().flatten().collect();
-    sorted.sort_by_key(|entry| (entry.ledger, entry.id));
     // Growing it would copy it, and have twice as many pages cleared.
     let mut packed = Vec::with_capacity(
         sorted.iter().map(|entry| size_of::<Stored>() + entry.payload.bytes.len() * 65 / 64).sum(),
     );
-    let mut sorted = sorted.into_iter();
     let (mut blocks, mut unpacked, mut scratch) = (Vec::new(), Vec::new(), Vec::new());
-    while sorted.len() > 0 {
+    for block in layout::arrange(&mut sorted, order, block_bytes) {
         let mut entries: Vec<(LedgerId, Range<EntryId>)> = Vec::new();
         unpacked.clear();
-        while unpacked.len() < block_bytes
-            && let Some(Entry { ledger, id, payload }) = sorted.next()
-        {
+        for Entry { ledger, id, payload } in block {
             put(&Stored { crc: payload.crc, time: payload.time, bytes: &payload.bytes }, &mut unpacked);
             match entries.last_mut() {
                 Some((last, run)) if last == ledger && run.end == *id => run.end += 1,
@@ -64,7 +78,7 @@ pub(crate) fn pack(entries: &[Vec<Entry>], block_bytes: usize) -> (Pack, Vec<u8>
 
 impl Unpacked {
     /// `None` unless these are the bytes of that block.
-    pub fn new(block: &Block, packed: &[u8]) -> Option<Self> {
+    pub fn new(block: &Shape, packed: &[u8]) -> Option<Self> {
         if crc_fast::crc32_iscsi(packed) != block.crc {
             return None;
         }
@@ -74,8 +88,7 @@ impl Unpacked {
             starts.push((bytes.len() - rest.len()) as u32);
             rest = postcard::take_from_bytes::<Stored>(rest).ok()?.1;
         }
-        let listed: u64 = block.entries.iter().map(|(_, run)| run.end - run.start).sum();
-        (starts.len() as u64 == listed).then_some(Self { bytes, starts })
+        (starts.len() as u64 == block.entries).then_some(Self { bytes, starts })
     }
 
     /// A copy of its entry at this place, which must not keep the whole block in memory.
@@ -94,8 +107,8 @@ mod tests {
     fn golden_block() {
         let payload = Payload { crc: 0x0403_0201, time: AppendTime(5), bytes: "ab".into() };
         let (pack, bytes) =
-            pack(&[vec![Entry { ledger: LedgerId(1), id: 0, payload: payload.clone() }]], 100);
+            pack(&[vec![Entry { ledger: LedgerId(1), id: 0, payload: payload.clone() }]], Order::Time, 100);
         assert_eq!(bytes, [0x80, 1, 2, 3, 4, 5, 2, b'a', b'b']);
-        assert_eq!(Unpacked::new(&pack.blocks[0], &bytes).unwrap().payload(0), payload);
+        assert_eq!(Unpacked::new(&Shape::of(&pack.blocks[0]), &bytes).unwrap().payload(0), payload);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use formats::PACK;
-use ledger::archive::{Block, Name, Pack};
+use ledger::archive::{Name, Pack};
 use ledger::protocol::put;
 use ledger::reconcile::Gap;
 use ledger::{ClosedGeneration, EntryId, LedgerId, Ranges};
@@ -26,23 +26,16 @@ pub struct Head {
     pub originals: Vec<Name>,
 }
 
-/// A head, with its entries in order.
-#[derive(Debug)]
-pub(crate) struct SortedHead {
-    pub head: Head,
-    pub pack_names: Vec<String>,
-    runs: Vec<Run>,
-}
+/// A block's place among all those of its head.
+pub(crate) type BlockNumber = u32;
 
-/// A pack's place in its head, and a block's in that pack.
-pub(crate) type BlockNumber = (u32, u32);
-
-/// Consecutive entries of one ledger, in one block.
-#[derive(Clone, Debug)]
+/// Consecutive entries of one ledger, in one block. A head may have tens of thousands, so it is kept small.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Run {
     pub ledger: LedgerId,
-    pub entries: Range<EntryId>,
     pub block: BlockNumber,
+    first: EntryId,
+    count: u32,
     /// How many entries that block has before them.
     before: u32,
 }
@@ -50,28 +43,31 @@ pub(crate) struct Run {
 impl Head {
     /// Where each entry is read from, in the order of the entries.
     pub(crate) fn runs(&self) -> Vec<Run> {
-        let mut runs = BTreeMap::<_, Run>::new();
-        for (pack_number, pack) in (0..).zip(&self.packs) {
-            for (number, block) in (0..).zip(&pack.blocks) {
-                let mut before = 0;
-                for (ledger, entries) in block.entries.iter().cloned() {
-                    let count = (entries.end - entries.start) as u32;
-                    add_unless_present(
-                        &mut runs,
-                        Run { ledger, entries, block: (pack_number, number), before },
-                    );
-                    before += count;
-                }
+        let mut runs = Vec::new();
+        for (block, listed) in (0..).zip(self.packs.iter().flat_map(|pack| &pack.blocks)) {
+            let mut before = 0;
+            for (ledger, entries) in &listed.entries {
+                let count = (entries.end - entries.start) as u32;
+                runs.push(Run { ledger: *ledger, block, first: entries.start, count, before });
+                before += count;
             }
         }
-        runs.into_values().collect()
+        runs.sort_by_key(|run| run.ledger);
+        // Only a pack that was written again, or in the place of another, is out of order.
+        if !runs.is_sorted_by(|one, next| (one.ledger, one.entries().end) <= (next.ledger, next.first)) {
+            let mut counting = BTreeMap::new();
+            runs.into_iter().for_each(|run| add_unless_present(&mut counting, run));
+            runs = counting.into_values().collect();
+        }
+        runs.shrink_to_fit();
+        runs
     }
 
     /// The first of the record's entries that must be uploaded, and that no pack has.
     pub(crate) fn first_gap(&self, record: &ClosedGeneration) -> Option<Gap> {
         let mut listed = Ranges::new();
         for run in self.runs() {
-            listed.entry(run.ledger).or_default().push(run.entries);
+            listed.entry(run.ledger).or_default().push(run.entries());
         }
         record.lacking(&listed).find(|gap| gap.ledger != LedgerId::CONTENTS)
     }
@@ -79,8 +75,13 @@ impl Head {
     /// Those that this record's ledgers are read from.
     pub(crate) fn packs_for(&self, record: &ClosedGeneration) -> Vec<&Pack> {
         let is_wanted = |run: &Run| run.ledger == LedgerId::INDEX || record.ledgers.contains_key(&run.ledger);
-        let numbers: BTreeSet<_> = self.runs().into_iter().filter(is_wanted).map(|run| run.block.0).collect();
-        numbers.into_iter().map(|number| &self.packs[number as usize]).collect()
+        let numbers: BTreeSet<_> = self.runs().into_iter().filter(is_wanted).map(|run| run.block).collect();
+        let mut end = 0;
+        let has_one = |pack: &&Pack| {
+            end += pack.blocks.len() as BlockNumber;
+            numbers.range(end - pack.blocks.len() as BlockNumber..end).next().is_some()
+        };
+        self.packs.iter().filter(has_one).collect()
     }
 
     /// This head as it must be to take another's place. Restore points may need ledgers that have been trimmed since that one
@@ -115,52 +116,32 @@ impl Head {
 
 /// Adds those parts of a run that no other has.
 fn add_unless_present(runs: &mut BTreeMap<(LedgerId, EntryId), Run>, new: Run) {
-    let (ledger, first, mut end) = (new.ledger, new.entries.start, new.entries.end);
+    let (ledger, first, mut end) = (new.ledger, new.first, new.entries().end);
     while first < end {
         let below = runs.range((ledger, 0)..(ledger, end)).next_back();
-        let taken = below.map_or(0..0, |(_, run)| run.entries.clone());
+        let taken = below.map_or(0..0, |(_, run)| run.entries());
         let start = taken.end.max(first);
         if start < end {
-            let before = new.before + (start - first) as u32;
-            runs.insert((ledger, start), Run { entries: start..end, before, ..new });
+            runs.insert((ledger, start), new.part(start..end));
         }
         end = taken.start;
     }
 }
 
-impl SortedHead {
-    pub fn new(head: Head) -> Self {
-        let runs = head.runs();
-        let pack_names = head.packs.iter().map(|pack| names::pack(head.name, pack)).collect();
-        Self { head, pack_names, runs }
-    }
-
-    /// Roughly. The record and the blocks list each run again.
-    pub fn memory_bytes(&self) -> u64 {
-        (size_of::<Self>() + 3 * size_of_val(&self.runs[..]) + size_of_val(&self.head.originals[..])) as u64
-    }
-
-    pub fn block(&self, (pack, block): BlockNumber) -> &Block {
-        &self.head.packs[pack as usize].blocks[block as usize]
-    }
-
-    /// Where these entries are, up to one that it lacks.
-    pub fn find(&self, ledger: LedgerId, mut wanted: Range<EntryId>) -> impl Iterator<Item = Run> {
-        let first = self.runs.partition_point(|run| (run.ledger, run.entries.end) <= (ledger, wanted.start));
-        self.runs[first..].iter().map_while(move |run| {
-            (run.ledger == ledger && !wanted.is_empty() && run.entries.contains(&wanted.start)).then(|| {
-                let entries = wanted.start..wanted.end.min(run.entries.end);
-                wanted.start = entries.end;
-                Run { before: run.before + (entries.start - run.entries.start) as u32, entries, ..*run }
-            })
-        })
-    }
-}
-
 impl Run {
+    pub fn entries(&self) -> Range<EntryId> {
+        self.first..self.first + u64::from(self.count)
+    }
+
+    /// The run of some of its entries.
+    pub fn part(&self, entries: Range<EntryId>) -> Self {
+        let before = self.before + (entries.start - self.first) as u32;
+        Self { first: entries.start, count: (entries.end - entries.start) as u32, before, ..*self }
+    }
+
     /// Its entries' places in their block.
     pub fn places(&self) -> Range<usize> {
-        self.before as usize..self.before as usize + (self.entries.end - self.entries.start) as usize
+        self.before as usize..(self.before + self.count) as usize
     }
 }
 

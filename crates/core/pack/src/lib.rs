@@ -8,6 +8,7 @@
 
 #![warn(missing_docs)]
 
+mod ahead;
 mod archive;
 pub mod backups;
 mod block;
@@ -18,11 +19,14 @@ mod error;
 pub mod expiry;
 mod head;
 pub mod identity;
+mod layout;
 mod memory;
 mod merge;
 pub mod names;
+mod places;
 mod read;
 mod serve;
+mod sorted_head;
 mod verify;
 mod write;
 

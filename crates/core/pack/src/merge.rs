@@ -1,6 +1,6 @@
 //! Merging archived generations. No entry moves: the volume is only its pages, and a list of what it stands for.
 
-use ledger::archive::Name;
+use ledger::archive::{Name, Order};
 use ledger::volume::page;
 use ledger::{ClosedGeneration, Entry, LedgerId};
 
@@ -19,7 +19,7 @@ impl<B: Bucket> Archive<B> {
         let mut originals = Vec::new();
         for &source in sources {
             if source.is_index {
-                originals.extend_from_slice(&self.cached_head(source).await?.head.originals);
+                originals.extend_from_slice(&self.cached_head(source).await?.originals);
             } else {
                 originals.push(source);
             }
@@ -38,7 +38,7 @@ impl<B: Bucket> Archive<B> {
             bytes += payload.bytes.len();
             pages.push(Entry { ledger: LedgerId::INDEX, id, payload });
             if bytes >= PACK_BLOCKS * self.settings.block_bytes || id + 1 == index.entries {
-                packs.push(self.write_pack(name, vec![std::mem::take(&mut pages)]).await?);
+                packs.push(self.write_pack(name, Order::Ledgers, vec![std::mem::take(&mut pages)]).await?);
                 bytes = 0;
             }
         }

@@ -1,6 +1,6 @@
 //! What each of an owner's requests means in the bucket.
 
-use futures_util::future::join;
+use futures_util::future::{join, join_all};
 use ledger::Payload;
 use ledger::archive::{ArchiveRead, ArchiveReply, ArchiveRequest};
 use probe::Bug;
@@ -22,8 +22,8 @@ impl<B: Bucket> Archive<B> {
             ArchiveRequest::Check(name, record) => {
                 reply(self.needs_no_upload(name, &record).await.map(verdict))
             }
-            ArchiveRequest::Pack(name, entries) => {
-                reply(self.write_pack(name, entries).await.map(ArchiveReply::Packed))
+            ArchiveRequest::Pack(name, order, entries) => {
+                reply(self.write_pack(name, order, entries).await.map(ArchiveReply::Packed))
             }
             ArchiveRequest::Seal(name, record, packs) => {
                 reply(
@@ -43,25 +43,35 @@ impl<B: Bucket> Archive<B> {
                 );
             }
             ArchiveRequest::Read(read) => {
-                let answer = async { reply(self.answer(&read).await.map(ArchiveReply::Read)) };
-                match &read.ahead {
-                    Some(later) => _ = join(answer, self.read_ahead(read.name, &read.span, later)).await,
-                    None => answer.await,
-                }
+                let reply = |outcome| match outcome {
+                    Err(Error::Missing(_)) if probe::planted(Bug::MissingObjectIsTrimmed) => {
+                        reply(Ok(ArchiveReply::Read(vec![Payload::lost()])))
+                    }
+                    outcome => reply(outcome.map(ArchiveReply::Read)),
+                };
+                self.answer(&read, reply).await;
             }
         }
     }
 
-    async fn answer(&self, read: &ArchiveRead) -> Result<Vec<Payload>> {
-        let outcome = match &read.more {
-            Some(more) => self.gather(read.name, &read.span, more).await,
-            None => self.read(read.name, &read.span).await,
-        };
-        match outcome {
-            Err(Error::Missing(_)) if probe::planted(Bug::MissingObjectIsTrimmed) => {
-                Ok(vec![Payload::lost()])
+    async fn answer(&self, read: &ArchiveRead, reply: impl FnOnce(Result<Vec<Payload>>)) {
+        let ArchiveRead { name, span, more, ahead } = read;
+        let Some(more) = more else {
+            let answer = async { reply(self.read(*name, span).await) };
+            match ahead {
+                Some(later) => _ = join(answer, self.read_ahead(*name, span, later)).await,
+                None => answer.await,
             }
-            outcome => outcome,
+            return;
+        };
+        match self.plan_gather(*name, span, more).await {
+            Ok(plan) => {
+                // It comes first, so that a block which is wanted now is fetched together with those after it.
+                let fetches = if ahead.is_some() { self.gather_ahead(&plan.used) } else { Vec::new() };
+                let answer = async { reply(self.collect(&plan, span.bytes_max.into()).await) };
+                join(answer, join_all(fetches)).await;
+            }
+            Err(error) => reply(Err(error)),
         }
     }
 }

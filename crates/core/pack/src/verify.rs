@@ -1,12 +1,12 @@
 //! Finding out whether the bucket has all of a generation, before anybody relies on that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ledger::archive::{Block, Name};
 use ledger::{ClosedGeneration, LedgerId, Ranges};
 
 use crate::archive::Archive;
-use crate::block::Unpacked;
+use crate::block::{Shape, Unpacked};
 use crate::bucket::Bucket;
 use crate::error::{Error, Result};
 use crate::head::Head;
@@ -121,23 +121,22 @@ impl<B: Bucket> Archive<B> {
             Err(example) => return Ok(Some(Damage { example, intact })),
         };
         let mut example = record.and_then(|record| check_entries(&head, record).err());
-        let mut intact_blocks = BTreeSet::new();
-        for (pack_number, pack) in (0..).zip(&head.packs) {
+        let mut are_intact = Vec::new();
+        for pack in &head.packs {
             let object = names::pack(name, pack);
-            let Some(bytes) = self.bucket.get(&object).await? else {
-                example = Some(Error::Missing(object));
-                continue;
-            };
-            for (number, block) in (0..).zip(&pack.blocks) {
-                if !is_intact(block, &bytes) {
-                    example = Some(Error::Damaged(object.clone()));
-                    continue;
+            let bytes = self.bucket.get(&object).await?;
+            for block in &pack.blocks {
+                let is_intact = bytes.as_ref().is_some_and(|bytes| is_intact(block, bytes));
+                are_intact.push(is_intact);
+                if !is_intact {
+                    let object = object.clone();
+                    example =
+                        Some(if bytes.is_some() { Error::Damaged(object) } else { Error::Missing(object) });
                 }
-                intact_blocks.insert((pack_number, number));
             }
         }
-        for run in head.runs().into_iter().filter(|run| intact_blocks.contains(&run.block)) {
-            intact.entry(run.ledger).or_default().push(run.entries);
+        for run in head.runs().into_iter().filter(|run| are_intact[run.block as usize]) {
+            intact.entry(run.ledger).or_default().push(run.entries());
         }
         originals.extend(head.originals);
         Ok(example.map(|example| Damage { example, intact }))
@@ -154,7 +153,7 @@ fn check_entries(head: &Head, record: &ClosedGeneration) -> Result<()> {
 
 fn is_intact(block: &Block, pack: &[u8]) -> bool {
     let packed = pack.get(block.place.start as usize..block.place.end as usize);
-    packed.and_then(|packed| Unpacked::new(block, packed)).is_some()
+    packed.and_then(|packed| Unpacked::new(&Shape::of(block), packed)).is_some()
 }
 
 /// Passes on any failure but that of an object which is missing or damaged.

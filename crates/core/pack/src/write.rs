@@ -1,6 +1,6 @@
 //! Writing a generation. A head is written only after its packs, and believed only once it has been read back.
 
-use ledger::archive::{Name, Pack};
+use ledger::archive::{Name, Order, Pack};
 use ledger::{ClosedGeneration, Entry};
 use probe::Bug;
 
@@ -12,8 +12,13 @@ use crate::verify::{Depth, unless_damaged};
 use crate::{block, names};
 
 impl<B: Bucket> Archive<B> {
-    pub(crate) async fn write_pack(&self, name: Name, entries: Vec<Vec<Entry>>) -> Result<Pack> {
-        let (pack, bytes) = block::pack(&entries, self.settings.block_bytes);
+    pub(crate) async fn write_pack(
+        &self,
+        name: Name,
+        order: Order,
+        entries: Vec<Vec<Entry>>,
+    ) -> Result<Pack> {
+        let (pack, bytes) = block::pack(&entries, order, self.settings.block_bytes);
         drop(entries);
         let written = self.bucket.put(&names::pack(name, &pack), bytes.into()).await;
         if !probe::planted(Bug::HeadBeforePacks) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use ledger::archive::{ArchiveRead, ArchiveReply, ArchiveRequest, Archived, Name, Pack, Sweep};
+use ledger::archive::{ArchiveRead, ArchiveReply, ArchiveRequest, Archived, Name, Order, Pack, Sweep};
 use ledger::protocol::{MoreEntries, Span};
 use ledger::{
     AppendTime, ClosedGeneration, ClusterId, Entry, Extent, GenerationId, LedgerId, OpenGeneration, Payload,
@@ -41,7 +41,9 @@ fn name(generation: u64) -> Name {
 fn write_pack(bucket: &MemoryBucket, generation: u64, ids: Range<u64>) -> Pack {
     let entry = |ledger, id| Entry { ledger: LedgerId(ledger), id, payload: payload(generation, ledger, id) };
     let entries = ids.rev().map(|id| vec![entry(3, id), entry(1, id)]).collect();
-    let ArchiveReply::Packed(pack) = ask(bucket, ArchiveRequest::Pack(name(generation), entries)) else {
+    let ArchiveReply::Packed(pack) =
+        ask(bucket, ArchiveRequest::Pack(name(generation), Order::Time, entries))
+    else {
         panic!()
     };
     pack
@@ -246,7 +248,8 @@ fn a_second_upload_keeps_the_ledgers_that_have_been_trimmed_since_the_first() {
     let mut trimmed = Box::new(record(1));
     trimmed.ledgers.remove(&LedgerId(1));
     let rest = (0..ENTRIES).map(|id| Entry { ledger: LedgerId(3), id, payload: payload(1, 3, id) }).collect();
-    let ArchiveReply::Packed(pack) = ask(&bucket, ArchiveRequest::Pack(name(1), vec![rest])) else {
+    let ArchiveReply::Packed(pack) = ask(&bucket, ArchiveRequest::Pack(name(1), Order::Time, vec![rest]))
+    else {
         panic!()
     };
     assert_eq!(ask(&bucket, ArchiveRequest::Seal(name(1), trimmed, vec![pack])), ArchiveReply::Whole);
@@ -260,7 +263,8 @@ fn a_head_that_was_written_anew_is_not_taken_to_have_what_was_trimmed_by_then() 
     let mut trimmed = Box::new(record(1));
     trimmed.ledgers.remove(&LedgerId(1));
     let rest = (0..ENTRIES).map(|id| Entry { ledger: LedgerId(3), id, payload: payload(1, 3, id) }).collect();
-    let ArchiveReply::Packed(pack) = ask(&bucket, ArchiveRequest::Pack(name(1), vec![rest])) else {
+    let ArchiveReply::Packed(pack) = ask(&bucket, ArchiveRequest::Pack(name(1), Order::Time, vec![rest]))
+    else {
         panic!()
     };
     assert_eq!(ask(&bucket, ArchiveRequest::Seal(name(1), trimmed.clone(), vec![pack])), ArchiveReply::Whole);

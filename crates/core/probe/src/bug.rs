@@ -380,6 +380,9 @@ pub enum Bug {
     /// A sweep deletes the generations that an index stands for.
     #[strum(props(caught_by = "a_sweep_deletes_only_what_has_had_no_record_for_long"))]
     SweepMergedOriginals,
+    /// A gather looks for a ledger's entries in a volume where another ledger's are.
+    #[strum(props(caught_by = "a_feed_in_a_volume_is_given_the_entries_that_it_names"))]
+    SectionOfAnotherLedger,
     /// A topic lets go of some of the ledgers that are being merged.
     TrimInsideMerge,
     /// A request goes ahead without the page that says which message it names.

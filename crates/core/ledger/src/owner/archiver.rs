@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
+use formats::Level;
 use probe::Bug;
 use rand::RngExt;
 
@@ -15,7 +16,7 @@ use super::reader::{Generations, Reader};
 use super::upload::{self, Upload};
 use super::writer::Writer;
 use super::{ArchiveTuning, Env};
-use crate::archive::{ArchiveReply, ArchiveRequest, Archived, Sweep};
+use crate::archive::{ArchiveReply, ArchiveRequest, Archived, Order, Sweep};
 use crate::log::LogEvent;
 use crate::meta::{Archiving, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{ReadResult, Room};
@@ -48,6 +49,7 @@ pub(super) struct Archiver {
     pub reader: Reader,
     read_events: Vec<LogEvent>,
     upload: Option<Upload>,
+    pub order: Order,
     pub unarchived: Unarchived,
     mark: Option<(MetaId, Archiving)>,
     /// Whether it has an upload, or waits for room for one.
@@ -106,6 +108,7 @@ impl Archiver {
             reader: Reader::for_uploads(first.shard, epoch),
             read_events: Vec::new(),
             upload: None,
+            order: Order::default(),
             unarchived: Unarchived::default(),
             mark: None,
             is_busy: false,
@@ -344,7 +347,9 @@ impl Archiver {
                     _ => {}
                 }
             }
-            upload.flush(record, self.tuning.pack_bytes, &mut self.reader, env);
+            // Release 0.1.0 could read any layout, but would need far more memory for the heads.
+            let order = if env.level >= Level::TWO { self.order } else { Order::Ledgers };
+            upload.flush(record, self.tuning.pack_bytes, order, &mut self.reader, env);
             self.reader.flush(generations, env, &mut self.read_events);
             if self.read_events.is_empty() {
                 return;

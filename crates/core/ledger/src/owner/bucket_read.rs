@@ -41,7 +41,7 @@ impl BucketRead {
         let later = later.filter(|record| !record.is_on_disks() && record.ledgers.contains_key(&span.ledger));
         let later =
             later.filter_map(|record| record.archive_name(name.key.shard)).take(ArchiveRead::AHEAD_MAX);
-        let ahead = (class == Class::Backlog && more.is_none()).then(|| later.collect());
+        let ahead = (class == Class::Backlog).then(|| later.take_while(|_| more.is_none()).collect());
         self.retry_at = Time::NEVER;
         let read = ArchiveRead { name, span: span.clone(), more: more.clone(), ahead };
         Some(env.ask_archive(name.key.shard, ArchiveRequest::Read(read)))

@@ -13,7 +13,7 @@ use super::roll::{Rolled, Roller};
 use super::trim::Trimmer;
 use super::writer::Writer;
 use super::{Env, Loss, Notice, RollTurn};
-use crate::archive::ArchiveReply;
+use crate::archive::{ArchiveReply, Order};
 use crate::contents::{self, Contents};
 use crate::cut::Cut;
 use crate::log::{Log, LogEvent, Ticket};
@@ -549,6 +549,12 @@ impl Log for ShardLog {
 
     fn is_archive_held_up(&self) -> bool {
         self.archiver.as_ref().is_some_and(|archiver| archiver.is_held_up)
+    }
+
+    fn expect_reads(&mut self, order: Order) {
+        if let Some(archiver) = &mut self.archiver {
+            archiver.order = order;
+        }
     }
 
     fn trim(&mut self, ledger: LedgerId, keep_from: GenerationId) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::Env;
 use super::reader::Reader;
 use super::uploads::Permit;
-use crate::archive::{ArchiveReply, ArchiveRequest, Name, Pack};
+use crate::archive::{ArchiveReply, ArchiveRequest, Name, Order, Pack};
 use crate::meta::MetaId;
 use crate::protocol::{Class, Gather, MoreEntries, ReadId, Span};
 use crate::reconcile::Gap;
@@ -102,7 +102,14 @@ impl Upload {
         }
     }
 
-    pub fn flush(&mut self, record: &ClosedGeneration, pack_bytes: u64, reader: &mut Reader, env: &mut Env) {
+    pub fn flush(
+        &mut self,
+        record: &ClosedGeneration,
+        pack_bytes: u64,
+        order: Order,
+        reader: &mut Reader,
+        env: &mut Env,
+    ) {
         let shard = self.name.key.shard;
         if mem::replace(&mut self.ledgers, record.ledgers.len()) != record.ledgers.len() {
             self.forget_trimmed(record, reader);
@@ -118,8 +125,9 @@ impl Upload {
         let has_read_all = self.unread.is_empty() && self.asked.is_none();
         if !self.gathered.is_empty() && (has_read_all || self.gathered_weight >= pack_bytes) {
             self.gathered_weight = 0;
-            self.writes
-                .push(env.ask_archive(shard, ArchiveRequest::Pack(self.name, mem::take(&mut self.gathered))));
+            self.writes.push(
+                env.ask_archive(shard, ArchiveRequest::Pack(self.name, order, mem::take(&mut self.gathered))),
+            );
         }
         if has_read_all && self.writes.is_empty() {
             let seal = ArchiveRequest::Seal(self.name, record.clone().into(), self.packs.clone());

@@ -38,7 +38,7 @@ impl Bucket {
             ArchiveRequest::Check(name, _) if name.key.generation == FIRST && !self.is_whole => {
                 ArchiveReply::Incomplete
             }
-            ArchiveRequest::Pack(name, entries) => {
+            ArchiveRequest::Pack(name, _, entries) => {
                 let of_first = entries.iter().flatten().filter(|_| name.key.generation == FIRST);
                 self.ledgers.extend(of_first.map(|entry| entry.ledger).filter(|ledger| ledger.is_topic()));
                 ArchiveReply::Packed(Pack { blocks: Vec::new() })

@@ -5,6 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use ledger::archive::Order;
 use ledger::log::Log;
 use ledger::{GenerationId, LedgerId, ShardId, Time};
 use records::{LimitKinds, Retention};
@@ -130,6 +131,7 @@ impl Housekeeper {
         self.due_at = cx.now.time + interval_of(shard.id, &cx.shared.tuning);
         let since_start = cx.now.time - std::mem::replace(&mut self.last_at, cx.now.time);
         shard.shrink();
+        cx.log.expect_reads(if shard.table.feeds().next().is_some() { Order::Time } else { Order::Ledgers });
         self.look = Some(Box::new(Look {
             visited: 0,
             resume_at: cx.now.time,
