@@ -15,6 +15,16 @@ A seek from another broker also passed for an operator's reset, so that what it 
 
 **Cost.** A seek that crosses a move takes one more round trip to its client.
 
-**The term that remains.** As promise 5 says, a request without an answer may still apply. A seek that is held up between two brokers can do so after its client has given up, but not after a later seek, unless the topic has moved once more in between.
+**The term that remains.** As promise 5 says, a request without an answer may still apply. A seek that is held up between two brokers can do so after its client has given up, but not after a later seek.
 
 **Tests.** `an_owner_that_was_cut_off_passes_no_seek_on_for_a_client_that_is_silent` and `a_seek_from_another_broker_drops_nothing_and_undoes_no_later_seek`.
+
+## After two moves
+
+An owner knows only of the seeks that it has served itself. So if the topic moved on once more, the third owner carried the old seek out, and undid one that the second had served. The first owner could do the same if the shard came back to it. Nor did a seek count as a later one if it had been relayed too.
+
+A relayed seek now carries the epoch of the owner to which its consumer was last attached, and only that owner and the very next one carry it out (`RelayedRequests::may_seek`). Every move of the subscription counts as a later seek. The field needs level 2.
+
+We had planned to save the generation of each subscription's last seek. The epoch needs no stored state, and a roll does not change it. Its price is that a seek which crosses two claims fails even if nobody has sought in between, and its client must repeat it.
+
+The tests are `a_seek_from_another_broker_undoes_no_seek_that_an_owner_in_between_has_served` and `a_seek_from_another_broker_undoes_no_later_one_from_there`.

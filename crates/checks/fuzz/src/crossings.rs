@@ -400,7 +400,8 @@ fn a_seek_of_gos_that_crosses_its_eviction_goes_to_the_next_owner() {
     let mut scene = Scene::new("Pulsar-Go-v0.21.0");
     scene.lose_shard();
     assert!(matches!(scene.ask(seek_to(scene.ids[1]))[..], [Command::CloseConsumer(_)]));
-    let (id, _) = scene.relays_after_pong().remove(0);
+    let (id, request) = scene.relays_after_pong().remove(0);
+    assert!(matches!(request.verb, Verb::Relay { attached_under: Some(Epoch(1)), .. }), "{request:?}");
     scene.tell(lane::Input::Relayed(id, Outcome::Done));
     assert!(matches!(scene.heard()[..], [Command::Success(_)]));
 }

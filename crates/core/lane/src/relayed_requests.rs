@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ledger::log::Log;
 use topics::admin::{Outcome, Request, RequestId};
 use topics::{Events, RelayedRequests};
 
@@ -22,6 +23,7 @@ pub fn run(
     out: &mut impl Events,
 ) {
     let now = cluster.env.now;
+    let level = shards.shared.level;
     collect(shards, out);
     shards.shared.relayed_requests.refuse_unattached(out);
     for id in shards.shared.relayed_requests.ids() {
@@ -42,15 +44,24 @@ pub fn run(
             let stays = relayed.withholds_eviction
                 || shards.shared.connections.client(address.client).waits_for_its_seek();
             // One that was read after a pause may have lain in its socket since that began.
-            if relayed.is_seek() && (!stays || awake_for <= PATIENCE) {
+            if relayed.is_seek() && (!stays || awake_for <= PATIENCE || relayed.attached_under().is_none()) {
                 shards.shared.relayed_requests.finish(id, Outcome::NotNow, out);
             } else if !relayed.is_seek() || relayed.is_client_present(&mut shards.shared.connections, out) {
                 relayed.is_under_way = true;
-                relays.push((id, relayed.to_request()));
+                relays.push((id, relayed.to_request(level)));
             }
             continue;
         };
         let Some(open) = owned.open().filter(|_| owned.is_ready()) else { continue };
+        // This lane may have had the shard back from another owner, which the consumer has gone on with.
+        let is_in_time = match relayed.attached_under() {
+            Some(epoch) => RelayedRequests::may_seek(epoch, open.log.epoch()),
+            None => owned.claimed_at <= relayed.since,
+        };
+        if relayed.is_seek() && !is_in_time {
+            shards.shared.relayed_requests.finish(id, Outcome::NotNow, out);
+            continue;
+        }
         if relayed.is_seek() && open.topics.is_moving() && waited < MOVE_PATIENCE && route.is_some() {
             continue;
         }
@@ -64,7 +75,7 @@ pub fn run(
                 .with_topics(shard, now, out, |topics, cx| topics.resume(address, route.handle, request, cx));
         } else {
             relayed.is_under_way = true;
-            let request = relayed.to_request();
+            let request = relayed.to_request(level);
             shards.with_topics(shard, now, out, |topics, cx| topics.administer(id, request, cx));
         }
     }

@@ -9,7 +9,7 @@ pub use crate::id::Ticket;
 use crate::archive::Order;
 use crate::meta::Cause;
 use crate::protocol::{Class, MoreEntries, ReadId, Span};
-use crate::{ClosedGeneration, Entry, GenerationId, LedgerId, Payload, Position, RollCallId};
+use crate::{ClosedGeneration, Entry, Epoch, GenerationId, LedgerId, Payload, Position, RollCallId};
 
 /// What the topics ask of storage. Every call returns at once, and the results come later as [`LogEvent`]s.
 pub trait Log {
@@ -29,6 +29,9 @@ pub trait Log {
 
     /// Gives up a read. No more events come for it.
     fn cancel_read(&mut self, read: ReadId);
+
+    /// The epoch of this owner's claim.
+    fn epoch(&self) -> Epoch;
 
     /// The generation that is being written.
     fn open_generation(&self) -> GenerationId;

@@ -28,6 +28,8 @@ pub struct Load {
 #[derive(Debug)]
 pub struct Shard {
     pub id: ShardId,
+    /// The epoch of this owner's claim.
+    pub epoch: ledger::Epoch,
     /// Its topics.
     pub table: Table,
     /// Its room for more of them.
@@ -82,9 +84,10 @@ impl Changes {
 
 impl Shard {
     /// A shard without topics.
-    pub fn new(id: ShardId, tuning: &TopicTuning) -> Self {
+    pub fn new(id: ShardId, epoch: ledger::Epoch, tuning: &TopicTuning) -> Self {
         Self {
             id,
+            epoch,
             table: Table::default(),
             topic_budget: TopicBudget::new(tuning.budgets.topics_per_shard),
             roster: Roster::default(),

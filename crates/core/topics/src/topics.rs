@@ -40,7 +40,7 @@ pub struct Topics {
 impl Topics {
     /// Starts on a shard whose whole past is in [`Log::closed`].
     pub fn open(id: ShardId, cx: &mut Context<impl Log, impl Events>) -> Self {
-        let mut shard = Shard::new(id, &cx.shared.tuning);
+        let mut shard = Shard::new(id, cx.log.epoch(), &cx.shared.tuning);
         let phase = Phase::start(&mut shard, cx);
         Self { shard, phase, housekeeper: Housekeeper::new(cx.now.time), holds_commits: false }
     }

@@ -334,7 +334,8 @@ mod tests {
             let owner = Location { host: "127.0.0.1".into(), broker_url: String::new(), http_port };
             let broker =
                 Successor(Some(Outcome::At(owner)).into(), Default::default(), Duration::from_secs(600));
-            let verb = Verb::Relay { subscription: "reader".into(), reader: None, request };
+            let verb =
+                Verb::Relay { subscription: "reader".into(), reader: None, request, attached_under: None };
             let request = Request { topic: TopicName::parse("a/b/t").unwrap(), verb };
             assert_eq!(relay_one(&broker, &Semaphore::new(1), request).await, outcome);
         }
@@ -348,7 +349,7 @@ mod tests {
         let owner = Location { host: "127.0.0.1".into(), broker_url: String::new(), http_port };
         let broker = Successor(Some(Outcome::At(owner)).into(), Default::default(), 2 * QUESTION_PATIENCE);
         let request = Relayed::Queued(::topics::MessageId::EARLIEST);
-        let verb = Verb::Relay { subscription: "reader".into(), reader: None, request };
+        let verb = Verb::Relay { subscription: "reader".into(), reader: None, request, attached_under: None };
         let request = Request { topic: TopicName::parse("a/b/t").unwrap(), verb };
         let outcome = relay_one(&broker, &Semaphore::new(1), request).await;
         assert_eq!(outcome, Outcome::Done, "the reader's place was not saved");
@@ -362,7 +363,8 @@ mod tests {
         ] {
             let first = Some(Outcome::Interrupted).into();
             let broker = Successor(first, Default::default(), Duration::from_secs(600));
-            let verb = Verb::Relay { subscription: "reader".into(), reader: None, request };
+            let verb =
+                Verb::Relay { subscription: "reader".into(), reader: None, request, attached_under: None };
             let request = Request { topic: TopicName::parse("a/b/t").unwrap(), verb };
             assert_eq!(relay_one(&broker, &Semaphore::new(1), request).await, outcome);
         }

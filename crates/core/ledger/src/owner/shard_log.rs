@@ -539,6 +539,10 @@ impl Log for ShardLog {
         self.archiver.is_none() && self.merger.policy.is_held_up(&self.closed)
     }
 
+    fn epoch(&self) -> crate::Epoch {
+        self.record().value.epoch
+    }
+
     fn roll_call(&self) -> RollCallId {
         self.roll_call
     }

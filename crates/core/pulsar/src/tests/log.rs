@@ -27,6 +27,8 @@ pub struct MemoryLog {
     pub untrimmed: Option<LedgerId>,
     /// What the next entries are dated.
     pub time: AppendTime,
+    /// How often it has been recovered.
+    pub epoch: ledger::Epoch,
     /// What each of the reads that is a gather wants besides its span.
     gathers: BTreeMap<ReadId, MoreEntries>,
     draft: Option<ClosedGeneration>,
@@ -171,6 +173,7 @@ impl MemoryLog {
 
     /// Ends each ledger before the first unconfirmed entry that does not `survive`.
     pub fn recover(&mut self, now: WallTime, mut survives: impl FnMut(LedgerId) -> bool) {
+        self.epoch = self.epoch.next();
         let mut ended = Vec::new();
         for (ledger, payload) in
             std::mem::take(&mut self.unconfirmed).into_iter().filter_map(|(_, entry)| entry)
@@ -215,6 +218,10 @@ impl Log for MemoryLog {
 
     fn cancel_read(&mut self, read: ReadId) {
         self.reads.remove(&read);
+    }
+
+    fn epoch(&self) -> ledger::Epoch {
+        self.epoch
     }
 
     fn open_generation(&self) -> GenerationId {

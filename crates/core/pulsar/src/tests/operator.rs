@@ -252,7 +252,7 @@ fn a_seek_from_another_broker_drops_nothing_and_undoes_no_later_seek() {
     let relay = |index: usize| {
         let id = MessageId { ledger: ids[index].ledger, entry: ids[index].entry };
         let request = Relayed::SeekId { id, unacked: Vec::new(), will_name_it: true, index: None };
-        Verb::Relay { subscription: "billing".into(), reader: None, request }
+        Verb::Relay { subscription: "billing".into(), reader: None, request, attached_under: None }
     };
     assert_eq!(run(&mut rig, relay(1)), Outcome::Done);
     assert_eq!(rig.inspect().subscriptions[0].dropped, topics::Drops::default());
@@ -261,6 +261,41 @@ fn a_seek_from_another_broker_drops_nothing_and_undoes_no_later_seek() {
     let message_id = Some(pulsar_wire::AckId::new(ids[3].ledger, ids[3].entry));
     rig.ask(B, pulsar_wire::Seek { message_id, ..Default::default() });
     assert!(matches!(run(&mut rig, relay(1)), Outcome::Refused(_)));
+    assert_eq!(rig.inspect().subscriptions[0].backlog, 1);
+}
+
+/// The seek of a consumer that was attached to the rig's present owner.
+fn relayed_seek(rig: &Rig, id: pulsar_wire::MessageId) -> Verb {
+    let id = MessageId { ledger: id.ledger, entry: id.entry };
+    let request = Relayed::SeekId { id, unacked: Vec::new(), will_name_it: true, index: None };
+    Verb::Relay { subscription: "billing".into(), reader: None, request, attached_under: Some(rig.log.epoch) }
+}
+
+#[test]
+fn a_seek_from_another_broker_undoes_no_seek_that_an_owner_in_between_has_served() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(4);
+    rig.consume(A, subscribe(SubType::Shared), 0);
+    let held_up = relayed_seek(&rig, ids[1]);
+    rig.crash();
+    rig.consume(B, subscribe(SubType::Shared), 0);
+    let message_id = Some(pulsar_wire::AckId::new(ids[3].ledger, ids[3].entry));
+    rig.ask(B, pulsar_wire::Seek { message_id, ..Default::default() });
+    rig.crash();
+    assert!(matches!(run(&mut rig, held_up), Outcome::Refused(_)));
+    assert_eq!(rig.inspect().subscriptions[0].backlog, 1);
+}
+
+#[test]
+fn a_seek_from_another_broker_undoes_no_later_one_from_there() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(4);
+    rig.consume(A, subscribe(SubType::Shared), 0);
+    let (held_up, later) = (relayed_seek(&rig, ids[1]), relayed_seek(&rig, ids[3]));
+    rig.crash();
+    rig.roll();
+    assert_eq!(run(&mut rig, later), Outcome::Done);
+    assert!(matches!(run(&mut rig, held_up), Outcome::Refused(_)));
     assert_eq!(rig.inspect().subscriptions[0].backlog, 1);
 }
 

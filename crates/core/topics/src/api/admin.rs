@@ -8,7 +8,7 @@ use std::hash::Hash;
 use std::ops::Range;
 
 use bytes::Bytes;
-use ledger::{GenerationId, WallTime};
+use ledger::{Epoch, GenerationId, WallTime};
 use records::TopicName;
 use records::intents::IntentId;
 use serde::{Deserialize, Serialize};
@@ -153,6 +153,9 @@ pub enum Verb {
         reader: Option<u64>,
         /// What it asks.
         request: Relayed,
+        /// For a seek, the epoch of the owner to which the consumer was last attached. It needs level 2.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        attached_under: Option<Epoch>,
     },
     /// Tells a topic's first partition that a growth has added these.
     NoteGrowth(Range<u32>),

@@ -224,7 +224,8 @@ pub fn evict_some(
     for consumer in remove_consumers(shard, key, leaves, cx) {
         let Consumer { address, welcomed, .. } = consumer;
         detach(shard, address, cx);
-        let mut identity = Identity::new(&shard.table[key.ledger].name, name.clone(), &consumer.quirks);
+        let mut identity =
+            Identity::new(&shard.table[key.ledger].name, name.clone(), &consumer.quirks, Some(shard.epoch));
         identity.queued = queued
             .filter(|&(holder, _)| holder == address)
             .map(|(_, last)| (last, cx.shared.connections.ping(address.client, cx.events)));

@@ -31,7 +31,12 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
         for subscription in topic.subscriptions.iter() {
             let queued = subscription.queued(&topic.entries.chain, true);
             for consumer in subscription.consumers.iter() {
-                let mut identity = Identity::new(&topic.name, subscription.name.clone(), &consumer.quirks);
+                let mut identity = Identity::new(
+                    &topic.name,
+                    subscription.name.clone(),
+                    &consumer.quirks,
+                    Some(shard.epoch),
+                );
                 identity.queued = queued
                     .filter(|&(holder, _)| holder == consumer.address)
                     .map(|(holder, last)| (last, shared.connections.ping(holder.client, events)));

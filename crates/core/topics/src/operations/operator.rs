@@ -17,7 +17,7 @@ use crate::entries::{Chain, Offset};
 use crate::log::Action;
 use crate::settings::STORED_BYTE;
 use crate::shard::Shard;
-use crate::shared::{Context, Demand, Shared, SubscriptionKey};
+use crate::shared::{Context, Demand, RelayedRequests, Shared, SubscriptionKey};
 use crate::stored::{ReaderKey, Record};
 use crate::subscription::{Asker, Properties, Subscription};
 use crate::topic::{Intake, Topic};
@@ -150,7 +150,10 @@ fn apply_verb(
         Verb::Subscribe { name, start, properties } => {
             subscribe(shard, topic, &name, start, &properties, cx)?
         }
-        Verb::Relay { subscription, reader, request } => {
+        Verb::Relay { attached_under: Some(epoch), .. } if !RelayedRequests::may_seek(epoch, shard.epoch) => {
+            return Err(Outcome::Refused("the topic has moved twice since this seek was sent".into()));
+        }
+        Verb::Relay { subscription, reader, request, .. } => {
             return relayed_requests::carry_out(
                 shard,
                 id,

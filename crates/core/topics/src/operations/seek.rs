@@ -340,9 +340,7 @@ fn move_knowingly(
     );
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
-    if !matches!(asker, Asker::Relay(_)) {
-        subscription.seek.note_direct_move();
-    }
+    subscription.seek.note_move();
     if let (Asker::Client(address, _), 1) = (&asker, subscription.consumers.len())
         && !(is_durable && subscription.expected_clients.is_awaited(cx.now.time))
     {

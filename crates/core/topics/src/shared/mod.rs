@@ -255,6 +255,7 @@ impl Shared {
                 &attach.topic,
                 options.subscription.as_str().into(),
                 &self.connections.quirks_of(attach, options),
+                None,
             );
             self.relayed_requests.remember(attach.address, identity, &mut self.budgets);
         }

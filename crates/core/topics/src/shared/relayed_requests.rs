@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use budget::Charge;
-use ledger::{Time, WallTime};
+use ledger::{Epoch, Level, Time, WallTime};
 use records::TopicName;
 use smol_str::SmolStr;
 
@@ -49,6 +49,8 @@ pub struct Identity {
     pub keeps_start: bool,
     /// The last entry that it was sent, if it is such a reader and will keep them all, with the ping that followed it.
     pub queued: Option<(MessageId, PingNumber)>,
+    /// The epoch of the owner to which it was last attached on this connection, if that is remembered.
+    attached_under: Option<Epoch>,
 }
 
 #[derive(Debug)]
@@ -92,7 +94,12 @@ pub struct RelayedRequests {
 }
 
 impl Identity {
-    pub fn new(topic: &TopicName, subscription: SmolStr, quirks: &ConsumerQuirks) -> Self {
+    pub fn new(
+        topic: &TopicName,
+        subscription: SmolStr,
+        quirks: &ConsumerQuirks,
+        attached_under: Option<Epoch>,
+    ) -> Self {
         Self {
             topic: topic.clone(),
             subscription,
@@ -101,6 +108,7 @@ impl Identity {
             seeks_with_siblings: quirks.seeks_with_siblings(),
             keeps_start: quirks.keeps_start(),
             queued: None,
+            attached_under,
         }
     }
 
@@ -114,8 +122,10 @@ impl Identity {
 
 impl RelayedRequests {
     /// Notes a consumer that has been sent away, or that asks to attach.
-    pub(crate) fn remember(&mut self, address: Address, identity: Identity, budgets: &mut Budgets) {
-        self.forget(address);
+    pub(crate) fn remember(&mut self, address: Address, mut identity: Identity, budgets: &mut Budgets) {
+        let earlier = self.absentees.remove(&address).filter(|it| it.identity.topic == identity.topic);
+        identity.attached_under =
+            identity.attached_under.or(earlier.and_then(|it| it.identity.attached_under));
         for (_, request_id, since) in self.early.extract_if(.., |it| it.0 == address).collect::<Vec<_>>() {
             if self.begin(address, identity.clone(), Request::LastId(request_id), budgets).is_some() {
                 self.early.push((address, request_id, since));
@@ -261,6 +271,12 @@ impl RelayedRequests {
         id.0 >= FIRST_ID
     }
 
+    /// Whether the owner with the `present` epoch may carry out the seek of a consumer that was `attached_under` that
+    /// one. Only the next owner knows of every later seek, since any in between may have served one.
+    pub fn may_seek(attached_under: Epoch, present: Epoch) -> bool {
+        [attached_under, attached_under.next()].contains(&present)
+    }
+
     /// Those that have no answer yet, oldest first.
     pub fn ids(&self) -> Vec<RequestId> {
         self.open.keys().copied().collect()
@@ -315,13 +331,18 @@ impl RelayedRequest {
         connections.is_answered(client, ping)
     }
 
+    /// The epoch of the owner to which its consumer was last attached, unless that has only asked to attach.
+    pub fn attached_under(&self) -> Option<Epoch> {
+        self.identity.attached_under
+    }
+
     /// Whether it is the close of an attachment that has ended.
     pub fn is_close(&self) -> bool {
         matches!(self.request, Request::Close(_))
     }
 
     /// What its topic's owner is to be asked.
-    pub fn to_request(&self) -> admin::Request {
+    pub fn to_request(&self, level: Level) -> admin::Request {
         let Identity { topic, subscription, place, is_forgetful, queued, .. } = self.identity.clone();
         let request = match &self.request {
             Request::Seek(_, SeekTarget::Time(time)) => Relayed::SeekTime(*time),
@@ -335,6 +356,8 @@ impl RelayedRequest {
                 queued.filter(|_| self.is_close()).map_or(Relayed::LastId, |(last, _)| Relayed::Queued(last))
             }
         };
-        admin::Request { topic, verb: Verb::Relay { subscription, reader: place.map(|key| key.0), request } }
+        let attached_under = self.attached_under().filter(|_| self.is_seek() && level >= Level::TWO);
+        let reader = place.map(|key| key.0);
+        admin::Request { topic, verb: Verb::Relay { subscription, reader, request, attached_under } }
     }
 }

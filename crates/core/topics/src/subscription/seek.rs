@@ -11,8 +11,8 @@ pub struct Seek {
     absent_seeker: Option<AbsentSeeker>,
     /// The only consumer that there was at the last seek, which sent that consumer away, unless any has attached since.
     lone_seeker: Option<Box<Address>>,
-    /// Whether an operator or an attached consumer has moved the subscription since this broker took it over.
-    was_moved_directly: bool,
+    /// Whether anybody has moved the subscription since this broker took it over.
+    was_moved: bool,
 }
 
 /// A reader that is seeking without being attached.
@@ -61,13 +61,13 @@ impl Seek {
         std::mem::replace(&mut self.absent_seeker, seeker)
     }
 
-    pub fn note_direct_move(&mut self) {
-        self.was_moved_directly = true;
+    pub fn note_move(&mut self) {
+        self.was_moved = true;
     }
 
     /// Whether a seek that another broker passes on may be older than one which has succeeded here.
     pub fn may_have_overtaken_relays(&self) -> bool {
-        self.was_moved_directly
+        self.was_moved
     }
 
     pub fn set_lone_seeker(&mut self, seeker: Option<Address>) {
