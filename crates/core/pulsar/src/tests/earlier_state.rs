@@ -20,7 +20,7 @@ fn upgrade_without(rig: &mut Rig, is_new: impl Fn(&CompactionRecord) -> bool) {
         let mut bytes = entry.bytes[..entry.bytes.len() - rest.len()].to_vec();
         while !rest.is_empty() {
             let ((ledger, record), after) = format.take::<(LedgerId, Record)>(rest).unwrap();
-            if !matches!(&record, Record::Compaction(record) if is_new(record) || matches!(record, CompactionRecord::Vouched))
+            if !matches!(&record, Record::Compaction(record) if is_new(record) || matches!(record, CompactionRecord::Vouched | CompactionRecord::StartsVouched))
             {
                 record.write(ledger, &mut bytes);
             }
@@ -106,4 +106,37 @@ fn a_subscription_that_an_earlier_build_may_have_prepared_gets_no_view_until_it_
     let reset = Verb::SeekId { name: "billing".into(), id: topics::MessageId::EARLIEST, unacked: Vec::new() };
     assert_eq!(run(&mut rig, reset), Outcome::Done);
     assert_eq!(read(&mut rig, request()), ["a1", "b1"]);
+}
+
+/// What the first view of a subscription is told that was made at the earliest message before its topic was compacted. A
+/// time to live moves its cursor only under the next owner.
+fn first_view(level: Level, is_earlier: bool, is_compacted: bool) -> Option<ServerError> {
+    let mut rig = Rig::new();
+    write(&mut rig, "a1 b1");
+    rig.shared.level = level;
+    if is_earlier {
+        let start = topics::MessageId::EARLIEST;
+        let prepare = Verb::Subscribe { name: "billing".into(), start, properties: Default::default() };
+        assert_eq!(run(&mut rig, prepare), Outcome::Done);
+        upgrade_without(&mut rig, |record| matches!(record, CompactionRecord::ViewStart(..)));
+    } else {
+        rig.consume(A, subscribe(SubType::Exclusive), 0);
+        rig.disconnect(A);
+        rig.crash();
+    }
+    if is_compacted {
+        compact(&mut rig);
+    }
+    retain(&mut rig, Retention { ttl_seconds: Some(1), ..AT_ONCE });
+    rig.crash();
+    error_in(&rig.ask(C, compacted(subscribe(SubType::Exclusive))))
+}
+
+#[test]
+fn a_subscription_of_an_earlier_build_is_doubted_although_its_topic_is_compacted_only_later() {
+    for level in [Level::ONE, Level::TWO] {
+        assert_eq!(first_view(level, true, true), Some(ServerError::NotAllowed));
+        assert_eq!(first_view(level, true, false), None, "no table has what has expired");
+    }
+    assert_eq!(first_view(Level::TWO, false, true), None, "its start is known");
 }

@@ -107,7 +107,8 @@ pub fn admit_consumer(
     // A durable consumer's place is kept from its seek until it has heard the answer to an attach.
     let has_place_of_seek = seeker.is_some_and(|seeker| topic.places.get(seeker).is_some());
     let unacked_max = topic.subscriptions.unacked_max(&cx.shared.tuning);
-    let joined_view = existing.map(|existing| views::of_joiner(topic, request, &quirks, existing));
+    let joined_view =
+        existing.map(|existing| views::of_joiner(topic, request, &quirks, existing, &cx.shared.policies));
     let (key, is_at_readers_seek, view) =
         match existing.map(|existing| SubscriptionKey { ledger, id: existing.id }) {
             Some(key) => (

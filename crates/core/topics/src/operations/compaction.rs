@@ -161,6 +161,7 @@ pub fn take_over(shard: &mut Shard, cx: &Context<impl Log, impl Events>) {
             }
         }
     }
+    earlier_tables::judge_starts(shard, cx);
 }
 
 fn shelves_of(shard: &Shard, ledger: LedgerId) -> Vec<LedgerId> {

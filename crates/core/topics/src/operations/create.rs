@@ -4,7 +4,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use records::TopicName;
 
-use super::{bookmarks, feed_life, former_uses, heirs};
+use super::{bookmarks, earlier_tables, feed_life, former_uses, heirs};
 use crate::api::admin::Outcome;
 use crate::api::{Event, Events, Refusal, RefusalKind};
 use crate::entries::Offset;
@@ -43,6 +43,9 @@ pub fn topic_for(
     shard.writer.record(ledger, &Record::Created(name.clone()), cx.now);
     if let Some(record) = Record::ordinal_of(topic) {
         shard.writer.record(ledger, &record, cx.now);
+    }
+    if shard.table.len() == 1 {
+        earlier_tables::judge_starts(shard, cx);
     }
     feed_life::on_created(shard, ledger, is_feeds, cx.now);
     heirs::on_created(shard, ledger, cx);

@@ -77,7 +77,7 @@ pub fn set_doubt(
 pub fn on_plain_ack(shard: &mut Shard, key: SubscriptionKey, cx: &Context<impl Log, impl Events>) {
     set(shard, key, None, cx.now);
     let subscription = shard.table.subscription(key).0;
-    if subscription.view_doubt() == Some(ViewDoubt::Start) || !subscription.is_view_in_doubt() {
+    if subscription.view_doubt() == Some(ViewDoubt::Start) || !subscription.is_view_in_doubt(true) {
         set_doubt(shard, key, None, cx);
     }
 }

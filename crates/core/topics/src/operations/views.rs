@@ -11,7 +11,7 @@ use crate::api::{Ack, ConsumerOptions, Events, MessageId, Refusal, RefusalKind};
 use crate::entries::Offset;
 use crate::quirks::ConsumerQuirks;
 use crate::shard::Shard;
-use crate::shared::{Context, SubscriptionKey};
+use crate::shared::{Context, Policies, SubscriptionKey};
 use crate::stored::{CompactionRecord, ReaderKey, Record, View, ViewStart};
 use crate::subscription::{Cause, Span, Subscription};
 use crate::topic::Topic;
@@ -67,6 +67,7 @@ pub fn of_joiner(
     request: &ConsumerOptions,
     quirks: &ConsumerQuirks,
     subscription: &Subscription,
+    policies: &Policies,
 ) -> Result<Option<View>, Refusal> {
     if subscription.seek.is_counting_rows() {
         // The consumer could change the view, and the skip would then go on in other entries than it has begun with.
@@ -75,7 +76,7 @@ pub fn of_joiner(
     let (earlier, floor) = (subscription.view(), subscription.cursor.floor());
     let is_alone = subscription.consumers.is_empty();
     if request.reads_compacted && (is_alone || earlier.is_some()) {
-        if subscription.is_view_in_doubt() {
+        if subscription.is_view_in_doubt(topic.keeps_keys_under(policies)) {
             return Err(RefusalKind::NotAllowed.because(format!(
                 "{} was placed for consumers without read_compacted, and a view from there could lack keys or deletions; \
                  move it with `subscriptions seek`, or use a new subscription",

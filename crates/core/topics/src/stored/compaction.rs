@@ -41,10 +41,13 @@ pub enum CompactionRecord {
     TableOn(LedgerId, SavedTable),
     /// The acks that such a view would begin with, if there are any beyond its start, or the cursor has gaps.
     ViewAcks(SubscriptionId, Option<Acks>),
-    /// Follows `Wanted`. The topic's deletions and its subscriptions' starts are known in full, or their doubts are saved.
+    /// Follows `Wanted`. The topic's deletions are known in full.
     Vouched,
     /// Why a subscription that has no view may not get one yet.
     ViewDoubt(SubscriptionId, Option<ViewDoubt>),
+    /// Every subscription of the shard has its start or its doubt saved. It is written about the first topic, and
+    /// outlives it.
+    StartsVouched,
 }
 
 /// The tombstones that compaction has left out. Only the log can still tell a view of them.
@@ -104,7 +107,7 @@ impl ViewStart {
 /// Why a view that began in a subscription now might not be exact.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ViewDoubt {
-    /// A limit has moved its cursor, and a build that saved no [`ViewStart`] may have prepared it.
+    /// A build that saved no [`ViewStart`] may have prepared it. That matters once a limit has moved its cursor.
     Start,
     /// Its gaps end here, and the owner did not know which of their entries overwrite what a view would get.
     UnknownKeys(u64),

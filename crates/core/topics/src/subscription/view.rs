@@ -2,6 +2,7 @@
 
 use super::reading::Reading;
 use super::{Cause, Doubt, Preparation, Span, Subscription};
+use crate::api::DropReason;
 use crate::entries::{Chain, Offset};
 use crate::stored::{Acks, Prepared, View, ViewDoubt, ViewStart};
 
@@ -59,11 +60,13 @@ impl Subscription {
         self.view_doubt = reason.map(|reason| Box::new(Doubt { reason, is_saved }));
     }
 
-    /// Whether a view that began now might not be exact.
-    pub fn is_view_in_doubt(&self) -> bool {
+    /// Whether a view that began now might not be exact. What limits have dropped is owed only if its topic `keeps_keys`.
+    pub fn is_view_in_doubt(&self, keeps_keys: bool) -> bool {
+        let drops = self.drops();
+        let has_met_a_limit = drops[DropReason::Expired] + drops[DropReason::BacklogLimit] > 0;
         let start = self.view_start().map(ViewStart::offset);
         self.view_doubt().is_some_and(|doubt| match doubt {
-            ViewDoubt::Start => start.is_none(),
+            ViewDoubt::Start => start.is_none() && keeps_keys && has_met_a_limit,
             ViewDoubt::UnknownKeys(end) => start.unwrap_or(self.cursor.floor()) < end,
             ViewDoubt::Overwrites(end) => start.is_none() && self.cursor.floor() < end,
         })

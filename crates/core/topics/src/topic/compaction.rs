@@ -227,6 +227,7 @@ impl Topic {
             .chain(prepared)
             .chain(acks)
             .chain(doubts)
+            .chain(self.has_vouched_starts.then_some(CompactionRecord::StartsVouched))
             .chain((self.life == Life::Shelf).then_some(CompactionRecord::Shelf))
     }
 
@@ -258,6 +259,7 @@ impl Topic {
             CompactionRecord::ViewStart(id, start) => self.subscriptions.with_id(id)?.prepare(start),
             CompactionRecord::ViewAcks(id, acks) => self.subscriptions.with_id(id)?.set_view_acks(acks),
             CompactionRecord::Vouched => self.compaction.as_mut()?.is_vouched = true,
+            CompactionRecord::StartsVouched => self.has_vouched_starts = true,
             CompactionRecord::ViewDoubt(id, doubt) => {
                 self.subscriptions.with_id(id)?.set_view_doubt(doubt, true)
             }

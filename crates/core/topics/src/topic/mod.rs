@@ -124,6 +124,9 @@ pub struct Topic {
     pub limits_seen: Option<LimitsVersion>,
     /// What Go's transactions have done with the shard's deleted topics. Only the first place has that, too.
     pub former_uses: Option<Box<FormerUses>>,
+    /// Whether the [starts](crate::operations::earlier_tables) of its shard's subscriptions have been judged. This too is
+    /// only in the first place.
+    pub has_vouched_starts: bool,
     /// When to look again at the consumers that are to be evicted after their quiet.
     pub evictions_at: Option<Time>,
     /// If it is deleted, the last generation whose state may name it.
@@ -170,6 +173,7 @@ impl Topic {
             policies_edition: 0,
             limits_seen: None,
             former_uses: None,
+            has_vouched_starts: false,
             evictions_at: None,
             named_until: None,
             charge: None,
