@@ -7,11 +7,9 @@
 | Open | The next step |
 |---|---|
 | Pulsar's deduplication can be turned on [between a claim and its fences](bugs/resends-behind-dropped-repeats.md#when-the-policy-changes). | Record in the shard's record that it is fenced. |
-| A relayed seek [can undo a later one](bugs/a-cut-off-owner-passed-an-old-seek-on.md) after two moves. | Have the relay carry the generation in which it was read, and save the generation of a subscription's last seek. |
 | A packet ID of level 1 [has no digest](packet-ids.md). | Releasing every such ID would double the messages under way at each ordinary upgrade, so we kept them. A digest could be computed from the stored entry. |
-| A view of a topic that 0.1.0 had prepared but not yet compacted is not doubted. | Extend the doubt in `operations/earlier_tables.rs`. |
 | etcd [calls a revoked member](bugs/a-certificate-could-not-be-revoked.md) for six seconds, and two other gaps only raise an alert. | Restart the members in turn. |
-| [Eleven of 100,000 seeds fail](bugs/open-seeds.md). | Trace them, beginning with the Exclusive subscription and the chunks. Then soak each mode, and `--interrupted`. |
+| [Seven of 100,000 seeds fail](bugs/open-seeds.md). | Trace them. Then soak each mode, and `--interrupted`. |
 
 These fixes have had no independent attempt to break them: the doubts about views and schemas of 0.1.0, Python's delayed twins, the file that stays open until its sync, the revoked member, a storage node's records that wait for repair, the gap of an absent device, Java 5, the paused producer of Go's, the cut-off door, unanswered uploads, stale names, wills that wait, and a feed's declaration. Packet IDs were not tried after a restore from a bucket or `cluster skip-absent`. The promise check's `clocks` has not run since a clock's lead of a millisecond was mended, and no test asserts that one wrong clock moves the time by only about a second. A real replicator has not met the refusal of chunks, and Go's own suite has not run since its plain acks are refused.
 

@@ -635,6 +635,8 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [The simulator's checker believed a deletion that was never saved](the-checker-believed-an-unsaved-deletion.md)
 - [The simulator's checker counts a late seek for the wrong subscribe](the-checker-counted-a-late-seek-twice.md)
 - [The simulator's checker misplaced a seek by time](the-checker-misplaced-a-seek-by-time.md)
+- [The simulator's checker overlooked a lookalike's chunks](the-checker-overlooked-a-lookalikes-chunks.md)
+- [The simulator's checker took a deposed seeker for a rival](the-checker-took-a-deposed-seeker-for-a-rival.md)
 - [The simulator's Java client counted its requests from zero](the-simulated-java-counted-from-zero.md)
 - [The tests filled the disk](the-tests-filled-the-disk.md)
 - [The throttle answered a ping for its client, and resends were stored twice](throttle-answered-for-the-client.md)

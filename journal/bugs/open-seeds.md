@@ -12,11 +12,11 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 | Seeds | What the checker says | What the replay shows |
 |---|---|---|
 | 01693, 22989, 26717, 41005 | A scan is delivered twice at QoS 2. | All four begin at level 1, are finalized, and have a cold start or a rebuild among their faults. That fits [a packet ID without a digest](an-accepted-loss-brought-packet-ids-back.md#what-was-left), which is a known double. |
-| 36079, 99503 | A second consumer is let into an Exclusive subscription. | Both begin at level 1. In the first, the consumer that was attached has a seek under way, which has had no answer. In the second, two subscribes are answered in one flush, together with a close. Whether the product or the checker is wrong is not known. |
-| 69170, 77413 | A last chunk is refused, although the chunks before it are stored. | Both are at level 2, and the error says that an earlier chunk is missing. In the first, chunks of two messages arrive mixed. The producer is told, so nothing is lost silently. |
 | 41259 | Without one rack, billing lacks an invoice. | Not read. |
 | 55896 | After healing, a producer cannot look its topic up. | Not read. |
 | 82938 | A storage node is still behind on one generation at the end. | Not read. |
+
+Four more were the checker's faults: 36079 and 99503 [took a deposed consumer for an attached one](the-checker-took-a-deposed-seeker-for-a-rival.md), and 69170 and 77413 [overlooked a lookalike's chunks](the-checker-overlooked-a-lookalikes-chunks.md).
 
 Two more fail at `2f9c839c`, with a consumer that cannot subscribe after healing. In 79219200000573, `append_bytes` is 4, all three disks stay behind, and a shard is still being fenced after two minutes. In 79219200001602, a shard is stuck on two lost disks after several rebuilds.
 

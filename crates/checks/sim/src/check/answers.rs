@@ -231,6 +231,7 @@ impl Checker {
     }
 
     fn on_delivery(&mut self, line: Line, message: &Message, body: &Body) {
+        self.rivals.on_delivery(line.socket, message.consumer_id);
         let Some(attachment) = self.attachments.get_mut(&(line.socket, message.consumer_id)) else {
             violated!(RightAnswer, "{message:?} is for no consumer")
         };
@@ -354,6 +355,7 @@ impl Checker {
         let Some((asked_at, asked)) = self.asked.remove(&(line.socket, request_id)) else { return };
         match asked {
             Asked::Seek { topic, subscription, target, time } => {
+                self.rivals.on_seek_answered(line.socket, request_id);
                 if succeeded {
                     probe::reached("client: a seek succeeds");
                     self.check_fresh(line, topic, asked_at, "a seek");

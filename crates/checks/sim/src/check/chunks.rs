@@ -25,6 +25,15 @@ pub fn is_early_chunk(metadata: &Metadata) -> bool {
     metadata.chunk.is_some_and(|chunk| !chunk.is_last())
 }
 
+/// Whether `other` is the first chunk of another message with the uuid, the number of chunks and the size of this chunk's.
+fn begins_lookalike(other: &Metadata, chunk: &Metadata) -> bool {
+    other.uncompressed_size != chunk.uncompressed_size
+        && other.chunked_bytes == chunk.chunked_bytes
+        && other.chunk.zip(chunk.chunk).is_some_and(|(other, own)| {
+            other.index == 0 && (other.uuid, other.count) == (own.uuid, own.count)
+        })
+}
+
 fn parsed(bytes: &Bytes) -> Metadata<'_> {
     Metadata::of_body(bytes).expect("it was composed here")
 }
@@ -74,12 +83,18 @@ impl Checker {
                     .as_ref()
                     .is_some_and(|pause| topic.patience.has_lasted(*pause, since, self.wall_millis)))
         });
+        // Nothing tells such a message's chunks from its own, so the later message has taken its place.
+        let is_displaced = own.first().is_some_and(|first| {
+            let later = topic.log.iter().filter(|it| it.position > first.position);
+            later.map(|it| parsed(&it.payload.bytes)).any(|other| begins_lookalike(&other, &metadata))
+        });
         let bytes = own.iter().map(|stored| stored.payload.bytes.len()).sum::<usize>() + body.bytes.len();
         ensure!(
             topic.is_forgotten
                 || (!is_early_chunk(&metadata) && bytes < metadata.chunked_bytes as usize)
                 || self.has_strayed(topic.shard)
                 || is_late
+                || is_displaced
                 || !(0..index_of(&body.bytes)).all(is_stored),
             RightAnswer,
             "{}: {metadata:?} is refused, although the chunks before it are stored",

@@ -33,6 +33,9 @@ impl Checker {
     /// A swap has applied in the metadata store.
     pub fn on_swap(&mut self, swap: &Swap) {
         let now = self.step();
+        if swap.replaces.as_ref().is_some_and(|before| before.epoch != swap.record.epoch) {
+            self.rivals.on_claim(swap.shard);
+        }
         let Some(generation) = self.ledgers.note_swap(now, swap) else { return };
         self.note_opening(swap);
         self.unheeded.remove(&swap.shard);

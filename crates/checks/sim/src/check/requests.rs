@@ -218,6 +218,7 @@ impl Checker {
     fn on_seek(&mut self, socket: Socket, seek: &Seek) {
         let attachment = &self.attachments[&(socket, seek.consumer_id)];
         let (topic, subscription) = (attachment.topic, attachment.subscription.clone());
+        self.rivals.on_seek(socket, seek.consumer_id, seek.request_id, self.topics[topic].shard);
         let log = &self.topics[topic].log;
         let target = match &seek.message_id {
             Some(id) => {

@@ -1,16 +1,17 @@
 //! What two consumers must not have at once: an Exclusive subscription, or unacked messages of one key.
 //!
-//! It is judged within one broker, since a deposed one has not told its consumers yet.
+//! It is judged within one broker, since a deposed one has not told its consumers yet. Nor has a broker that loses a
+//! shard and claims it again told a consumer whose seek still waits there. That one must then be sent nothing more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::Incarnation;
+use ledger::{Incarnation, ShardId};
 use pulsar_wire::SubType;
 
 use super::answers::Line;
 use super::attachment::Attachment;
 use super::topic::Ordinal;
-use super::{Checker, violated};
+use super::{Checker, ensure, violated};
 use crate::network::Socket;
 
 #[derive(Default)]
@@ -20,11 +21,56 @@ pub struct Rivals {
     /// A lane closes a connection a moment after it has dropped its consumers. So a clash is excused if the
     /// rival's connection is closed by the end of that broker's flush.
     clashes: Vec<(Socket, Incarnation, String)>,
+    /// The seeks of attached consumers that have had no answer.
+    seeks: BTreeMap<(Socket, u64), Seek>,
+    /// The consumers with such a seek whose subscription another has been given.
+    displaced: BTreeSet<(Socket, u64)>,
+}
+
+struct Seek {
+    request_id: u64,
+    shard: ShardId,
+    /// Whether its shard has been claimed since it came.
+    has_crossed_claim: bool,
 }
 
 impl Rivals {
     pub fn leave(&mut self, socket: Socket, consumer_id: u64) {
         self.attached.remove(&(socket, consumer_id));
+        self.seeks.remove(&(socket, consumer_id));
+        self.displaced.remove(&(socket, consumer_id));
+    }
+
+    pub fn on_seek(&mut self, socket: Socket, consumer_id: u64, request_id: u64, shard: ShardId) {
+        self.seeks.entry((socket, consumer_id)).or_insert(Seek {
+            request_id,
+            shard,
+            has_crossed_claim: false,
+        });
+    }
+
+    pub fn on_seek_answered(&mut self, socket: Socket, request_id: u64) {
+        let is_it = |_: &_, seek: &mut Seek| seek.request_id == request_id;
+        for (consumer, _) in self.seeks.extract_if((socket, 0)..=(socket, u64::MAX), is_it) {
+            ensure!(
+                !self.displaced.contains(&consumer),
+                RightAnswer,
+                "{consumer:?} is never told of its eviction"
+            );
+        }
+    }
+
+    pub fn on_claim(&mut self, shard: ShardId) {
+        self.seeks.values_mut().for_each(|seek| seek.has_crossed_claim |= seek.shard == shard);
+    }
+
+    pub fn on_delivery(&self, socket: Socket, consumer_id: u64) {
+        let is_displaced = self.displaced.contains(&(socket, consumer_id));
+        ensure!(
+            !is_displaced,
+            RightAnswer,
+            "consumer {consumer_id} is served beside the one that has replaced it"
+        );
     }
 }
 
@@ -70,12 +116,15 @@ impl Checker {
     ) {
         let me = (line.socket, consumer_id);
         let Attachment { topic, subscription: name @ Some(_), .. } = &self.attachments[&me] else { return };
-        let mut neighbours =
+        let neighbours =
             self.rivals.attached.iter().filter(|&(other, broker)| *other != me && *broker == line.broker);
         let is_rival =
             |rival: &Attachment| (&rival.topic, &rival.subscription) == (topic, name) && clashes(self, rival);
-        if let Some((&(socket, rival), _)) = neighbours.find(|(other, _)| is_rival(&self.attachments[other]))
-        {
+        let rivals = neighbours.map(|(other, _)| *other).filter(|other| is_rival(&self.attachments[other]));
+        let (displaced, rivals): (Vec<_>, Vec<_>) =
+            rivals.partition(|other| self.rivals.seeks.get(other).is_some_and(|seek| seek.has_crossed_claim));
+        self.rivals.displaced.extend(displaced);
+        if let Some(&(socket, rival)) = rivals.first() {
             let clash = format!(
                 "{}: consumer {consumer_id} of {name:?} {what} consumer {rival}",
                 self.topics[*topic].name

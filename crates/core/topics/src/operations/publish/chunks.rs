@@ -54,7 +54,8 @@ pub fn admit(
     let sender = shard.roster.get(address);
     let reason = if uploads.would_break(piece, sender, is_dated_alike) {
         probe::reached("publish: a chunk is refused for want of an earlier one");
-        "an earlier chunk of this message is missing, perhaps because it timed out; send the whole message again"
+        "an earlier chunk of this message is missing, because it timed out or another message with the same producer \
+         name, sequence ID and size came between; send the whole message again"
     } else if uploads.overstates(piece, bytes) {
         "total_chunk_msg_size is more than the chunks of this message have together"
     } else {
