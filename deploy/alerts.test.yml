@@ -155,6 +155,27 @@ tests:
         exp_samples:
           - {labels: '{alertname="StorageWithoutQuorum"}', value: 1}
 
+  - name: a gateway loses its brokers, and then dies
+    interval: 1m
+    input_series:
+      - {series: ledgerline_meta_ready, values: 1x40}
+      - {series: ledgerline_broker_ready, values: 1x40}
+      - {series: ledgerline_storage_ack_quorum, values: 1x40}
+      - {series: 'ledgerline_storage_quorum_seats{domain="a"}', values: 1x40}
+      - {series: 'up{job="ledgerline-gateway"}', values: 1x29 0x10}
+      - {series: 'ledgerline_gateway_ready{job="ledgerline-gateway"}', values: 1x19 0x9 stale}
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 19m
+        exp_samples: []
+      - expr: *pages
+        eval_time: 29m
+        exp_samples: &gateway
+          - {labels: '{alertname="GatewayNotReady"}', value: 1}
+      - expr: *pages
+        eval_time: 39m
+        exp_samples: *gateway
+
   - name: the proxy loses its brokers, and then dies
     interval: 1m
     input_series:

@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "Only {{ $value }} of etcd's members are ready, and the loss of one more would end its quorum"
 
+      - alert: GatewayNotReady
+        expr: up{job="ledgerline-gateway"} == 0 or ledgerline_gateway_ready == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway at {{ $labels.instance }} is down, or cannot lead its clients to every broker"
+
       - alert: ProxyDown
         expr: up{job="ledgerline-proxy"} == 0
         for: 30s

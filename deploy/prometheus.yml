@@ -5,7 +5,7 @@ global:
 
 rule_files: [alerts.yml]
 
-# With security on, give each of the first three jobs also:
+# With security on, give each of the first four jobs also:
 #   scheme: https
 #   tls_config: {ca_file: authority.pem}
 #   authorization: {credentials_file: observe.token}
@@ -19,6 +19,9 @@ scrape_configs:
   - job_name: ledgerline-broker
     static_configs:
       - targets: ["broker1:7009", "broker2:7009"]
+  - job_name: ledgerline-gateway
+    static_configs:
+      - targets: ["gateway1:7001"]
   # Delete this job if you run no proxy.
   - job_name: ledgerline-proxy
     static_configs:

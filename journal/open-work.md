@@ -26,7 +26,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 | Inheriting 10,000 topics costs 1 s, or 3 s without slack | [1.5 to 1.7 s, and 3 to 9 s](overload.md) | Make loading and attaching cheaper. Weighing the sockets gained nothing. |
 | Repair moves 42 MB/s for each survivor | 1.9 for young data | [Three racks cap any repair at 22](repair.md), because only one rack can receive. A returned zone's 6 MB/s is not traced. |
 | One slow disk makes repair 1.3 times as long | About twice, on five nodes | |
-| Default clients leave a silent broker in 2 s | Not begun | |
+| Default clients leave a silent broker in 2 s | [1.3 s through a gateway](gateway.md) | A gateway's own silent death still costs its clients a minute. Let a standby take its address over, and call the idle ones back. |
 | Overload costs no third copy | 4 of 56 simulated overloads fail, two of them with about ten copies missed | Trace them. |
 | Aborts do not fill a namespace | Not begun | Page the void ranges out. |
 
@@ -37,7 +37,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 - [Every broker now mirrors all schemas](schemas-without-etcd.md). That was measured only at 60 MB. Its memory is outside the broker's budget, and its first copy must end before etcd compacts, which is a minute. With a schema on each of two million topics it needs another look.
 - [Names that are kept for a week](a-week-of-names.md) keep their volumes' pages loaded, which was not measured.
 - A session's left topics still count against its 64. To free a place within a connection needs a number for each tenancy in the notes between edge and owner, a durable departure of the guest, a use that replaces a slot and is safe against late copies, serials that go on across links, and a release of the slot's packet IDs.
-- `deploy/haproxy.cfg` and the chart carry no MQTT.
+- `deploy/haproxy.cfg` carries no MQTT. The gateway and the chart do.
 
 ## Upgrades
 

@@ -96,7 +96,7 @@ impl Cluster {
     }
 
     pub fn start_all(&mut self) {
-        Role::START_ORDER.iter().for_each(|role| self.start(role.name()));
+        [Role::Meta, Role::Storage, Role::Broker].iter().for_each(|role| self.start(role.name()));
         self.await_links(self.nodes("storage").len());
     }
 

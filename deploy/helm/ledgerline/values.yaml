@@ -8,13 +8,14 @@ credentials:
   # The Secret with the nodes' certificate, and any other file of a host's folder, such as oidc.toml. The public token
   # keys are in a second one, with `-token-keys` after this name. `helm install` prints the commands that make both.
   secret: ledgerline-credentials
-  # Names by which clients outside Kubernetes call the service.
+  # Names by which clients outside Kubernetes call the Service of the doors.
   aliases: []
 
 # It spares the making of certificates. It is off by default because any pod can then read or fence any ledger.
 # Turn it on only for a trial. See journal/off-by-default.md.
 insecure: false
 
+# The Service of the brokers' doors, for clients outside Kubernetes.
 service:
   type: ClusterIP
   annotations: {}
@@ -42,3 +43,10 @@ broker:
     requests: {cpu: "2", memory: 4Gi}
   settings:
     threads: 2
+
+# A gateway has no rights in its pod, so it relays the bytes by itself. Give it about three quarters of the brokers' CPU.
+gateway:
+  perZone: 1
+  resources:
+    requests: {cpu: "1", memory: 256Mi}
+  settings: {}

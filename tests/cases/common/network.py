@@ -27,10 +27,10 @@ Reading = namedtuple("Reading", "seconds stalled failed receipts deliveries")
 class Traffic:
     """A stock client with default settings, which publishes and consumes on each of its topics."""
 
-    def __init__(self, stage, client="Python", topics=24, url=None):
+    def __init__(self, stage, client="Python", topics=24, url=None, prefix=()):
         self.client, self.topics = client, topics
         with open(stage.folder / f"{client}.log", "a") as log, PROCESSES.lock:
-            command = [*map(str, CLIENTS[client]), url or stage.url, str(topics)]
+            command = [*map(str, [*prefix, *CLIENTS[client]]), url or stage.url, str(topics)]
             pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, bufsize=0)
             self.process = subprocess.Popen(command, start_new_session=True, **pipes)
             PROCESSES.started.add(self.process)

@@ -27,7 +27,7 @@ def properties(packet, **values):
 class Truck:
     """It keeps its session, and comes back to the same port by itself."""
 
-    def __init__(self, name, port=MQTT_PORT, version=5, user=None, token=None, authority=None, will=None, keep_alive=30, will_delay=None, is_clean=False):
+    def __init__(self, name, port=MQTT_PORT, version=5, user=None, token=None, authority=None, will=None, keep_alive=30, will_delay=None, is_clean=False, host="127.0.0.1"):
         options = {"protocol": paho.MQTTv5} if version == 5 else {"clean_session": False}
         self.client = client = paho.Client(paho.CallbackAPIVersion.VERSION2, name, **options)
         self.connacks, self.subacks, self.messages, self.ends = (queue.Queue() for _ in range(4))
@@ -46,7 +46,7 @@ class Truck:
         if will:
             client.will_set(*will, qos=2, properties=properties("WILLMESSAGE", WillDelayInterval=will_delay) if will_delay else None)
         kept = {"clean_start": is_clean, "properties": properties("CONNECT", SessionExpiryInterval=3600)} if version == 5 else {}
-        client.connect("127.0.0.1", port, keep_alive, **kept)
+        client.connect(host, port, keep_alive, **kept)
         client.loop_start()
         self.code, self.had_session = self.connacks.get(timeout=PATIENCE)
 

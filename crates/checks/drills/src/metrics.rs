@@ -14,7 +14,7 @@ impl Metrics {
     pub fn scrape<'a>(nodes: impl Iterator<Item = &'a Node>) -> Self {
         let page = |node: &Node| match node.role {
             Role::Meta => get(&format!("http://127.0.0.1:{}/metrics", node.ports[0])),
-            Role::Storage | Role::Broker => node.metrics(),
+            Role::Storage | Role::Broker | Role::Gateway => node.metrics(),
         };
         Self { pages: nodes.filter_map(|node| Some((node.name.clone(), page(node).ok()?))).collect() }
     }

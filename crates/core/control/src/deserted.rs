@@ -78,10 +78,8 @@ impl Lanes {
             self.deserted.remove(&owner.address_for(shard));
         }
         let loser = self.broker(earlier.filter(|&earlier| earlier != record.owner.incarnation)?)?;
-        let mut left =
-            self.owned.range((loser.incarnation, ShardId(0))..=(loser.incarnation, ShardId(u32::MAX)));
-        let broker = left.clone().next().is_none().then_some(loser.incarnation);
-        if left.any(|(_, other)| other.lane(loser.lanes) == shard.lane(loser.lanes)) {
+        let broker = self.shards_of(loser.incarnation).next().is_none().then_some(loser.incarnation);
+        if self.has_shard(loser, shard.lane(loser.lanes)) {
             return None;
         }
         // One that is leaving tells its clients itself, and a reset could overtake that.
@@ -91,6 +89,20 @@ impl Lanes {
         let address = loser.address_for(shard);
         self.deserted.insert(address.clone(), now);
         Some(Deserted { lanes: vec![address], broker })
+    }
+
+    /// The members.
+    pub fn brokers(&self) -> impl Iterator<Item = &BrokerRecord> {
+        self.brokers.values()
+    }
+
+    /// Whether one of a broker's lanes owns a shard that serves.
+    pub fn has_shard(&self, broker: &BrokerRecord, lane: u16) -> bool {
+        self.shards_of(broker.incarnation).any(|shard| shard.lane(broker.lanes) == lane)
+    }
+
+    fn shards_of(&self, broker: Incarnation) -> impl Iterator<Item = ShardId> {
+        self.owned.range((broker, ShardId(0))..=(broker, ShardId(u32::MAX))).map(|&(_, shard)| shard)
     }
 
     /// Which of one broker's lanes has this address.

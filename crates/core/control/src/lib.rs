@@ -9,4 +9,5 @@ pub mod aside;
 pub mod changes;
 pub mod clocks;
 pub mod deserted;
+pub mod gateway;
 pub mod lease;

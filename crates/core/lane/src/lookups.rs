@@ -21,7 +21,7 @@ use topics::ClientId;
 
 pub use self::after_a_crash::{Caution, caution};
 use self::busy_first::BusyFirst;
-pub use self::through_a_door::Doors;
+pub use self::through_a_door::{Doors, Passage};
 use crate::cluster::Cluster;
 use crate::directory::Member;
 use crate::port::{Destination, Protocol, Referral, Response};
@@ -144,7 +144,7 @@ impl Lookups {
         if referral == Referral::Final {
             self.referred.insert(broker.name.clone(), (lookup.client, cluster.env.now.time));
         }
-        let is_through_door = self.doors.has(lookup.client);
+        let is_through_door = self.doors.is_through_door(lookup.client);
         let referral = if is_through_door { Referral::Final } else { referral };
         lookup.answer(
             Ok(Destination { address: broker.record.address_for(shard), referral, is_through_door }),

@@ -40,6 +40,8 @@ pub enum Input {
     Doubted,
     /// This broker has failed, so the connections that its door has relayed here are dead.
     DoorLost(Incarnation),
+    /// The gateway at this IP address has failed, so the connections that have come through it are dead.
+    GatewayLost([u8; 16]),
     /// Another lane has written.
     Mail(Mail),
     /// The keeper of the backup asks for this.

@@ -32,6 +32,23 @@ impl<C: Clients> Wire<'_, C> {
         self.1.get_mut(client)?.quirks.as_deref_mut()
     }
 
+    /// The URLs that send a client to a lane. Without any, it looks its topic up.
+    fn urls_for(&self, client: ClientId, lane: Option<&str>) -> Urls {
+        urls(lane.and_then(|lane| self.0.address_for(client, lane)).as_deref(), self.0.uses_tls())
+    }
+
+    /// The same destination, by the address at which this client reaches it.
+    fn within_reach(&self, client: ClientId, found: Destination) -> Result<Destination, String> {
+        if found.is_through_door {
+            return Ok(found);
+        }
+        let address = self.0.address_for(client, &found.address);
+        Ok(Destination {
+            address: address.ok_or("the gateway has no port for the topic's broker yet; try again")?,
+            ..found
+        })
+    }
+
     /// The command that refuses a request, after any that the client must have first.
     fn refuse(&mut self, to: Address, request_id: u64, refusal: Refusal) -> Command {
         let (error, is_temporary) = (error_code(refusal.kind), refusal.kind == RefusalKind::TryAgain);
@@ -39,7 +56,7 @@ impl<C: Clients> Wire<'_, C> {
             && let Some(CloseFirst(address)) =
                 quirks.on_refusal(to.attachment, request_id, error, is_temporary)
         {
-            let close = close(to.attachment, urls(address.as_deref(), self.0.uses_tls()));
+            let close = close(to.attachment, self.urls_for(to.client, address.as_deref()));
             self.0.send(to.client, &close, None);
         }
         Command::error(request_id, error, refusal.message)
@@ -130,7 +147,7 @@ impl<C: Clients> Events for Wire<'_, C> {
                 if let Some(quirks) = self.quirks(to.client) {
                     quirks.on_eviction(to.attachment);
                 }
-                close(to.attachment, urls(next, self.0.uses_tls()))
+                close(to.attachment, self.urls_for(to.client, next))
             }
         };
         self.0.send(to.client, &command, body);
@@ -161,7 +178,7 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
                 let is_through_door = found.as_ref().is_ok_and(|found| found.is_through_door);
                 let must_ask_again =
                     self.quirks(client).is_some_and(|it| it.on_lookup_answer(request_id, is_through_door));
-                match found {
+                match found.and_then(|found| self.within_reach(client, found)) {
                     Ok(found) => lookup_response(request_id, &found, must_ask_again, self.0.uses_tls()),
                     Err(message) => Expected::Lookup.failure(request_id, TRY_AGAIN, message),
                 }

@@ -35,6 +35,12 @@ pub trait Clients {
         false
     }
 
+    /// The `host:port` at which a client reaches the lane whose own is `lane`. They differ for a gateway's client, and
+    /// `None` means that its gateway has no port for that lane yet.
+    fn address_for(&self, _client: ClientId, lane: &str) -> Option<String> {
+        Some(lane.into())
+    }
+
     /// Counts a connection as a holder's: the subject of its token, or else the address that a door has named. The
     /// error says why the holder may have no more connections.
     fn admit(&mut self, _client: ClientId, _holder: &str) -> Result<(), String> {

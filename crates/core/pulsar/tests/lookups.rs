@@ -367,3 +367,27 @@ fn gos_lookup_is_not_sent_on_through_a_door_unless_nothing_else_guards_it() {
         assert_eq!(answer.outcome(), outcome, "{version}");
     }
 }
+
+#[test]
+fn the_owner_is_asked_about_one_host_whichever_gateway_a_java_client_came_through() {
+    let mut broker = Broker::new("a", "b");
+    broker.hear(Change::Following(true));
+    broker.wait(5);
+    let hosts = [2, 3].map(|gateway| {
+        let (java, client_version) = (ClientId(gateway.into()), "Pulsar-Java-v4.2.4".into());
+        broker.feed(Input::ClientOpened(java));
+        broker.server.lane.client_came_through_gateway(java, [gateway; 16]);
+        broker.feed(Input::Client(
+            java,
+            Connect { client_version, protocol_version: 21, ..Connect::default() }.into(),
+        ));
+        broker.feed(Input::Client(java, Lookup { topic: "t".into(), ..Default::default() }.into()));
+        let asked: Vec<_> = broker.server.lane.relays().collect();
+        let [(id, Asked { verb: Verb::HoldsLookup(host), .. })] = asked[..] else { panic!("{asked:?}") };
+        broker.feed(Input::Cluster(lane::Input::Relayed(id, Outcome::Done)));
+        let answer = broker.port.sent.pop();
+        assert!(matches!(answer, Some(Command::LookupResponse(it)) if !it.proxy_through_service_url));
+        host
+    });
+    assert_eq!(hosts[0], hosts[1]);
+}

@@ -37,6 +37,12 @@ pub trait Broker: Send + Sync + 'static {
 
     /// Where one of its own lanes listens, if that is the one which others reach at this `host:port`.
     fn own_lane(&self, advertised: &str) -> Option<SocketAddr>;
+
+    /// The `host:port` at which a caller reaches the lane whose own is `lane`, unless its gateway has no port for that yet.
+    fn address_for(&self, _caller: std::net::IpAddr, lane: &str) -> Option<String> {
+        Some(lane.into())
+    }
+
     /// How long a request waits for its turn, for its body, or for a topic's owner.
     fn patience(&self) -> Duration;
 
@@ -80,6 +86,8 @@ pub struct Api {
     /// Whether the caller is Java's admin library.
     pub(crate) is_java: bool,
     pub(crate) caller: Arc<Caller>,
+    /// Where the request comes from.
+    pub(crate) peer: Option<SocketAddr>,
 }
 
 impl Api {
@@ -103,6 +111,7 @@ impl Api {
         Ok(Self {
             store: store.until(move || its_caller.may_have_given_up(its_broker.pauses())),
             broker: broker.clone(),
+            peer: parts.extensions.get::<axum::extract::ConnectInfo<SocketAddr>>().map(|info| info.0),
             pass: Arc::new(pass),
             sockets: Arc::new(Semaphore::new(AT_ONCE)),
             authorization: parts.headers.get(header::AUTHORIZATION).cloned(),

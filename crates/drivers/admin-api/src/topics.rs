@@ -88,9 +88,15 @@ struct Lookup {
 
 async fn look_up(api: Api, names: Names, Query(lookup): Query<Lookup>) -> Answer {
     input::refuse_if_set("listenerName", lookup.listener_name)?;
-    let Outcome::At(owner) = api.ask(&names.topic, Verb::Locate).await? else {
+    let Outcome::At(mut owner) = api.ask(&names.topic, Verb::Locate).await? else {
         unreachable!("a lane locates or waits")
     };
+    if let Some(peer) = api.peer {
+        let address = api.broker.address_for(peer.ip(), owner.broker_url.trim_start_matches("pulsar://"));
+        let address = address
+            .ok_or_else(|| Failure::unavailable("the gateway has no port for the topic's broker yet"))?;
+        owner.broker_url = format!("pulsar://{address}");
+    }
     let http_url = credentials::secured(&format!("http://{}:{}", owner.host, owner.http_port));
     // The C++ client, and so Python's and Node's, crashes unless both kinds of broker URL are there.
     if credentials::installed().is_some() {

@@ -62,6 +62,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let admin = threads::serve_on(admin_thread, admin);
     let mut routes =
         overview.router().merge(backup::refuse_changes_while_sealed(admin, overview.backup.clone()));
+    routes = routes.merge(desk.gateways.router(overview.clone(), config.mqtt.map(|address| address.port())));
     let backup_thread = config.bucket.as_ref().map(|_| threads::spawn("backup")).transpose()?;
     if let Some(thread) = &backup_thread {
         routes = routes.merge(threads::serve_on(thread.clone(), backup::router(overview.backup.clone())));
@@ -213,6 +214,7 @@ async fn start(
             relays: relays.clone(),
             polls: polls.clone(),
             clock_check: clock_check.clone(),
+            gateways: desk.gateways.clone(),
         };
         lane.spawn(
             config,
@@ -227,6 +229,7 @@ async fn start(
     console.start(client.clone())?;
     overview.started(me.clone(), client.settings(), handles.clone());
 
+    tokio::spawn(desk.gateways.clone().watch(me.incarnation, handles.clone()));
     tokio::spawn(door::report_isolation(
         doors.clone(),
         (me.incarnation, handles.clone()),

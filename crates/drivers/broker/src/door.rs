@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::thread;
@@ -107,11 +107,10 @@ pub fn spawn(
 }
 
 pub fn origin_of(peer: SocketAddr) -> Origin {
-    let address = match peer.ip() {
-        IpAddr::V4(address) => address.to_ipv6_mapped(),
-        IpAddr::V6(address) => address,
-    };
-    Origin { address: address.octets(), holder: format!("the address {}", transport::source_of(peer)) }
+    Origin {
+        address: crate::gateways::octets(peer.ip()),
+        holder: format!("the address {}", transport::source_of(peer)),
+    }
 }
 
 impl DoorLoop {

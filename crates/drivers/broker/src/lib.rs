@@ -15,6 +15,7 @@ mod control_thread;
 mod door;
 mod error;
 mod event_loop;
+mod gateways;
 mod grants;
 mod greeter;
 mod handle;

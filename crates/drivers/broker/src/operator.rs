@@ -14,10 +14,12 @@ use topics::admin::{Outcome, Request, RequestId};
 use transport::status::Status;
 
 use crate::Config;
+use crate::gateways::Gateways;
 use crate::handle::LaneHandle;
 
 pub struct Desk {
     status: Arc<dyn Status>,
+    pub gateways: Arc<Gateways>,
     /// Empty until etcd has answered.
     started: OnceLock<(Service, Vec<LaneHandle>)>,
     requests: AtomicU64,
@@ -34,6 +36,7 @@ impl Desk {
     pub fn new(status: Arc<dyn Status>, config: &Config) -> Self {
         Self {
             status,
+            gateways: Arc::default(),
             started: OnceLock::new(),
             requests: AtomicU64::new(0),
             config: config.clone(),
@@ -110,6 +113,10 @@ impl admin_api::Broker for Desk {
         };
         (usize::from(lane) < self.started.get()?.1.len())
             .then(|| SocketAddr::new(host, self.config.listen.port() + lane))
+    }
+
+    fn address_for(&self, caller: IpAddr, lane: &str) -> Option<String> {
+        self.gateways.known().address_for(caller, lane)
     }
 
     fn patience(&self) -> Duration {

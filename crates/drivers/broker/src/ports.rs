@@ -23,6 +23,7 @@ use transport::{Clock, ConnectionId, Network, OutputChange};
 
 use crate::archive::BucketThread;
 use crate::clock_check::ClockCheck;
+use crate::gateways::Gateways;
 use crate::handle::{LaneHandle, SocketStats};
 use crate::relays::Relays;
 use crate::seat_polls::SeatPolls;
@@ -51,6 +52,8 @@ pub struct Metadata {
     pub clock_check: Arc<ClockCheck>,
     /// For archived generations, if the broker has a bucket.
     pub bucket: Option<BucketThread>,
+    /// For the addresses that the gateways' clients must be told.
+    pub gateways: Arc<Gateways>,
 }
 
 /// The count of client connections. All lanes share it, as they share the process's file descriptors.
@@ -236,6 +239,11 @@ impl Clients for Ports<'_> {
 
     fn uses_tls(&self) -> bool {
         transport::credentials::installed().is_some()
+    }
+
+    fn address_for(&self, client: ClientId, lane: &str) -> Option<String> {
+        let caller = self.network.peer(ConnectionId(client.0))?;
+        self.wiring.metadata.gateways.known().address_for(caller.ip(), lane)
     }
 
     fn note_bad_token(&mut self, client: ClientId, subject: Option<&str>, error: security::TokenError) {

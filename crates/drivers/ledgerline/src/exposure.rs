@@ -14,7 +14,7 @@ use toml::Table;
 use crate::context;
 use crate::interpret::interpret;
 
-const ADDRESS_KEYS: [&str; 5] = ["listen", "door", "mqtt", "http", "peer_listen"];
+const ADDRESS_KEYS: [&str; 6] = ["listen", "door", "mqtt", "http", "broker_http", "peer_listen"];
 
 #[derive(Deserialize, JsonSchema)]
 pub struct Exposure {

@@ -5,6 +5,7 @@ mod broker;
 pub mod cluster;
 mod context;
 mod exposure;
+mod gateway;
 mod interpret;
 mod maintenance;
 pub mod manifest;
@@ -78,6 +79,8 @@ enum Command {
     Storage(storage::Args),
     /// Run a member of the metadata store: it supervises etcd, and keeps it from voting with an old disk.
     Meta(meta::Args),
+    /// Run a gateway: it gives clients one address, and gets them off a broker that has died in silence.
+    Gateway(gateway::Args),
     /// Make a cluster's certificates, and tokens for its clients.
     #[command(subcommand)]
     Security(security::Command),
@@ -113,6 +116,7 @@ pub fn main() -> ExitCode {
             args.target().map_or(Ok(()), terminal::aim).and_then(|()| load_generator::run(*args))
         }
         Command::Broker(args) => broker::run(&args),
+        Command::Gateway(args) => gateway::run(&args),
         Command::Storage(args) => storage::run(&args),
         Command::Security(command) => security::run(command),
         Command::Meta(args) => meta::run(&args),

@@ -101,7 +101,7 @@ pub struct Node {
     /// Runs the node in the foreground, the first time and every later time. Signals go to its
     /// whole process group.
     pub command: Vec<String>,
-    /// All that the node keeps, and nothing that it needs in order to start. Brokers have none.
+    /// All that the node keeps, and nothing that it needs in order to start. Brokers and gateways have none.
     pub data_dir: Option<PathBuf>,
     pub ports: Vec<u16>,
     pub ready_url: String,
@@ -144,11 +144,12 @@ pub enum Role {
     Meta,
     Storage,
     Broker,
+    Gateway,
 }
 
 impl Role {
     /// Each role needs the ones before it.
-    pub const START_ORDER: [Self; 3] = [Self::Meta, Self::Storage, Self::Broker];
+    pub const START_ORDER: [Self; 4] = [Self::Meta, Self::Storage, Self::Broker, Self::Gateway];
 
     /// Also the subcommand that runs a node of this role.
     pub fn name(self) -> &'static str {
@@ -156,6 +157,7 @@ impl Role {
             Self::Meta => "meta",
             Self::Storage => "storage",
             Self::Broker => "broker",
+            Self::Gateway => "gateway",
         }
     }
 }

@@ -38,7 +38,7 @@ pub enum Command {
         /// The names or addresses by which nodes are reached.
         #[arg(long, value_name = "HOST,...", value_delimiter = ',', default_value = "127.0.0.1")]
         hosts: Vec<Host>,
-        /// Further names that every host's certificate is good for from now on, such as that of a load balancer before the doors.
+        /// Further names that every host's certificate is good for from now on, such as those of the gateways.
         #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
         aliases: Vec<Host>,
         #[command(flatten)]
@@ -171,6 +171,11 @@ fn carry_out(command: Command) -> Result<()> {
 
 pub fn host_dir(vault: &Path, host: &Host) -> PathBuf {
     vault.join("hosts").join(host.bare())
+}
+
+/// The further names that every host's certificate is good for.
+pub fn aliases(vault: &Path) -> Result<BTreeSet<Host>> {
+    Vault { dir: vault.into() }.aliases()
 }
 
 fn validity(lifetime: Duration) -> Result<Validity> {

@@ -57,8 +57,9 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let is_for_meta = args.set.iter().any(|set| set.role() == Role::Meta);
-    ensure!(!is_for_meta, "standalone has no etcd member, so `--set meta:...` would have no effect");
+    let is_for = |role| args.set.iter().any(|set| set.role() == role);
+    ensure!(!is_for(Role::Meta), "standalone has no etcd member, so `--set meta:...` would have no effect");
+    ensure!(!is_for(Role::Gateway), "standalone has no gateway, so `--set gateway:...` would have no effect");
     crate::process::return_large_buffers_at_once();
     crate::warm_memory::keep()?;
     let (mut broker, mut storage) = (args.broker()?, args.storage()?);

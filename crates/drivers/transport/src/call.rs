@@ -1,6 +1,7 @@
 //! Calling another node from outside an event loop, with the process's credentials if it has any.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -11,6 +12,7 @@ pub use hyper::http::{Method, Request, StatusCode, header};
 use hyper::{Response, Uri};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
@@ -23,7 +25,10 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// A connection to `host:port`.
 pub async fn stream(address: &str) -> io::Result<Box<dyn Stream>> {
-    let stream = crate::names::connect(address).await?;
+    secure(crate::names::connect(address).await?, address).await
+}
+
+async fn secure(stream: TcpStream, address: &str) -> io::Result<Box<dyn Stream>> {
     stream.set_nodelay(true)?;
     let Some(credentials) = credentials::installed() else { return Ok(Box::new(stream)) };
     let (config, name) = credentials.client(address)?;
@@ -90,6 +95,7 @@ fn other(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
 /// An HTTP connection that can carry one request after another.
 pub struct Connection {
     address: String,
+    ends: (SocketAddr, SocketAddr),
     sender: http1::SendRequest<String>,
     /// Closes the connection when it is dropped, even if a request hangs.
     _task: JoinSet<hyper::Result<()>>,
@@ -98,12 +104,19 @@ pub struct Connection {
 impl Connection {
     /// Connects to `host:port`.
     pub async fn open(address: &str) -> Result<Self, Error> {
-        let stream = match stream(address).await {
+        let stream = match crate::names::connect(address).await {
             Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => return Err(Error::Refused),
             stream => stream.map_err(other)?,
         };
+        let ends = (stream.local_addr().map_err(other)?, stream.peer_addr().map_err(other)?);
+        let stream = secure(stream, address).await.map_err(other)?;
         let (sender, task) = http1::handshake(TokioIo::new(stream)).await.map_err(other)?;
-        Ok(Self { address: address.to_owned(), sender, _task: JoinSet::from_iter([task]) })
+        Ok(Self { address: address.to_owned(), ends, sender, _task: JoinSet::from_iter([task]) })
+    }
+
+    /// Its own address, and the other side's.
+    pub fn ends(&self) -> (SocketAddr, SocketAddr) {
+        self.ends
     }
 
     /// Whether the other side has closed it.

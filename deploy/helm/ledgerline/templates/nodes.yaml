@@ -10,7 +10,7 @@
 {{- $etcd = append $etcd (printf "%s://%s.%s:7000" $scheme $member $domain) }}
 {{- $members = append $members (printf "%q = \"%s://%s.%s:8080\"" $member $scheme $member $domain) }}
 {{- end }}
-{{- range $role := list "meta" "storage" "broker" }}
+{{- range $role := list "meta" "storage" "broker" "gateway" }}
 {{- $values := get $.Values $role }}
 ---
 apiVersion: policy/v1
@@ -52,6 +52,19 @@ spec:
     spec:
       nodeSelector:
         topology.kubernetes.io/zone: {{ $zone | quote }}
+      {{- if eq $role "gateway" }}
+      # A gateway is of use only if it outlives a broker's machine.
+      affinity:
+        podAntiAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels:
+                    app.kubernetes.io/instance: {{ $.Release.Name }}
+                    app.kubernetes.io/component: broker
+      {{- end }}
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -83,10 +96,16 @@ spec:
             - {{ printf "--set=members={ %s }" (join ", " $members) | quote }}
             {{- else }}
             - --etcd={{ join "," $etcd }}
+            {{- end }}
+            {{- if has $role (list "storage" "broker") }}
             - {{ printf "--set=rack=%q" (toString $zone) | quote }}
             {{- end }}
             {{- if eq $role "broker" }}
             - --set=door="0.0.0.0:6650"
+            - --set=mqtt="0.0.0.0:1883"
+            {{- else if eq $role "gateway" }}
+            - --set=mqtt="0.0.0.0:1883"
+            - --set=broker_http="0.0.0.0:8081"
             {{- else }}
             - --data-dir=/var/lib/ledgerline/{{ $role }}
             {{- end }}

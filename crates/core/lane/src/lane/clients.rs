@@ -8,7 +8,7 @@ use records::catalogue::{Question, Selection};
 use topics::{Address, Attach, ClientId, Events, Habits, Request};
 
 use super::Lane;
-use crate::lookups::Lookup;
+use crate::lookups::{Lookup, Passage};
 use crate::port::Protocol;
 use crate::traffic::Work;
 
@@ -28,8 +28,21 @@ impl Lane {
 
     /// Notes that a connection came through the door of this broker, and from which IP address. It can reach no lane directly.
     pub fn client_came_through(&mut self, client: ClientId, door: Incarnation, address: [u8; 16]) {
-        self.lookups.doors.add(client, door);
+        self.lookups.doors.add(client, Passage::Door(door));
         self.client_located(client, address);
+    }
+
+    /// Notes that a connection came through the gateway at this IP address.
+    pub fn client_came_through_gateway(&mut self, client: ClientId, gateway: [u8; 16]) {
+        // A gateway hides who its clients are, and one of them may come back through another. So all count as one host.
+        const BEHIND_GATEWAYS: [u8; 16] = [0xff; 16];
+        self.lookups.doors.add(client, Passage::Gateway(gateway));
+        self.client_located(client, BEHIND_GATEWAYS);
+    }
+
+    /// Closes the connections that have come this way.
+    pub(super) fn hang_up_on(&mut self, passage: Passage) {
+        self.shards.shared.hang_up.extend(self.lookups.doors.clients_of(passage));
     }
 
     /// Notes who a client is: what it calls itself, how it behaves, and the subject of its token if it has one.

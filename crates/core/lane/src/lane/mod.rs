@@ -38,7 +38,7 @@ use crate::config::{LaneConfig, Tuning};
 use crate::failover::{Failover, Reason};
 use crate::lease_renewal::LimitsCheck;
 use crate::links::Links;
-use crate::lookups::{Doors, Lookups};
+use crate::lookups::{Doors, Lookups, Passage};
 use crate::neighbours::Neighbours;
 use crate::port::{Input, Peers, Protocol};
 use crate::pulse::Pulse;
@@ -183,7 +183,8 @@ impl Lane {
                 self.lookups.doors.on_answer(id, &outcome, self.cluster.env.now.time);
                 self.cluster.has_news = true;
             }
-            Input::DoorLost(door) => self.shards.shared.hang_up.extend(self.lookups.doors.clients_of(door)),
+            Input::DoorLost(door) => self.hang_up_on(Passage::Door(door)),
+            Input::GatewayLost(gateway) => self.hang_up_on(Passage::Gateway(gateway)),
             Input::Relayed(id, outcome) => self.attaching(out).on_bookmarks(id, &outcome),
             Input::Doubted => {
                 self.shards.routes.attached_clients().into_iter().for_each(|client| self.ping(client, out))

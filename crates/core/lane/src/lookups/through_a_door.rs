@@ -1,8 +1,10 @@
-//! The lookups of clients that came through a door.
+//! The lookups of clients that came through a door or a gateway.
 //!
 //! Most clients would follow a redirect without the door, so these get the best guess, and come back if it is wrong. Where
 //! another client would [have to ask the owner](super::after_a_crash), the lane asks for them. It does so for every lookup of a
 //! client that sorts, because a door's broker may have crashed although the topic has kept its owner.
+//!
+//! A gateway's clients can follow redirects. But a gateway can crash as a door can, so the owner is asked for them too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,10 +25,18 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A client, its request, and since when the topic's shard has had its present owner.
 type Case = (ClientId, u64, Time);
 
+/// What stands between a client and its lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Passage {
+    /// The door of this broker.
+    Door(Incarnation),
+    /// The gateway at this IP address.
+    Gateway([u8; 16]),
+}
+
 #[derive(Debug, Default)]
 pub struct Doors {
-    /// The broker whose door each such client has called.
-    clients: BTreeMap<ClientId, Incarnation>,
+    clients: BTreeMap<ClientId, Passage>,
     under_way: BTreeMap<RequestId, Case>,
     /// How each case stands, and when no owner would hold it any more.
     cases: BTreeMap<Case, (Standing, Time)>,
@@ -43,11 +53,11 @@ enum Standing {
 }
 
 impl Doors {
-    pub fn add(&mut self, client: ClientId, door: Incarnation) {
-        self.clients.insert(client, door);
+    pub fn add(&mut self, client: ClientId, passage: Passage) {
+        self.clients.insert(client, passage);
     }
 
-    /// Returns whether the client had come through a door.
+    /// Returns whether the client had come through a door or a gateway.
     pub fn remove(&mut self, client: ClientId) -> bool {
         self.clients.remove(&client).is_some()
     }
@@ -56,8 +66,13 @@ impl Doors {
         self.clients.contains_key(&client)
     }
 
-    pub fn clients_of(&self, door: Incarnation) -> impl Iterator<Item = ClientId> {
-        self.clients.iter().filter(move |(_, theirs)| **theirs == door).map(|(&client, _)| client)
+    /// Whether the client must name each lane to a door, since it can call none.
+    pub fn is_through_door(&self, client: ClientId) -> bool {
+        matches!(self.clients.get(&client), Some(Passage::Door(_)))
+    }
+
+    pub fn clients_of(&self, passage: Passage) -> impl Iterator<Item = ClientId> {
+        self.clients.iter().filter(move |(_, theirs)| **theirs == passage).map(|(&client, _)| client)
     }
 
     /// Whether this lookup need wait no longer, by the owner's word or by the time. The owner is asked if that is due.

@@ -3,7 +3,7 @@
 //! The result depends only on the arguments, so running it on every machine of a cluster gives
 //! them all the same files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -13,6 +13,7 @@ use ledger::racks::{self, RACKS_MIN, Racks};
 use toml::{Table, Value};
 use transport::Host;
 
+use super::gateways;
 use super::layout::{Layout, MOST_BROKER_THREADS, Place};
 use crate::exposure::Exposure;
 use crate::interpret::interpret;
@@ -37,7 +38,13 @@ pub struct Args {
     /// How many etcd members [default: 3, or one for each host]
     #[arg(long, value_name = "N")]
     meta: Option<usize>,
-    /// Each node gets ten ports, counting up from this one.
+    /// How many gateways, which the service URL then names [default: none, or one for each host]
+    ///
+    /// They get clients off a broker whose machine has died in silence. Unless the --hosts file names hosts for them, a
+    /// new cluster has them on those of etcd's hosts that run no broker.
+    #[arg(long, value_name = "N")]
+    gateways: Option<usize>,
+    /// Each node gets ten ports, and a gateway 260, counting up from this one.
     #[arg(long, value_name = "PORT", default_value_t = 7000)]
     base_port: u16,
     /// Threads of each broker.
@@ -47,7 +54,7 @@ pub struct Args {
     /// Has the service URL name the brokers' doors, each of which leads to the whole cluster. With --hosts they are open anyway.
     #[arg(long)]
     doors: bool,
-    /// Has the brokers serve MQTT: the first of each host on this port, and each further one on the next.
+    /// Has the brokers and gateways serve MQTT: the first of each host on this port, and each further one on the next.
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..65_000))]
     mqtt_port: Option<u16>,
     /// How many shards the topics are hashed into. Fixed for the life of the cluster.
@@ -65,7 +72,7 @@ pub struct Args {
     /// Spreads the storage nodes and the brokers over this many racks. With three or more, the cluster outlives any one.
     #[arg(long, value_name = "N")]
     racks: Option<std::num::NonZeroUsize>,
-    /// Separate machines, as JSON: {"meta": ["a"], "storage": ["b", "c", "d"], "broker": ["e"]}
+    /// Separate machines, as JSON: {"meta": ["a"], "storage": ["b", "c", "d"], "broker": ["e"], "gateway": ["f"]}
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
     /// Secures the cluster with the folder that `ledgerline security init` made for its hosts.
@@ -127,6 +134,7 @@ fn check_keys(role: Role, mut config: Table) -> Result<()> {
         Role::Meta => interpret::<etcd_supervisor::Config>(config).map(drop),
         Role::Storage => interpret::<storage_node::Config>(config).map(drop),
         Role::Broker => interpret::<broker::Config>(config).map(drop),
+        Role::Gateway => interpret::<gateway::Config>(config).map(drop),
     }
 }
 
@@ -155,8 +163,8 @@ fn check_none_dropped(dir: &Path, layout: &Layout) -> Result<()> {
     for Node { name, .. } in Manifest::read_even_if_moved(dir).into_iter().flat_map(|earlier| earlier.nodes) {
         ensure!(
             layout.places.iter().any(|place| place.name() == name) || !dir.join(&name).exists(),
-            "{} holds a cluster with the node {name}, which these flags leave out: give the same --storage and \
-             --brokers as before, or move that node's folder away once the cluster no longer needs it",
+            "{} holds a cluster with the node {name}, which these flags leave out: give the same --storage, \
+             --brokers and --gateways as before, or move that node's folder away once the cluster no longer needs it",
             dir.display()
         );
     }
@@ -168,7 +176,7 @@ fn config_file(dir: &Path, place: &Place) -> PathBuf {
 }
 
 fn data_dir(dir: &Path, place: &Place) -> Option<PathBuf> {
-    (place.role != Role::Broker).then(|| dir.join(place.name()).join("data"))
+    matches!(place.role, Role::Meta | Role::Storage).then(|| dir.join(place.name()).join("data"))
 }
 
 impl Args {
@@ -184,6 +192,12 @@ impl Args {
             ensure!(count != Some(0), "a cluster needs at least one {} node", role.name());
             layout.add(role, count.unwrap_or(hosts.len()), &hosts)?;
         }
+        let named = listed.as_ref().and_then(|listed| listed.get(&Role::Gateway).cloned());
+        let vault = self.credentials.as_deref();
+        gateways::add(
+            &mut layout,
+            gateways::Wish { count: self.gateways, named, dir: &self.dir, vault, is_local: listed.is_none() },
+        )?;
         Ok(layout)
     }
 
@@ -246,7 +260,9 @@ impl Args {
             put("insecure", true.into());
         }
         // A new cluster that names one rack waits for a second.
-        if let Some(racks) = self.racks.filter(|racks| racks.get() > 1 && place.role != Role::Meta) {
+        if let Some(racks) =
+            self.racks.filter(|racks| racks.get() > 1 && matches!(place.role, Role::Storage | Role::Broker))
+        {
             put("rack", format!("rack-{}", place.index % racks).into());
         }
         match place.role {
@@ -264,20 +280,30 @@ impl Args {
             Role::Broker => {
                 put("etcd", layout.etcd_endpoints().into());
                 put("threads", u32::from(self.threads).into());
-                if let Some(first) = self.mqtt_port {
-                    let is_before = |other: &&Place| other.host == place.host && other.index < place.index;
-                    put("mqtt", address(first + layout.of(Role::Broker).filter(is_before).count() as u16));
-                }
                 if self.has_doors() {
                     put("door", address(place.door_port()));
                 }
+                let gateways = BTreeSet::from_iter(layout.of(Role::Gateway).map(|it| it.host.as_str()));
+                if !gateways.is_empty() {
+                    put("allowed_hosts", Vec::from_iter(gateways).into());
+                }
             }
+            Role::Gateway => {
+                put("etcd", layout.etcd_endpoints().into());
+                put("broker_http", address(place.broker_http_port()));
+            }
+        }
+        let has_devices = |place: &Place| matches!(place.role, Role::Broker | Role::Gateway);
+        if let Some(first) = self.mqtt_port.filter(|_| has_devices(place)) {
+            let is_before =
+                |other: &&Place| has_devices(other) && other.host == place.host && other.port < place.port;
+            put("mqtt", address(first + layout.places.iter().filter(is_before).count() as u16));
         }
         self.set.iter().for_each(|set| set.apply(place.role, &mut config));
         config
     }
 
-    /// Separate machines can fall silent, and only a door then frees a broker's clients.
+    /// On separate machines, some clients may be able to reach only one port.
     fn has_doors(&self) -> bool {
         let mut set = Table::new();
         self.set.iter().for_each(|setting| setting.apply(Role::Broker, &mut set));
@@ -341,7 +367,10 @@ impl FromStr for RoleSetting {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (role, setting) = text.split_once(':').ok_or("write it as ROLE:KEY=VALUE")?;
         let role = Role::START_ORDER.into_iter().find(|known| known.name() == role);
-        Ok(Self { role: role.ok_or("the roles are meta, storage and broker")?, setting: setting.parse()? })
+        Ok(Self {
+            role: role.ok_or("the roles are meta, storage, broker and gateway")?,
+            setting: setting.parse()?,
+        })
     }
 }
 
@@ -371,10 +400,29 @@ mod tests {
         let hosts = dir.path().join("hosts.json");
         std::fs::write(&hosts, r#"{"meta": ["a"], "storage": ["a", "b"], "broker": ["c"]}"#).unwrap();
         let manifest =
-            init(dir.path(), &format!("--storage 3 --insecure --hosts {}", hosts.display())).unwrap();
+            init(dir.path(), &format!("--storage 3 --gateways 0 --insecure --hosts {}", hosts.display()))
+                .unwrap();
         let places = manifest.nodes.iter().map(|node| (node.host.as_deref().unwrap(), node.ports[0]));
         assert!(places.eq([("a", 7000), ("a", 7010), ("b", 7000), ("a", 7020), ("c", 7000)]));
         assert_eq!(manifest.nodes[4].ports, [7000, 7008, 7009], "a lane, the door and HTTP");
+    }
+
+    #[test]
+    fn a_new_cluster_on_hosts_is_called_through_gateways() {
+        let url_of = |gateway: &str, runs: &[&str]| {
+            let dir = tempfile::tempdir().unwrap();
+            let hosts = dir.path().join("hosts.json");
+            let text = format!(
+                r#"{{"meta": ["a", "b", "c"], "storage": ["d", "e", "f"], "broker": ["c"]{gateway}}}"#
+            );
+            std::fs::write(&hosts, text).unwrap();
+            let run =
+                |flags| init(dir.path(), &format!("{flags}--insecure --hosts {}", hosts.display())).unwrap();
+            Vec::from_iter(runs.iter().map(run)).pop().unwrap().service_url
+        };
+        assert_eq!(url_of("", &["", ""]), "pulsar://a:7010,b:7010", "not on a broker's machine");
+        assert_eq!(url_of(r#", "gateway": ["g"]"#, &[""]), "pulsar://g:7000");
+        assert_eq!(url_of("", &["--gateways 0 ", ""]), "pulsar://c:7010", "a cluster keeps its URL");
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Where each node of a new cluster goes: a host, and a block of ten ports on it.
+//! Where each node of a new cluster goes: a host, and a block of ten ports on it. A gateway's block is larger.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +10,14 @@ use crate::manifest::Role;
 const PORTS_PER_NODE: u16 = 10;
 /// A broker listens on one port for each thread, and keeps the last of its block for HTTP.
 pub const MOST_BROKER_THREADS: u16 = PORTS_PER_NODE - 1;
+
+/// How many ports a node of this role is given.
+fn block_of(role: Role) -> u16 {
+    match role {
+        Role::Gateway => (gateway::Config::LANE_PORTS + 3).next_multiple_of(PORTS_PER_NODE),
+        Role::Meta | Role::Storage | Role::Broker => PORTS_PER_NODE,
+    }
+}
 
 pub struct Place {
     pub role: Role,
@@ -28,7 +36,13 @@ impl Place {
         match self.role {
             Role::Broker => self.port + MOST_BROKER_THREADS,
             Role::Meta | Role::Storage => self.port + 1,
+            Role::Gateway => self.port + block_of(Role::Gateway) - 1,
         }
+    }
+
+    /// A gateway's way to the brokers' HTTP ports.
+    pub fn broker_http_port(&self) -> u16 {
+        self.http_port() - 1
     }
 
     /// A broker's door, if it has one, takes the port of its last possible thread.
@@ -45,6 +59,10 @@ impl Place {
         match self.role {
             Role::Meta => vec![self.port, self.http_port(), self.peer_port()],
             Role::Storage => vec![self.port, self.http_port()],
+            Role::Gateway => {
+                let lanes = self.port..=self.port + gateway::Config::LANE_PORTS;
+                lanes.chain([self.broker_http_port(), self.http_port()]).collect()
+            }
             Role::Broker => {
                 let door = has_door.then(|| self.door_port());
                 (self.port..self.port + broker_threads).chain(door).chain([self.http_port()]).collect()
@@ -70,10 +88,11 @@ impl Layout {
     /// Spreads `count` nodes over `hosts`. Each host's ports count up from the base port.
     pub fn add(&mut self, role: Role, count: usize, hosts: &[Host]) -> Result<()> {
         for (index, host) in hosts.iter().cycle().take(count).enumerate() {
-            let neighbours = self.places.iter().filter(|place| place.host == *host).count();
-            let end = usize::from(self.base_port) + (neighbours + 1) * usize::from(PORTS_PER_NODE);
+            let neighbours = self.places.iter().filter(|place| place.host == *host);
+            let blocks = neighbours.map(|place| place.role).chain([role]).map(block_of);
+            let end = usize::from(self.base_port) + blocks.map(usize::from).sum::<usize>();
             let end = u16::try_from(end).map_err(|_| anyhow!("ports pass 65535: lower --base-port"))?;
-            self.places.push(Place { role, index, host: host.clone(), port: end - PORTS_PER_NODE });
+            self.places.push(Place { role, index, host: host.clone(), port: end - block_of(role) });
         }
         Ok(())
     }
@@ -91,8 +110,10 @@ impl Layout {
     }
 
     pub fn service_url(&self, has_doors: bool) -> String {
-        let port = |broker: &Place| if has_doors { broker.door_port() } else { broker.port };
-        let brokers = self.of(Role::Broker).map(|broker| format!("{}:{}", broker.host, port(broker)));
-        format!("pulsar://{}", brokers.collect::<Vec<_>>().join(","))
+        let role =
+            if has_doors || self.of(Role::Gateway).next().is_none() { Role::Broker } else { Role::Gateway };
+        let port = |place: &Place| if has_doors { place.door_port() } else { place.port };
+        let addresses = self.of(role).map(|place| format!("{}:{}", place.host, port(place)));
+        format!("pulsar://{}", addresses.collect::<Vec<_>>().join(","))
     }
 }

@@ -2,6 +2,7 @@
 
 pub mod daemon;
 mod down;
+mod gateways;
 mod hand_over;
 mod init;
 mod layout;

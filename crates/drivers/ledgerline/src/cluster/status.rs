@@ -68,7 +68,8 @@ const READY: &str = "ready";
 pub fn run(Args { selection, json }: &Args) -> Result<()> {
     let manifest = Manifest::read(&selection.dir)?;
     let nodes: Vec<_> = selection.nodes(&manifest)?.into_iter().map(|node| ask(selection, node)).collect();
-    let hearers = nodes.iter().filter(|node| node.role != Role::Meta && node.state == READY);
+    let hearers =
+        nodes.iter().filter(|node| matches!(node.role, Role::Storage | Role::Broker) && node.state == READY);
     let level = hearers.filter_map(|node| Some(node.build.as_ref()?.heard_level)).max();
     let mut status = Status { service_url: &manifest.service_url, nodes, roll_call: None, level };
     if manifest.nodes.iter().any(|node| node.role == Role::Meta && node.is_ready()) {

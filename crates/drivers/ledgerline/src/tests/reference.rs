@@ -17,13 +17,13 @@ const INTRODUCTION: &str = "\
 These are all the settings that there are, and a node refuses any other key. The defaults suit most clusters. A node reads the
 TOML file that `--config` names, then its flags, and then each `--set KEY=VALUE`; the later wins. A change takes effect when the
 node restarts. `ledgerline cluster init` and `ledgerline standalone` take the same keys as `--set ROLE:KEY=VALUE`, where the role is
-`broker`, `storage` or `meta`. Sizes are written as plain numbers of bytes.
+`broker`, `storage`, `meta` or `gateway`. Sizes are written as plain numbers of bytes.
 
 Retention, quotas and other policies belong to a namespace, and are set through [the admin API](admin.md).
 ";
 
 /// The keys that say who and where a node is. They are listed apart from those that change how it behaves.
-const IDENTITY: &str = "name listen peer_listen advertise door http allowed_hosts etcd members data_dir rack \
+const IDENTITY: &str = "name listen peer_listen advertise door http broker_http allowed_hosts etcd members data_dir rack \
                         etcd_binary recover copy credentials insecure";
 
 struct Key {
@@ -68,6 +68,7 @@ fn page() -> String {
         ("A broker", schema_for!(broker::Config), crate::broker::defaults()),
         ("A storage node", schema_for!(storage_node::Config), crate::storage::defaults()),
         ("A member of etcd (`meta`)", schema_for!(etcd_supervisor::Config), crate::meta::defaults()),
+        ("A gateway", schema_for!(gateway::Config), crate::gateway::defaults()),
     ];
     let mut page = INTRODUCTION.to_owned();
     for (role, schema, defaults) in roles {

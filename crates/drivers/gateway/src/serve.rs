@@ -1,0 +1,165 @@
+//! The gateway's main loop: it feeds the decisions with etcd's changes and the checks, and puts each new plan into force.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::sync::Arc;
+
+use control::gateway::{Gateway, Plan};
+use ledger::Incarnation;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, watch};
+use tokio::task::AbortHandle;
+use transport::Clock;
+use transport::browser::Hosts;
+
+use crate::checks::{Outcome, check_for_ever};
+use crate::kernel::Kernel;
+use crate::relay::Relays;
+use crate::status::{Figures, Overview};
+use crate::{Config, Error};
+
+/// When so many outcomes wait, the checks do.
+const OUTCOMES_MAX: usize = 1024;
+
+/// Runs a gateway until it is told to stop. What its kernel forwards goes on after that.
+pub fn run(config: Config) -> Result<(), Error> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::select! {
+            outcome = serve(&config) => outcome,
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+        }
+    });
+    // A name lookup may be stuck in the runtime's pool, and is not worth waiting for.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(config: &Config) -> Result<(), Error> {
+    let overview = Arc::new(Overview::default());
+    let hosts =
+        Hosts::new(config.allowed_hosts.iter().map(String::as_str).chain([config.advertise.as_str()]));
+    let router = transport::status::router(overview.clone());
+    tokio::spawn(transport::status::serve(bind("http", config.http)?, router, hosts));
+
+    let (plans, plan) = watch::channel(Plan::default());
+    let relays = Relays::start(plan)?;
+    let mut ports = BTreeSet::new();
+    for (key, address) in config.addresses()? {
+        let listener = bind(key, address)?;
+        // Only now, so that binding has failed if the port was taken. The calls that reset idle clients share the port.
+        socket2::SockRef::from(&listener).set_reuse_port(true)?;
+        tokio::spawn(relays.clone().serve(address.port(), tokio::net::TcpListener::from_std(listener)?));
+        ports.insert(address.port());
+    }
+    let mut kernel = open_kernel(config, ports).await?;
+
+    let client = config.etcd.connect(None).await?;
+    // The watch cannot wait, and this loop takes all that it has sent whenever it has followed a plan.
+    let (watched, mut changes) = mpsc::unbounded_channel();
+    client.watch(move |batch| drop(watched.send(batch)));
+    let (mut checks, mut outcomes) = Checks::new();
+    let (mut gateway, clock) = (Gateway::new(config.entrances(), config.lane_ports()?), Clock::start());
+    let mut figures = Figures { uses_kernel: kernel.is_some(), ..Figures::default() };
+    loop {
+        tokio::select! {
+            fatal = client.fatal() => return Err(fatal.into()),
+            Some(mut batch) = changes.recv() => {
+                batch.extend(std::iter::from_fn(|| changes.try_recv().ok()).flatten());
+                gateway.observe(&batch, clock.time());
+                checks.follow(&gateway, config.advertise.as_str());
+            }
+            Some(outcome) = outcomes.recv() => checks.take(outcome, &mut gateway),
+        }
+        while let Ok(outcome) = outcomes.try_recv() {
+            checks.take(outcome, &mut gateway);
+        }
+        if !figures.has_plan && !gateway.has_heard_enough() {
+            continue;
+        }
+        let plan = gateway.plan();
+        if !figures.has_plan || *plans.borrow() != plan {
+            log_losses(&plans.send_replace(plan.clone()), &plan);
+            if let Some(kernel) = &mut kernel {
+                figures.reset += kernel.follow(&plan, &checks.local).await.map_err(Error::Kernel)? as u64;
+            }
+        }
+        let (brokers, lanes_without_port) = (gateway.well_brokers(), gateway.lanes_without_port());
+        figures = Figures { has_plan: true, brokers, lanes_without_port, relayed: relays.count(), ..figures };
+        overview.show(figures);
+    }
+}
+
+fn bind(key: &'static str, address: SocketAddr) -> Result<TcpListener, Error> {
+    transport::bind(address).map_err(|error: io::Error| Error::Listen { key, address, error })
+}
+
+async fn open_kernel(config: &Config, ports: BTreeSet<u16>) -> Result<Option<Kernel>, Error> {
+    let opened = match config.kernel {
+        Some(false) => Err("`kernel` is false".into()),
+        wish => Kernel::open(config.listen, ports, wish.is_some()).await,
+    };
+    match opened {
+        Ok(kernel) => {
+            tracing::info!(name = config.name, listen = %config.listen, "the kernel forwards the gateway's ports");
+            Ok(Some(kernel))
+        }
+        Err(reason) if config.kernel == Some(true) => Err(Error::Kernel(reason)),
+        Err(reason) => {
+            tracing::warn!(name = config.name, reason, "the gateway relays by itself, which costs more CPU");
+            Kernel::withdraw(config.listen).await;
+            Ok(None)
+        }
+    }
+}
+
+fn log_losses(before: &Plan, now: &Plan) {
+    let lost = BTreeSet::from_iter(before.kept.difference(&now.kept).map(|(_, onward)| onward));
+    if !lost.is_empty() {
+        tracing::info!(?lost, "ending the connections to a broker that serves nothing now");
+    }
+}
+
+/// The tasks that check the brokers.
+struct Checks {
+    tasks: BTreeMap<Incarnation, AbortHandle>,
+    introduction: watch::Sender<String>,
+    outcomes: mpsc::Sender<Outcome>,
+    /// The addresses of brokers on the gateway's own machine.
+    local: BTreeSet<IpAddr>,
+}
+
+impl Checks {
+    fn new() -> (Self, mpsc::Receiver<Outcome>) {
+        let ((outcomes, receiver), (tasks, introduction, local)) =
+            (mpsc::channel(OUTCOMES_MAX), Default::default());
+        (Self { tasks, introduction, outcomes, local }, receiver)
+    }
+
+    /// Checks the present brokers and no others, and tells them the present ports.
+    fn follow(&mut self, gateway: &Gateway, host: &str) {
+        let text = transport::json::encode(&gateway.introduction(host));
+        if *self.introduction.borrow() != text {
+            self.introduction.send_replace(text);
+        }
+        let mut earlier = std::mem::take(&mut self.tasks);
+        for broker in gateway.brokers() {
+            let task = earlier.remove(&broker.incarnation).unwrap_or_else(|| {
+                let check =
+                    check_for_ever(broker.clone(), self.introduction.subscribe(), self.outcomes.clone());
+                tokio::spawn(check).abort_handle()
+            });
+            self.tasks.insert(broker.incarnation, task);
+        }
+        earlier.values().for_each(AbortHandle::abort);
+    }
+
+    fn take(&mut self, Outcome { broker, answer, is_local }: Outcome, gateway: &mut Gateway) {
+        self.local.extend(answer.filter(|_| is_local).map(|answer| answer.address));
+        gateway.on_check(broker, answer);
+    }
+}

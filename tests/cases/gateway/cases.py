@@ -1,0 +1,144 @@
+"""Cases about the gateway, as `cluster init --hosts` lays it out. The stock clients have default settings, and can call nothing else.
+
+A client that is left at a dead broker stalls for half a minute or more, which is all that these cases judge. Each also
+prints how long the stalls were.
+"""
+
+import json
+import os
+import signal
+import time
+
+import rivals
+from harness import CONTROL, by_name, http, require, wait_until
+from machines import BROKERS, CLIENT, GATEWAY, Site
+from trucks import Truck
+
+SECONDS = 300
+STALL_SECONDS_MAX = 20
+IDLE_SECONDS = 2
+RELAYING = "gateway:kernel=false"
+# A gateway that could not use the kernel would otherwise pass as a relay.
+FORWARDING = "gateway:kernel=true"
+
+
+def judge(site, groups, excused=0):
+    time.sleep(5)
+    is_served, figures = True, []
+    for group, clients in groups.items():
+        readings = [traffic.watch(STALL_SECONDS_MAX, least=0) for traffic in clients]
+        is_served &= all(seen.seconds - excused < STALL_SECONDS_MAX and not seen.failed for seen in readings)
+        stalls = (f"{it.client} {seen.seconds - excused:.1f} s" + f" and {seen.failed} failed sends" * bool(seen.failed) for it, seen in zip(clients, readings))
+        figures.append(f"{group} stalled for: {', '.join(stalls)}")
+    return is_served and not site.strays(), f"{'; '.join(figures)}; {site.strays()} packets went to other addresses"
+
+
+def stalls_under(folder, fault, setting=FORWARDING):
+    with Site(folder, setting) as site:
+        site.up()
+        site.confine_clients()
+        clients = site.clients()
+        for traffic in clients:
+            traffic.ask()
+        if not CONTROL:
+            fault(site)
+        return judge(site, {"clients": clients})
+
+
+def idle_stalls_under(site, fault):
+    """The publishers are paused until the fault, so the processes that only listen have nothing under way."""
+    publishers, listeners = site.clients(), site.clients(only_listen=True)
+    for traffic in publishers + listeners:
+        traffic.ask()
+    for traffic in publishers:
+        traffic.process.send_signal(signal.SIGSTOP)
+    time.sleep(IDLE_SECONDS)
+    if not CONTROL:
+        fault(site)
+    for traffic in publishers:
+        traffic.process.send_signal(signal.SIGCONT)
+    return judge(site, {"publishers": publishers, "idle consumers": listeners}, excused=IDLE_SECONDS)
+
+
+def lose_power(site):
+    site.lose_power("broker-0")
+
+
+def silent_broker(folder):
+    """A broker's machine loses power."""
+    return stalls_under(folder, lose_power)
+
+
+def idle_consumers(folder, setting=FORWARDING):
+    with Site(folder, setting) as site:
+        site.up()
+        site.confine_clients()
+        return idle_stalls_under(site, lose_power)
+
+
+def idle_consumers_of_a_relay(folder):
+    return idle_consumers(folder, RELAYING)
+
+
+def frozen_broker(folder):
+    """A broker is paused, so its kernel still accepts connections."""
+    return stalls_under(folder, lambda site: site.running["broker-0"].send_signal(signal.SIGSTOP))
+
+
+def restarted_broker(folder):
+    """A broker that stops tells its clients where their topics have gone. They must not call there directly."""
+    return stalls_under(folder, lambda site: site.running["broker-0"].terminate())
+
+
+def without_etcd(folder):
+    """No broker is ready then, and all serve their topics."""
+    return stalls_under(folder, lambda site: os.killpg(site.running["meta-0"].pid, signal.SIGSTOP))
+
+
+def restarted_gateway(folder):
+    """The new process knows nothing of the connections but what its kernel says, and must still end them."""
+
+    def restart_and_lose_power(site):
+        site.kill("gateway")
+        site.up("gateway")
+        lose_power(site)
+
+    with Site(folder, FORWARDING) as site:
+        site.up()
+        site.confine_clients()
+        return idle_stalls_under(site, restart_and_lose_power)
+
+
+def devices_and_http(folder):
+    """Idle devices leave a silent broker, and HTTP's lookups name the gateway. The gateway chooses the kernel by itself."""
+    with Site(folder, is_secured=False, **{"mqtt-port": 1883}) as site:
+        site.up()
+        require(site.metric("gateway_kernel", "gateway") == 1, "the gateway does not use the kernel")
+        require(wait_until(lambda: site.metric("gateway_brokers", "gateway") == len(BROKERS), 60), "the gateway lacks a broker")
+        trucks = [Truck(f"truck-{number}", host=GATEWAY, keep_alive=600) for number in range(2 * len(BROKERS))]
+        web = f"http://{GATEWAY}:{site.nodes['gateway-0']['ports'][-2]}"
+        began = time.monotonic()
+        lose_power(site)
+        returned = wait_until(lambda: sum(not truck.connacks.empty() for truck in trucks) >= 2, STALL_SECONDS_MAX, 0.02)
+        seconds = time.monotonic() - began
+        answers = [http(f"{web}/lookup/v2/topic/persistent/public/default/scans-{number}", timeout=30) for number in range(12)]
+        hosts = {json.loads(text)["brokerUrl"].rpartition(":")[0] if status == 200 else text for status, text in answers}
+        moved = sum(not truck.ends.empty() for truck in trucks)
+        figure = f"{moved} of {len(trucks)} devices were cut off, and were back after {seconds:.1f} s; lookups named {sorted(hosts)}"
+        return returned and moved == 2 and hosts == {f"pulsar://{GATEWAY}"}, figure
+
+
+def behind_a_firewall(folder):
+    """A firewall drops forwarded packets, as Docker's does. The gateway must not hand its clients to the kernel then."""
+    with Site(folder, is_secured=False) as site:
+        site.machines[GATEWAY].shell("nft -f -", "table inet other {\n chain through {\n type filter hook forward priority 0; policy drop\n }\n }\n")
+        site.up()
+        site.confine_clients()
+        site.machines[CLIENT].shell(f"timeout 60 {os.environ['LEDGERLINE']} produce --url {site.url} scans hello")
+        return site.metric("gateway_kernel", "gateway") == 0, "a message has passed through the gateway's relay"
+
+
+CASES = by_name(
+    silent_broker, idle_consumers, idle_consumers_of_a_relay, frozen_broker, restarted_broker, without_etcd, restarted_gateway,
+    devices_and_http, behind_a_firewall,
+) | rivals.CASES
