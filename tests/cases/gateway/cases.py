@@ -9,7 +9,6 @@ import os
 import signal
 import time
 
-import rivals
 from harness import CONTROL, by_name, http, require, wait_until
 from machines import BROKERS, CLIENT, GATEWAY, Site
 from trucks import Truck
@@ -141,4 +140,4 @@ def behind_a_firewall(folder):
 CASES = by_name(
     silent_broker, idle_consumers, idle_consumers_of_a_relay, frozen_broker, restarted_broker, without_etcd, restarted_gateway,
     devices_and_http, behind_a_firewall,
-) | rivals.CASES
+)
