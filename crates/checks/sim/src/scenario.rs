@@ -27,6 +27,8 @@ pub const NAMESPACE: &str = "public/default";
 const PACED_SHARE: f64 = 0.3;
 /// The share in which shards roll often, and merge their generations all the time.
 const MERGING_SHARE: f64 = 0.2;
+/// The share in which every entry gets an index, as in a cluster that serves Kafka's clients.
+const INDEXED_SHARE: f64 = 0.3;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -124,6 +126,7 @@ impl Scenario {
             scenario.tuning.log.roll_bytes = dice.scale(200..=2_000);
             scenario.tuning.topics.retention_interval_millis = dice.scale(50..=500);
         }
+        scenario.tuning.topics.indexes_new_topics = dice.chance(INDEXED_SHARE);
         scenario
     }
 

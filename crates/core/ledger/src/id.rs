@@ -146,6 +146,12 @@ impl GenerationId {
         Self(self.after_loss().0 + Self::SKIPPED / 4)
     }
 
+    /// A number of 1,024 at most, which every accepted loss and every restore raises, and each by another amount.
+    pub fn leaps(self) -> u64 {
+        let skipped = self.0.checked_sub(Self::new(Self::SKIPS.start, 0).0);
+        skipped.map_or(0, |skipped| skipped / (Self::SKIPPED / 4) + 1)
+    }
+
     /// Whether message IDs have room for [another skip](Self::after_loss).
     pub fn may_skip(self) -> bool {
         self.after_loss().skips() < Self::SKIPS.end - Self::SKIPS_RESERVED

@@ -1,6 +1,6 @@
 //! What a producer publishes and a consumer receives. The bytes and the checksum travel unchanged
 //! from one to the other, so the consumer's check covers every hop and disk between them. Only a [mark](Body::marked)
-//! is ever added, or [another uuid](Body::with_uuid), or [a token moved](Body::with_token_moved).
+//! is ever added, or [an index](Body::with_index), or [another uuid](Body::with_uuid), or [a token moved](Body::with_token_moved).
 
 use bytes::Bytes;
 

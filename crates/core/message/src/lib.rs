@@ -11,6 +11,7 @@ mod compression;
 mod content;
 mod device;
 pub mod fields;
+mod index;
 mod key_hash;
 mod metadata;
 mod source;

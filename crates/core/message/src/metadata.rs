@@ -38,6 +38,8 @@ pub(crate) const SOURCE_SLOT: u64 = 2044;
 pub(crate) const DEVICE_STAMP: u64 = 2040;
 /// Nor this one, which only messages that were posted over HTTP have.
 pub(crate) const NONCE: u64 = 2039;
+/// Nor this one, which only the entries of a topic that counts its messages have.
+pub(crate) const INDEX: u64 = 2038;
 
 /// In the header of each message inside a batch.
 pub(crate) const BATCHED_PROPERTIES: u64 = 1;
@@ -96,6 +98,8 @@ pub struct Metadata<'a> {
     pub source_slot: Option<u16>,
     /// Whether it has a [stamp](crate::DeviceStamp).
     pub has_device_stamp: bool,
+    /// The bytes of its [index](Self::index), once the broker has added that.
+    pub index_bytes: Option<&'a [u8; 8]>,
 }
 
 /// One piece of a message that was too large to send whole.
@@ -143,6 +147,11 @@ impl<'a> Metadata<'a> {
                 (TRANSACTION, Value::Bytes(id)) => metadata.transaction = id.try_into().ok(),
                 (SOURCE_SLOT, Value::Number(slot)) => metadata.source_slot = Some(slot as u16),
                 (DEVICE_STAMP, _) => metadata.has_device_stamp = true,
+                // One of another form is no index, and must be removed all the same.
+                (INDEX, Value::Bytes(index)) => {
+                    metadata.index_bytes = index.try_into().ok().or(Some(&[0; 8]))
+                }
+                (INDEX, _) => metadata.index_bytes = Some(&[0; 8]),
                 (ORDERING_KEY, Value::Bytes(key)) => metadata.ordering_key = Some(key),
                 (DELIVER_AT, Value::Number(time)) => metadata.deliver_at = Some(time as i64),
                 (COMPRESSION, Value::Number(kind)) => metadata.compression = kind as u32,
@@ -164,6 +173,16 @@ impl<'a> Metadata<'a> {
     /// How many messages the entry holds, and so how many permits it costs. See [`Self::check_claims`].
     pub fn message_count(&self) -> u32 {
         self.batch_size.unwrap_or(1)
+    }
+
+    /// The index of its first message, if [it says one](crate::Body::with_index).
+    pub fn index(&self) -> Option<u64> {
+        self.index_bytes.copied().map(u64::from_le_bytes)
+    }
+
+    /// How many indices the entry takes. A chunked message has its index at its last chunk.
+    pub fn indices(&self) -> u32 {
+        if self.chunk.is_some_and(|chunk| !chunk.is_last()) { 0 } else { self.message_count() }
     }
 
     /// The key by which a Key_Shared subscription routes the entry.

@@ -7,6 +7,7 @@ fn every_field_of_the_metadata_survives() {
     let metadata = Metadata {
         source_slot: None,
         has_device_stamp: false,
+        index_bytes: None,
         producer_name: "p",
         sequence_id: u64::MAX,
         highest_sequence_id: 2,

@@ -32,6 +32,18 @@ pub enum Bug {
     /// A new owner passes over the record of a topic's termination.
     #[strum(props(caught_by = "a_record_that_would_not_be_loaded_is_caught_as_its_snapshot_is_made"))]
     LoadForgetsTermination,
+    /// A takeover takes an entry's index for a part of what its producer sent.
+    #[strum(props(caught_by = "a_resend_is_stored_once_after_a_takeover_although_its_entry_has_an_index"))]
+    FingerprintCoversIndex,
+    /// A takeover does not count the messages beyond the checkpoint.
+    #[strum(props(caught_by = "indices_go_on_through_a_takeover"))]
+    ReplayForgetsIndex,
+    /// Indices go on from the last that has survived an accepted loss.
+    #[strum(props(caught_by = "no_index_is_used_again_after_an_accepted_loss"))]
+    IndexSurvivesLoss,
+    /// A deposed owner says at which index its topic ends.
+    #[strum(props(caught_by = "an_owner_that_can_confirm_nothing_locates_nothing"))]
+    LocateWithoutBarrier,
     /// A source's checkpoint passes entries whose pointers are not confirmed, and nothing says so.
     #[strum(props(caught_by = "a_checkpoint_that_is_ahead_of_its_pointers_says_so"))]
     CheckpointAheadOfPointers,

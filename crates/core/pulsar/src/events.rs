@@ -134,6 +134,8 @@ impl<C: Clients> Events for Wire<'_, C> {
                 )
             }
             Event::Refused(request_id, refusal) => self.refuse(to, request_id, refusal),
+            // No command of Pulsar's goes by indices.
+            Event::Located(..) => return,
             Event::LastId(request_id, last) => {
                 if let Some(quirks) = self.quirks(to.client) {
                     quirks.on_answer(to.attachment, request_id);

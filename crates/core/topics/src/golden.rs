@@ -28,6 +28,11 @@ fn state_ledger() {
         |pointer: &crate::stored::Pointer| pointer.wrap_in(&mut Default::default()).bytes.to_vec(),
         |bytes| crate::stored::Pointer::of(&ledger::Payload::new(bytes.to_vec())).unwrap(),
     );
+    golden.heading("The same, if the feed counts its messages");
+    golden.binary(
+        |pointer: &crate::stored::IndexedPointer| pointer.wrap_in(&mut Default::default()).bytes.to_vec(),
+        |bytes| crate::stored::IndexedPointer::of(&ledger::Payload::new(bytes.to_vec())).unwrap(),
+    );
     golden.heading("The head of a row in a table's block");
     golden.binary(
         |head: &crate::stored::RowHead| postcard::to_stdvec(head).unwrap(),

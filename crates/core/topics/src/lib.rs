@@ -68,9 +68,9 @@ mod withheld;
 pub use self::api::{
     Access, Ack, Address, Attach, Attachment, BatchIndex, ClientId, ConsumerOptions, ConsumerStats, Counting,
     Delivery, DropReason, Drops, EntryPart, Event, Events, Habits, Handle, InTransaction, Labels, LastId,
-    Mark, MessageId, NAME_BYTES_MAX, ProducerAttached, ProducerOptions, Rate, Redeliver, Refusal,
-    RefusalKind, Request, Role, SeekTarget, SendId, StartAt, SubscriptionKind, Weight, admin, census,
-    devices, transactions,
+    Located, Mark, MessageId, NAME_BYTES_MAX, ProducerAttached, ProducerOptions, Progress, Rate, Redeliver,
+    Refusal, RefusalKind, Request, Role, Scale, SeekTarget, SendId, StartAt, SubscriptionKind, Target,
+    Weight, admin, census, devices, transactions,
 };
 pub use self::connections::Connections;
 pub use self::entries::{has_tag, is_stand_in, position_of};

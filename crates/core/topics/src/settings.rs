@@ -83,6 +83,8 @@ pub struct TopicTuning {
     pub transaction_memory_seconds: u64,
     /// How many keys one pass of compaction takes in, at about 36 bytes each. More take several passes.
     pub compaction_keys_max: usize,
+    /// Whether a topic counts its messages from its creation, and not only from its first client that goes by indices.
+    pub indexes_new_topics: bool,
     /// The limits on what clients can make the lane keep.
     pub budgets: BudgetTuning,
 }
@@ -113,6 +115,7 @@ impl Default for TopicTuning {
             assured_memory_seconds: 6 * 3600,
             retention_interval_millis: 5_000,
             small_roll_seconds: 1800,
+            indexes_new_topics: false,
             budgets: BudgetTuning::default(),
         }
     }

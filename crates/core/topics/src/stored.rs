@@ -32,7 +32,7 @@ pub use self::devices::{
     DeviceRecord, DueWill, GuestRecord, Handing, Presence, RecoveredEntry, SavedFilters, SavedSession,
 };
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
-pub use self::feed::{FeedRecord, Pointer};
+pub use self::feed::{FeedRecord, IndexedPointer, Pointer};
 pub use self::quirks::{FormerUse, PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 pub use self::transactions::{CoordinatorRecord, SavedHold, SavedSet, Sighting, TransactionRecord};

@@ -409,6 +409,11 @@ impl Topics {
         (1..=self.shard.table.len()).contains(&(ledger.0 as usize)).then(|| &self.shard.table[ledger].name)
     }
 
+    /// How far a reader that goes by indices is.
+    pub fn progress(&self, handle: Handle, shared: &Shared) -> Option<crate::Progress> {
+        crate::operations::indices::progress(&self.shard, handle, shared)
+    }
+
     /// No coordinator of this shard has given a transaction this number, or a higher one.
     pub fn transactions_below(&self) -> u64 {
         let known = self.shard.participant.iter().flat_map(|participant| &participant.coordinators);

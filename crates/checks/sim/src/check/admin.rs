@@ -208,8 +208,13 @@ impl Checker {
         let (topic, id) = (&self.topics[attachment.topic], message.message_id);
         let copies =
             position_of(id.ledger, id.entry).into_iter().flat_map(|at| self.ledgers.all_at(topic.shard, at));
-        let Some(written_at) =
-            copies.filter(|written| written.payload.bytes == body.bytes).map(|written| written.at).max()
+        let Some(written_at) = copies
+            .filter(|written| {
+                super::indices::bytes_as_sent(&written.payload.bytes)
+                    == super::indices::bytes_as_sent(&body.bytes)
+            })
+            .map(|written| written.at)
+            .max()
         else {
             violated!(Order, "{}: {id:?} is delivered with bytes that were not written there", topic.name)
         };

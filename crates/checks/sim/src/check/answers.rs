@@ -211,7 +211,9 @@ impl Checker {
         let is_resend = |sent_at| ordinal.is_none_or(|ordinal| topic.log[ordinal].written_at < sent_at);
         let is_there = |body, sent_at| {
             let stored = ordinal.map(|ordinal| &topic.log[ordinal].payload.bytes);
-            stored.is_none_or(|stored| stored == body || (is_resend(sent_at) && is_same(stored, body)))
+            stored.is_none_or(|stored| {
+                super::indices::bytes_as_sent(stored) == body || (is_resend(sent_at) && is_same(stored, body))
+            })
         };
         let mut unanswered = publisher.unanswered.iter();
         let Some(place) = unanswered.position(|(sent, body, at)| *sent == sequence_id && is_there(body, *at))

@@ -131,7 +131,7 @@ impl Checker {
 /// Whether two bodies have the very same bytes. Under a name that was generated for pulsar-rs, and there alone,
 /// their publish times may differ.
 pub fn is_same(one: &Bytes, other: &Bytes) -> bool {
-    let [one, other] = [one, other].map(|bytes| Body { crc: 0, bytes: bytes.clone() });
+    let [one, other] = [one, other].map(|bytes| Body { crc: 0, bytes: super::indices::bytes_as_sent(bytes) });
     let is_restamped = || {
         let (Ok(first), Ok(second)) = (one.metadata(), other.metadata()) else { return false };
         first.producer_name.starts_with("ll-rs:")

@@ -16,6 +16,7 @@ mod duplicates;
 mod feed;
 mod histories;
 mod ids;
+mod indices;
 mod label;
 mod ledgers;
 mod merges;

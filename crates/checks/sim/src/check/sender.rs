@@ -61,12 +61,8 @@ impl Sender {
         entry: impl Fn() -> String,
     ) {
         let next = self.stored.last_key_value().map_or(0, |(serial, _)| serial + 1);
-        ensure!(
-            self.sent.contains(&(payload.crc, payload.bytes.clone())),
-            RightAnswer,
-            "{} was never sent",
-            entry()
-        );
+        let sent = super::indices::as_sent(message::Body { crc: payload.crc, bytes: payload.bytes.clone() });
+        ensure!(self.sent.contains(&(sent.crc, sent.bytes)), RightAnswer, "{} was never sent", entry());
         let (times, _) = self.stored.entry(serial).or_insert((0, millis));
         let is_new = serial + 1 >= next && *times <= self.repeats.get(&serial).copied().unwrap_or(0);
         self.is_resending_late &= *times > 0;

@@ -241,6 +241,13 @@ impl Topic {
                 self.name
             );
             let metadata = Metadata::of_body(&written.payload.bytes).expect("the tap has read it before");
+            let earlier = self.log.last().and_then(|last| Metadata::of_body(&last.payload.bytes).ok());
+            ensure!(
+                earlier.is_none_or(|earlier| super::indices::follows(&earlier, &metadata)),
+                Order,
+                "{position:?} of {} has an index that is used already",
+                self.name
+            );
             self.check_sender(&metadata, &written.payload, position, written.millis);
             ensure!(
                 !(metadata.is_replicated && metadata.chunk.is_some()),

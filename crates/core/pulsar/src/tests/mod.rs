@@ -31,6 +31,7 @@ mod hidden_sends;
 mod holds;
 mod hostile;
 mod ids;
+mod indices;
 mod large_state;
 mod log;
 mod loss;

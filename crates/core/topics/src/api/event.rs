@@ -5,6 +5,7 @@ use records::SchemaVersion;
 use serde::{Deserialize, Serialize};
 
 use super::address::{Address, ClientId};
+use super::indices::Located;
 use super::message_id::MessageId;
 use super::options::{Mark, SubscriptionKind};
 use super::refusal::Refusal;
@@ -65,6 +66,8 @@ pub enum Event<'a> {
     Refused(u64, Refusal),
     /// Where the consumer's topic ends.
     LastId(u64, LastId),
+    /// Where a reader that goes by indices now is.
+    Located(u64, Located),
     /// The broker's view of the consumer.
     Stats(u64, Result<ConsumerStats<'a>, Refusal>),
     /// Whether this is now the consumer that its Failover subscription serves.
@@ -89,6 +92,8 @@ pub struct SendId {
 pub struct Delivery<'a> {
     /// The entry's id.
     pub id: MessageId,
+    /// Its place along all of its topic's ledgers. For a chunk, that of its message's last.
+    pub offset: u64,
     /// The topic's index, if it is a partition.
     pub partition: Option<u32>,
     /// How often a consumer has asked for it again.

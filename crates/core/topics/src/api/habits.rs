@@ -102,6 +102,8 @@ pub struct Habits {
     pub asks_again_for_a_list: bool,
     /// It does the same if a schema is refused for now.
     pub asks_again_for_a_schema: bool,
+    /// A reader says by itself at which index it goes on, so no place is kept for it.
+    pub goes_by_index: bool,
     /// It has one producer at a time, each for another caller.
     pub serves_callers_in_turn: bool,
 }

@@ -9,6 +9,7 @@ mod event;
 mod flow;
 mod former_names;
 mod habits;
+mod indices;
 mod labels;
 mod lane_id;
 mod message_id;
@@ -24,6 +25,8 @@ pub use self::event::{ConsumerStats, Delivery, Event, Events, LastId, ProducerAt
 pub use self::flow::{Flow, Rate, per_second};
 pub use self::former_names::FormerNames;
 pub use self::habits::{Counting, Habits, Host};
+pub(crate) use self::indices::BATCH_BITS;
+pub use self::indices::{Located, Progress, Scale, Target};
 pub use self::labels::Labels;
 pub use self::message_id::MessageId;
 pub use self::options::{

@@ -7,6 +7,7 @@ use message::Body;
 use smallvec::SmallVec;
 
 use super::event::{Event, SendId};
+use super::indices::Target;
 use super::message_id::MessageId;
 use super::refusal::Refusal;
 
@@ -27,6 +28,8 @@ pub enum Request {
     Seek(u64, SeekTarget),
     /// Asks where the topic ends.
     LastId(u64),
+    /// Has the topic count its messages, and moves a reader that has granted no permits yet. A producer learns the end.
+    Locate(u64, Target),
     /// Asks for the broker's view of the consumer.
     Stats(u64),
     /// Deletes the consumer's subscription.
@@ -125,9 +128,10 @@ impl Request {
         let refusal = Refusal::not_attached();
         match *self {
             Self::Close(request_id) => Some(Event::Closed(request_id)),
-            Self::Seek(request_id, _) | Self::LastId(request_id) | Self::Unsubscribe { request_id, .. } => {
-                Some(Event::Refused(request_id, refusal))
-            }
+            Self::Seek(request_id, _)
+            | Self::Locate(request_id, _)
+            | Self::LastId(request_id)
+            | Self::Unsubscribe { request_id, .. } => Some(Event::Refused(request_id, refusal)),
             Self::Stats(request_id) => Some(Event::Stats(request_id, Err(refusal))),
             Self::Ack(Ack { request_id, .. }) => Some(Event::Acked(request_id?, Err(refusal))),
             Self::Send(..) | Self::Resume | Self::Flow(_) | Self::Redeliver(_) => None,

@@ -23,6 +23,9 @@ impl Names {
     /// Remembers an entry that a takeover has found beyond the checkpoint. Only its metadata says who sent it.
     pub fn replay(&mut self, offset: Offset, metadata: &Metadata, body: &Body) {
         let Some(key) = self.key else { return };
+        let has_index = metadata.index_bytes.is_some() && !probe::planted(probe::Bug::FingerprintCoversIndex);
+        let unindexed = has_index.then(|| body.without_index());
+        let body = unindexed.as_ref().unwrap_or(body);
         let text = metadata.producer_name;
         let mut senders: smallvec::SmallVec<[NameId; 2]> = self.spelled(text).collect();
         let unmarked = body.unmarked().and_then(|(mark, sent)| {

@@ -5,6 +5,7 @@ mod chain;
 mod fetched;
 mod growth;
 mod ids;
+mod indices;
 mod late;
 mod numbering;
 mod offset;
@@ -22,6 +23,7 @@ pub use self::bygone::Bygone;
 pub use self::chain::{Chain, LedgerStart, Link, Offset};
 pub use self::fetched::{Fetched, time_in_feed};
 pub use self::growth::reserve_sparingly;
+pub use self::indices::Indices;
 pub use self::late::Late;
 pub use self::numbering::{Numbering, has_tag, is_stand_in, packed, position_of};
 pub use self::page::Spot;
@@ -43,6 +45,8 @@ pub struct Entries {
     pub checkpoint: Offset,
     /// Where the state ledger has the newest ledger begin. It shows whether a chain that is loaded has shifted.
     pub anchor: Option<LedgerStart>,
+    /// Set once the topic counts its messages one by one.
+    pub indices: Option<Box<Indices>>,
 }
 
 fn is_early_chunk(metadata: &Metadata) -> bool {
@@ -64,8 +68,12 @@ impl Entries {
         let published = entry.summary.published;
         let stored_at = if probe::planted(probe::Bug::TrustProducersClock) { published } else { now };
         self.timeline.record(offset + 1, stored_at, published);
-        if !(entry.summary.is_chunk && is_early_chunk(&metadata_of(&entry.body))) {
+        let is_whole = !entry.is_early_chunk();
+        if is_whole {
             self.last_batch_size = entry.summary.batch_size;
+        }
+        if let Some(indices) = &mut self.indices {
+            indices.confirm(offset, if is_whole { entry.summary.messages() } else { 0 });
         }
         self.tail.push(offset, entry, cached);
         offset
@@ -85,6 +93,15 @@ impl Entries {
         if !is_early_chunk(metadata) {
             self.last_batch_size = metadata.batch_size;
         }
+        if let Some(indices) = &mut self.indices {
+            indices.replay(metadata);
+        }
+    }
+
+    /// The index of the entry that is about to be appended, if the topic counts its messages.
+    #[inline]
+    pub fn assign_index(&mut self, metadata: &Metadata) -> Option<u64> {
+        self.indices.as_mut().map(|indices| indices.assign(metadata))
     }
 
     /// Keeps the entries from `wanted` on, as far as the lane's cache has room. This comes after a round of dispatch,

@@ -3,12 +3,15 @@
 use ledger::protocol::{EntryKey, ReadId};
 use ledger::{AppendTime, Payload};
 
+use crate::entries::body_of;
 use crate::stored::Pointer;
 
 #[derive(Debug)]
 pub struct Resolution {
     /// One for each pointer, with that pointer's time.
     pub slots: Vec<(AppendTime, Slot)>,
+    /// The index of each slot that has one, with its place. None has, unless the feed counts its messages.
+    pub indices: Vec<(usize, u64)>,
     /// The gather that is in flight.
     pub gather: Option<ReadId>,
     /// What that asks for, in order, each with the place of its slot.
@@ -36,6 +39,14 @@ impl Resolution {
             Slot::Filled(payload) => Payload { time, ..payload },
             Slot::Open(pointer) => unreachable!("{pointer:?} has not been followed"),
         };
-        self.slots.into_iter().map(payload).collect()
+        let mut payloads: Vec<_> = self.slots.into_iter().map(payload).collect();
+        for (place, index) in self.indices {
+            let payload = &mut payloads[place];
+            if !payload.bytes.is_empty() {
+                let body = body_of(payload.clone()).with_index(index);
+                *payload = Payload { time: payload.time, ..Payload::with_crc(body.crc, body.bytes) };
+            }
+        }
+        payloads
     }
 }

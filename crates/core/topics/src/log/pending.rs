@@ -14,7 +14,7 @@ use records::SchemaVersion;
 
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::transactions::Letter;
-use crate::api::{Address, ClientId, Event, Handle, Redeliver, Refusal, SeekTarget, SendId};
+use crate::api::{Address, ClientId, Event, Handle, Redeliver, Refusal, SeekTarget, SendId, Target};
 use crate::deduplication::{NameId, Stamp};
 use crate::entries::{CachedEntry, LedgerStart, Offset, Summary};
 use crate::prefetch::{prefetch, prefetch_back, rewind_if_empty};
@@ -81,6 +81,13 @@ pub enum Action {
         address: Address,
         request_id: u64,
     },
+    /// Goes on with a request to go by indices, which has this target. The flag says whether its topic's scale was saved.
+    Locate {
+        address: Address,
+        handle: Handle,
+        request_id: u64,
+        asked: Box<(Target, bool)>,
+    },
     Redeliver(Handle, Redeliver),
     /// Begins the seek with this request id, which came at this time. Until then nobody has been evicted, so the next
     /// owner can be asked instead.
@@ -112,6 +119,15 @@ impl Action {
             Self::Receipt(publish, offset, _) if publish.ledger == ledger => Some(*offset),
             Self::Resent(resend) if resend.ledger == ledger => Some(resend.offset),
             _ => None,
+        }
+    }
+
+    /// Whether it waits for an entry of this topic.
+    pub fn appends_to(&self, ledger: LedgerId) -> bool {
+        match self {
+            Self::Publish(publish) => publish.ledger == ledger,
+            Self::Index(indexing) => indexing.feed == ledger,
+            _ => false,
         }
     }
 
@@ -156,6 +172,7 @@ impl Action {
             | Self::ProducerAttached { .. }
             | Self::ConsumerAttached { .. }
             | Self::LastMessageId { .. }
+            | Self::Locate { .. }
             | Self::Redeliver(..)
             | Self::Seek(..)
             | Self::Trim { .. }

@@ -4,7 +4,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use records::TopicName;
 
-use super::{bookmarks, earlier_tables, feed_life, former_uses, heirs};
+use super::{bookmarks, earlier_tables, feed_life, former_uses, heirs, indices};
 use crate::api::admin::Outcome;
 use crate::api::{Event, Events, Refusal, RefusalKind};
 use crate::entries::Offset;
@@ -46,6 +46,10 @@ pub fn topic_for(
     }
     if shard.table.len() == 1 {
         earlier_tables::judge_starts(shard, cx);
+    }
+    if cx.shared.tuning.indexes_new_topics && name.is_persistent() {
+        // Until the upgrade is finalized no client can go by indices, and the first that does will begin the count.
+        _ = indices::begin(shard, ledger, shard.table[ledger].entries.chain.stored_end(), cx);
     }
     feed_life::on_created(shard, ledger, is_feeds, cx.now);
     heirs::on_created(shard, ledger, cx);

@@ -118,6 +118,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         }
         Action::Emit(address, Event::Refused(request_id, _))
         | Action::ProducerAttached { address, request_id, .. }
+        | Action::Locate { address, request_id, .. }
         | Action::ConsumerAttached { address, request_id, .. } => {
             events.emit(address, Event::Refused(request_id, moved()))
         }
@@ -155,7 +156,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         // These events are emitted at once, and never wait for the log.
         Action::Emit(_, Event::Delivery(_) | Event::Active(_) | Event::EndOfTopic | Event::Evicted(_))
         | Action::Emit(_, Event::ProducerAttached(..) | Event::ProducerQueued(_))
-        | Action::Emit(_, Event::LastId(..) | Event::Stats(..) | Event::Marked(..))
+        | Action::Emit(_, Event::LastId(..) | Event::Located(..) | Event::Stats(..) | Event::Marked(..))
         | Action::Emit(_, Event::Padding(_) | Event::LatePadding(_) | Event::Withheld(..)) => {}
         Action::State
         | Action::AwaitCommit(_)

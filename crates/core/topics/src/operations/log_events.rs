@@ -6,8 +6,8 @@ use ledger::{Entry, Payload, Position};
 
 use super::takeover::Phase;
 use super::{
-    acknowledge, attach_consumer, attach_producer, compaction, feed, feed_life, operator, pages, publish,
-    questions, read_entries, seek,
+    acknowledge, attach_consumer, attach_producer, compaction, feed, feed_life, indices, operator, pages,
+    publish, questions, read_entries, seek,
 };
 use crate::api::{Event, Events};
 use crate::entries::Fetched;
@@ -76,6 +76,9 @@ pub fn on_confirmed(
             }
             Action::Seek(address, handle, request_id, asked) => {
                 seek::seek(shard, address, handle, request_id, asked.0, cx)
+            }
+            Action::Locate { address, handle, request_id, asked } => {
+                indices::locate(shard, (address, handle), request_id, *asked, cx)
             }
             Action::Redeliver(handle, request) => acknowledge::redeliver(shard, handle, &request, cx),
             Action::Trim { ledger, keep_from } => keep_from.delete_before(ledger, cx.log),

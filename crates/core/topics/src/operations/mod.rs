@@ -21,6 +21,7 @@ mod former_uses;
 pub mod handover;
 pub mod heirs;
 pub mod housekeeping;
+pub mod indices;
 pub mod invariants;
 pub mod kept_start;
 mod latest;

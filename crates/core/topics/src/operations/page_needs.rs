@@ -31,6 +31,7 @@ pub fn of_request(topic: &Topic, request: &Request, log: &impl Log) -> Spots {
         Request::Seek(_, SeekTarget::Entry(part, _)) => of_ids(chain, [part.id]),
         Request::LastId(_) => starts(topic).into_iter().chain(ends(topic, log)).collect(),
         Request::Seek(_, SeekTarget::Time(_) | SeekTarget::Missing)
+        | Request::Locate(..)
         | Request::Send(..)
         | Request::Resume
         | Request::Flow(_)

@@ -146,6 +146,9 @@ pub fn finish_search(
     if let Some((rows, asker)) = search.as_ref().and_then(|search| search.rows.zip(search.asker)) {
         return super::skip::on_counted(shard, key, rows, asker, cx);
     }
+    if let Some((address, located)) = search.as_ref().and_then(|search| search.located()) {
+        cx.events.emit(address, located);
+    }
     let step = search.as_ref().map_or(ResetStep::Both, |search| search.step);
     match search.and_then(|search| search.into_request()) {
         Some((asker, SeekTarget::Entry(part, index))) => seek_entry(shard, key, &part, index, asker, cx),

@@ -198,6 +198,9 @@ impl Phase {
                 continue;
             }
             topic.sizes.fit_to(&topic.entries.chain, topic.entries.checkpoint);
+            if let Some(indices) = &mut topic.entries.indices {
+                indices.take_over(cx.log.open_generation());
+            }
             for subscription in topic.subscriptions.iter_mut() {
                 subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
             }

@@ -2,7 +2,7 @@
 
 use super::saved::{Records, Saved};
 use crate::backlog::Sizes;
-use crate::entries::{Chain, Entries, LedgerStart, Timeline};
+use crate::entries::{Chain, Entries, Indices, LedgerStart, Offset, Timeline};
 use crate::expected_clients::ExpectedClients;
 use crate::places::Places;
 use crate::stored::{Record, SavedStart, SavedStretch, SubscriptionId};
@@ -78,6 +78,19 @@ impl Saved for Anchor<'_> {
 
     fn snapshot(self, out: &mut Records) {
         out.extend(self.0.chain.anchor().map(Self::record));
+    }
+}
+
+/// How many messages a topic has counted, up to its checkpoint.
+pub struct Count<'a>(pub &'a mut Indices, pub Offset);
+
+impl Saved for Count<'_> {
+    fn changes(self, out: &mut Records) {
+        out.extend(self.0.take_changes(self.1));
+    }
+
+    fn snapshot(self, out: &mut Records) {
+        out.extend(self.0.save());
     }
 }
 

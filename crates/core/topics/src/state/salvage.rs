@@ -329,6 +329,8 @@ fn rewind(topic: &mut Topic, start: Offset) {
     topic.entries.chain.start_at(start);
     topic.entries.checkpoint = topic.entries.chain.stored_end();
     topic.entries.anchor = None;
+    // The count begins again, in the era that the loss has opened.
+    topic.entries.indices = None;
     topic.forget_withheld();
     topic.forget_tables();
     topic.sizes = Default::default();

@@ -4,7 +4,7 @@
 
 use records::intents::IntentId;
 
-use super::parts::{Acks, Anchor, Checkpoint, Delays, Drops, Founding, InUse, Labels, Learnt, Quirks};
+use super::parts::{Acks, Anchor, Checkpoint, Count, Delays, Drops, Founding, InUse, Labels, Learnt, Quirks};
 use super::saved::{Records, Saved};
 use crate::stored::{EntriesRecord, FeedRecord, Record};
 use crate::topic::{Intake, Life, Topic};
@@ -20,6 +20,9 @@ pub(super) trait Visit {
 pub(super) fn each_part(topic: &mut Topic, name_bytes: usize, visitor: &mut impl Visit) {
     visitor.visit(Checkpoint { topic, name_bytes });
     visitor.visit(Anchor(&mut topic.entries));
+    if let Some(indices) = topic.entries.indices.as_deref_mut() {
+        visitor.visit(Count(indices, topic.entries.chain.stored_end()));
+    }
     if let Some(uploads) = topic.producers.uploads.as_deref_mut() {
         visitor.visit(uploads);
     }

@@ -5,6 +5,8 @@ use std::ops::Range;
 use ledger::{GenerationId, WallTime};
 use serde::{Deserialize, Serialize};
 
+use crate::api::Scale;
+
 /// A record's place in this list is its number.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum EntriesRecord {
@@ -38,6 +40,10 @@ pub enum EntriesRecord {
     UploadedBytes(Vec<u32>),
     /// The entries before this offset may follow sends that Pulsar's deduplication has dropped.
     DropsUntil(u64),
+    /// The topic counts its messages one by one. This follows a checkpoint that has reached all the offsets in it.
+    Indexed(Scale),
+    /// The index of the message at the checkpoint.
+    NextIndex(u64),
 }
 
 /// All that the ids of one ledger's entries are made from.

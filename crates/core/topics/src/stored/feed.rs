@@ -44,3 +44,17 @@ impl Pointer {
     /// The first byte of a message is zero.
     pub const KIND: u8 = 1;
 }
+
+/// A pointer of a feed that counts its messages. It follows the byte [`IndexedPointer::KIND`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexedPointer {
+    /// What it stands for.
+    pub pointer: Pointer,
+    /// The index that its first message has in the feed.
+    pub index: u64,
+}
+
+impl IndexedPointer {
+    /// See [`Pointer::KIND`].
+    pub const KIND: u8 = 2;
+}

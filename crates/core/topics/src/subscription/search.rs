@@ -6,10 +6,11 @@ use ledger::log::Log;
 use ledger::{Time, WallTime};
 
 use super::fetch::Fetcher;
+use super::locator::Locator;
 use super::round::Round;
 use super::row_count::RowCount;
 use crate::api::admin::{Outcome, RequestId, ResetStep};
-use crate::api::{Address, EntryPart, Event, Events, SeekTarget};
+use crate::api::{Address, EntryPart, Event, Events, Located, SeekTarget};
 use crate::entries::{CachedEntry, Candidates, Chain, Entries, Offset};
 use crate::log::Action;
 use crate::stored::SubscriptionId;
@@ -61,6 +62,17 @@ pub struct Search {
     entry: Option<EntryPart>,
     /// Set if it is no seek, but an operator's skip that begins in a table.
     pub rows: Option<RowCount>,
+    /// Set if it is for a reader that goes by indices.
+    by_index: Option<ByIndex>,
+}
+
+#[derive(Debug)]
+struct ByIndex {
+    locator: Locator,
+    /// Whether the search is by time after all, so that the locator only knows the scale.
+    is_by_time: bool,
+    /// The reader, and the id of its request.
+    asker: (Address, u64),
 }
 
 impl Search {
@@ -92,6 +104,28 @@ impl Search {
         Self::among(entries.timeline.first_stored(time), time, None)
     }
 
+    /// A reader's move to an index, or to a publish `time`. It evicts nobody.
+    pub fn for_index(
+        locator: Locator,
+        time: Option<WallTime>,
+        entries: &Entries,
+        asker: (Address, u64),
+    ) -> Box<Self> {
+        let sought = time.unwrap_or_default();
+        let mut search = Self::among(entries.timeline.first_published(sought), sought, None);
+        search.end = entries.chain.readable_end();
+        search.by_index = Some(ByIndex { locator, is_by_time: time.is_some(), asker });
+        search
+    }
+
+    /// What to tell a reader that goes by indices, once it has ended.
+    pub fn located(&self) -> Option<(Address, Event<'static>)> {
+        let ByIndex { locator, is_by_time, asker: (address, request_id) } = self.by_index.as_ref()?;
+        let located = locator.located();
+        let index = if *is_by_time { 0 } else { located.index };
+        Some((*address, Event::Located(*request_id, Located { index, ..located })))
+    }
+
     /// Who has asked for it, if anybody has, and for what.
     pub fn into_request(self) -> Option<(Asker, SeekTarget)> {
         Some((self.asker?, self.entry.map_or(SeekTarget::Time(self.time), |it| SeekTarget::Entry(it, None))))
@@ -114,6 +148,9 @@ impl Search {
         fetcher: &mut Fetcher,
         round: &mut Round<impl Log, impl Events>,
     ) -> Option<Offset> {
+        if let Some(ByIndex { locator, is_by_time: false, .. }) = &mut self.by_index {
+            return locator.advance(id, fetcher, round);
+        }
         let Range { start, end } = &mut self.candidates;
         *start = (*start).max(round.chain.start());
         // A lost entry has no time, unless its pointer has. To stop short of it skips nothing.
@@ -170,6 +207,7 @@ impl Search {
             read_at: WallTime::default(),
             entry: None,
             rows: None,
+            by_index: None,
         })
     }
 }

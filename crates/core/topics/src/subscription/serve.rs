@@ -77,6 +77,13 @@ impl Subscription {
             || self.dispatcher.reading.as_ref().is_some_and(|reading| reading.under_way.is_some())
     }
 
+    /// Whether nothing before `end` is still to be sent.
+    pub fn has_sent_all_before(&self, end: Offset) -> bool {
+        !self.seek.is_under_way()
+            && self.oldest_unsent() >= end
+            && self.consumers.iter().all(|consumer| consumer.parcel.is_none())
+    }
+
     /// The oldest entry that the tail cache should keep for it, in a topic that ends at `end`.
     #[inline]
     pub fn oldest_to_cache(&self, end: Offset) -> Option<Offset> {

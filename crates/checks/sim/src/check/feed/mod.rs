@@ -165,9 +165,9 @@ impl Checker {
         }
         let index = self.expose_in_feed(key.0, id);
         let stored = Body::new(self.feed.partitions[key.0].items[index].payload.bytes.clone());
-        // The feed has its own number for the schema, which is judged by what it names.
-        let original =
-            Metadata { schema_version: stored.metadata().unwrap_or_default().schema_version, ..original };
+        // The feed has its own index, and its own number for the schema, which is judged by what it names.
+        let Metadata { schema_version, index_bytes, .. } = stored.metadata().unwrap_or_default();
+        let original = Metadata { schema_version, index_bytes, ..original };
         ensure!(
             (stored.metadata(), stored.payload()) == (Ok(original), body.payload()),
             Order,

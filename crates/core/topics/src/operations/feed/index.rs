@@ -16,7 +16,7 @@ use crate::operations::transactions::sends;
 use crate::participant::Membership;
 use crate::shard::Shard;
 use crate::shared::Context;
-use crate::stored::Pointer;
+use crate::stored::{IndexedPointer, Pointer};
 use crate::topic::Topic;
 
 /// A source's message as its feed shows it.
@@ -41,7 +41,7 @@ pub fn append(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let topic = &mut shard.table[ledger];
-    let entry = CachedEntry { body: shown(topic, body, metadata), summary: Summary::of(metadata) };
+    let mut entry = CachedEntry { body: shown(topic, body, metadata), summary: Summary::of(metadata) };
     // After an accepted loss old entries get new pointers, and their coordinators may have forgotten their commits.
     let is_settled = topic
         .source
@@ -52,8 +52,18 @@ pub fn append(
         Pointer { source: ledger, offset: source.next, bytes: body.bytes.len() as u32, crc: body.crc };
     source.next += 1;
     let transaction = Membership::of(metadata).filter(|_| !is_settled).map(|member| member.id);
-    let ticket = cx.log.append(source.feed, pointer.wrap_in(&mut cx.shared.commit_buffers.block));
-    shard.pending.push(ticket, Action::Index(Indexing { feed: source.feed, pointer, entry, transaction }));
+    let (feed, block) = (source.feed, &mut cx.shared.commit_buffers.block);
+    let stored = match shard.table[feed].entries.assign_index(metadata) {
+        None => pointer.wrap_in(block),
+        Some(index) => {
+            if !entry.is_lost() {
+                entry.body = entry.body.with_index(index);
+            }
+            IndexedPointer { pointer, index }.wrap_in(block)
+        }
+    };
+    let ticket = cx.log.append(feed, stored);
+    shard.pending.push(ticket, Action::Index(Indexing { feed, pointer, entry, transaction }));
     if let Some(id) = transaction {
         sends::appended(shard, id, cx);
     }

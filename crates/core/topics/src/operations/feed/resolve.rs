@@ -14,7 +14,7 @@ use crate::feed::{Resolution, Slot};
 use crate::log::{Read, Reader};
 use crate::shard::Shard;
 use crate::shared::Context;
-use crate::stored::Pointer;
+use crate::stored::{IndexedPointer, Pointer};
 
 /// Takes the answer to any read. Returns that read if it is over, which a feed's mostly is not.
 pub fn on_read(
@@ -30,7 +30,7 @@ pub fn on_read(
     {
         return Some((read, fetched));
     }
-    let (mut slots, mut room) = (Vec::new(), read.span.bytes_max);
+    let (mut slots, mut indices, mut room) = (Vec::new(), Vec::new(), read.span.bytes_max);
     for (offset, payload) in fetched.take(Gather::ENTRIES_MAX) {
         let Some(pointer) = Pointer::of(&payload) else {
             slots.push((payload.time, Slot::Filled(Payload::lost())));
@@ -48,9 +48,10 @@ pub fn on_read(
         let is_void =
             shard.table[feed].withheld.as_ref().is_some_and(|withheld| withheld.void().contains(offset));
         let slot = if is_void { Slot::Filled(vacancy()) } else { Slot::Open(pointer) };
+        indices.extend(IndexedPointer::of(&payload).map(|indexed| (slots.len(), indexed.index)));
         slots.push((payload.time, slot));
     }
-    advance(shard, id, read, Resolution { slots, gather: None, asked: Vec::new() }, cx.log)
+    advance(shard, id, read, Resolution { slots, indices, gather: None, asked: Vec::new() }, cx.log)
 }
 
 /// Takes the answer to a gather. Returns the read for which that was made, if it is now over.

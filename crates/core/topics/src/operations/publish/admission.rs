@@ -35,6 +35,10 @@ pub fn normalise(shard: &Shard, incoming: Incoming, metadata: &Metadata, body: &
     if let Some(body) = body.with_token_moved(metadata) {
         return Some(body);
     }
+    if metadata.index_bytes.is_some() {
+        // A takeover would take it for the broker's, and would not know the send when it is repeated.
+        return Some(body.without_index());
+    }
     if metadata.has_device_stamp && incoming.address.client != ClientId::DEVICES {
         // A takeover would credit it to a device.
         return Some(body.without_device_stamp());

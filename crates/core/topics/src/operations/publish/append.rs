@@ -40,8 +40,14 @@ pub fn account(
 
 /// Appends the entry of a topic that is in no feed.
 #[inline(always)]
-pub fn alone(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<impl Log, impl Events>) {
-    let stored = shard.table[publish.ledger].producers.names.mark(publish.name, publish.stamp, body);
+pub fn alone(
+    shard: &mut Shard,
+    publish: Publish,
+    index: Option<u64>,
+    body: Body,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let stored = as_stored(shard, &publish, index, body);
     append(shard, publish, stored, cx);
 }
 
@@ -50,13 +56,21 @@ pub fn alone(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<i
 pub fn with_pointer(
     shard: &mut Shard,
     publish: Publish,
+    index: Option<u64>,
     metadata: &Metadata,
     body: &Body,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let stored = shard.table[publish.ledger].producers.names.mark(publish.name, publish.stamp, body.clone());
+    let stored = as_stored(shard, &publish, index, body.clone());
     append(shard, publish, stored.clone(), cx);
     feed::index::append(shard, publish.ledger, &stored, metadata, cx);
+}
+
+/// A send with all that the broker adds to it. `Names::replay` takes those off again.
+#[inline(always)]
+fn as_stored(shard: &Shard, publish: &Publish, index: Option<u64>, body: Body) -> Body {
+    let marked = shard.table[publish.ledger].producers.names.mark(publish.name, publish.stamp, body);
+    index.map(|index| marked.with_index(index)).unwrap_or(marked)
 }
 
 fn append(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<impl Log, impl Events>) {
@@ -76,6 +90,7 @@ fn deliver_early(shard: &Shard, ledger: LedgerId, body: &Body, cx: &mut Context<
     for consumer in consumers.filter(|consumer| consumer.welcomed && last != MessageId::EARLIEST) {
         let delivery = Delivery {
             id,
+            offset: topic.entries.chain.stored_end(),
             partition: None,
             redeliveries: 0,
             unacked: &[],

@@ -49,9 +49,10 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     }
     append::account(shard, incoming, &metadata, &body, cx);
     let publish = incoming.accepted(stamp, summary, cx.now);
+    let index = shard.table[incoming.ledger].entries.assign_index(&metadata);
     if shard.table[incoming.ledger].source.is_some() {
-        append::with_pointer(shard, publish, &metadata, &body, cx);
+        append::with_pointer(shard, publish, index, &metadata, &body, cx);
     } else {
-        append::alone(shard, publish, body, cx);
+        append::alone(shard, publish, index, body, cx);
     }
 }

@@ -61,7 +61,7 @@ struct PlaceHolder {
 impl PlaceHolder {
     fn of(attach: &Attach, request: &ConsumerOptions, client: &Client) -> Option<Self> {
         let may_have_place = !request.durable || client.habits.keeps_start_after_seek;
-        if !may_have_place || !attach.topic.is_persistent() {
+        if !may_have_place || client.habits.goes_by_index || !attach.topic.is_persistent() {
             return None;
         }
         let (Attachment::Producer(id) | Attachment::Consumer(id)) = attach.address.attachment;

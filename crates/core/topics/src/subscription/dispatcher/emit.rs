@@ -42,6 +42,7 @@ impl Dispatcher {
             is_in_doubt.then(|| consumer.quirks.ack_set_to_name(unacked, entry.summary.messages())).flatten();
         let delivery = Delivery {
             id: parts.quirks.packed_start.id_of_entry(id, entry.summary.batch_size.is_some()),
+            offset,
             partition: consumer.partition,
             redeliveries: redeliveries.unwrap_or(0),
             unacked: named.as_deref().unwrap_or(unacked),

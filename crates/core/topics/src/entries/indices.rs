@@ -1,0 +1,154 @@
+//! Counting a topic's messages one by one, for clients that cannot use message IDs.
+//!
+//! **An index never names two messages, and indices rise with the offsets.** Applications keep them in their own databases.
+//! So each entry carries its index, and every owner reads the same. Where messages may have been lost with their indices,
+//! the count leaps to a new *era*, just as message IDs do. See `journal/kafka-offsets.md`.
+
+use ledger::GenerationId;
+use message::Metadata;
+use probe::Bug;
+
+use super::offset::Offset;
+use crate::api::{BATCH_BITS, Scale};
+use crate::stored::{EntriesRecord, Record};
+
+/// An era has this many bits of indices. There are 1,025 at most, so an index fits a signed number.
+const ERA_BITS: u32 = 52;
+/// So many of the entries from before the counting began get indices. They take half of an era.
+const SPACED_ENTRIES_MAX: u64 = 1 << (ERA_BITS - 1 - BATCH_BITS);
+
+/// The count of one topic.
+#[derive(Debug)]
+pub struct Indices {
+    scale: Scale,
+    /// The index after the last confirmed entry.
+    confirmed: u64,
+    /// The index of the next entry to be appended.
+    appended: u64,
+    /// Where the present era begins.
+    floor: u64,
+    /// What the state ledger has for `confirmed`, once it has the scale.
+    saved: Option<u64>,
+}
+
+impl Indices {
+    /// Begins to count a topic that keeps the entries from `start` on, and whose next append will be at `next`.
+    pub fn begin(start: Offset, next: Offset, open: GenerationId) -> Box<Self> {
+        let first = start.max(next.saturating_sub(SPACED_ENTRIES_MAX));
+        let scale = Scale { first, origin: era_of(open), written_from: next };
+        Box::new(Self { saved: None, ..*Self::load(scale) })
+    }
+
+    /// It must then be [taken over](Self::take_over).
+    pub fn load(scale: Scale) -> Box<Self> {
+        let next = scale.spaced_index(scale.written_from);
+        Box::new(Self { scale, confirmed: next, appended: next, floor: 0, saved: Some(next) })
+    }
+
+    /// Whether a scale that has been read can be one that [`Self::begin`] has made.
+    pub fn is_sound(scale: Scale) -> bool {
+        scale.written_from.checked_sub(scale.first).is_some_and(|entries| entries <= SPACED_ENTRIES_MAX)
+            && scale.origin <= 1 << 62
+    }
+
+    /// Takes the index at the checkpoint.
+    pub fn load_next(&mut self, next: u64) {
+        (self.confirmed, self.saved) = (next, Some(next));
+    }
+
+    /// Call it before the entries beyond the checkpoint are replayed.
+    pub fn take_over(&mut self, open: GenerationId) {
+        if !probe::planted(Bug::IndexSurvivesLoss) {
+            self.floor = era_of(open);
+        }
+    }
+
+    /// Counts an entry that a takeover has found beyond the checkpoint.
+    pub fn replay(&mut self, metadata: &Metadata) {
+        if probe::planted(Bug::ReplayForgetsIndex) {
+            return;
+        }
+        self.confirmed = match metadata.index() {
+            Some(index) => index + u64::from(metadata.indices()),
+            // It is lost, and may have been the largest batch.
+            None => self.end() + (1 << BATCH_BITS),
+        };
+    }
+
+    /// The index of the entry that is about to be appended.
+    pub fn assign(&mut self, metadata: &Metadata) -> u64 {
+        let index = self.appended.max(self.end());
+        self.appended = index + u64::from(metadata.indices());
+        index
+    }
+
+    /// Counts an entry that has just been confirmed, and takes so many indices.
+    pub fn confirm(&mut self, offset: Offset, indices: u32) {
+        if offset >= self.scale.written_from {
+            self.confirmed = self.end() + u64::from(indices);
+            assert!(self.confirmed <= self.appended, "every entry from there on is assigned its index");
+        }
+    }
+
+    pub fn scale(&self) -> Scale {
+        self.scale
+    }
+
+    /// The index after every message that has ever been confirmed.
+    pub fn end(&self) -> u64 {
+        self.confirmed.max(self.floor)
+    }
+
+    /// Whether its scale has been written to the state ledger. No client may learn an index before that is confirmed.
+    pub fn is_saved(&self) -> bool {
+        self.saved.is_some()
+    }
+
+    /// The records that must go with a checkpoint. The scale waits until all the entries that it names are confirmed.
+    pub fn take_changes(&mut self, checkpoint: Offset) -> impl Iterator<Item = Record> + use<> {
+        let is_due = checkpoint >= self.scale.written_from && self.saved != Some(self.confirmed);
+        let [scale, next] = self.records();
+        let scale = (is_due && self.saved.is_none()).then_some(scale);
+        if is_due {
+            self.saved = Some(self.confirmed);
+        }
+        scale.into_iter().chain(is_due.then_some(next))
+    }
+
+    /// The records for a snapshot. Its changes must have just been taken.
+    pub fn save(&self) -> impl Iterator<Item = Record> + use<> {
+        self.is_saved().then(|| self.records()).into_iter().flatten()
+    }
+
+    fn records(&self) -> [Record; 2] {
+        [EntriesRecord::Indexed(self.scale), EntriesRecord::NextIndex(self.confirmed)].map(Record::Entries)
+    }
+}
+
+/// The first index of the era in which a generation lies.
+fn era_of(generation: GenerationId) -> u64 {
+    generation.leaps() << ERA_BITS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_loss_and_every_restore_begins_a_later_era_and_the_two_never_share_one() {
+        let mut generation = GenerationId(5);
+        assert_eq!(era_of(generation), 0);
+        while generation.may_skip() {
+            let eras = [generation, generation.after_loss(), generation.after_restore()].map(era_of);
+            assert!(eras[0] < eras[1] && eras[1] < eras[2] && eras[2] <= 1 << 62, "at {generation}");
+            generation = generation.after_loss();
+        }
+    }
+
+    #[test]
+    fn the_longest_history_leaves_half_of_its_era() {
+        let indices = Indices::begin(0, u64::MAX, GenerationId(1));
+        assert_eq!(indices.end(), 1 << (ERA_BITS - 1));
+        assert!(Indices::is_sound(indices.scale()));
+    }
+}

@@ -1,0 +1,104 @@
+//! Clients that go by [indices](crate::entries::Indices): beginning to count a topic's messages, and finding a place.
+
+use ledger::log::Log;
+use ledger::{LedgerId, Level};
+use probe::Bug;
+
+use crate::api::{Address, Event, Events, Handle, Located, Progress, Refusal, RefusalKind, Target};
+use crate::entries::{Indices, Offset};
+use crate::log::Action;
+use crate::shard::Shard;
+use crate::shared::{Context, Party, Shared, SubscriptionKey};
+use crate::subscription::{Locator, Search};
+
+/// Has a topic count its messages from now on, unless it does already.
+pub fn begin(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    start: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(), Refusal> {
+    let topic = &mut shard.table[ledger];
+    if topic.entries.indices.is_none() {
+        cx.shared
+            .level
+            .require(Level::TWO)
+            .map_err(|error| RefusalKind::NotAllowed.because(error.to_string()))?;
+        let unconfirmed = shard.pending.actions().filter(|action| action.appends_to(ledger)).count();
+        let next = topic.entries.chain.stored_end() + unconfirmed as u64;
+        topic.entries.indices = Some(Indices::begin(start, next, cx.log.open_generation()));
+        shard.writer.touch(ledger, cx.now);
+    }
+    Ok(())
+}
+
+/// Takes a producer's or a reader's request to go by indices.
+pub fn request(
+    shard: &mut Shard,
+    (address, handle): (Address, Handle),
+    ledger: LedgerId,
+    (request_id, target): (u64, Target),
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if let Err(refusal) = begin(shard, ledger, shard.table[ledger].entries.chain.start(), cx) {
+        return cx.events.emit(address, Event::Refused(request_id, refusal));
+    }
+    let is_saved = shard.table[ledger].entries.indices.as_ref().is_some_and(|indices| indices.is_saved());
+    let action = Action::Locate { address, handle, request_id, asked: Box::new((target, is_saved)) };
+    if probe::planted(Bug::LocateWithoutBarrier) && is_saved {
+        locate(shard, (address, handle), request_id, (target, true), cx);
+    } else if is_saved {
+        shard.writer.when_durable_soon(action);
+    } else {
+        // The scale is saved once the entries that are on their way have been confirmed.
+        shard.pending.after_barrier(cx.log, action);
+    }
+}
+
+/// Goes on with it, now that a barrier has passed. If the scale `was_saved` before that, it is now durable.
+pub fn locate(
+    shard: &mut Shard,
+    (address, handle): (Address, Handle),
+    request_id: u64,
+    (target, was_saved): (Target, bool),
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Some((ledger, party)) = cx.shared.attachments.get(handle).map(|it| (it.ledger, it.party)) else {
+        return cx.events.emit(address, Event::Refused(request_id, Refusal::not_attached()));
+    };
+    if !was_saved {
+        let asked = Box::new((target, true));
+        return shard.writer.when_durable_soon(Action::Locate { address, handle, request_id, asked });
+    }
+    let topic = &mut shard.table[ledger];
+    let indices = topic.entries.indices.as_ref().expect("a topic in use never stops counting");
+    assert!(indices.is_saved(), "every owner must come to the indices that a client learns");
+    let (scale, end, chain) = (indices.scale(), indices.end(), &topic.entries.chain);
+    let Party::Consumer(id) = party else {
+        return cx.events.emit(address, Event::Located(request_id, Located { scale, index: end, end }));
+    };
+    let (wanted, from) = match target {
+        Target::First | Target::Time(_) => (0, chain.start()),
+        Target::End => (0, chain.readable_end()),
+        Target::Index(index) => (index, chain.start()),
+    };
+    let locator = Locator::new(wanted, scale, from..chain.stored_end(), end);
+    let time = if let Target::Time(time) = target { Some(time) } else { None };
+    let subscription = topic.subscriptions.with_id(id).expect("it has a consumer");
+    assert!(!subscription.durable, "only a reader moves without a record");
+    if subscription.seek.is_under_way() {
+        let refusal = RefusalKind::TryAgain.because("an operator is moving this reader");
+        return cx.events.emit(address, Event::Refused(request_id, refusal));
+    }
+    subscription.seek.begin(Search::for_index(locator, time, &topic.entries, (address, request_id)));
+    shard.agenda.wake(ledger);
+}
+
+/// How far the reader with this handle is, once it has been located.
+pub fn progress(shard: &Shard, handle: Handle, shared: &Shared) -> Option<Progress> {
+    let SubscriptionKey { ledger, id } = shared.attachments.subscription_of(handle)?;
+    let topic = &shard.table[ledger];
+    let subscription = topic.subscriptions.iter().find(|each| each.id == id)?;
+    let has_all = subscription.has_sent_all_before(topic.entries.chain.stored_end());
+    Some(Progress { end: topic.entries.indices.as_ref()?.end(), has_all })
+}
