@@ -557,6 +557,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Pulsar's rule dropped messages that the application had never numbered](clients-own-numbers-were-dropped.md)
 - [Pulsar's rule judged a batch by its first sequence ID](a-batch-hid-its-numbers.md)
 - [pulsar-rs ends a consumer's stream when one reconnection fails](pulsar-rs-ends-its-stream.md)
+- [pulsar-rs hangs in a consumer's close while its queue is full](pulsar-rs-hangs-in-its-close.md)
 - [pulsar-rs lost its consumers to a rebalance, and its resends were not deduplicated](pulsar-rs-hung-up-and-doubled.md)
 - [Python 3.10 did not subscribe again when it was told to](python-3-10-ignored-try-again.md)
 - [Python counted again although its receipts had left in time](python-ignored-every-receipt.md)

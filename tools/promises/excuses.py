@@ -47,6 +47,7 @@ GO_HANGS = Excuse("Go's subscribe never returned, as one partition moved and ano
 RUST_QUEUE = Excuse("pulsar-rs got its queue again after a broken connection", "develop/rust.md", "pulsar-rs-got-its-queue-twice.md")
 RUST_NAMES = Excuse("pulsar-rs began again, as its reader's names look chosen", "develop/rust.md", "although_its_names_look_chosen")
 RUST_STREAM = Excuse("pulsar-rs ended its stream when one reconnection failed", "develop/rust.md", "pulsar-rs-ends-its-stream.md")
+RUST_CLOSE = Excuse("pulsar-rs never returned from a close, as its queue was full", "develop/rust.md", "pulsar-rs-hangs-in-its-close.md")
 EXCUSES = [value for value in globals().values() if isinstance(value, Excuse)]
 
 # Seconds. The clients' default keep-alives take up to 90, and they then back off for up to 60.
@@ -417,9 +418,24 @@ def go_hangs_on_a_feed(r: Record, name: str) -> Excuse | None:
     return GO_HANGS if len(others) < len(lasts) and are_busy else None
 
 
+def rust_hangs_in_its_close(r: Record, name: str) -> Excuse | None:
+    """The subscription's only consumer called its close with more messages than its queue holds, and never told a broker."""
+    events = [event for event in r.by_subscription[name] if not event["a"].startswith("last")]
+    if len({event["a"] for event in events}) != 1 or r.actors[events[0]["a"]]["language"] != "rust" or events[-1]["e"] != "close":
+        return None
+    closing = events[-1]
+    attach = max(attaches_of(r, closing), key=lambda each: each.request["t"], default=None)
+    if not attach or any(not close["down"] for close in attach.of("close-consumer")):
+        return None
+    sent = sum(message.get("n", 1) for message in attach.of("message") if message["t"] < closing["t"] + SECOND)
+    taken = sum(got["t"] > attach.request["t"] for got in session_until(r, closing, "got"))
+    return RUST_CLOSE if sent - taken > RUST_QUEUE_MAX else None
+
+
 def left_behind(r: Record, name: str, topic: str, missing: list[str]) -> Excuse | None:
     def candidates() -> Iterator[Excuse | None]:
         yield pattern_gave_up(r, name, topic)
+        yield rust_hangs_in_its_close(r, name)
         for closing in r.by_subscription[name]:
             if closing["e"] == "close" and closing["t"] > r.phases["closing"]:
                 yield go_closed_its_partitions(r, closing)

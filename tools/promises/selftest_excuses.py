@@ -295,6 +295,33 @@ def send_rusts_reader_a_message_again(r: Record, has_cause: bool) -> None:
         end_connection(r, attach, got["t"] + 1)
 
 
+def hang_rusts_close(r: Record, queued: int, tells_its_broker: bool) -> None:
+    """A subscription's only consumer ends with a close, when it has been sent so many messages that it has not taken."""
+    got, attach = on_a_sound_attach(r, "got", "rust", lambda event: r.actors[event["a"]].get("type") == "Exclusive")
+    title = f"{got['a']}#{got['s']}"
+    r.live[:] = [event for event in r.live if event["a"] != got["a"] or event["t"] <= got["t"]]
+    add(r, got, "close", got["t"] + 1)
+    later = {id(event) for event in attach.events if event["t"] > got["t"]}
+    later |= {id(event) for event in r.wire if event["e"] == "subscribe" and event.get("name") == title and event["t"] > got["t"]}
+    r.wire[:] = [event for event in r.wire if id(event) not in later]
+    message = [each for each in attach.of("message") if each["t"] <= got["t"]][-1]
+    sent = sum(each.get("n", 1) for each in attach.of("message") if each["t"] <= got["t"])
+    taken = sum(each["t"] > attach.request["t"] for each in excuses.session_until(r, got, "got"))
+    message["n"] = message.get("n", 1) + queued - (sent - taken)
+    if tells_its_broker:
+        r.wire.insert(-1, {"e": "close-consumer", "c": message["c"], "who": message["who"], "down": 0, "request": -2, "t": got["t"] + 2})
+
+
+@both_ways(excuses.RUST_CLOSE, "recovers")
+def hang_rusts_close_with_a_full_queue(r: Record, has_cause: bool) -> None:
+    hang_rusts_close(r, excuses.RUST_QUEUE_MAX + has_cause, False)
+
+
+@doctor("recovers")
+def leave_rusts_close_unanswered(r: Record) -> None:
+    hang_rusts_close(r, excuses.RUST_QUEUE_MAX + 1, True)
+
+
 @both_ways(excuses.RUST_NAMES, "rust-client")
 def start_rusts_reader_again(r: Record, has_cause: bool) -> None:
     session = rust_reader(r)

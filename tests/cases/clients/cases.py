@@ -221,6 +221,12 @@ def rust_nacks_one_of_a_batch(site):
 
 
 @case
+def rust_consumer_closes_with_a_backlog(site):
+    cluster = Cluster(site)
+    return rust(cluster, "closes-with-a-backlog", publish=lambda: cluster.publish(numbers(3000)))
+
+
+@case
 def rust_reader_at_latest(site):
     cluster = Cluster(site)
     return rust(cluster, "reader-at-latest", publish=lambda: cluster.publish(numbers(3000)), unload=cluster.unload)

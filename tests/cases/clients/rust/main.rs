@@ -52,6 +52,18 @@ async fn acks_one(client: &Client) -> (bool, String) {
     (got.len() == 99, format!("{} of 99 unacked messages came again", got.len()))
 }
 
+/// It takes one message of a backlog that overfills its queue, and closes. Control: it first takes all.
+async fn closes_with_a_backlog(client: &Client) -> (bool, String) {
+    let mut consumer = subscribe(client).await;
+    cause("publish");
+    for _ in 0..if is_control() { 3000 } else { 1 } {
+        next(&mut consumer).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let has_returned = tokio::time::timeout(Duration::from_secs(20), consumer.close()).await.is_ok();
+    (has_returned, format!("its close {}", if has_returned { "returned" } else { "never returned" }))
+}
+
 /// It acks all but message 50, which it nacks.
 async fn nacks_one(client: &Client) -> (bool, String) {
     let (mut consumer, mut times) = (subscribe(client).await, 0);
@@ -185,6 +197,7 @@ async fn main() {
     let client = Pulsar::builder(&arguments[2], TokioExecutor).build().await.unwrap();
     let (is_correct, figure) = match arguments[1].as_str() {
         "acks-one" => acks_one(&client).await,
+        "closes-with-a-backlog" => closes_with_a_backlog(&client).await,
         "nacks-one" => nacks_one(&client).await,
         "reader-at-latest" => reader(&client, InitialPosition::Latest).await,
         "reader-that-keeps-up" => reader_that_keeps_up(&client).await,
