@@ -11,7 +11,7 @@
 | etcd [calls a revoked member](bugs/a-certificate-could-not-be-revoked.md) for six seconds, and two other gaps only raise an alert. | Restart the members in turn. |
 | [Seven of 100,000 seeds fail](bugs/open-seeds.md). | Trace them. Then soak each mode, and `--interrupted`. |
 
-These fixes have had no independent attempt to break them: the doubts about views and schemas of 0.1.0, Python's delayed twins, the file that stays open until its sync, the revoked member, a storage node's records that wait for repair, the gap of an absent device, Java 5, the paused producer of Go's, the cut-off door, unanswered uploads, stale names, wills that wait, and a feed's declaration. Packet IDs were not tried after a restore from a bucket or `cluster skip-absent`. The promise check's `clocks` has not run since a clock's lead of a millisecond was mended, and no test asserts that one wrong clock moves the time by only about a second. A real replicator has not met the refusal of chunks, and Go's own suite has not run since its plain acks are refused.
+Every fix up to `75643cee` has had [an independent attempt to break it](promise-check-runs.md#attempts-on-single-fixes), except the doubt about the schemas of an old feed's source. The attempt on a feed's declaration also holds without that fix, and no write was made to fail under the file that stays open. No test asserts that one wrong clock moves the time by only about a second. A real replicator has not met the refusal of chunks, and Go's own suite has not run since its plain acks are refused.
 
 The simulator does not run the agreed time, toggle Pulsar's deduplication, shorten the week of names, ask for a schema, or put a topic's state back under a device that subscribes. It demands an exact count of drops only where no ack is in doubt. Its fingerprint leaves the metadata's records out.
 

@@ -80,7 +80,7 @@ their timing. "Client bug" means that an application got a wrong answer although
 ## Runs since release 0.1.0
 
 [The check was mended first](promise-check-loose-spots.md). The machine had two to four times as many runnable threads as cores. "Clean" means that every finding had an excuse.
-The builds after `c27398b7` were optimised a little less than a release, and the last three runs had the debug build. No run lost a message or stored one twice.
+The builds after `c27398b7` were optimised a little less than a release, and those of `c3a73dd7` and `1ab91b97` had the debug build. `75643cee` had the release build. No run lost a message or stored one twice.
 
 | Commit | Scenario and seed | Faults | Acknowledged | Outcome |
 |---|---|--:|--:|---|
@@ -99,6 +99,9 @@ The builds after `c27398b7` were optimised a little less than a release, and the
 | `c3a73dd7` | `disks`, 272802 | 13 | 67,968 | Clean |
 | `c3a73dd7` | `storage`, 300712 | 10 | 62,206 | Clean |
 | `1ab91b97` | `mixed`, 249846 | 38 | 97,914 | Clean. One fix came after it, to the declaration of feeds. |
+| `75643cee` | `clocks`, 281598 | 28 | 141,340 | Clean. None of 6,649 delayed messages came early. |
+| `75643cee` | `mixed`, 281598 | 50 | 122,464 | **B12, D36 and D125 broke**, because a consumer of pulsar-rs [hung in its close](bugs/pulsar-rs-hangs-in-its-close.md). That is the client's fault, and now has a case and an excuse. The same record was judged again, and was clean. |
+| `75643cee` | `mixed`, 900608, with Java 5.0.2 in place of 4.2.4 | 33 | 87,340 | Clean |
 
 ### Attempts on single fixes
 
@@ -124,4 +127,31 @@ A second tester made the following attempts, mostly with scripted clients, and w
 | A week of names | 150 producers resent 1,500 messages after takeovers, a cold start and a rebuild. Only 2 s were assured, and all wall clocks had moved by six days. | `c3a73dd7` stored each once, at both levels. Memory was never short, and the steady clocks saw under a minute. |
 | Views at the latest | 117 views began beside open transactions, among random writes, tombstones, compactions and four killed brokers. | At `c3a73dd7` each ended with the true values. None was refused, since no batch was encrypted or compressed. |
 
-Not tried were packet IDs after a restore from a bucket or after `cluster skip-absent`. The scenario `clocks` has not run again since its two early messages were mended.
+A third tester tried the fixes that were left, all at `75643cee`. Only the first of these attempts has been shown to fail without its fix.
+
+| Fix | Attempt | Outcome |
+|---|---|---|
+| Packet IDs after `cluster skip-absent` | 24 scripted devices of MQTT 3.1.1 and 5 published and took orders at QoS 2 without a pause, reused five IDs each, answered late and hung up. 982 scans went with the lost history. | All 2,647 later scans and 1,316 orders came once. `c27398b7` lost 38 scans and 22 orders. |
+| Packet IDs after a restore | The same devices, through two restores to points in the middle of their traffic. | All 1,557 later scans and 804 orders came once. |
+| Wills that wait | The same devices, while brokers were paused, all disks hung, and the cluster started cold twice. | Each will that was due was stored once, before the next connection's scans in its topic. 486 were stored. So were 405 in a second run, in which the disks filled up twice and 186 connections were let in meanwhile. |
+| Python's delayed twins | 24 producers with batches of up to 7 s sent equal delayed messages under Pulsar's deduplication, while eight topics grew eight times and brokers failed. | All 37,736 messages were stored once. |
+| Go's paused producer | Go 0.21 and 0.22 flooded without batches, while brokers died, topics moved, and disks and the clients stalled. Even 250,000 pending sends paused nobody, so the build's bound on unread receipts was lowered to 300. | Through over 1,100 pauses every message was stored once and in order, with and without Pulsar's deduplication. In an earlier run without pauses, [Go 0.21 panicked](bugs/untraced-leads.md). |
+| The cut-off door | Go 0.21 and 0.22 mixed transactions and plain sends through the doors, under 8 faults. Java applications started while a rack was cut off. | Go's answers were right. **[Java's `AUTO_CONSUME` failed to subscribe to a feed](bugs/a-cut-off-door-held-its-clients.md#what-is-left).** |
+| Unanswered uploads | 31 writes to a real S3 server got no answer, and 8 of them reached it 40 s late. Brokers were killed, and the site was then restored. | All 40,319 messages were there under their IDs, before and after the restore. |
+| Stale names | While the name server failed, two storage nodes swapped addresses, and then one answered at all three. | It alone confirmed nothing, and nothing was lost. |
+| Records that wait for repair | Nodes with 32 MiB of memory held up to 270 generations of 3,000 topics. Each disk was emptied in turn, and during its refill etcd paused, a broker died and the node restarted. | All 548,571 messages were read back, and every entry had three copies. No metric shows that lists were given up; by their size they cannot all have fitted. |
+| The file that stays open | The same run watched the nodes' open files. | At most ten were open, and no deleted one stayed so. No write was made to fail. |
+| The revoked member | A member was dead or paused while its certificate was revoked and replaced. After its removal it returned, alone, with a second member, or in a cold start. | In each of four ways it got its vote back, and no tenant was lost. A paused member says that it is ready for half a second after it wakes, until it hears of its removal. The script's first run trusted that, killed another member, and was left without a quorum. |
+| An absent device's gap | Twelve trucks returned to topics that had been made again and trimmed, while brokers died. | In nine runs, what came and what was counted added up. The very first run lacked one message at QoS 2. Paho holds such a message back until its release, and the script had thrown that client away, which probably explains it. The last six runs counted those too. |
+| Views of 0.1.0 | 300 views went on from saved IDs, after the upgrade, after it was finalized, and after a move. There was no retention. | In 720 tries, 160 were served and were exact, and 560 were refused. |
+| A feed's declaration | Storage nodes lost etcd before or during four declarations, while producers brought new schemas. etcd was then rebuilt. | All 9,932 messages named their own schemas. But they did so under `c27398b7` too, so **this attempt proves little**. |
+
+The doubt about the schemas of an old feed's source was not tried. Two later fixes were tried at `7a5d4dbd`.
+
+| Fix | Attempt | Outcome |
+|---|---|---|
+| Go's transactions beyond a deletion | An announced topic was deleted in five ways and made anew, with no fault, after a takeover and after a rebuild. | Its batch was refused all 15 times, and under `75643cee` never. **But each deleted subscription was remembered for good.** After 1,100 of them, the shard refused another tenant's announcement of an absent name. 100,000 took 228 s to come and go, against 15 s without transactions. |
+| A subscription that is made anew during a growth | 490 growths raced with a deletion and a new subscribe, while brokers were paused. | No message was missed. But none was under `75643cee` either, so this attempt proves little. |
+
+The scripts that had shown earlier bugs ran at `75643cee` too. Of 106, two showed the clients' known faults with acks, and two met refusals that the changelog announces: a transaction's batch, and a view from inside a table that was made before the upgrade was finalized. Without batches, and in a finalized cluster, those two held, as did the other 102.
+Of twelve variants, ten held. In the other two, Java's `AUTO_CONSUME` met a door that was cut off, or a broker that was dead.

@@ -12,3 +12,6 @@ With only that, Java still stalled for 16 s: its lookups stayed on a connection 
 ## What is left
 
 Go's client takes the next address of its URL for each step of an attempt. With our redirect that made three steps, and so [it never got past one dead door of three](go-never-got-past-a-dead-door.md). That is mended, but each attempt can still meet the door that is down, and the client then doubles its pause. The slowest of 48 streams took 2.2 and 7.1 s after a kill, and 5.5 and 25.4 s after a cut, on a busy machine.
+
+A Java consumer of a feed with `AUTO_CONSUME` often fails to subscribe while one of its three doors is shut: 8 of 10 did, beside none of 58 other applications. The likely cause is that it asks one address for the latest schema, and only once.
+A cut-off broker that is reached directly answers from its mirror, and there none of 76 failed. So a shut door could answer that question, and hang up at any other. That is not built.
