@@ -13,6 +13,8 @@
 
 Every fix up to `75643cee` has had [an independent attempt to break it](promise-check-runs.md#attempts-on-single-fixes), except the doubt about the schemas of an old feed's source. The attempt on a feed's declaration also holds without that fix, and no write was made to fail under the file that stays open. No test asserts that one wrong clock moves the time by only about a second. A real replicator has not met the refusal of chunks, and Go's own suite has not run since its plain acks are refused.
 
+The promise check's self-test passed 230 of 235 on a record from a starved machine. Two of its doctors plant a stall at second 9, and that record's probe had its first receipt at second 18. Three erase parts of the wire that excused the record's own findings. Those five should be made independent of the record.
+
 The simulator does not run the agreed time, toggle Pulsar's deduplication, shorten the week of names, ask for a schema, or put a topic's state back under a device that subscribes. It demands an exact count of drops only where no ack is in doubt. Its fingerprint leaves the metadata's records out.
 
 ## Failures
