@@ -4,7 +4,7 @@
 
 **Cause.** [Both refusals](go-hides-a-transaction-in-a-plain-batch.md) were state of the topic or the subscription, and an announcement of a name that nothing bore was ignored.
 
-**Fix.** The shard keeps the hash of the name beyond the deletion, and gives the refusal to its next bearer. `topics allow-batches` lifts it. A shard takes at most 1,024 announcements of absent names, and refuses more. The records are of level 2.
+**Fix.** The shard keeps the hash of the name beyond the deletion, and gives the refusal to its next bearer. `topics allow-batches` lifts it. A namespace that has left over 1,024 names in one shard has them widened to all its names there. The first version refused further announcements instead, for every namespace, and did not bound what deletions added; an independent test showed both. The records are of level 2.
 
 Refusing the deletion under an open transaction was rejected, since the client can keep its batch beyond that transaction's timeout.
 

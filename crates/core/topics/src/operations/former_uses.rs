@@ -6,7 +6,6 @@ use records::TopicName;
 use smol_str::SmolStr;
 
 use crate::api::Events;
-use crate::api::transactions::Fault;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{FormerUse, Record};
@@ -51,28 +50,10 @@ pub fn remember(
     }
 }
 
-/// The same for a name that is announced after its deletion, by a client that is about to make it anew.
-pub fn remember_absent(
-    shard: &mut Shard,
-    topic: &TopicName,
-    former: FormerUse,
-    cx: &mut Context<impl Log, impl Events>,
-) -> Result<(), Fault> {
-    let uses = shard.table.get(FIRST).and_then(|first| first.former_uses.as_ref());
-    if uses.is_some_and(|uses| !uses.has_room() && !uses.of(topic).any(|known| *known == former)) {
-        return Err(Fault::TooMany);
-    }
-    remember(shard, topic, former, cx);
-    Ok(())
-}
-
 /// Gives a new topic the refusals of its name.
 pub fn on_topic_created(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
-    for former in former_uses(shard, ledger).cloned().collect::<Vec<_>>() {
-        if let FormerUse::Sends(subject) = former {
-            note_sender(shard, ledger, subject, cx);
-        }
-    }
+    let senders = shard.table[FIRST].former_uses.as_ref().map(|uses| uses.senders(&shard.table[ledger].name));
+    senders.into_iter().flatten().for_each(|subject| note_sender(shard, ledger, subject, cx));
 }
 
 /// Gives a new subscription the refusal of its name.
@@ -82,14 +63,14 @@ pub fn on_subscribed(
     name: &str,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    if former_uses(shard, key.ledger).any(|former| *former == FormerUse::acks(name)) {
+    if shard.table[FIRST]
+        .former_uses
+        .as_ref()
+        .is_some_and(|uses| uses.has_acks(&shard.table[key.ledger].name, name))
+    {
         shard.table.subscription(key).0.quirks.set_mixing(true);
         shard.writer.touch(key.ledger, cx.now);
     }
-}
-
-fn former_uses(shard: &Shard, ledger: LedgerId) -> impl Iterator<Item = &FormerUse> {
-    shard.table[FIRST].former_uses.iter().flat_map(move |uses| uses.of(&shard.table[ledger].name))
 }
 
 /// Forgets the former uses of a topic's name.

@@ -19,10 +19,11 @@ pub enum QuirkRecord {
     OwnSeek(u64, i64, i64),
     /// Whether a consumer of Go's may have acked in a transaction.
     MixesAcks(SubscriptionId, bool),
-    /// A use by Go's transactions of the name with this hash. It is written about the first topic, and outlives it.
-    FormerUse(u64, FormerUse),
+    /// A use by Go's transactions of the topic whose namespace and name have these hashes. It is written about the first
+    /// topic, and outlives it.
+    FormerUse(u64, u64, FormerUse),
     /// An operator has lifted all such uses of that name.
-    FormerUsesLifted(u64),
+    FormerUsesLifted(u64, u64),
 }
 
 /// What Go's transactions did with a topic or a subscription that has since been deleted.

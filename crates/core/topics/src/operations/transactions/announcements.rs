@@ -11,7 +11,7 @@ use super::summed_acks;
 use crate::api::Events;
 use crate::api::transactions::{Announcer, Answer, Caller, Letter};
 use crate::log::Action;
-use crate::operations::former_uses::{self, note_sender, remember_absent};
+use crate::operations::former_uses::{self, note_sender, remember};
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{FormerUse, Record, TransactionRecord};
@@ -24,14 +24,14 @@ pub fn on_announcement(
     name: &str,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let mut answer = Ok(id.number);
+    let answer = Ok(id.number);
     let is_guarded = |name: &TopicName| name.is_persistent() && !cx.shared.policies.has_unmixed_batches(name);
     let Some(name) = TopicName::parse(name).ok().filter(is_guarded) else {
         return cx.shared.letters.push(Letter::ToCaller(caller, answer));
     };
     match shard.table.find(&name) {
         Some(ledger) => note_sender(shard, ledger, by.subject, cx),
-        None => answer = remember_absent(shard, &name, FormerUse::Sends(by.subject), cx).and(answer),
+        None => remember(shard, &name, FormerUse::Sends(by.subject), cx),
     }
     shard.writer.when_durable_soon(Action::Post(Box::new(Letter::ToCaller(caller, answer))));
 }
@@ -39,7 +39,7 @@ pub fn on_announcement(
 /// Notes that a transaction is about to ack on a subscription. That ack may be lost, so it cannot be left to say so itself.
 pub fn on_acks_announced(
     shard: &mut Shard,
-    (caller, mut answer): (Caller, Answer),
+    (caller, answer): (Caller, Answer),
     topic: &str,
     subscription: &str,
     cx: &mut Context<impl Log, impl Events>,
@@ -50,7 +50,7 @@ pub fn on_acks_announced(
         });
         match key {
             Some(key) => summed_acks::note(shard, key, cx),
-            None => answer = remember_absent(shard, &topic, FormerUse::acks(subscription), cx).and(answer),
+            None => remember(shard, &topic, FormerUse::acks(subscription), cx),
         }
     }
     shard.writer.when_durable_soon(Action::Post(Box::new(Letter::ToCaller(caller, answer))));
