@@ -30,6 +30,6 @@ begins can cost its producer a reconnection. The record is of level 2; before an
 To have it refuse every used number instead would stall Go's ordinary producers on all topics, whose IDs overtake each other. So the request now waits until every shard's owner has heard, or has been replaced by one that has opened
 a generation, and otherwise fails. An owner takes the rule up at the next send, and no longer at the next housekeeping.
 
-One moment is not covered. A shard's record does not show whether its claimer has fenced yet, so a request that first looks between a claim and its fences takes the claimer's word.
+One moment was [left uncovered at first](deduplication-began-between-a-claim-and-its-fences.md).
 
 **Tests.** `resends_behind_a_dropped_repeat_are_stored_once_although_the_policy_is_turned_off` and the three after it, and the case `metadata/deduplication-begins-unheard`.

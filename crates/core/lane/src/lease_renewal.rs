@@ -176,6 +176,7 @@ mod tests {
             written_by: Default::default(),
             fork: None,
             given_up_below: Default::default(),
+            predecessor: None,
         };
         let swap = Swap {
             volume: None,

@@ -15,10 +15,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::put;
-use crate::record::{Archived, Volume};
+use crate::record::{Archived, Fork, Volume};
 use crate::{
-    ClosedGeneration, EntryId, Extent, GenerationFormat, GenerationId, Holder, LedgerId, NodeName, Payload,
-    Ranges, Repair, Revision, RollCallId, SeatSet, ShardRecord, Tenure, WallTime,
+    ClosedGeneration, EntryId, Epoch, Extent, GenerationFormat, GenerationId, Holder, Incarnation, LedgerId,
+    NodeName, OpenGeneration, Owner, Payload, Ranges, Repair, Revision, RollCallId, SeatSet, ShardRecord,
+    SwapId, Tenure, WallTime,
 };
 
 /// In the place of the version, it says that the number of parts follows, and then the first of them.
@@ -46,11 +47,26 @@ pub struct Contents {
 struct Stored {
     roll_call: RollCallId,
     first_free_number: GenerationId,
+    #[serde(with = "OpenedFields")]
     record: ShardRecord,
     closed: Vec<Listed>,
     trims: Trims,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     archived: BTreeMap<GenerationId, Archived>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ShardRecord", rename = "ShardRecord")]
+struct OpenedFields {
+    epoch: Epoch,
+    owner: Owner,
+    open: Option<OpenGeneration>,
+    written_by: SwapId,
+    fork: Option<Box<Fork>>,
+    given_up_below: GenerationId,
+    /// The swap that opens a generation clears it.
+    #[serde(skip)]
+    predecessor: Option<Incarnation>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -223,7 +239,7 @@ mod tests {
         let mut contents = Contents {
             roll_call: RollCallId(4),
             first_free_number: GenerationId(5),
-            record: ShardRecord::unused(crate::Owner { name: "".into(), incarnation: Default::default() }),
+            record: ShardRecord::unused(Owner { name: "".into(), incarnation: Default::default() }),
             closed: Vec::from_iter(crate::OpenGeneration::default().close(ledgers, Vec::new(), WallTime(6))),
             trims: Trims::default(),
         };

@@ -54,6 +54,9 @@ pub struct ShardRecord {
     pub fork: Option<Box<Fork>>,
     /// An operator has given up every generation below this number that the store did not open.
     pub given_up_below: GenerationId,
+    /// From a claim until its takeover is complete, the run that opened `open`. That may not have been fenced yet, and so may
+    /// still confirm entries. Level 1 notes none.
+    pub predecessor: Option<Incarnation>,
 }
 
 /// Evidence that a shard has generations which the metadata store has no record of, as happens when the store is
@@ -298,6 +301,7 @@ impl ShardRecord {
             written_by: SwapId::default(),
             fork: None,
             given_up_below: GenerationId::default(),
+            predecessor: None,
         }
     }
 

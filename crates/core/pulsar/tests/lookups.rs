@@ -100,6 +100,7 @@ impl Broker {
             written_by: SwapId::default(),
             fork: None,
             given_up_below: GenerationId::default(),
+            predecessor: None,
         };
         if !owner.is_empty() {
             broker.hear(Change::Shard(ShardId(0), Versioned { value, revision: Revision(1) }));

@@ -103,6 +103,7 @@ fn records() -> Vec<Change> {
         written_by: SwapId::default(),
         fork: None,
         given_up_below: GenerationId::default(),
+        predecessor: None,
     };
     let shard = Change::Shard(ShardId(0), Versioned { value, revision: Revision(1) });
     let roll_call = Change::RollCall(RollCall { is_over: true, ..Default::default() });

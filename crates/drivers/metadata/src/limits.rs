@@ -106,7 +106,7 @@ pub async fn await_brokers(
 
 /// What to tell the caller if [`await_owners`] takes too long.
 pub const NOT_AT_OWNERS: &str = "the policy is set, but a broker that may not have heard of it still owns topics, and could \
-                                 store repeats; repeat this once that broker runs again or has been replaced";
+                                 store repeats; repeat this once that broker runs again, or its takeover is complete";
 
 /// Returns once the owner of every shard has heard of the latest change.
 ///
@@ -129,7 +129,7 @@ pub async fn await_owners(
 struct OwnerWait {
     wanted: Option<u64>,
     informed: BTreeSet<Incarnation>,
-    /// By a shard's key, the last owner that had not heard, and the generation in which it may be writing.
+    /// By a shard's key, an owner that has not heard, and the generation in which it may be writing.
     uninformed: BTreeMap<String, (Incarnation, GenerationId)>,
 }
 
@@ -151,14 +151,15 @@ impl OwnerWait {
             }
         }
         for item in store.list(key::SHARDS.into()).await? {
-            let ShardRecord { owner, open: Some(open), fork, .. } = item.decode()? else { continue };
-            let is_unfenced = |&(former, id): &(Incarnation, GenerationId)| {
-                id == open.id && !self.informed.contains(&former)
+            let ShardRecord { owner, open: Some(open), fork, predecessor, .. } = item.decode()? else {
+                continue;
             };
-            if fork.is_none() && !self.informed.contains(&owner.incarnation) {
-                self.uninformed.insert(item.key.to_string(), (owner.incarnation, open.id));
-            } else if fork.is_some() || !self.uninformed.get(&*item.key).is_some_and(is_unfenced) {
-                self.uninformed.remove(&*item.key);
+            // Level 1 notes no predecessor, so there only an earlier look can show one.
+            let seen = self.uninformed.remove(&*item.key).filter(|&(_, id)| id == open.id);
+            let writers = [seen.map(|(former, _)| former), predecessor, Some(owner.incarnation)];
+            let uninformed = writers.into_iter().flatten().find(|writer| !self.informed.contains(writer));
+            if let Some(writer) = uninformed.filter(|_| fork.is_none()) {
+                self.uninformed.insert(item.key.to_string(), (writer, open.id));
             }
         }
         Ok(self.uninformed.is_empty())
@@ -197,34 +198,49 @@ async fn await_notes(
 
 #[cfg(test)]
 mod tests {
-    use ledger::{ClusterId, Replication};
+    use ledger::{ClusterId, OpenGeneration, Owner, Replication, ShardId};
 
     use super::*;
     use crate::MemoryStore;
     use crate::catalogue::settings;
 
+    fn cluster() -> ClusterSettings {
+        ClusterSettings { id: ClusterId(1), shards: 4, replication: Replication::default() }
+    }
+
+    async fn with_broker(name: &str, incarnation: Incarnation) -> MemoryStore {
+        let store = MemoryStore::new(cluster());
+        let broker = BrokerRecord { incarnation, host: name.into(), lanes: 1, ..BrokerRecord::default() };
+        store.transact(Txn::of([Op::put(key::broker(name), &broker)])).await.unwrap();
+        store
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rule_does_not_begin_between_a_claim_and_its_fences() {
+        let successor = Owner { name: "successor".into(), incarnation: Incarnation(2) };
+        let store = with_broker(&successor.name, successor.incarnation).await;
+        settings::change_retention(&store, "harbor/east", |it| it.deduplication = Some(true)).await.unwrap();
+        let is_over_with = async |predecessor| {
+            let open = Some(OpenGeneration::default());
+            let record = ShardRecord { open, predecessor, ..ShardRecord::unused(successor.clone()) };
+            store.transact(Txn::of([Op::put(key::shard(ShardId(0)), &record)])).await.unwrap();
+            let wait = await_owners(&store, "harbor/east", |_| Some(u64::MAX));
+            tokio::time::timeout(Duration::from_secs(60), wait).await.is_ok()
+        };
+        assert!(!is_over_with(Some(Incarnation(1))).await, "the old owner may store repeats");
+        assert!(is_over_with(Some(successor.incarnation)).await && is_over_with(None).await);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_lift_is_not_read_back_while_a_broker_that_has_not_heard_of_it_may_hold_a_lease() {
-        let cluster = ClusterSettings { id: ClusterId(1), shards: 4, replication: Replication::default() };
-        let store = MemoryStore::new(cluster);
-        let broker = ledger::BrokerRecord {
-            incarnation: ledger::Incarnation(1),
-            host: "cut-off".into(),
-            port: 0,
-            lanes: 1,
-            http_port: 0,
-            leaving: false,
-            build: "".into(),
-            rack: None,
-        };
-        store.transact(Txn::of([Op::put(key::broker("cut-off"), &broker)])).await.unwrap();
+        let store = with_broker("cut-off", Incarnation(1)).await;
         for ttl in [Some(1), None] {
             settings::change_retention(&store, "harbor/east", |it| it.ttl_seconds = ttl).await.unwrap();
         }
         let lift = changed(&store).await.unwrap().0;
         let waits = async |aged, heard| {
             let began = tokio::time::Instant::now();
-            await_in_force(&store, "harbor/east", cluster, aged, |_| Some(heard)).await.unwrap();
+            await_in_force(&store, "harbor/east", cluster(), aged, |_| Some(heard)).await.unwrap();
             began.elapsed() >= records::LIMITS_LEASE
         };
         assert!(waits(lift - 1, lift - 1).await, "it reads as lifted");

@@ -59,6 +59,6 @@ impl From<ShardRecord> for ledger::ShardRecord {
             seats,
             format: GenerationFormat::V2,
         });
-        Self { epoch, owner, open, written_by, fork, given_up_below }
+        Self { epoch, owner, open, written_by, fork, given_up_below, predecessor: None }
     }
 }

@@ -225,6 +225,7 @@ mod tests {
                 written_by: Default::default(),
                 fork: None,
                 given_up_below: Default::default(),
+                predecessor: None,
             }
         };
         let seats = &mut Seats::new(me.clone(), 2);

@@ -241,6 +241,7 @@ mod tests {
                 written_by: Default::default(),
                 fork: None,
                 given_up_below: Default::default(),
+                predecessor: None,
             };
             directory.set_shard(shard, Versioned { revision: Revision(1), value }, now.time);
         }

@@ -92,7 +92,7 @@ impl PendingSwap {
         besides: Besides,
         env: &mut Env,
     ) -> Option<Self> {
-        let mut record = current.value.clone();
+        let mut record = ShardRecord { predecessor: None, ..current.value.clone() };
         let (mut id, mut merge) = match besides {
             Besides::Nothing => (record.open_number().next(), None),
             Besides::SkipAfterLoss => (record.open_number().after_loss(), None),

@@ -15,7 +15,7 @@ use crate::lineage::Fork;
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Copied, Fence, TailPart};
 use crate::timeouts::RETRY_READ;
-use crate::{ClosedGeneration, Epoch, Owner, Seat, ShardId, ShardRecord, Tenure, Time, Versioned};
+use crate::{ClosedGeneration, Epoch, Level, Owner, Seat, ShardId, ShardRecord, Tenure, Time, Versioned};
 
 /// One attempt to become a shard's owner. It ends with [`Progress::Opened`] or with a [`Loss`].
 #[derive(Debug)]
@@ -75,7 +75,10 @@ impl Takeover {
         let epoch = before.epoch.next();
         // The answers should be in by the time that seats are chosen. A takeover does not wait for them.
         env.nodes.call_all(env.now.time);
-        let claim = ShardRecord { epoch, owner: me, ..before };
+        // An earlier claimer that has not got as far as opening has written nothing.
+        let is_noted = before.open.is_some() && env.level >= Level::TWO;
+        let predecessor = before.predecessor.or(is_noted.then_some(before.owner.incarnation));
+        let claim = ShardRecord { epoch, owner: me, predecessor, ..before };
         let phase = Phase::Claiming(PendingSwap::start(shard, current, claim, None, None, &[], env));
         Self { shard, epoch, phase, report: TakeoverReport::default() }
     }

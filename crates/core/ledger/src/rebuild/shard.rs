@@ -80,6 +80,7 @@ impl ShardSurvey {
         let mut rebuilt = RebuiltShard {
             record: ShardRecord {
                 given_up_below: first_free,
+                predecessor: None,
                 epoch: Epoch(EPOCHS_SKIPPED),
                 ..ShardRecord::unused(nobody)
             },

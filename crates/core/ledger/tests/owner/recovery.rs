@@ -353,3 +353,19 @@ fn a_claim_that_finds_a_rivals_record_does_not_take_it_for_its_own() {
     cluster.release("new", &[META]);
     assert_eq!(cluster.loss("new"), Some(&Loss::Superseded(cluster.record())));
 }
+
+#[test]
+fn a_shards_record_names_the_old_owner_until_a_takeover_is_complete() {
+    let mut cluster = Cluster::serving();
+    let old = cluster.record().unwrap().value.owner.incarnation;
+    for claimer in ["new", "newer"] {
+        cluster.hold(claimer, &["a", "b", "c"]);
+        cluster.claim(claimer);
+        let record = cluster.record().unwrap().value;
+        assert_eq!((&*record.owner.name, record.predecessor), (claimer, Some(old)));
+    }
+    cluster.append("old", "x");
+    assert_eq!(cluster.confirmed("old"), ["1:0 x"]);
+    cluster.release("newer", &["a", "b", "c"]);
+    assert_eq!(cluster.record().unwrap().value.predecessor, None);
+}

@@ -153,6 +153,7 @@ impl Image {
             let record = ShardRecord {
                 epoch: Epoch(1),
                 given_up_below: self.first_free,
+                predecessor: None,
                 ..ShardRecord::unused(nobody)
             };
             let closed = closed.iter().map(move |closed| seats::rewrite(shard, None, closed));
