@@ -6,8 +6,6 @@
 
 | Open | The next step |
 |---|---|
-| Pulsar's deduplication can be turned on [between a claim and its fences](bugs/resends-behind-dropped-repeats.md#when-the-policy-changes). | Record in the shard's record that it is fenced. |
-| A packet ID of level 1 [has no digest](packet-ids.md). | Releasing every such ID would double the messages under way at each ordinary upgrade, so we kept them. A digest could be computed from the stored entry. |
 | etcd [calls a revoked member](bugs/a-certificate-could-not-be-revoked.md) for six seconds, and two other gaps only raise an alert. | Restart the members in turn. |
 | [Seven of 100,000 seeds fail](bugs/open-seeds.md). | Trace them. Then soak each mode, and `--interrupted`. |
 

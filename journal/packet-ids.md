@@ -26,6 +26,29 @@ A session saves its home's history too, because the lost part may have held whol
 | Count inherited IDs towards the Receive Maximum, as before. | IDs that the device has released in a lost history are never released again, and would shrink its window for good. |
 | Delete the three patches. | A cluster at level 1 can save neither a digest nor a history, and a backup of 0.1.0 has guests without either. They stay for guests without a history, in `restores_at_level_1.rs` and `note_history`, and can go with that level. |
 
+## IDs of level 1
+
+An ID that was taken at level 1 has no saved digest. Our first answer was to demand `DUP` for it, and to forget it at the next cold start once its device had been heard.
+That [doubled messages after a mere power cut](bugs/an-id-of-level-1-had-no-digest.md), and still lost one when disks were put back.
+
+Now a topic recovers these digests as soon as the level is 2 (`topics/src/operations/held_digests.rs`). The owner that took a message has kept its digest in memory. Any other reads the topic backwards, in stretches that double,
+until it has met each ID's newest entry. One search serves all guests, its end is saved, and a device that returns meanwhile is not greeted until it is over. It reads at most twice what was published since the oldest such message,
+once, as background reads. The default retention keeps everything, so by default it finds every digest.
+
+**If the entry has been deleted, no cure is possible.** Take a device whose `PUBREC` was lost under 0.1.0, a retention that then deletes its message, an upgrade, and a cold start. The device now sends a `PUBLISH` with `DUP` under that ID.
+
+1. The cold start was a power cut, and this is the resend. To store it doubles the message.
+2. All disks were put back. In the lost history the device completed that message and began another, whose first sending was lost. Not to store it loses that one.
+
+Every disk holds the same bytes in both, and none of them depends on the first message's content, so the two `PUBLISH` packets can be the very same. MQTT 3.1.1 cannot refuse a message, and in version 5 a refusal would tell the device of case 1 that a stored message was not.
+Promise 11 therefore states a term. Case 1 lies within the assumptions and case 2 does not, so the flag decides. Once the generations' numbers have skipped, history has most likely been lost, and the ID is forgotten.
+
+| Option | Why not |
+|---|---|
+| Search only when a device returns. | Retention may delete the entry meanwhile, and the device always waits. |
+| Have `cluster finalize` wait until no such ID is held. | One scrapped truck would hold it up until its session expired. |
+| Hide the digest in a record that 0.1.0 ignores. | It does nothing for the IDs that 0.1.0 took, and after a rollback that release would leave a stale digest beside a reused ID. |
+
 ## What it costs
 
 After a cold start, each subscriber at QoS 2 is sent 512 releases of four bytes for each topic. rumqttc hangs up at those until it starts clean. A hand-over skips too, so a client that omits `DUP` can double the message that was under way.

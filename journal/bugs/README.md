@@ -180,6 +180,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A node with a hung disk stayed ready](hung-disk-stayed-ready.md)
 - [A non-persistent topic waited for acks that never come](non-persistent-waited-for-acks.md)
 - [A paced Go consumer got nothing more after a nack](a-paced-consumer-stalled-after-a-nack.md)
+- [A packet ID of level 1 had no digest](an-id-of-level-1-had-no-digest.md)
 - [A partitioned topic was called plain](a-partitioned-topic-was-called-plain.md)
 - [A pattern consumer missed a new topic's first minute](pattern-missed-a-new-topic.md)
 - [A paused producer stayed paused, because its pong came during a commit](a-paused-producer-answered-too-early.md)
@@ -430,6 +431,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Consumers lost chunked messages, because chunks were delivered one by one](chunks-delivered-one-by-one.md)
 - [Damage that had been mended kept its whole chunk](mended-damage-pins-its-chunk.md)
 - [Damage that had been repaired stopped a later recovery](old-journal-gap-counted-again.md)
+- [Deduplication began between a claim and its fences](deduplication-began-between-a-claim-and-its-fences.md)
 - [Deduplication counted an aborted transaction's sequence IDs](deduplication-counted-an-aborted-transaction.md)
 - [Delayed messages blocked a subscription even after its backlog was cleared](cleared-delays-blocked-a-subscription.md)
 - [Delayed messages ended Python's recount too soon](delayed-messages-ended-a-recount.md)

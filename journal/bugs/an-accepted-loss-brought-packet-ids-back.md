@@ -16,5 +16,4 @@ Only that takeover knew, so the doubt was lost if its owner died before its firs
 [Digests and histories](../packet-ids.md) have closed all three at level 2, and the fix above now serves only guests of level 1.
 The tests are `the_doubt_after_an_accepted_loss_outlives_an_owner_that_has_committed_nothing`, and the cases `devices/ids-after-nodes-are-skipped` and `devices/ids-after-all-disks-are-put-back`.
 
-An independent test then lost a message under an ID that level 1 had held, and which so had no digest. Such an ID now needs the `DUP` flag, and is forgotten at the next change of history once its device has been heard at level 2 (`an_id_that_the_first_level_has_held_hides_no_new_message`).
-If the backup is from before that, a new message whose first sending was lost still passes for the resend. To store it would double every message that is under way at an ordinary upgrade.
+An independent test then lost a message under an ID that level 1 had held, and which so [had no digest](an-id-of-level-1-had-no-digest.md).

@@ -168,7 +168,7 @@ impl Publishing {
         };
         let is_resend = |held: &Held| match held.proof {
             Some(proof) => shows(proof),
-            // Level 1 has left this ID without a digest, so only the device's mark can show anything.
+            // This ID is of level 1 and its message is gone, so only the device's mark can show anything.
             None if held.stored == 0 && level >= Level::TWO => publish.dup,
             None => true,
         };

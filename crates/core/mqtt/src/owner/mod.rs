@@ -12,10 +12,13 @@ mod scouts;
 mod tap;
 
 use lane::{ClientId, Lane, NoStore, Protocol};
+use ledger::Level;
 use probe::Bug;
 use records::TopicName;
 use topics::Attachment;
-use topics::devices::{Addressee, Change, DeviceNote, Filter, GuestAsk, Objection, TopicAsk, TopicNews};
+use topics::devices::{
+    Addressee, Change, DeviceNote, Filter, GuestAsk, LaneId, Objection, TopicAsk, TopicNews,
+};
 use topics::stored::GuestRecord;
 use topics::transactions::Letter;
 
@@ -177,11 +180,7 @@ impl Owner {
                 }
                 match host.join(name, (birth, epoch), (may_create, asker.is_home()), lane) {
                     // The guest holds all its IDs only once the entries of its earlier connections are confirmed.
-                    Ok(guest) => {
-                        let ask = TopicAsk::As { guest, epoch, ask: GuestAsk::Greet };
-                        let note = DeviceNote::ToTopic(topic.clone(), asker.sender(), ask);
-                        Letter::Device(Addressee::Lane(lane.id()), Box::new(note))
-                    }
+                    Ok(guest) => greeting(topic, &asker, (guest, epoch), lane.id()),
                     Err(news) => asker.answer(topic, news),
                 }
             }
@@ -198,8 +197,9 @@ impl Owner {
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) {
-        let Host(shard, topic) = host;
+        let (Host(shard, topic), me) = (host, lane.id());
         let store = &mut host.store(lane);
+        let level = store.level();
         let Some(guest) = store.hear(number).filter(|guest| guest.epoch >= epoch) else {
             return lane.post(asker.answer(topic, TopicNews::Unknown(number)));
         };
@@ -209,6 +209,9 @@ impl Owner {
             return lane.post(asker.answer(topic, TopicNews::Refused(Objection::Superseded)));
         }
         match ask {
+            GuestAsk::Greet if guest.awaits_digests() && level >= Level::TWO && !asker.is_home() => {
+                store.post_when_searched(number, greeting(topic, &asker, (number, epoch), me));
+            }
             GuestAsk::Greet => {
                 // An edge is not told of a filter whose subscription has found no room, so that it keeps trying.
                 let guest = store.guest(number).expect("it has just been heard");
@@ -303,4 +306,10 @@ impl Owner {
         self.outlets.fit_taps(number, &mut self.client, lane, out);
         host.store(lane).post_when_durable(asker.answer(host.1, news));
     }
+}
+
+/// The letter by which a lane has itself tell a connection of its guest.
+fn greeting(topic: &TopicName, asker: &Asker, (guest, epoch): (u64, u64), lane: LaneId) -> Letter {
+    let ask = TopicAsk::As { guest, epoch, ask: GuestAsk::Greet };
+    Letter::Device(Addressee::Lane(lane), Box::new(DeviceNote::ToTopic(topic.clone(), asker.sender(), ask)))
 }

@@ -16,15 +16,13 @@ pub fn compare_history(number: u64, is_new: bool, store: &mut DeviceStore) {
         return;
     }
     // A cold start has most likely lost nothing, but a skip most likely has. A new message may then equal the held one.
-    let has_skipped = guest.history.is_some_and(|earlier| earlier.skips != history.skips);
+    let has_skipped = guest.history.or(guest.searched).is_some_and(|earlier| earlier.skips != history.skips);
     let doubt = |(&id, held): (&u16, &Held)| match held.proof {
-        Some(proof) => {
-            has_skipped.then(|| Held { proof: Some(Proof { needs_mark: true, ..proof }), ..*held }.record(id))
-        }
-        // Nothing could show that a message is a resend, and the device has had a connection in which to send that.
-        None => guest.history.map(|_| GuestRecord::Released(id)),
+        Some(proof) => GuestRecord::HeldWithProof(id, held.since, Proof { needs_mark: true, ..proof }),
+        // Nothing could tell a new message from a resend, and a double is better than a loss.
+        None => GuestRecord::Released(id),
     };
-    let doubts: Vec<_> = guest.held.iter().filter_map(doubt).collect();
+    let doubts: Vec<_> = guest.held.iter().filter(|_| has_skipped).map(doubt).collect();
     for record in doubts.into_iter().chain([GuestRecord::History(history)]) {
         store.change_guest(number, record);
     }

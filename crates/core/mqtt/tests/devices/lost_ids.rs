@@ -414,16 +414,84 @@ fn known_issue_at_the_first_level_a_message_that_is_under_way_at_a_restore_point
     interrupt_both_ways(Rig::at_first_level(Tuning::default()), |rig, _| restore(rig));
 }
 
-#[test]
-#[should_panic(expected = "the new scan is lost")]
-fn known_issue_an_id_of_the_first_level_hides_no_resent_message_at_its_device_s_first_return() {
-    let mut rig = Rig::at_first_level(Tuning::default());
+/// What is left of the digest of a scan that was taken at level 1, when the cluster is finalized.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Trace {
+    /// Its owner has it in memory, although the entry is deleted.
+    Memory,
+    /// The entry is stored, among others of the truck's under the same ID.
+    Entry,
+    Nothing,
+}
+
+/// The topic holds a scan of one byte since level 1, and the watcher has had all that there is.
+fn finalized_with_a_held_scan(trace: Trace) -> Rig {
+    let wait = |rig: &mut Rig, ticks| (0..ticks).for_each(|_| rig.tick(None));
+    let mut tuning = Tuning::default();
+    tuning.topics.read_bytes = 256;
+    let mut rig = Rig::at_first_level(tuning);
+    let retention = records::Retention { bytes: (trace != Trace::Entry).then_some(0), ..Default::default() };
+    rig.meta.set_retention(records::DEFAULT_NAMESPACE, Some(retention));
+    let (truck, other) = (connected(&mut rig, "truck", 3600), connected(&mut rig, "other", 3600));
+    for (device, bytes) in [(truck, 2); 40].into_iter().chain([(truck, 1)]).chain([(other, 2); 70]) {
+        exchange(&mut rig, device, scan("scans", bytes, false));
+        if bytes == 2 {
+            exchange(&mut rig, device, encode(v5::Pubrel::new_success(Pid::default())));
+        }
+    }
+    rig.input(Input::ClientClosed(truck));
+    if trace != Trace::Memory {
+        rig.restart_broker();
+    }
+    wait(&mut rig, 1_000);
     watch_scans(&mut rig);
-    let truck = connected(&mut rig, "truck", 3600);
-    exchange(&mut rig, truck, scan("scans", 1, false));
     finalize(&mut rig);
-    lose_power(&mut rig);
-    let (truck, _) = resumed(&mut rig, "truck");
-    exchange(&mut rig, truck, scan("scans", 2, true));
-    assert_eq!(stored_scans(&mut rig), [1, 2], "the new scan is lost");
+    rig
+}
+
+const NOTHING: [usize; 0] = [];
+
+/// What is stored of a `PUBLISH` that the truck sends under that ID, after these faults. It says nothing between two.
+fn stored_after(trace: Trace, faults: &[fn(&mut Rig)], bytes: usize, dup: bool) -> Vec<usize> {
+    let mut rig = finalized_with_a_held_scan(trace);
+    if trace != Trace::Entry {
+        // Housekeeping saves what the owner knows.
+        (0..100).for_each(|_| rig.tick(None));
+    }
+    let mut truck = None;
+    for fault in faults {
+        fault(&mut rig);
+        truck = Some(resumed(&mut rig, "truck").0);
+    }
+    let answers = exchange(&mut rig, truck.expect("there is a fault"), scan("scans", bytes, dup));
+    assert!(matches!(answers[..], [Packet::Pubrec(_)]), "{answers:?}");
+    stored_scans(&mut rig)
+}
+
+#[test]
+fn an_id_of_the_first_level_is_given_the_digest_of_its_message() {
+    for trace in [Trace::Memory, Trace::Entry] {
+        for faults in [&[finalize as fn(&mut Rig)][..], &[lose_power], &[finalize, lose_power]] {
+            assert_eq!(stored_after(trace, faults, 2, true), [2], "{trace:?}: the new scan is lost");
+            assert_eq!(stored_after(trace, faults, 1, false), NOTHING, "{trace:?}: the old one is doubled");
+        }
+        assert_eq!(stored_after(trace, &[finalize, restore], 2, true), [2], "{trace:?}");
+        assert_eq!(stored_after(trace, &[finalize, restore], 1, true), NOTHING, "{trace:?}");
+    }
+}
+
+#[test]
+fn a_cold_start_doubles_no_message_of_the_first_level_that_has_been_deleted() {
+    assert_eq!(stored_after(Trace::Nothing, &[finalize, lose_power], 1, true), NOTHING);
+}
+
+/// With these very bytes on the disks, the `PUBLISH` may be either. See `journal/packet-ids.md`.
+#[test]
+fn under_an_id_whose_message_was_deleted_at_the_first_level_the_flag_decides_until_history_is_given_up() {
+    let skip = |rig: &mut Rig| rig.start_cold(true);
+    for bytes in [1, 2] {
+        assert_eq!(stored_after(Trace::Nothing, &[lose_power], bytes, true), NOTHING);
+        assert_eq!(stored_after(Trace::Nothing, &[lose_power], bytes, false), [bytes]);
+        assert_eq!(stored_after(Trace::Nothing, &[skip], bytes, true), [bytes]);
+    }
 }

@@ -108,6 +108,8 @@ pub enum Action {
     DropSpanSaved(LedgerId),
     /// Sends a letter about a transaction.
     Post(Box<Letter>),
+    /// Has this topic seek the digests that a guest awaits, and send a letter afterwards.
+    SeekDigests(LedgerId, Box<(u64, Letter)>),
     /// Tells the coordinator on this topic that the block with this number is confirmed.
     Reserved(LedgerId, u64),
 }
@@ -180,6 +182,7 @@ impl Action {
             | Self::DropSpanSaved(_)
             | Self::Outcome(..)
             | Self::Post(_)
+            | Self::SeekDigests(..)
             | Self::Reserved(..)
             | Self::Deleted(_)
             | Self::Terminated(_) => None,

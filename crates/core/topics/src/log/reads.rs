@@ -26,6 +26,8 @@ pub enum Reader {
     FeedEdge(Offset),
     Subscription(SubscriptionKey),
     Operator(RequestId),
+    /// The search for the digests of held packet IDs.
+    DigestSearch,
     /// Whoever needs this topic's page.
     Page(LedgerId),
 }
@@ -115,6 +117,14 @@ impl Reads {
         self.all.iter().find(|(_, read)| is_it(read)).map(|(&id, _)| id)
     }
 
+    /// The read of a topic's search for digests, if it begins before `start`.
+    pub fn digest_search_before(&self, ledger: LedgerId, start: Offset) -> Option<ReadId> {
+        let is_it = |read: &Read| {
+            matches!(read.reader, Reader::DigestSearch) && read.span.ledger == ledger && read.offset < start
+        };
+        self.all.iter().find(|(_, read)| is_it(read)).map(|(&id, _)| id)
+    }
+
     /// The reads that an operator waits for.
     pub fn peeks(&self) -> impl Iterator<Item = (ReadId, RequestId, LedgerId)> {
         self.all.iter().filter_map(|(&id, read)| match read.reader {
@@ -122,6 +132,7 @@ impl Reads {
             Reader::StateLoader
             | Reader::Replay(_)
             | Reader::Indexer
+            | Reader::DigestSearch
             | Reader::FeedEnd
             | Reader::FeedEdge(_)
             | Reader::Subscription(_)

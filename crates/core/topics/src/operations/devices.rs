@@ -16,7 +16,7 @@ use crate::api::transactions::{Letter, time_of_restore};
 use crate::api::{DropReason, Events, MessageId, Refusal};
 use crate::entries::{Offset, metadata_of};
 use crate::log::Action;
-use crate::sessions::{Devices, Guest, Held, Retained, Session};
+use crate::sessions::{Devices, Guest, Retained, Session};
 use crate::shard::Shard;
 use crate::shared::{Budgets, Context, Demand, Shared};
 use crate::stored::{DeviceRecord, GuestRecord, Record};
@@ -254,6 +254,12 @@ impl<'a> DeviceStore<'a> {
     pub fn post_when_durable(&mut self, letter: Letter) {
         self.shard.writer.when_durable_soon(Action::Post(Box::new(letter)));
     }
+
+    /// Sends a letter once this guest no longer [awaits digests](Guest::awaits_digests). It replaces the guest's last such letter.
+    pub fn post_when_searched(&mut self, number: u64, letter: Letter) {
+        assert!(self.level() >= Level::TWO, "level 1 could not save what is found");
+        self.shard.writer.when_durable_soon(Action::SeekDigests(self.ledger, Box::new((number, letter))));
+    }
 }
 
 fn charge(name: &SessionName, session: &mut Session, budgets: &mut Budgets) {
@@ -320,12 +326,14 @@ pub fn note_entry(
             store.change_guest(stamp.guest, GuestRecord::Stored(stored));
         }
         if stamp.packet_id != 0 && !(is_replayed && probe::planted(Bug::ReplayForgetsHeldIds)) {
-            let proof = (store.level() >= Level::TWO)
-                .then(|| Proof { digest: body.content_digest(), needs_mark: false });
-            store.change_guest(
-                stamp.guest,
-                Held { since: stored.unwrap_or(0), proof }.record(stamp.packet_id),
-            );
+            let (id, since, digest) = (stamp.packet_id, stored.unwrap_or(0), body.content_digest());
+            if store.level() >= Level::TWO {
+                let proof = Proof { digest, needs_mark: false };
+                store.change_guest(stamp.guest, GuestRecord::HeldWithProof(id, since, proof));
+            } else {
+                store.change_guest(stamp.guest, GuestRecord::Held(id, since));
+                store.devices_mut().keep_unsaved_digest((stamp.guest, id), digest);
+            }
         }
     }
     if stamp.is_retained {

@@ -167,6 +167,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         | Action::Wake(_)
         | Action::DropSpanSaved(_)
         | Action::Post(_)
+        | Action::SeekDigests(..)
         | Action::Reserved(..)
         | Action::BeginFeed(_, None)
         | Action::ShelfAdded(_)

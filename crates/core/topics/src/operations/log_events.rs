@@ -6,8 +6,8 @@ use ledger::{Entry, Payload, Position};
 
 use super::takeover::Phase;
 use super::{
-    acknowledge, attach_consumer, attach_producer, compaction, feed, feed_life, indices, operator, pages,
-    publish, questions, read_entries, seek,
+    acknowledge, attach_consumer, attach_producer, compaction, feed, feed_life, held_digests, indices,
+    operator, pages, publish, questions, read_entries, seek,
 };
 use crate::api::{Event, Events};
 use crate::entries::Fetched;
@@ -88,6 +88,7 @@ pub fn on_confirmed(
             Action::DropSpanSaved(ledger) => shard.table[ledger].producers.names.drop_span.on_saved(),
             Action::Wake(ledger) => shard.agenda.wake(ledger),
             Action::Post(letter) => cx.shared.letters.push(*letter),
+            Action::SeekDigests(ledger, greeting) => held_digests::seek(shard, ledger, Some(*greeting), cx),
             Action::Reserved(ledger, number) => {
                 if let Some(coordinator) = &mut shard.table[ledger].coordinator {
                     coordinator.confirm(number);
@@ -150,7 +151,7 @@ fn end_read(
             feed::recovery::on_read(shard, read.span.ledger, fetched, cx);
             phase.advance(shard, cx);
         }
-        Reader::Operator(_) | Reader::Subscription(_) => {
+        Reader::Operator(_) | Reader::Subscription(_) | Reader::DigestSearch => {
             read_entries::hand_over(shard, id, &read, fetched, cx)
         }
     }
@@ -165,6 +166,7 @@ pub fn on_unreadable(shard: &mut Shard, id: ReadId, reason: &str) {
         Reader::Page(ledger) => format!("the ids of {}", shard.table[ledger].name),
         Reader::Replay(_)
         | Reader::Indexer
+        | Reader::DigestSearch
         | Reader::FeedEnd
         | Reader::FeedEdge(_)
         | Reader::Subscription(_)

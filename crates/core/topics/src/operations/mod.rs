@@ -20,6 +20,7 @@ pub mod feed_life;
 mod former_uses;
 pub mod handover;
 pub mod heirs;
+mod held_digests;
 pub mod housekeeping;
 pub mod indices;
 pub mod invariants;

@@ -23,6 +23,7 @@ pub fn hand_over(
             unreachable!("the shard is ready")
         }
         Reader::FeedEdge(end) => super::feed::end::on_last_read(shard, read.span.ledger, fetched, end, cx),
+        Reader::DigestSearch => super::held_digests::on_read(shard, read.span.ledger, fetched, cx),
         Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, read.span.ledger, fetched))),
         Reader::Subscription(key) if key.id == SubscriptionId::PASS => {
             let fetcher = shard.table[key.ledger].fetchers_mut().find(|fetcher| fetcher.awaits(id));

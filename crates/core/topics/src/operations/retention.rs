@@ -7,7 +7,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use records::Retention;
 
-use super::{detach, feed, feed_life, pages, peek, read_entries};
+use super::{detach, feed, feed_life, held_digests, pages, peek, read_entries};
 use crate::api::{DropReason, Events};
 use crate::entries::{LedgerStart, Offset};
 use crate::log::Action;
@@ -240,6 +240,7 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: LedgerStart, cx: &mut Contex
     shard.writer.record(ledger, &Record::trimmed(start), cx.now);
     shard.writer.release_closed(cx.log);
     peek::cancel_peeks(shard, ledger, cx);
+    held_digests::on_trimmed(shard, ledger, cx);
     pages::start_over(shard, ledger, cx.log);
     feed::end::on_trimmed(shard, ledger, cx);
     for gather in feed::resolve::cancel_gathers(shard, ledger, cx.log) {

@@ -49,6 +49,8 @@ pub struct Guest {
     pub history: Option<History>,
     /// See [`GuestRecord::HomeHistory`].
     pub home_history: Option<History>,
+    /// See [`GuestRecord::Searched`].
+    pub searched: Option<History>,
     /// Whether it has not been heard since the last review.
     pub(super) is_quiet: bool,
 }
@@ -60,11 +62,13 @@ pub struct Held {
     pub since: u64,
     /// Level 1 saves none.
     pub proof: Option<Proof>,
+    /// The digest of a message that this owner has taken at level 1. It is saved once the level has risen.
+    pub unsaved_digest: Option<u64>,
 }
 
 impl Held {
     /// The record that holds it under this packet ID.
-    pub fn record(self, id: u16) -> GuestRecord {
+    fn record(self, id: u16) -> GuestRecord {
         match self.proof {
             Some(proof) => GuestRecord::HeldWithProof(id, self.since, proof),
             None => GuestRecord::Held(id, self.since),
@@ -76,6 +80,11 @@ impl Guest {
     /// Whether it may be due deliveries.
     pub fn must_listen(&self) -> bool {
         !(self.filters.is_empty() && self.handing.is_empty())
+    }
+
+    /// Whether it holds an ID of level 1 whose digest has yet to be sought.
+    pub fn awaits_digests(&self) -> bool {
+        self.searched.is_none() && self.held.values().any(|held| held.proof.is_none())
     }
 
     /// The entries of the transactions that were open when this filter was added beside others, in order.
@@ -110,12 +119,15 @@ impl Guest {
     pub(super) fn apply(&mut self, record: GuestRecord) {
         match record {
             GuestRecord::Stored(count) => self.stored = count,
-            GuestRecord::Held(id, since) => _ = self.held.insert(id, Held { since, proof: None }),
+            GuestRecord::Held(id, since) => {
+                _ = self.held.insert(id, Held { since, proof: None, unsaved_digest: None })
+            }
             GuestRecord::HeldWithProof(id, since, proof) => {
-                _ = self.held.insert(id, Held { since, proof: Some(proof) })
+                _ = self.held.insert(id, Held { since, proof: Some(proof), unsaved_digest: None })
             }
             GuestRecord::History(history) => self.history = Some(history),
             GuestRecord::HomeHistory(history) => self.home_history = Some(history),
+            GuestRecord::Searched(history) => self.searched = Some(history),
             GuestRecord::Released(id) => _ = self.held.remove(&id),
             GuestRecord::Filters(changes, filters) => {
                 self.changes = changes;
@@ -153,6 +165,7 @@ impl Guest {
             self.restore.map(|restore| GuestRecord::Restored(restore, self.has_lost_ids)),
             self.history.map(GuestRecord::History),
             self.home_history.map(GuestRecord::HomeHistory),
+            self.searched.map(GuestRecord::Searched),
             (self.stored > 0).then_some(GuestRecord::Stored(self.stored)),
             self.has_subscribed.then(|| GuestRecord::Filters(self.changes, self.filters.clone())),
             (!self.owed.is_empty()).then(|| GuestRecord::Owed(self.owed.iter().copied().collect())),

@@ -3,6 +3,7 @@
 //! It changes only by records, so its owner and a successor that loads those come to the same state. What the records
 //! should be is decided by the protocol, through a [`DeviceStore`](crate::DeviceStore).
 
+mod digest_search;
 mod guest;
 mod open_keys;
 mod retained;
@@ -15,6 +16,8 @@ use ledger::Time;
 use records::TopicName;
 use smol_str::SmolStr;
 
+pub use self::digest_search::DigestSearch;
+use self::digest_search::GuestId;
 pub use self::guest::{Guest, Held};
 pub use self::retained::Retained;
 use crate::api::devices::{Filter, History, SessionName};
@@ -45,6 +48,10 @@ pub struct Devices {
     pub charge: Option<Charge>,
     /// When the guests were last reviewed, and a confirmation that follows all that they had sent by then.
     pub reviewed: Option<(Time, Confirmation)>,
+    /// The search for the digests that level 1 has not saved, while it runs.
+    pub search: Option<Box<DigestSearch>>,
+    /// Whether this owner has found that no guest needs such a search.
+    pub lacks_no_digest: bool,
 }
 
 /// A session at its home.
@@ -111,6 +118,20 @@ impl Devices {
 
     pub fn guest_numbers(&self) -> Vec<u64> {
         self.guests.keys().copied().collect()
+    }
+
+    /// The held IDs whose digests have yet to be sought, in order.
+    pub fn unproven(&self) -> impl Iterator<Item = (GuestId, &Held)> {
+        let guests = self.guests.iter().filter(|(_, guest)| guest.searched.is_none());
+        let all = guests
+            .flat_map(|(&number, guest)| guest.held.iter().map(move |(&id, held)| ((number, id), held)));
+        all.filter(|(_, held)| held.proof.is_none())
+    }
+
+    /// Keeps in memory the digest of a message that has just been held at level 1.
+    pub fn keep_unsaved_digest(&mut self, (number, id): GuestId, digest: u64) {
+        let held = self.guests.get_mut(&number).and_then(|guest| guest.held.get_mut(&id));
+        held.expect("it has just been held").unsaved_digest = Some(digest);
     }
 
     pub fn number_of(&self, name: &str) -> Option<u64> {

@@ -112,6 +112,8 @@ pub enum GuestRecord {
     History(History),
     /// Its session's home has last been in doubt under this history.
     HomeHistory(History),
+    /// Under this history, the IDs that it held at level 1 were given their digests, unless their messages were gone.
+    Searched(History),
 }
 
 /// A guest's entry that may never have been acknowledged.
