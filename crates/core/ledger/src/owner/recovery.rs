@@ -6,7 +6,7 @@ use super::consent::ConsentRequest;
 use super::copying::Copying;
 use super::decision::decide_despite_loss;
 use super::gathering::Gathering;
-use super::{Decision, Env, GenerationEnd, Node, TakeoverReport, Testimony, decide, extra_holders};
+use super::{Decision, Env, GenerationEnd, TakeoverReport, Testimony, decide, extra_holders};
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{FIRST_ENTRY, Fence, TailPart, TailRead};
 use crate::{ClosedGeneration, NodeName, OpenGeneration, Replication, Seat, Time};
@@ -231,10 +231,12 @@ impl Recovery {
     /// unless that has no entries.
     pub fn outcome(&self, env: &Env) -> Option<Option<ClosedGeneration>> {
         let Copying { decision, done_by, .. } = self.copying.as_ref()?;
-        // No record names a substitute yet, so its drain may have ended since it took the copy.
         let may_be_named = |run: &&Seat| {
-            self.generation.seats.iter().flatten().any(|seat| seat.node == run.node)
-                || !env.nodes.get(&run.node).is_some_and(Node::is_draining)
+            let node = env.nodes.get(&run.node);
+            let is_seat = self.generation.seats.iter().flatten().any(|seat| seat.node == run.node);
+            // A node that an operator has declared lost may still run and answer, but the store would refuse to name it.
+            // And no record names a substitute yet, so its drain may have ended since it took the copy.
+            !node.is_some_and(|node| node.record.has_lost(run.disk) || (node.is_draining() && !is_seat))
         };
         let done_by: Vec<_> = done_by.iter().filter(may_be_named).map(Seat::holder).collect();
         let admit = |node: &NodeName, beside: &[&NodeName]| {

@@ -369,3 +369,15 @@ fn a_shards_record_names_the_old_owner_until_a_takeover_is_complete() {
     cluster.release("newer", &["a", "b", "c"]);
     assert_eq!(cluster.record().unwrap().value.predecessor, None);
 }
+
+#[test]
+fn a_seat_that_is_declared_lost_and_still_runs_is_not_counted_as_a_copy() {
+    let mut cluster = with_x_on(&["a"]);
+    cluster.start("d");
+    cluster.set_state("b", StorageState::Lost);
+    cluster.hold("new", &["c"]);
+    cluster.claim("new");
+    cluster.wait(2000);
+    assert!(cluster.is_serving("new"));
+    assert_eq!(extra_holders(&cluster), ["d"]);
+}
