@@ -98,7 +98,7 @@ from two sets of seats, and so got half of the work. One run each, scheduled ahe
 ## A target gets work as it finishes it
 
 Targets were drawn once, so a repair lasted as long as its slowest. Now each planner looks at its unfinished repairs four times a second. When a target has none left, the planner gives it the end of the longest queue
-(`storage-engine/src/reconciler/stealing.rs`). That is an ordinary edit of the record, so no format changed. A queue of four or fewer may be under way, and is spared until the thief has waited for an eighth of the time that it worked.
+(`storage-engine/src/reconciler/stealing.rs`). That is an ordinary edit of the record, so no format changed. A queue of four or fewer may be under way, and is spared until the thief has waited for an eighth of the time that it worked. Such a repair [moves only once](bugs/two-targets-stole-the-last-repair.md).
 
 | | Drawn once | The thief takes half | **It takes a part by what each has done** |
 |---|--:|--:|--:|

@@ -6,7 +6,7 @@
 //! `journal/repair.md`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::reconcile::reassign;
 use ledger::{Holder, Key, Repair, Time};
@@ -23,6 +23,9 @@ const PATIENCE_PART: u32 = 8;
 #[derive(Debug, Default)]
 pub(super) struct Stealing {
     targets: BTreeMap<Holder, Target>,
+    /// The seats that were taken from a target which may have begun them. They stay where they are, or two idle targets would
+    /// take the last one from each other for ever.
+    interrupted: BTreeSet<(Key, usize)>,
     review_at: Time,
 }
 
@@ -48,6 +51,7 @@ impl Stealing {
             }
             if self.targets.values().all(|target| target.queue.is_empty()) {
                 self.targets.clear();
+                self.interrupted.clear();
                 cx.may_have_repairs = false;
             }
         }
@@ -94,7 +98,9 @@ impl Stealing {
         let can_move = |&(key, seat): &(Key, usize)| {
             let (state, repair) = (&cx.generations[&key], Repair { seat, target: thief.clone() });
             let closed = state.closed().filter(|_| state.reassignment.is_none() && !state.is_asking);
-            closed.is_some_and(|closed| reassign(closed, &repair, &cx.roster, cx.replication).is_some())
+            !self.interrupted.contains(&(key, seat))
+                && closed
+                    .is_some_and(|closed| reassign(closed, &repair, &cx.roster, cx.replication).is_some())
         };
         let loot = victims.into_iter().find_map(|(holder, victim)| {
             let part = done_bytes as f64 / (done_bytes + victim.done_bytes) as f64;
@@ -105,6 +111,8 @@ impl Stealing {
         });
         let Some((victim, seats)) = loot else { return };
         probe::reached("reconcile: a target that has finished takes another's repairs");
+        let begun = self.targets[&victim].queue.keys().take(PULLS_MAX);
+        self.interrupted.extend(begun.filter(|seat| seats.contains(seat)));
         for (key, seat) in seats {
             let bytes = self.target(&victim).queue.remove(&(key, seat)).expect("it was in that queue");
             self.target(thief).queue.insert((key, seat), bytes);
