@@ -110,6 +110,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [A feed's seek by time skipped a fast producer's messages](a-feeds-seek-skipped-a-fast-producer.md)
 - [A fenced Go producer forgot its open batch](go-forgot-its-open-batch.md)
 - [A few downloads held up devices that did not want them](a-download-held-up-the-fleet.md)
+- [A forgotten node that still ran kept a takeover from ending](a-forgotten-seat-took-a-copy.md)
 - [A full cluster locked its consumers out](full-cluster-locks-out-consumers.md)
 - [A Go application that had restarted was given its last run's place](a-go-restart-was-taken-for-a-return.md)
 - [A Go producer's return timed out, and a later send was stored ahead of a refused one](a-timed-out-return-let-a-straggler-pass.md)
@@ -654,6 +655,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [Two HTTP callers got one message's ID](http-namesakes-were-merged.md)
 - [Two namesakes on an unknown client made one message of two](unknown-namesakes-mixed-their-chunks.md)
 - [Two subjects with one producer name were told a stale last sequence ID](namesakes-were-told-a-stale-number.md)
+- [Two targets took the last repair from each other for ever](two-targets-stole-the-last-repair.md)
 - [Two things that `e6206ed` did not save are missed once, at the upgrade](what-an-earlier-build-did-not-save.md)
 - [Two waits inside Java's client, which no broker can end](two-waits-inside-the-java-client.md)
 - [Under a time to live, receipts came in bursts while the disks were behind](receipts-came-in-bursts.md)

@@ -11,10 +11,10 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 
 | Seeds | What the checker says | What the replay shows |
 |---|---|---|
-| 01693, 22989, 26717, 41005 | A scan is delivered twice at QoS 2. | All four begin at level 1, are finalized, and have a cold start or a rebuild among their faults. That fits [a packet ID without a digest](an-accepted-loss-brought-packet-ids-back.md#what-was-left), which is a known double. |
-| 41259 | Without one rack, billing lacks an invoice. | Not read. |
-| 55896 | After healing, a producer cannot look its topic up. | Not read. |
-| 82938 | A storage node is still behind on one generation at the end. | Not read. |
+| 01693, 22989, 26717, 41005 | A scan is delivered twice at QoS 2. | All four begin at level 1, are finalized, and have a cold start or a rebuild among their faults. It was [a packet ID without a digest](an-id-of-level-1-had-no-digest.md), and all four pass with that mend. |
+| 41259 | Without one rack, billing lacks an invoice. | It is [a known loss of level 1](gos-plain-ack-covers-an-aborted-one.md): a Go worker's first ack in a transaction never left it, and its plain ack covered that scan. The simulator meant to spare level 1 such acks, but asked for the level before it was set. It now withholds them only while a worker's first ack is unconfirmed. |
+| 55896 | After healing, a producer cannot look its topic up. | [A forgotten seat took a copy](a-forgotten-seat-took-a-copy.md), which is mended. |
+| 82938 | A storage node is still behind on one generation at the end. | [Two targets stole the last repair from each other](two-targets-stole-the-last-repair.md), which is mended. |
 
 Four more were the checker's faults: 36079 and 99503 [took a deposed consumer for an attached one](the-checker-took-a-deposed-seeker-for-a-rival.md), and 69170 and 77413 [overlooked a lookalike's chunks](the-checker-overlooked-a-lookalikes-chunks.md).
 

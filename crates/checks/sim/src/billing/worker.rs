@@ -37,8 +37,16 @@ pub struct Worker {
     /// Under Pulsar's rule it uses the sequence ids of an aborted transaction again.
     repeats_numbers: bool,
     sequence_id: u64,
-    /// Below level 2, an owner may not know that Go uses transactions, and then believes its plain acks.
-    may_ack_plainly: bool,
+    first_ack: FirstAck,
+}
+
+/// The fate of a worker's acks in transactions. Below level 2 an owner learns only from those that Go uses transactions, and
+/// until then believes its plain acks, which is a known issue of that level.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FirstAck {
+    Unsent,
+    Unconfirmed,
+    Confirmed,
 }
 
 #[derive(Clone, Copy)]
@@ -87,7 +95,7 @@ impl Worker {
             job: None,
             repeats_numbers: scenario.is_by_number,
             sequence_id: 0,
-            may_ack_plainly: !kind.is_go() || scenario.level >= ledger::Level::TWO,
+            first_ack: FirstAck::Unsent,
         }
     }
 
@@ -117,7 +125,9 @@ impl Worker {
     }
 
     fn begin(&mut self, env: &mut Env, audit: &mut Audit) {
-        if self.may_ack_plainly && !audit.is_winding_down && self.endpoints.dice.chance(0.1) {
+        let is_unnoticed =
+            self.kind.is_go() && env.checker.began_at_level_1 && self.first_ack == FirstAck::Unconfirmed;
+        if !is_unnoticed && !audit.is_winding_down && self.endpoints.dice.chance(0.1) {
             return self.set_aside(env, audit);
         }
         let dice = &mut self.endpoints.dice;
@@ -202,6 +212,9 @@ impl Worker {
                 env,
                 AddPartitions { request_id, txn_id_high: id.coordinator, txn_id_low: id.number, topics },
             );
+        }
+        if self.first_ack == FirstAck::Unsent {
+            self.first_ack = FirstAck::Unconfirmed;
         }
         for &Item(_, slot) in &items {
             let acked = self.trackers.ack(self.kind, slot);
@@ -304,6 +317,7 @@ impl Worker {
                         job.unanswered -= 1;
                         job.has_failed |= answer.error.is_some();
                         if answer.error.is_none() {
+                            self.first_ack = FirstAck::Confirmed;
                             job.held.extend(
                                 job.acks.remove(&answer.request_id).map(|slot| (slot, socket.peer())),
                             );

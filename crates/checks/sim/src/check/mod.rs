@@ -107,7 +107,7 @@ pub struct Checker {
     /// A restore suspends the limits, until an operator has confirmed them and the brokers have heard of that.
     limits_hold_from: u64,
     has_true_clocks: bool,
-    began_at_level_1: bool,
+    pub began_at_level_1: bool,
     /// By how much brokers' monotonic clocks have leapt ahead in all.
     pub leaps_millis: u64,
     ledgers: Ledgers,
