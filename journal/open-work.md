@@ -7,7 +7,6 @@
 | Open | The next step |
 |---|---|
 | etcd [calls a revoked member](bugs/a-certificate-could-not-be-revoked.md) for six seconds, and two other gaps only raise an alert. | Restart the members in turn. |
-| [Seven of 100,000 seeds fail](bugs/open-seeds.md). | Trace them. Then soak each mode, and `--interrupted`. |
 
 Every fix up to `75643cee` has had [an independent attempt to break it](promise-check-runs.md#attempts-on-single-fixes), except the doubt about the schemas of an old feed's source. The attempt on a feed's declaration also holds without that fix, and no write was made to fail under the file that stays open. No test asserts that one wrong clock moves the time by only about a second. A real replicator has not met the refusal of chunks, and Go's own suite has not run since its plain acks are refused.
 

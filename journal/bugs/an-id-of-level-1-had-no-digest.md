@@ -10,4 +10,4 @@ And the old message was stored twice if etcd started cold between the device's r
 **Fix.** At level 2 a topic [recovers the digest](../packet-ids.md#ids-of-level-1) from its owner's memory or from the stored entry, before the device is told anything. A cold start forgets no ID.
 If retention has deleted the entry by then, no server can tell a resend from a new message of a lost history. That page shows why, and promise 11 has the term.
 
-**Tests.** `an_id_of_the_first_level_is_given_the_digest_of_its_message`, and the two after it.
+**Tests.** `an_id_of_the_first_level_is_given_the_digest_of_its_message`, and the two after it, of which the last asserts that term.

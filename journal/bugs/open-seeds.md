@@ -7,7 +7,7 @@ The controls below ran on a scratch build, which fails each seed at the same ins
 
 ## Eleven of 100,000 at 3b239131
 
-**Open.** Each seed is 620601000 followed by the digits below, and needs no flag. Only the ends of their traces were read, and no control was run.
+**All eleven are traced and mended.** Each seed is 620601000 followed by the digits below, and needs no flag.
 
 | Seeds | What the checker says | What the replay shows |
 |---|---|---|

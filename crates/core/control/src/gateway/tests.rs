@@ -28,6 +28,7 @@ fn shard(shard: u32, owner: u8) -> Change {
         written_by: SwapId(1),
         fork: None,
         given_up_below: GenerationId(0),
+        predecessor: None,
     };
     Change::Shard(ShardId(shard), Versioned { value, revision: Revision(1) })
 }

@@ -47,6 +47,6 @@ impl Challenge {
     pub fn on_reply(&mut self, reply: MetaReply) -> Result<(), Loss> {
         self.asking = None;
         let MetaReply::Shard(found) = reply else { return Ok(()) };
-        Err(Loss::Superseded(found))
+        Err(Loss::Superseded(found.map(Box::new)))
     }
 }

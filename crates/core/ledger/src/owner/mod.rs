@@ -57,7 +57,7 @@ pub enum Loss {
     /// A seat refused an append: another broker has claimed the shard.
     Fenced,
     /// The shard's record is not the one that this broker wrote.
-    Superseded(Option<Versioned<ShardRecord>>),
+    Superseded(Option<Box<Versioned<ShardRecord>>>),
     /// The metadata store did not answer the claim. Nothing was done under it, so it can be made again.
     ClaimUnknown,
     /// The metadata store has had a cold start during a swap. The shard is claimed afresh after the roll call.

@@ -304,7 +304,7 @@ impl Roller {
             return Ok(());
         }
         if found.as_ref() != Some(&self.record) {
-            return Err(Loss::Superseded(found));
+            return Err(Loss::Superseded(found.map(Box::new)));
         }
         let open = writer.generation();
         let closed = open.close(writer.confirmed_ends(), Vec::new(), env.now.wall);

@@ -152,7 +152,7 @@ impl PendingSwap {
                 probe::reached("swap: an earlier attempt had applied");
                 found.revision
             }
-            MetaReply::Shard(found) => return Outcome::Lost(Loss::Superseded(found)),
+            MetaReply::Shard(found) => return Outcome::Lost(Loss::Superseded(found.map(Box::new))),
             MetaReply::Restarted => {
                 probe::reached("swap: overtaken by a roll call");
                 return Outcome::Lost(Loss::StoreRestarted);

@@ -162,7 +162,7 @@ impl Takeover {
                     {
                         let recovering = *recovering.take().expect("it has just been looked at");
                         let earlier = Earlier::Due(env.now.time);
-                        self.phase = Phase::Recovering(Recovering { claim: found, earlier, ..recovering });
+                        self.phase = Phase::Recovering(Recovering { claim: *found, earlier, ..recovering });
                         Ok(Progress::Pending)
                     }
                     Outcome::Lost(loss) => {

@@ -351,7 +351,7 @@ fn a_claim_that_finds_a_rivals_record_does_not_take_it_for_its_own() {
     cluster.claim("new");
     cluster.claim("third");
     cluster.release("new", &[META]);
-    assert_eq!(cluster.loss("new"), Some(&Loss::Superseded(cluster.record())));
+    assert_eq!(cluster.loss("new"), Some(&Loss::Superseded(cluster.record().map(Box::new))));
 }
 
 #[test]
