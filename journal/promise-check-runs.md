@@ -102,6 +102,7 @@ The builds after `c27398b7` were optimised a little less than a release, and tho
 | `75643cee` | `clocks`, 281598 | 28 | 141,340 | Clean. None of 6,649 delayed messages came early. |
 | `75643cee` | `mixed`, 281598 | 50 | 122,464 | **B12, D36 and D125 broke**, because a consumer of pulsar-rs [hung in its close](bugs/pulsar-rs-hangs-in-its-close.md). That is the client's fault, and now has a case and an excuse. The same record was judged again, and was clean. |
 | `75643cee` | `mixed`, 900608, with Java 5.0.2 in place of 4.2.4 | 33 | 87,340 | Clean |
+| `5ac846a3`, a debug build | `moves`, 627455 | 30 | 78,695 | **B12, D36 and D90 broke.** Both of a Shared subscription's consumers, which were Go's, never returned from a subscribe to a partitioned topic while brokers restarted. Nothing was lost. The log of one fits [that known fault](bugs/go-subscribe-never-returned.md), which has an excuse only on feeds. The wire was not read to confirm it. |
 
 ### Attempts on single fixes
 
@@ -150,8 +151,12 @@ The doubt about the schemas of an old feed's source was not tried. Two later fix
 
 | Fix | Attempt | Outcome |
 |---|---|---|
-| Go's transactions beyond a deletion | An announced topic was deleted in five ways and made anew, with no fault, after a takeover and after a rebuild. | Its batch was refused all 15 times, and under `75643cee` never. **But each deleted subscription was remembered for good.** After 1,100 of them, the shard refused another tenant's announcement of an absent name. 100,000 took 228 s to come and go, against 15 s without transactions. |
+| Go's transactions beyond a deletion | An announced topic was deleted in five ways and made anew, with no fault, after a takeover and after a rebuild. | Its batch was refused all 15 times, and under `75643cee` never. **But each deleted subscription was remembered for good.** After 1,100 of them, the shard refused another tenant's announcement of an absent name. 100,000 took 228 s to come and go, against 15 s without transactions. At `02fd92e1` that is mended: the 15 refusals held, 20,000 took 7 s, and the announcement was taken. |
 | A subscription that is made anew during a growth | 490 growths raced with a deletion and a new subscribe, while brokers were paused. | No message was missed. But none was under `75643cee` either, so this attempt proves little. |
+
+At `5ac846a3` the attempt with unanswered uploads was repeated with a feed, whose packs are now laid out by time, with and without merges. All 43,158 messages were in the feed once and in order, also after the restore.
+At `9083c3c9` the devices and Python's twins went through two relaying gateways, while those and the brokers were killed and paused. All 27,054 scans, 17,349 orders and 22,167 messages of Python's came once, and no will was missing or doubled. The kernel's way of forwarding was not tried.
+At `02fd92e1`, where packet IDs of level 1 get their digests, the second tester's two attempts on those IDs both held.
 
 The scripts that had shown earlier bugs ran at `75643cee` too. Of 106, two showed the clients' known faults with acks, and two met refusals that the changelog announces: a transaction's batch, and a view from inside a table that was made before the upgrade was finalized. Without batches, and in a finalized cluster, those two held, as did the other 102.
 Of twelve variants, ten held. In the other two, Java's `AUTO_CONSUME` met a door that was cut off, or a broker that was dead.
