@@ -17,6 +17,7 @@ impl Shards {
     /// Takes a client's request, and carries it out unless it can wait for others.
     #[inline]
     pub fn gather(&mut self, address: Address, request: Request, env: &Env, out: &mut impl Events) {
+        self.routes.prefetch_route(address);
         if !self.gathered.add(address, request, &self.room) {
             self.run_gathered(env, out);
         }

@@ -1,13 +1,17 @@
 //! One connection's producers and consumers, found by their ids without a search.
 //!
-//! Each id has one slot. Clients may choose any ids, even ids that all have the same, so whatever finds its slot
-//! taken goes to a tree. The worst that a client can do is to make this as slow as that tree.
+//! Each id has a few adjacent slots. Clients may choose any ids, even ids that all have the same, so whatever finds them
+//! all taken goes to a tree. The worst that a client can do is to make this as slow as that tree.
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 
 use smallvec::{SmallVec, smallvec};
-use topics::Attachment;
+use topics::{Attachment, prefetch};
+
+/// A lane sees only some of a client's ids, so they collide as random ones would.
+const SLOTS_TRIED: usize = 4;
 
 #[derive(Debug)]
 pub struct ByAttachment<T> {
@@ -30,20 +34,40 @@ impl<T: Copy> ByAttachment<T> {
 
     /// Clients count their ids up, and a multiple of the golden ratio spreads such numbers most evenly.
     #[inline]
-    fn slot_of(&self, attachment: Attachment) -> usize {
+    fn slots_of(&self, attachment: Attachment) -> Range<usize> {
         let number = match attachment {
             Attachment::Producer(id) => id,
             Attachment::Consumer(id) => !id,
         };
-        ((u128::from(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)) * self.slots.len() as u128) >> 64) as usize
+        let first = ((u128::from(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)) * self.slots.len() as u128)
+            >> 64) as usize;
+        first..self.slots.len().min(first + SLOTS_TRIED)
+    }
+
+    /// The slot that an id has, unless it is displaced or absent.
+    #[inline]
+    fn find(&self, attachment: Attachment) -> Option<usize> {
+        self.slots_of(attachment)
+            .find(|&slot| self.slots[slot].is_some_and(|(occupant, _)| occupant == attachment))
     }
 
     #[inline]
     pub fn get(&self, attachment: Attachment) -> Option<&T> {
-        match &self.slots[self.slot_of(attachment)] {
-            Some((occupant, value)) if *occupant == attachment => Some(value),
-            _ => self.displaced.get(&attachment),
+        match self.find(attachment) {
+            Some(slot) => self.slots[slot].as_ref().map(|(_, value)| value),
+            None => self.displaced.get(&attachment),
         }
+    }
+
+    /// Asks for the memory in which [`Self::get`] will most likely find the id.
+    #[inline]
+    pub fn prefetch(&self, attachment: Attachment) {
+        prefetch(
+            self.slots
+                .as_ptr()
+                .wrapping_add(self.slots_of(attachment).start)
+                .cast::<[Option<(Attachment, T)>; 2]>(),
+        );
     }
 
     pub fn get_or_insert(&mut self, attachment: Attachment, value: T) -> &mut T {
@@ -51,16 +75,15 @@ impl<T: Copy> ByAttachment<T> {
             self.insert_new(attachment, value);
             self.resize_if_due();
         }
-        let slot = self.slot_of(attachment);
-        match &mut self.slots[slot] {
-            Some((occupant, value)) if *occupant == attachment => value,
-            _ => self.displaced.get_mut(&attachment).expect("it is in its slot or displaced"),
-        }
+        let found = match self.find(attachment) {
+            Some(slot) => self.slots[slot].as_mut().map(|(_, value)| value),
+            None => self.displaced.get_mut(&attachment),
+        };
+        found.expect("it is in a slot or displaced")
     }
 
     pub fn remove(&mut self, attachment: Attachment) {
-        let slot = self.slot_of(attachment);
-        if self.slots[slot].take_if(|(occupant, _)| *occupant == attachment).is_some()
+        if self.find(attachment).and_then(|slot| self.slots[slot].take()).is_some()
             || self.displaced.remove(&attachment).is_some()
         {
             self.count -= 1;
@@ -79,10 +102,9 @@ impl<T: Copy> ByAttachment<T> {
 
     fn insert_new(&mut self, attachment: Attachment, value: T) {
         self.count += 1;
-        let slot = self.slot_of(attachment);
-        match &mut self.slots[slot] {
-            free @ None => *free = Some((attachment, value)),
-            Some(_) => _ = self.displaced.insert(attachment, value),
+        match self.slots_of(attachment).find(|&slot| self.slots[slot].is_none()) {
+            Some(free) => self.slots[free] = Some((attachment, value)),
+            None => _ = self.displaced.insert(attachment, value),
         }
     }
 

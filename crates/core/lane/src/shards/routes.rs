@@ -50,6 +50,14 @@ impl Routes {
         self.0.prefetch(client);
     }
 
+    /// Asks for the route of a request that has just been read, and is to wait for its batch.
+    #[inline]
+    pub fn prefetch_route(&self, address: Address) {
+        if let Some(routes) = self.0.get(address.client) {
+            routes.prefetch(address.attachment);
+        }
+    }
+
     /// The route of an attach, which is added if it is new. `None` if the client has gone, or its id leads to
     /// another shard.
     pub fn add(&mut self, address: Address, shard: ShardId) -> Option<&mut Route> {
