@@ -1,6 +1,6 @@
 //! A topic's names, by their ids.
 //!
-//! Most topics have a few, which a send then finds without a trip to a tree's nodes. Some have millions.
+//! Most topics have a few, and a busy one has dozens. A send finds those without a search. Some topics have millions.
 
 use std::collections::BTreeMap;
 use std::ops::{Index, Range};
@@ -9,13 +9,16 @@ use smallvec::SmallVec;
 
 use super::name::{Name, NameId};
 
-const FIRST_MAX: usize = 4;
+/// So many need no allocation.
+const INLINE_MAX: usize = 4;
+/// Removing one of so many moves a page of memory at most.
+const FIRST_MAX: usize = 256;
 
 /// A sorted map.
 #[derive(Debug, Default)]
 pub struct NameTable {
     /// Those with the lowest ids, in order. It is full if there are any others.
-    first: SmallVec<[(NameId, Box<Name>); FIRST_MAX]>,
+    first: SmallVec<[(NameId, Box<Name>); INLINE_MAX]>,
     /// Boxed, or the tree's spare room would cost a name for each place.
     others: BTreeMap<NameId, Box<Name>>,
 }
@@ -34,18 +37,29 @@ impl NameTable {
         self.first.iter().map(|&(id, _)| id).chain(self.others.keys().copied())
     }
 
+    /// The place of a name among the first. Ids count up, so it follows from the id unless some have been removed.
+    #[inline]
+    fn index_of(&self, id: &NameId) -> Option<usize> {
+        let guess = id.0.checked_sub(self.first.first()?.0.0)? as usize;
+        if self.first.get(guess).is_some_and(|(other, _)| other == id) {
+            return Some(guess);
+        }
+        let is_among_them = self.first.last().is_some_and(|(last, _)| id <= last);
+        is_among_them.then(|| self.first.binary_search_by_key(id, |&(other, _)| other).ok())?
+    }
+
     #[inline]
     pub fn get(&self, id: &NameId) -> Option<&Name> {
-        match self.first.iter().find(|(other, _)| other == id) {
-            Some((_, name)) => Some(name),
+        match self.index_of(id) {
+            Some(index) => Some(&self.first[index].1),
             None => self.others.get(id).map(Box::as_ref),
         }
     }
 
     #[inline]
     pub fn get_mut(&mut self, id: &NameId) -> Option<&mut Name> {
-        match self.first.iter_mut().find(|(other, _)| other == id) {
-            Some((_, name)) => Some(name),
+        match self.index_of(id) {
+            Some(index) => Some(&mut self.first[index].1),
             None => self.others.get_mut(id).map(Box::as_mut),
         }
     }
@@ -64,11 +78,14 @@ impl NameTable {
     }
 
     pub fn remove(&mut self, id: &NameId) -> Option<Box<Name>> {
-        let Some(index) = self.first.iter().position(|(other, _)| other == id) else {
+        let Some(index) = self.index_of(id) else {
             return self.others.remove(id);
         };
         let (_, name) = self.first.remove(index);
         self.first.extend(self.others.pop_first());
+        if self.first.len() <= self.first.capacity() / 4 {
+            self.first.shrink_to_fit();
+        }
         Some(name)
     }
 
@@ -118,10 +135,14 @@ mod tests {
 
     #[test]
     fn it_behaves_like_a_sorted_map() {
+        [3, 9, 3 * FIRST_MAX as u64].into_iter().for_each(agree);
+    }
+
+    fn agree(id_end: u64) {
         let mut rng = SmallRng::seed_from_u64(1);
         let (mut table, mut ids) = (NameTable::default(), BTreeSet::new());
         for _ in 0..4000 {
-            let id = NameId(rng.random_range(0..9));
+            let id = NameId(rng.random_range(0..id_end));
             if ids.insert(id) {
                 assert!(table.get(&id).is_none());
                 table.insert(id, Name::new(id.0.to_string().into(), "".into()));
@@ -133,7 +154,8 @@ mod tests {
             let some = NameId(2)..NameId(7);
             assert!(table.iter().map(|(id, _)| id).eq(&ids));
             assert!(table.range_mut(some.clone()).map(|(id, _)| id).eq(ids.range(some)));
-            assert!(!table.first.spilled());
+            assert!(table.first.len() == ids.len().min(FIRST_MAX));
+            assert!(ids.len() > 1 || !table.first.spilled());
         }
     }
 }

@@ -16,6 +16,8 @@ impl Topic {
             prefetch(&self.producers);
             prefetch(&self.subscriptions.throttles);
             prefetch(&self.source);
+            prefetch(&self.announcers);
+            prefetch(&self.entries.indices);
         } else if let (Pass::Parties, Some(source)) = (pass, &self.source) {
             prefetch(&**source);
             prefetch(&self.name);
