@@ -386,6 +386,7 @@ Each file tells of one bug that lost data, gave a wrong answer or wedged a node:
 - [An accepted loss undid the shards' half of a change](an-accepted-loss-undid-half-a-change.md)
 - [An ack covered a message that a transaction held](an-ack-covered-a-held-message.md)
 - [An ack was refused once its ID had been packed into 64 bits](a-packed-id-was-refused.md)
+- [An admission read two moments](an-admission-read-two-moments.md)
 - [An admitted change of schema gave consumers wrong values](a-changed-schema-gave-wrong-values.md)
 - [An alias made a packet too large, and a refused message was released](an-alias-made-a-packet-too-large.md)
 - [An attach for a device outlived its client](a-devices-attach-outlived-its-client.md)

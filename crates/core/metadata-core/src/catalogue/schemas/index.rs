@@ -37,12 +37,13 @@ impl Index {
                 return Ok(Self { family: own, own: None, feeds_revision, floor_revision: None });
             };
             if own.name == topic || may_name_partition(topic) || feeds.family_of(&own.name).is_some() {
-                return Ok(Self {
-                    family: Kept::read(store, family).await?,
-                    own: Some(own),
-                    feeds_revision,
-                    floor_revision: None,
-                });
+                // The first read may be from before the feed, when the topic could still add versions. Their count decides
+                // all its later numbers.
+                let (family, again) = try_join(Kept::read(store, family), Kept::own_of(store, topic)).await?;
+                if (&again.name, again.revision) != (&own.name, own.revision) {
+                    continue;
+                }
+                return Ok(Self { family, own: Some(own), feeds_revision, floor_revision: None });
             }
             // Its namesake is no source, so those versions may grow, and would then renumber the feed's.
             own.copy_to(store, topic).await?;

@@ -401,6 +401,29 @@ async fn a_source_that_has_shared_the_versions_of_a_topic_outside_the_feed_keeps
     assert_eq!(get(&store, FEED, Some(numbers[0].into())).await.unwrap().1, avro("w"));
 }
 
+/// Gives `ONE` a version and declares the feed, just before the first read of the namespace's feeds.
+struct DeclaredMidway(MemoryStore, std::sync::atomic::AtomicBool);
+
+impl Store for DeclaredMidway {
+    async fn transact(&self, txn: Txn) -> Result<crate::kv::Outcome, crate::Error> {
+        let reads_feeds = txn.then.iter().any(|op| matches!(op, Op::Get(key) if key.starts_with(key::FEEDS)));
+        if reads_feeds && !self.1.swap(true, std::sync::atomic::Ordering::Relaxed) {
+            assert_eq!(write(&self.0, ONE, "w").await, Some(0));
+            declare(&self.0).await;
+        }
+        self.0.transact(txn).await
+    }
+}
+
+impl CatalogueStore for DeclaredMidway {}
+
+#[tokio::test]
+async fn a_version_that_a_topic_took_just_before_its_feed_is_counted_by_an_admission_under_way() {
+    let (store, schema) = (DeclaredMidway(store(), false.into()), avro("wp"));
+    let version = admit(&store, ONE, &schema, Write, Compatibility::Full, Reach::ALL).await.unwrap();
+    assert_eq!(get(&store.0, ONE, Some(version)).await.unwrap().1, schema);
+}
+
 #[tokio::test]
 async fn a_feed_within_a_deleted_one_has_its_sources_numbers_whatever_was_uploaded_to_it() {
     let (store, narrow) = (store(), "public/default/v-1*");
