@@ -9,6 +9,7 @@ mod indices;
 mod late;
 mod numbering;
 mod offset;
+mod packed_spans;
 mod page;
 mod spacing;
 mod tabled;

@@ -13,6 +13,7 @@ use ledger::WallTime;
 
 use super::chain::Offset;
 use super::growth::reserve_sparingly;
+use super::packed_spans::{BLOCK_SPANS, PackedSpans, Span};
 use crate::prefetch::{prefetch, prefetch_end};
 use crate::stored::{SavedSpan, SavedSpans};
 
@@ -29,19 +30,6 @@ fn tolerance_millis(age_millis: u64) -> u64 {
     FINEST_MILLIS.max(age_millis / AGE_DIVISOR)
 }
 
-/// The entries from the end of the previous span up to `end`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Span {
-    end: Offset,
-    /// They were stored between these two times. `stored_by` never falls from one span to the next.
-    stored_from: u64,
-    stored_by: u64,
-    /// The latest publish time of any entry of the topic before `end`.
-    published_max: u64,
-    /// No entry here has a publish time that is further than this behind that of an earlier entry.
-    disorder: u64,
-}
-
 /// Where a search by publish time has to look.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Candidates {
@@ -54,6 +42,9 @@ pub struct Candidates {
 /// One topic's index from offsets to times.
 #[derive(Debug, Default)]
 pub struct Timeline {
+    /// The spans before `spans`, if there are many. All of them are saved.
+    older: Option<Box<PackedSpans>>,
+    /// The newest. It is empty only if there are none at all.
     spans: Vec<Span>,
     /// The last span as it was when it was last saved.
     saved: Span,
@@ -107,50 +98,54 @@ impl Timeline {
 
     /// Every entry before the offset that this returns was stored before `time`.
     pub fn stored_before(&self, time: WallTime) -> Offset {
-        self.start_of(self.spans.partition_point(|span| span.stored_by < time.0))
+        self.find(|span| span.stored_by < time.0).0
     }
 
     /// When the entry was stored, or a little later. `None` if it is not stored yet.
     pub fn stored_by(&self, offset: Offset) -> Option<WallTime> {
-        let index = self.spans.partition_point(|span| span.end <= offset);
-        self.spans.get(index).map(|span| WallTime(span.stored_by))
+        self.find(|span| span.end <= offset).1.map(|span| WallTime(span.stored_by))
     }
 
     /// When the entry was stored, or a little earlier. `None` if it is not stored yet.
     pub fn stored_at(&self, offset: Offset) -> Option<WallTime> {
-        let index = self.spans.partition_point(|span| span.end <= offset);
-        self.spans.get(index).map(|span| WallTime(span.stored_from))
+        self.find(|span| span.end <= offset).1.map(|span| WallTime(span.stored_from))
     }
 
     /// Where the first entry that was stored at or after `time` is.
     pub fn first_stored(&self, time: WallTime) -> Candidates {
-        let index = self.spans.partition_point(|span| span.stored_by < time.0);
-        let mut candidates = self.candidates(index);
-        if self.spans.get(index).is_some_and(|span| span.stored_from >= time.0) {
-            candidates.offsets.end = candidates.offsets.start;
+        let (start, span) = self.find(|span| span.stored_by < time.0);
+        let mut candidates = Candidates::of(start, span);
+        if span.is_some_and(|span| span.stored_from >= time.0) {
+            candidates.offsets.end = start;
         }
         candidates
     }
 
     /// Where the first entry with a publish time at or after `time` is.
     pub fn first_published(&self, time: WallTime) -> Candidates {
-        self.candidates(self.spans.partition_point(|span| span.published_max < time.0))
+        let (start, span) = self.find(|span| span.published_max < time.0);
+        Candidates::of(start, span)
     }
 
     /// Merges the spans that have grown old enough, and forgets those before `start`.
     pub fn thin(&mut self, start: Offset, now: WallTime) {
-        // The last one stays, since what is saved next builds on it.
-        let trimmed = self.spans.partition_point(|span| span.end <= start);
-        self.spans.drain(..trimmed.min(self.spans.len().saturating_sub(1)));
-        self.spans.dedup_by(|later, earlier| {
-            let width_max = tolerance_millis(now.0.saturating_sub(later.stored_by));
-            let fits = later.stored_by - earlier.stored_from <= width_max;
-            if fits {
-                earlier.absorb(*later);
-            }
-            fits
-        });
-        self.spans.shrink_to(self.spans.len() + self.spans.len() / 4 + 1);
+        let arrived = self.spans.len();
+        if self.older.is_none() && arrived <= 2 * BLOCK_SPANS {
+            thin(&mut self.spans, start, now);
+            return self.spans.shrink_to(self.spans.len() + self.spans.len() / 4 + 1);
+        }
+        let mut older = self.older.take().unwrap_or_default();
+        let mut spans = older.open(start, now);
+        spans.append(&mut self.spans);
+
+        thin(&mut spans, start, now);
+        let is_few = older.is_empty() && spans.len() <= BLOCK_SPANS;
+        let saved = spans.partition_point(|span| span.end <= self.saved.end);
+        let (packed, newest) = spans.split_at(if is_few { 0 } else { saved.saturating_sub(1) });
+        older.extend(packed, now);
+        self.older = Some(older).filter(|older| !older.is_empty());
+        self.spans.extend_from_slice(newest);
+        self.spans.shrink_to(arrived.min(BLOCK_SPANS));
     }
 
     /// What is new since the last call.
@@ -168,11 +163,15 @@ impl Timeline {
             self.end(),
             "the next changes must build on the snapshot's last span"
         );
-        save(Span::default(), &self.spans)
+        let older = self.older.as_ref().map_or_else(Vec::new, |older| older.spans_from(0));
+        save(Span::default(), &[&older[..], &self.spans].concat())
     }
 
     /// Adds what [`Self::take_changes`] or [`Self::snapshot`] gave an earlier owner.
     pub fn apply(&mut self, saved: &[SavedSpan]) {
+        if let Some(older) = self.older.take() {
+            self.spans.splice(..0, older.spans_from(0));
+        }
         for span in saved {
             let last = self.last();
             let stored_by = last.stored_by.saturating_add(span.elapsed);
@@ -208,21 +207,43 @@ impl Timeline {
         }
     }
 
-    fn candidates(&self, index: usize) -> Candidates {
-        let start = self.start_of(index);
-        match self.spans.get(index) {
-            Some(span) => Candidates { offsets: start..span.end, disorder: span.disorder },
-            None => Candidates { offsets: start..start, disorder: 0 },
-        }
-    }
-
-    fn start_of(&self, index: usize) -> Offset {
-        index.checked_sub(1).map_or(0, |before| self.spans[before].end)
+    /// The first span that is not before something, and where it begins.
+    fn find(&self, is_before: impl Fn(&Span) -> bool) -> (Offset, Option<Span>) {
+        let index = self.spans.partition_point(&is_before);
+        let (start, older) = match (index.checked_sub(1), &self.older) {
+            (Some(before), _) => (self.spans[before].end, None),
+            (None, Some(older)) => older.find(is_before),
+            (None, None) => (0, None),
+        };
+        (start, older.or(self.spans.get(index).copied()))
     }
 
     fn last(&self) -> Span {
         self.spans.last().copied().unwrap_or_default()
     }
+}
+
+impl Candidates {
+    fn of(start: Offset, span: Option<Span>) -> Self {
+        span.map_or(Self { offsets: start..start, disorder: 0 }, |span| Self {
+            offsets: start..span.end,
+            disorder: span.disorder,
+        })
+    }
+}
+
+fn thin(spans: &mut Vec<Span>, start: Offset, now: WallTime) {
+    // The last one stays, since what is saved next builds on it.
+    let trimmed = spans.partition_point(|span| span.end <= start);
+    spans.drain(..trimmed.min(spans.len().saturating_sub(1)));
+    spans.dedup_by(|later, earlier| {
+        let width_max = tolerance_millis(now.0.saturating_sub(later.stored_by));
+        let fits = later.stored_by - earlier.stored_from <= width_max;
+        if fits {
+            earlier.absorb(*later);
+        }
+        fits
+    });
 }
 
 impl Span {
@@ -306,9 +327,60 @@ mod tests {
             // Often enough that every span is as narrow as its age at the end allows.
             now += ((TEN_YEARS - now) / 200).max(33);
             timeline.record(timeline.end() + 1, WallTime(now), WallTime(now));
+            timeline.take_changes();
             timeline.thin(0, WallTime(now));
         }
-        assert!(timeline.spans.len() < 300, "{}", timeline.spans.len());
+        assert!(timeline.snapshot().len() < 300, "{}", timeline.snapshot().len());
+    }
+
+    #[test]
+    fn packed_spans_answer_as_they_did_before() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let (mut timeline, mut now) = (Timeline::default(), 1_800_000_000_000);
+        for end in 1..=2_000 {
+            now += rng.random_range(0..1 << (end % 20));
+            timeline.record(end, WallTime(now), WallTime(now - rng.random_range(0..5_000)));
+            timeline.take_changes();
+            timeline.thin(end / 3, WallTime(now));
+            let mut plain = Timeline::default();
+            plain.apply(&timeline.snapshot());
+            let (offset, time) =
+                (rng.random_range(end / 3..=end), WallTime(now - rng.random_range(0..1 << (end % 28))));
+            let answers = |it: &Timeline| {
+                (it.stored_at(offset), it.stored_by(offset), it.first_stored(time), it.first_published(time))
+            };
+            assert_eq!(answers(&timeline), answers(&plain));
+        }
+        assert!(timeline.older.is_some());
+    }
+
+    /// Each look of housekeeping finds a few more messages. The long ages are passed in larger steps.
+    #[test]
+    fn a_vehicle_s_half_year_takes_under_half_of_its_spans_size() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for hours in [1, 24, 183 * 24] {
+            let (mut timeline, mut now) = (Timeline::default(), 1_800_000_000_000);
+            let end = now + hours * 3_600_000;
+            while now < end {
+                for _ in 0..7 {
+                    let step = ((end - now.min(end)) / 2_000).max(666);
+                    now += step;
+                    timeline.record(timeline.end() + step / 666, WallTime(now - 666), WallTime(now - 700));
+                    timeline.record(
+                        timeline.end() + 1,
+                        WallTime(now - 500),
+                        WallTime(now - rng.random_range(530..560)),
+                    );
+                }
+                timeline.take_changes();
+                timeline.thin(0, WallTime(now));
+            }
+            let (spans, packed) =
+                (timeline.snapshot().len(), timeline.older.as_ref().unwrap().memory_bytes());
+            println!("{hours} hours: {spans} spans, packed in {packed} bytes");
+            // Tests have blocks of three, which take half as much again.
+            assert!(spans < 240 && packed < spans * size_of::<Span>() / 2);
+        }
     }
 
     #[test]
