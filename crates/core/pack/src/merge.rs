@@ -1,5 +1,6 @@
 //! Merging archived generations. No entry moves: the volume is only its pages, and a list of what it stands for.
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::archive::{Name, Order};
 use ledger::volume::page;
 use ledger::{ClosedGeneration, Entry, LedgerId};
@@ -9,6 +10,7 @@ use crate::bucket::Bucket;
 use crate::error::{Error, Result};
 use crate::head::Head;
 use crate::names;
+use crate::places::PAGES_AT_ONCE;
 
 /// A pack of pages ends at this many blocks.
 const PACK_BLOCKS: usize = 64;
@@ -26,15 +28,17 @@ impl<B: Bucket> Archive<B> {
         }
         let index = draft.ledgers[&LedgerId::INDEX];
         let (mut packs, mut pages, mut bytes) = (Vec::new(), Vec::new(), 0);
-        for id in 0..index.entries {
-            let ledger = LedgerId(id as u32);
-            let mut theirs = Vec::new();
+        let page = |id: u64| async move {
+            let (ledger, mut theirs) = (LedgerId(id as u32), Vec::new());
             for (source, &name) in draft.sources().iter().zip(sources) {
                 let has_page = source.is_volume() && source.ledgers.contains_key(&ledger);
                 theirs.push(if has_page { Some(self.page(name, ledger).await?) } else { None });
             }
             let payload = page::merge(draft, ledger, |place| theirs[place].as_ref());
-            let payload = payload.ok_or_else(|| Error::Lacks(names::head(name), LedgerId::INDEX, id))?;
+            Ok::<_, Error>((id, payload.ok_or_else(|| Error::Lacks(names::head(name), LedgerId::INDEX, id))?))
+        };
+        let mut merged = stream::iter(0..index.entries).map(page).buffered(PAGES_AT_ONCE);
+        while let Some((id, payload)) = merged.try_next().await? {
             bytes += payload.bytes.len();
             pages.push(Entry { ledger: LedgerId::INDEX, id, payload });
             if bytes >= PACK_BLOCKS * self.settings.block_bytes || id + 1 == index.entries {

@@ -20,8 +20,8 @@ use crate::names;
 
 /// How many generations a section has.
 const SECTION_ORIGINALS: usize = if probe::ENABLED { 2 } else { 32 };
-/// How many pages one gather reads at a time.
-const PAGES_AT_ONCE: usize = 64;
+/// How many pages one gather or merge reads at a time.
+pub(crate) const PAGES_AT_ONCE: usize = 64;
 /// About what a ledger's section takes in the cache beside its ends.
 const SECTION_OVERHEAD_BYTES: u64 = 256;
 

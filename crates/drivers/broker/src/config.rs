@@ -123,7 +123,7 @@ pub struct Config {
     /// A shard also closes a generation that holds anything when it is about this old.
     #[serde_inline_default(Tuning::default().log.roll_age_seconds)]
     roll_age_seconds: u64,
-    /// A shard with more closed generations than this has old ones merged, so that history costs etcd and brokers nothing. 16 suits most clusters, 2 merges all the time, and 0 never. It is 256 with a `bucket`, and otherwise 0.
+    /// A shard with more closed generations than this has old ones merged, so that history costs etcd and brokers nothing. 16 suits most clusters, 2 merges all the time, and 0 never. It is 256 with a `bucket`, and otherwise 0. With a bucket, a shard of many topics merges sooner.
     merge_above_generations: Option<u16>,
     // It makes long retention cheap, repair short and backups possible. It is unset by default because only the operator
     // can provide one. Set it wherever messages are kept for days, or must outlast the site. See journal/archive.md.

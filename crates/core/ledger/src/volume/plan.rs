@@ -21,6 +21,12 @@ const ORIGINALS: Range<u64> = 32..16 << 10;
 /// A larger record waits for this many roll ages, which is a week by default. Most never get so old.
 const LARGE_BYTES: u64 = 64 << 20;
 const LARGE_WAITS_FOR: u32 = 168;
+/// With a bucket, a shard keeps only as many small records as list about this many ledgers together, but no fewer than so
+/// many records. Each listed ledger takes some 10 bytes in etcd and in every roll, and 70 in its broker.
+const BUCKET_LEDGERS: usize = 8 << 10;
+const BUCKET_RECORDS_MIN: usize = 4;
+/// There a merge rewrites only pages, so one source may be this much of it.
+const BUCKET_SKEW_MAX: f64 = 15.0 / 16.0;
 /// What a generation weighs besides its bytes.
 const ORIGINAL_WEIGHT: u64 = 4 << 10;
 
@@ -44,8 +50,13 @@ struct Size {
 }
 
 impl Size {
-    fn of(record: &ClosedGeneration) -> Self {
-        Self { bytes: record.bytes(), originals: record.originals(), ledgers: record.ledgers.len() }
+    /// In the bucket no entry moves, so bytes do not count.
+    fn of(record: &ClosedGeneration, is_in_bucket: bool) -> Self {
+        Self {
+            bytes: if is_in_bucket { 0 } else { record.bytes() },
+            originals: record.originals(),
+            ledgers: record.ledgers.len(),
+        }
     }
 
     fn plus(self, other: Self) -> Self {
@@ -88,13 +99,26 @@ impl Policy {
         now: WallTime,
         is_busy: impl Fn(&ClosedGeneration) -> bool,
     ) -> Option<(Range<usize>, usize)> {
+        self.suited_to(history).choose_as_set(history, now, is_busy)
+    }
+
+    /// The policy for a shard whose records are as wide as these.
+    fn suited_to(self, history: &[ClosedGeneration]) -> Self {
+        let listed: usize = history.iter().map(|record| record.ledgers.len()).sum();
+        let affordable = (BUCKET_LEDGERS * history.len() / listed.max(1)).max(BUCKET_RECORDS_MIN);
+        Self { records: if self.is_for_bucket { self.records.min(affordable) } else { self.records }, ..self }
+    }
+
+    fn choose_as_set(
+        self,
+        history: &[ClosedGeneration],
+        now: WallTime,
+        is_busy: impl Fn(&ClosedGeneration) -> bool,
+    ) -> Option<(Range<usize>, usize)> {
         if self.records == 0 || history.len() <= self.records {
             return None;
         }
-        let size = |record| {
-            if self.is_for_bucket { Size { bytes: 0, ..Size::of(record) } } else { Size::of(record) }
-        };
-        let sizes: Vec<_> = history.iter().map(size).collect();
+        let sizes: Vec<_> = history.iter().map(|record| Size::of(record, self.is_for_bucket)).collect();
         let total = sizes.iter().copied().fold(Size::default(), Size::plus);
         let may_merge = |index: usize| {
             let age = Duration::from_millis(now.0.saturating_sub(history[index].closed_at.0));
@@ -127,14 +151,18 @@ impl Policy {
             }
         }
         // A lopsided merge would rewrite a volume for the sake of a few entries, so it waits for a worse excess.
-        best.filter(|(skew, _)| *skew <= 0.5 || excess >= self.records)
-            .map(|(_, chosen)| (chosen, excess + 1))
+        let is_worth_it = |skew| {
+            if self.is_for_bucket { skew <= BUCKET_SKEW_MAX } else { skew <= 0.5 || excess >= self.records }
+        };
+        best.filter(|(skew, _)| is_worth_it(*skew)).map(|(_, chosen)| (chosen, excess + 1))
     }
 }
 
 /// The state ledger is never merged. It moves on by its snapshots.
 fn has_only_topics(record: &ClosedGeneration) -> bool {
-    record.ledgers.keys().all(|&ledger| ledger.is_topic() || ledger == LedgerId::INDEX)
+    // The ledgers that are no topic's have the lowest ID, and the highest ones.
+    let highest = record.ledgers.keys().rev().take_while(|ledger| !ledger.is_topic());
+    record.ledgers.keys().take(1).chain(highest).all(|&ledger| ledger.is_topic() || ledger == LedgerId::INDEX)
 }
 
 /// The layout of an ID goes by its generation's format and skips, and must be known without a page.
@@ -145,8 +173,9 @@ fn have_alike_ids(first: &ClosedGeneration, other: &ClosedGeneration) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::volume::{draft, sort_out};
-    use crate::{Extent, GenerationFormat, GenerationId, OpenGeneration};
+    use crate::archive::Archived;
+    use crate::volume::{Volume, draft, sort_out};
+    use crate::{ClusterId, Extent, GenerationFormat, GenerationId, OpenGeneration};
 
     const POLICY: Policy = Policy { records: 16, roll_age: Duration::from_secs(3600), is_for_bucket: false };
     const HOUR_MILLIS: u64 = 3_600_000;
@@ -190,6 +219,43 @@ mod tests {
                 "{hours} hours of {bytes_an_hour} bytes: up to {records} records, {rewrites:.1} rewrites"
             );
             assert!(records <= 32 && rewrites <= 8.0);
+        }
+    }
+
+    /// A shard of the fleet rolls every three minutes, and a merge takes one roll to begin and another to end.
+    #[test]
+    fn a_wide_shard_lists_no_more_in_the_bucket_after_half_a_year_than_after_a_day() {
+        let policy = Policy { records: 256, is_for_bucket: true, ..POLICY };
+        let ledgers = std::collections::BTreeMap::from_iter(
+            (1..=1950).map(|ledger| (LedgerId(ledger), Extent { entries: 270, bytes: 69_000 })),
+        );
+        let (mut history, mut drafted, mut most, mut rewritten) = (Vec::new(), None, 0, 0);
+        for roll in 1..=183 * 480 {
+            let open = OpenGeneration { id: GenerationId(2 * roll), ..OpenGeneration::default() };
+            let closed = open.close(ledgers.clone(), Vec::new(), WallTime(0)).unwrap();
+            history.push(ClosedGeneration { archived: Some(Archived::whole(ClusterId(1))), ..closed });
+            most = most.max(history.len());
+            if let Some(chosen) = drafted.take() {
+                // Adding up the ledgers would take minutes, and only their number matters.
+                let sources = Vec::from_iter(history.drain(Range::clone(&chosen)));
+                let originals = sources.iter().map(ClosedGeneration::originals).sum();
+                let (first, last) = (*sources[0].stands_for().start(), sources[sources.len() - 1].last());
+                let volume = Volume { first, last, originals, newest: [].into(), sources: Vec::new() };
+                let like = sources.into_iter().next().unwrap();
+                history.insert(chosen.start, ClosedGeneration { volume: Some(volume.into()), ..like });
+                rewritten += originals;
+            } else {
+                drafted = policy.choose(&history, WallTime(0), |_| false).map(|(chosen, _)| chosen);
+            }
+            if [480, 30 * 480, 183 * 480].contains(&roll) {
+                let times = rewritten / roll;
+                println!(
+                    "{} days: {} records, at most {most}; pages are written {times} times",
+                    roll / 480,
+                    history.len()
+                );
+                assert!(most <= 17 && times <= 30);
+            }
         }
     }
 
