@@ -15,6 +15,7 @@ import beats
 import damage
 import policies
 import pulsar
+import quiet
 import stores
 from disaster import JAVA, site_lost_under_load
 from harness import CONTROL, by_name, require, wait_until
@@ -487,7 +488,7 @@ def open_transaction_outlives_a_hand_over(folder):
     return open_transaction(folder, "commitAfterHandOver", lambda old: require(*old.command("cluster", "hand-over", "--yes", seconds=150)))
 
 
-CASES = beats.CASES | damage.CASES | policies.CASES | stores.CASES | by_name(
+CASES = beats.CASES | damage.CASES | policies.CASES | quiet.CASES | stores.CASES | by_name(
     restore_brings_everything_back,
     restore_brings_a_table_back,
     earlier_point_and_a_second_restore,

@@ -78,6 +78,7 @@ impl FaultyBucket {
             absence: dice.millis(100..=8_000),
             keep,
             pack_bytes: dice.scale(2_000..=1 << 20),
+            enclosed_bytes: dice.pick(&[0, 8 << 10, 64 << 10, 1 << 20]),
         });
         let weather = Weather {
             latency_micros_max: dice.scale(200..=100_000),

@@ -7,7 +7,7 @@
 //! and is in the sender's cut too. That keeps transactions whole without a clock, and delays no plain message. See
 //! `journal/backup.md`.
 
-use ledger::cut::Cut;
+use ledger::cut::{Cut, Enclosure};
 use ledger::{Epoch, ShardId, Time};
 use probe::Bug;
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,9 @@ pub struct Cuts {
     pub shards: Vec<Cut>,
     /// Their coordinators have given no transaction this number, or a higher one.
     pub transactions_below: u64,
+    /// Those of the quiet shards whose open generations have entries.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub enclosures: Vec<Enclosure>,
 }
 
 #[derive(Default)]
@@ -69,6 +72,7 @@ impl Cuts {
     /// Adds those of another lane.
     pub fn add(&mut self, other: Self) {
         self.shards.extend(other.shards);
+        self.enclosures.extend(other.enclosures);
         self.transactions_below = self.transactions_below.max(other.transactions_below);
     }
 }

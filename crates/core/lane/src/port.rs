@@ -46,6 +46,8 @@ pub enum Input {
     Mail(Mail),
     /// The keeper of the backup asks for this.
     Beat(crate::beat::Step),
+    /// It has so many of these generations' entries from [enclosures](ledger::cut::Enclosure), and none of any other's.
+    Enclosed(std::sync::Arc<std::collections::BTreeMap<ledger::Key, u64>>),
     /// Whether the cluster is being handed over. While it is, the lane hangs up on every client, and rolls after each cut.
     Seal(bool),
     /// Whether other nodes have vouched for the wall time. Until they have, the lane takes no shard and no device.

@@ -1,7 +1,8 @@
 //! A *cut*: a shard as a roll would leave it at some moment. One for each shard makes a restore point.
 //!
 //! Tickets are confirmed in order, so a cut is a state from which any takeover could have had to go on. It names
-//! entries, and holds none: it can be restored only once they are [archived](crate::archive).
+//! entries, and holds none: it can be restored only once they are [archived](crate::archive), or if its restore point
+//! [encloses](Enclosure) those of the open generation.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::archive::Archived;
 use crate::contents::{self, Contents};
 use crate::{
-    ClosedGeneration, ClusterId, Epoch, Extent, GenerationId, Key, LedgerId, ShardId, ShardRecord, WallTime,
+    ClosedGeneration, ClusterId, Entry, Epoch, Extent, GenerationId, Key, LedgerId, ShardId, ShardRecord,
+    WallTime,
 };
 
 /// All that a shard had confirmed at one moment.
@@ -33,11 +35,28 @@ pub struct Cut {
     pub archived_below: GenerationId,
 }
 
+/// The newest entries of a quiet shard's open generation, but for its contents. They go into the restore point itself, so
+/// that the shard need not close and upload a few messages in each period.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enclosure {
+    /// The generation.
+    pub key: Key,
+    /// How many were confirmed before these, and are left out because some keeper has said that it has them.
+    pub skipped: u64,
+    /// In the order of their confirmation.
+    pub entries: Vec<Entry>,
+}
+
 impl Cut {
     /// The cut can be restored once every generation with a lower number is in the bucket.
     pub fn needs_below(&self) -> GenerationId {
         let is_empty = self.ends.is_empty() || probe::planted(Bug::PointBeforeUpload);
         if is_empty { self.key.generation } else { self.key.generation.next() }
+    }
+
+    /// How many entries of the open generation it names.
+    pub fn entries(&self) -> u64 {
+        self.ends.values().map(|extent| extent.entries).sum()
     }
 
     /// The shard's closed generations in a restored cluster, oldest first. `home` is the cluster that was cut.

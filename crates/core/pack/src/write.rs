@@ -27,6 +27,19 @@ impl<B: Bucket> Archive<B> {
         Ok(pack)
     }
 
+    /// Writes a small generation in one pack, unless the bucket has it. Fails if the entries are not all of the record's.
+    pub async fn write_whole(
+        &self,
+        name: Name,
+        record: &ClosedGeneration,
+        entries: Vec<Entry>,
+    ) -> Result<()> {
+        let packs = vec![self.write_pack(name, Order::Ledgers, vec![entries]).await?];
+        let is_whole =
+            self.seal(&Head { name, record: record.clone(), packs, originals: Vec::new() }).await?;
+        is_whole.then_some(()).ok_or_else(|| Error::Damaged(names::head(name)))
+    }
+
     /// Returns whether the generation is now whole. Of rival uploaders the first wins, unless its head is not.
     pub(crate) async fn seal(&self, head: &Head) -> Result<bool> {
         let object = names::head(head.name);

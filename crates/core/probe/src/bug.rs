@@ -448,6 +448,12 @@ pub enum Bug {
     /// A restore point is published before the generations that it cuts are in the bucket.
     #[strum(props(needs = "backup"))]
     PointBeforeUpload,
+    /// A restore point encloses a generation whose first entries only an earlier series has.
+    #[strum(props(needs = "backup"))]
+    EnclosureAfterAGap,
+    /// A quiet shard does not roll although the keeper lacks its generation's first entries.
+    #[strum(props(needs = "backup"))]
+    EncloserIgnoresNewSeries,
     /// A restore lists ledgers that had been trimmed before its point.
     #[strum(props(caught_by = "a_deleted_topics_entries_do_not_pass_to_the_next_with_its_ledger"))]
     RestoreForgetsTrims,

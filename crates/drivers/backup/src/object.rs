@@ -19,7 +19,8 @@ pub fn decode<T: DeserializeOwned>(name: &str, bytes: &[u8]) -> Result<T, Error>
     let (&version, fields) =
         intact.and_then(|(body, _)| body.split_first()).ok_or_else(|| Error::Damaged(name.into()))?;
     BACKUP.check(version)?;
-    Ok(BACKUP.decode(fields)?)
+    // The zero stands for a last field that was left out.
+    Ok(BACKUP.decode(fields).or_else(|error| BACKUP.decode(&[fields, &[0]].concat()).map_err(|_| error))?)
 }
 
 pub async fn read<T: DeserializeOwned>(bucket: &impl Bucket, name: &str) -> Result<Option<T>, Error> {

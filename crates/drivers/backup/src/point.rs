@@ -1,19 +1,19 @@
 //! What a restore point holds.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::catalogue_copy::{Catalogue, Write};
 use ledger::cut::Cut;
-use ledger::{ClosedGeneration, ClusterId, ClusterSettings, Key, Revision, ShardId, WallTime};
+use ledger::{
+    ClosedGeneration, ClusterId, ClusterSettings, Entry, GenerationId, Key, Revision, ShardId, WallTime,
+};
 use pack::{Bucket, Error, backups};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::enclosed::Enclosed;
 use crate::object;
-
-pub(crate) const REQUESTS_AT_ONCE: usize = 32;
+use crate::piece::{Piece, REQUESTS_AT_ONCE};
 
 /// A whole cluster at one beat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,17 +30,13 @@ pub struct Point {
     pub(crate) transactions_below: u64,
     /// The revision at which a hand-over began, if every broker had stopped serving for it.
     pub(crate) sealed_by: Option<Revision>,
+    /// The open generations that need no upload.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) enclosed: Option<Enclosed>,
 }
 
 /// A page of the catalogue, or some later changes of it.
 pub(crate) type Writes = Vec<(String, Write)>;
-
-/// Where something is that many points share.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Piece {
-    pub object: String,
-    pub place: Range<u64>,
-}
 
 impl Point {
     /// The generation that each shard had open.
@@ -48,12 +44,31 @@ impl Point {
         self.cuts.iter().map(|(cut, _)| cut.key)
     }
 
+    /// For each shard, the generation below which all must be archived before it can be restored.
+    pub(crate) fn needs_below(&self) -> Vec<(ShardId, GenerationId)> {
+        let need =
+            |cut: &Cut| if self.encloses(cut.key.shard) { cut.key.generation } else { cut.needs_below() };
+        self.cuts.iter().map(|(cut, _)| (cut.key.shard, need(cut))).collect()
+    }
+
+    fn encloses(&self, shard: ShardId) -> bool {
+        self.enclosed.as_ref().is_some_and(|enclosed| enclosed.shards.contains(&shard))
+    }
+
+    pub(crate) async fn read_enclosed(
+        &self,
+        bucket: &impl Bucket,
+    ) -> Result<BTreeMap<Key, Vec<Entry>>, Error> {
+        let Some(enclosed) = &self.enclosed else { return Ok(BTreeMap::new()) };
+        enclosed.read(bucket, self.generations()).await
+    }
+
     /// Whether every broker had stopped serving for a hand-over.
     pub(crate) fn is_sealed(&self) -> bool {
         self.sealed_by.is_some_and(|revision| revision != Revision::ABSENT)
     }
 
-    /// Each shard's closed generations in a cluster that is restored from it.
+    /// Each shard's closed generations in a cluster that is restored from it. One that it encloses is not archived yet.
     pub(crate) async fn records(
         &self,
         bucket: &impl Bucket,
@@ -61,7 +76,12 @@ impl Point {
         let read = |index: usize| async move {
             let (cut, contents) = &self.cuts[index];
             let whole = Cut { contents: contents.read(bucket).await?, ..cut.clone() };
-            Ok((cut.key.shard, whole.records(self.settings.id, self.time)?))
+            let mut records = whole.records(self.settings.id, self.time)?;
+            if let Some(open) = records.last_mut().filter(|_| self.encloses(cut.key.shard)) {
+                assert_eq!(open.id, cut.key.generation, "only a generation with entries is enclosed");
+                open.archived = None;
+            }
+            Ok((cut.key.shard, records))
         };
         stream::iter(0..self.cuts.len()).map(read).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
     }
@@ -87,15 +107,10 @@ impl Point {
     }
 }
 
-impl Piece {
-    pub async fn read<T: DeserializeOwned>(&self, bucket: &impl Bucket) -> Result<T, Error> {
-        let bytes = bucket.get_range(&self.object, self.place.clone()).await?;
-        object::decode(&self.object, &bytes.ok_or_else(|| Error::Missing(self.object.clone()))?)
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use serde::de::DeserializeOwned;
+
     use super::*;
     use crate::succession::Promotion;
 
@@ -114,6 +129,7 @@ mod tests {
         record::<Writes>(&mut golden, "A piece of the catalogue");
         record::<Promotion>(&mut golden, "The marker of a promotion");
         record::<WallTime>(&mut golden, "The marker of a hand-over");
+        record::<Vec<ledger::cut::Enclosure>>(&mut golden, "A piece with the entries of quiet shards");
         golden.check();
     }
 }

@@ -13,7 +13,8 @@ use ledger::{ClusterId, GenerationId, Revision, ShardId, WallTime};
 use pack::{Bucket, Error, backups, copies};
 
 use crate::object;
-use crate::point::{Point, REQUESTS_AT_ONCE};
+use crate::piece::REQUESTS_AT_ONCE;
+use crate::point::Point;
 use crate::series::SERIES_MAX;
 
 /// While uploads lag by more beats than this, each new point takes the place of the one before it.
@@ -35,7 +36,7 @@ pub struct Publisher {
 }
 
 struct Pending {
-    /// See [`Cut::needs_below`].
+    /// See [`Point::needs_below`].
     needs_below: Vec<(ShardId, GenerationId)>,
     sealed_by: Option<Revision>,
     cut_at: WallTime,
@@ -229,8 +230,7 @@ async fn delete_some_pieces(
 
 impl Pending {
     fn of(point: &Point, cut_at: WallTime) -> Self {
-        let needs_below = point.cuts.iter().map(|(cut, _)| (cut.key.shard, cut.needs_below())).collect();
-        Self { needs_below, sealed_by: point.sealed_by, cut_at }
+        Self { needs_below: point.needs_below(), sealed_by: point.sealed_by, cut_at }
     }
 
     fn holds(&self, later: &BTreeMap<ShardId, &Cut>, test: impl Fn(GenerationId, &Cut) -> bool) -> bool {

@@ -6,15 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ledger::{ClosedGeneration, ClusterId, GenerationId, ShardId, WallTime};
+use ledger::archive::Archived;
+use ledger::{ClosedGeneration, ClusterId, Entry, GenerationId, Key, ShardId, WallTime};
 use metadata::backup::{Claim, Image, Vacancy};
 use metadata::kv::Store;
-use pack::{Bucket, backups, identity};
+use pack::{Archive, Bucket, backups, identity};
 use probe::Bug;
 use topics::transactions::SKEW_MILLIS_MAX;
 
 use crate::error::Error;
 use crate::examine::{Examiner, SHARDS_AT_ONCE};
+use crate::piece::REQUESTS_AT_ONCE;
 use crate::point::Point;
 use crate::publisher;
 use crate::succession::{self, Promotion};
@@ -38,6 +40,8 @@ pub struct Restore {
     pub point: Point,
     /// The new cluster's records.
     pub image: Image,
+    /// The entries of those that are not archived, because the point encloses them.
+    pub enclosed: BTreeMap<Key, Vec<Entry>>,
     /// The promotions that have followed the original already.
     line: Vec<Promotion>,
     order: Order,
@@ -71,6 +75,7 @@ impl Restore {
 
         let catalogue = point.read_catalogue(bucket).await?;
         let shards = point.records(bucket).await?;
+        let enclosed = point.read_enclosed(bucket).await?;
 
         let line = succession::line_of(bucket, original).await?;
         let mut used = Used { generation: Image::first_free_in(&catalogue)?, transactions_below: 0 };
@@ -90,7 +95,7 @@ impl Restore {
             )
         });
         let image = Image { catalogue, shards, first_free: used.first_free()?, aborted_below };
-        Ok(Self { point, image, line, order, planned_at: now })
+        Ok(Self { point, image, enclosed, line, order, planned_at: now })
     }
 
     /// Reads every generation, and fails if any of it is missing or damaged.
@@ -149,8 +154,30 @@ impl Restore {
 
     /// Fills the store. It can be interrupted, and made again.
     pub async fn carry_out(&self, bucket: &impl Bucket, store: &impl Store) -> Result<(), Error> {
-        let (claim, identity) = self.prepare(bucket, store, Vacancy::read(store).await?).await?;
-        Ok(self.image.write(store, claim, identity).await?)
+        let vacancy = Vacancy::read(store).await?;
+        let (claim, identity) = self.prepare(bucket, store, vacancy).await?;
+        if self.enclosed.is_empty() {
+            return Ok(self.image.write(store, claim, identity).await?);
+        }
+        let image = Image { shards: self.records_in(vacancy.settings.id), ..self.image.clone() };
+        let (archive, shards) = (&Archive::new(bucket.clone(), Default::default()), &image.shards);
+        let write = |key: Key| async move {
+            let record = shards[&key.shard].last().expect("the open generation comes last");
+            let name = record.archive_name(key.shard).expect("it has just been marked");
+            archive.write_whole(name, record, self.enclosed[&key].clone()).await
+        };
+        let keys = Vec::from_iter(self.enclosed.keys().copied());
+        stream::iter(keys).map(write).buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
+        Ok(image.write(store, claim, identity).await?)
+    }
+
+    /// The records that the cluster `own` is given. What the point encloses goes into that cluster's folder.
+    pub fn records_in(&self, own: ClusterId) -> BTreeMap<ShardId, Vec<ClosedGeneration>> {
+        let mut shards = self.image.shards.clone();
+        for record in shards.values_mut().flatten() {
+            record.archived.get_or_insert(Archived::whole(own));
+        }
+        shards
     }
 
     /// Claims the store, holds what the point needs, and promotes. Returns the claim, and the bucket's identity.
@@ -164,7 +191,8 @@ impl Restore {
         let (own, original) = (vacancy.settings.id, self.point.settings.id);
         let claim = vacancy.claim(store).await?;
         let records = self.image.shards.values().flatten();
-        let homes: BTreeSet<_> = records.filter_map(|record| Some(record.archived?.home)).collect();
+        let homes: BTreeSet<_> =
+            records.map(|record| record.archived.map_or(original, |it| it.home)).collect();
         for home in homes {
             bucket.put(&backups::hold(own, home), Default::default()).await?;
         }

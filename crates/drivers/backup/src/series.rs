@@ -1,7 +1,7 @@
 //! Writing restore points.
 //!
-//! A *series* begins with the whole catalogue. Each of its points adds only the catalogue's changes, and the contents of
-//! the generations that have opened since the last. So a beat takes two requests, however many topics there are.
+//! A *series* begins with the whole catalogue. Each of its points adds only the catalogue's changes, the contents of
+//! the generations that have opened since the last, and quiet shards' new entries. So a beat takes two requests, however many topics there are.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -17,9 +17,11 @@ use metadata::kv::Store;
 use pack::{Bucket, backups};
 use serde::Serialize;
 
+use crate::enclosed::Collection;
 use crate::error::Error;
 use crate::object;
-use crate::point::{Piece, Point, Writes};
+use crate::piece::Piece;
+use crate::point::{Point, Writes};
 
 /// No point needs a piece that is older than itself by more than this.
 pub(crate) const SERIES_MAX: Duration = Duration::from_secs(6 * 3600);
@@ -39,6 +41,7 @@ pub struct Series {
     /// The catalogue's changes that are in no piece yet, in order.
     changes: Writes,
     contents: BTreeMap<ShardId, (Key, Piece)>,
+    enclosed: Collection,
     /// The pieces of the next object, and that object's number.
     gathered: Vec<u8>,
     number: u64,
@@ -91,6 +94,7 @@ impl Series {
             catalogue: Vec::new(),
             changes: Writes::new(),
             contents: BTreeMap::new(),
+            enclosed: Collection::default(),
             gathered: Vec::new(),
             number: 0,
             unwritten: VecDeque::new(),
@@ -118,6 +122,12 @@ impl Series {
         self.contents.values().map(|(key, _)| *key)
     }
 
+    /// How many entries it has of each generation that it encloses. The owners must be told before each beat, unless this is
+    /// `None`.
+    pub fn enclosed(&self) -> Option<BTreeMap<Key, u64>> {
+        self.enclosed.counts()
+    }
+
     /// Makes a point. Every change up to the beat's end must have been noted.
     pub fn point_of(&mut self, beat: Beat) -> Result<Point, Spoilt> {
         // A store that has restarted may be an older one.
@@ -133,6 +143,9 @@ impl Series {
         }
         let changes = self.changes.drain(..end).collect();
         self.add_to_catalogue(&changes);
+        let mut collection = mem::take(&mut self.enclosed);
+        let enclosed = collection.add(&cuts, beat.cuts.enclosures, |entries| self.add_piece(entries));
+        self.enclosed = collection;
         Ok(Point {
             settings: self.settings,
             time: beat.time,
@@ -140,6 +153,7 @@ impl Series {
             catalogue: self.catalogue.clone(),
             transactions_below: beat.cuts.transactions_below,
             sealed_by: beat.sealed_by,
+            enclosed,
         })
     }
 

@@ -4,9 +4,10 @@
 //! But if the original went on after it was copied, its restore points name generations that the copy has never opened.
 //! If it did not, they still show where its disks were.
 
+use ledger::archive::Archived;
 use ledger::catalogue_copy::Catalogue;
 use ledger::lineage::Provenance;
-use ledger::{ClusterId, RollCallId, WallTime};
+use ledger::{ClosedGeneration, ClusterId, RollCallId, WallTime};
 use metadata::kv::Store;
 use pack::{Bucket, backups, copies};
 
@@ -59,7 +60,10 @@ async fn has_other_history(
     let mut undecided = None;
     for (shard, records) in shards {
         // A rebuilt store forgets empty generations, so only those with entries count.
-        let last = records.last().and_then(|record| record.archive_name(shard));
+        let name = |record: &ClosedGeneration| {
+            record.archived.unwrap_or(Archived::whole(cluster)).name(shard, record)
+        };
+        let last = records.last().map(name);
         let Some(last) = last.filter(|name| name.home == cluster) else { continue };
         let status = metadata::seats::status(store, last.key).await?;
         match status.provenance {

@@ -33,6 +33,9 @@ use crate::shutdown::{self, Signals};
 use crate::status::Overview;
 use crate::{Config, Error, aside, backup, door, greeter, memory, post_mortem, protocols, threads, watchdog};
 
+/// So many shards make about as many requests for their uploads as the restore points do, so they upload in every period.
+const FEW_SHARDS: u32 = 16;
+
 /// The kernel takes eight bytes for each.
 const DESCRIPTORS_RESERVED_MAX: usize = 1_000_000;
 
@@ -339,7 +342,10 @@ impl IdleLane {
         if let Some(listener) = listener {
             network.listen(listener, transport::Callers::Anyone)?;
         }
-        let (tuning, limits) = config.lane();
+        let (mut tuning, limits) = config.lane();
+        if let Some(archive) = tuning.log.archive.as_mut().filter(|_| settings.shards <= FEW_SHARDS) {
+            archive.enclosed_bytes = 0;
+        }
         let lane =
             LaneConfig { me, lane: index, settings, tuning, seed: rand::random(), secret: rand::random() };
         let clock = Clock::start();

@@ -109,6 +109,17 @@ impl World {
     fn reach_lane(&mut self, backup: &mut Backup, lane: Caller, step: beat::Step) {
         let (beat, host) = (backup.beat.as_mut().expect("it has begun"), lane.address.host);
         if !self.paused.contains_key(&host) {
+            let counts = backup.keeper.as_ref().and_then(|keeper| keeper.series.enclosed());
+            // A lane that misses this must be given the same entries again.
+            if let Some(counts) =
+                counts.filter(|_| matches!(step, beat::Step::Hold(_)) && backup.dice.chance(0.8))
+            {
+                self.brokers[host.number()].on_answer(
+                    &mut self.env,
+                    lane,
+                    lane::Input::Enclosed(counts.into()),
+                );
+            }
             self.brokers[host.number()].on_answer(&mut self.env, lane, lane::Input::Beat(step));
             self.brokers[host.number()].beat_answers().for_each(|cuts| beat.cuts.add(cuts));
         }
@@ -179,6 +190,7 @@ impl World {
         let restore = without_waiting(Restore::plan(&self.env.checker.bucket, order, self.wall()))
             .unwrap_or_else(|error| violated!(Durable, "the point of {time:?} cannot be restored: {error}"));
         self.env.checker.check_restorable(&restore.image.shards);
+        self.env.checker.check_enclosed(&restore.image.shards, &restore.enclosed);
         restore
     }
 
@@ -188,7 +200,7 @@ impl World {
         without_waiting(restore.carry_out(&self.env.checker.bucket, &store))
             .unwrap_or_else(|error| violated!(Progress, "the restore fails: {error}"));
         let told = backup.told.remove(&time).expect("each point is restored once");
-        backup.restored.push(Restored { settings, store, shards: restore.image.shards, told });
+        backup.restored.push(Restored { settings, store, shards: restore.records_in(settings.id), told });
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures_util::FutureExt;
 use ledger::meta::Archiving;
 use ledger::protocol::Span;
-use ledger::{ClosedGeneration, Key, LedgerId, ShardId};
+use ledger::{ClosedGeneration, Entry, Key, LedgerId, ShardId};
 use pack::Archive;
 
 use super::{Checker, ensure};
@@ -32,6 +32,30 @@ impl Checker {
     pub fn check_restorable(&self, shards: &BTreeMap<ShardId, Vec<ClosedGeneration>>) {
         for (&shard, records) in shards {
             records.iter().for_each(|record| self.check_archived(record.key(shard), record));
+        }
+    }
+
+    /// Of a record that is not archived, the point itself must have every entry.
+    pub fn check_enclosed(
+        &self,
+        shards: &BTreeMap<ShardId, Vec<ClosedGeneration>>,
+        enclosed: &BTreeMap<Key, Vec<Entry>>,
+    ) {
+        let records =
+            shards.iter().flat_map(|(&shard, all)| all.iter().map(move |record| (record.key(shard), record)));
+        for (key, record) in records.filter(|(_, record)| record.archived.is_none()) {
+            let entries = enclosed.get(&key).into_iter().flatten();
+            let found = BTreeMap::from_iter(entries.map(|entry| ((entry.ledger, entry.id), &entry.payload)));
+            for (&ledger, extent) in &record.ledgers {
+                for entry in 0..extent.entries {
+                    let found = found.get(&(ledger, entry)).copied();
+                    ensure!(
+                        found.is_some() && found == self.written(key, ledger, entry),
+                        Durable,
+                        "a restore point encloses {key}, but for entry {entry} of ledger {ledger} it has {found:?}"
+                    );
+                }
+            }
         }
     }
 

@@ -1,10 +1,11 @@
 //! A lane's part in a [beat](crate::beat).
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use ledger::log::Log;
-use ledger::{Epoch, ShardId};
+use ledger::{Epoch, Key, ShardId};
 
 use super::Lane;
 use crate::beat::{Cuts, Hold, Step};
@@ -49,6 +50,12 @@ impl Lane {
         self.beats.answers.push(answer);
     }
 
+    pub(super) fn on_enclosed(&mut self, counts: &BTreeMap<Key, u64>) {
+        for open in self.shards.table.iter_mut().filter_map(|owned| owned.open_mut()) {
+            open.log.on_enclosed(counts, &mut self.cluster.env);
+        }
+    }
+
     pub(super) fn seal(&mut self, is_sealed: bool) {
         self.beats.is_sealed = is_sealed;
         for open in self.shards.table.iter_mut().filter_map(|owned| owned.open_mut()).filter(|_| !is_sealed) {
@@ -64,6 +71,7 @@ impl Lane {
             let Some(open) = owned.and_then(|owned| owned.open_mut()) else { continue };
             open.log.set_handing_over(self.beats.is_sealed);
             let Some(cut) = open.log.cut(&self.cluster.env) else { continue };
+            cuts.enclosures.extend(open.log.enclosure().filter(|_| !cut.ends.is_empty()));
             cuts.transactions_below = cuts.transactions_below.max(open.topics.transactions_below());
             if self.beats.is_sealed && !cut.ends.is_empty() {
                 open.log.request_roll();

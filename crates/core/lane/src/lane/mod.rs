@@ -148,6 +148,7 @@ impl Lane {
             Input::Seal(is_sealed) => self.seal(is_sealed),
             Input::HasTime(has_time) => (self.cluster.has_time, self.cluster.has_news) = (has_time, true),
             Input::Beat(step) => self.on_beat(step, out),
+            Input::Enclosed(counts) => self.on_enclosed(&counts),
             Input::LinkClosed(link) if self.neighbours.closed(link) => {}
             Input::LinkClosed(link) => self.links.closed(link, &mut self.cluster.env),
             Input::Meta(id, reply) => self.on_meta(id, reply, out),

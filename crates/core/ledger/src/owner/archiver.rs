@@ -11,12 +11,14 @@ use formats::Level;
 use probe::Bug;
 use rand::RngExt;
 
+use super::encloser::Encloser;
 use super::patrol::Patrol;
 use super::reader::{Generations, Reader};
 use super::upload::{self, Upload};
 use super::writer::Writer;
 use super::{ArchiveTuning, Env};
 use crate::archive::{ArchiveReply, ArchiveRequest, Archived, Order, Sweep};
+use crate::cut::Enclosure;
 use crate::log::LogEvent;
 use crate::meta::{Archiving, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{ReadResult, Room};
@@ -63,6 +65,10 @@ pub(super) struct Archiver {
     patrol: Patrol,
     review_at: Time,
     roll_at: Time,
+    /// Present while the restore points can enclose the open generation.
+    encloser: Option<Encloser>,
+    /// Whether a generation can leave the disks only after another roll.
+    awaits_contents: bool,
     /// What the open generation had at the last tick.
     counted: Extent,
     /// Since when an archived generation has lacked one of its seats.
@@ -118,24 +124,49 @@ impl Archiver {
             patrol: Patrol::new(roll_at),
             review_at: Time::default(),
             roll_at,
+            encloser: None,
+            awaits_contents: false,
             counted: Extent::default(),
             short_since: None,
             is_held_up: false,
             sweep: None,
             sweep_at: Time::NEVER,
         };
-        archiver.on_opened(closed);
+        archiver.on_opened(closed, env);
         archiver.want_sweep(env);
         archiver
     }
 
     /// A generation has been opened, whose contents have these records.
-    pub fn on_opened(&mut self, closed: &[ClosedGeneration]) {
+    pub fn on_opened(&mut self, closed: &[ClosedGeneration], env: &Env) {
+        let may_enclose = env.level >= Level::TWO && self.tuning.enclosed_bytes > 0;
+        self.encloser = may_enclose.then(|| Encloser::new(self.tuning.enclosed_bytes));
         let listed = closed.iter().filter(|record| record.archived.is_some() && record.is_on_disks());
         self.listed = listed.map(|record| record.id).collect();
         self.listed.sort_unstable();
         self.counted = Extent::default();
         self.review_at = Time::default();
+    }
+
+    /// Takes the events of entries that have just been confirmed.
+    #[inline]
+    pub fn on_confirmed(&mut self, events: &[LogEvent]) {
+        self.encloser.take_if(|encloser| encloser.add(events).is_none());
+    }
+
+    /// A keeper has so many of the open generation's entries.
+    pub fn on_enclosed(&mut self, count: u64, env: &mut Env) {
+        if self.encloser.take_if(|encloser| encloser.on_stored(count).is_none()).is_some() {
+            probe::reached("backup: a new series lacks a quiet generation's first entries");
+            // Its points wait for this roll, and the last keeper's may be some time ago.
+            let soon = env.now.time + self.tuning.period.mul_f64(env.rng.random_range(0.0..0.5));
+            self.roll_at = self.roll_at.min(soon);
+        }
+    }
+
+    /// A hand-over uploads everything, since the disks are about to be given up.
+    pub fn enclosure(&self, open: Key) -> Option<Enclosure> {
+        Some(self.encloser.as_ref().filter(|_| self.read_back.is_none())?.enclosure(open))
     }
 
     /// Call it when a record has gone.
@@ -193,13 +224,14 @@ impl Archiver {
         if self.review_at <= now {
             self.review_at = now + REVIEW_INTERVAL;
             // A generation that has entries rolls soon in any case.
-            wants_roll = self.review(writer, closed, env) && confirmed.entries == 0;
+            self.awaits_contents = self.review(writer, closed, env);
+            wants_roll = self.awaits_contents && confirmed.entries == 0;
         }
         // While uploads are behind, more generations would only take room in the metadata store.
         if self.roll_at <= now && self.unarchived.generations < 2 {
             let periods = (now - self.roll_at).div_duration_f64(self.tuning.period) as u32 + 1;
             self.roll_at = self.roll_at + self.tuning.period * periods;
-            wants_roll |= confirmed.entries > 0;
+            wants_roll |= confirmed.entries > 0 && (self.encloser.is_none() || self.awaits_contents);
         }
         wants_roll
     }

@@ -58,6 +58,8 @@ pub struct ArchiveTuning {
     pub keep: Duration,
     /// How much a pack holds before it is compressed. A lane's uploads take up to eight times as much memory.
     pub pack_bytes: u64,
+    /// A generation of up to this size is [enclosed](crate::cut::Enclosure) in the restore points, and not closed in each period.
+    pub enclosed_bytes: u64,
 }
 
 impl Default for ArchiveTuning {
@@ -68,6 +70,7 @@ impl Default for ArchiveTuning {
             absence: Duration::from_secs(45),
             keep: Duration::from_secs(86_400),
             pack_bytes: 16 << 20,
+            enclosed_bytes: 256 << 10,
         }
     }
 }

@@ -12,6 +12,7 @@ mod copies;
 mod copying;
 mod copyset;
 mod decision;
+mod encloser;
 mod env;
 mod gathering;
 mod merge;

@@ -1,5 +1,6 @@
 //! A shard's ledgers as its owner works on them: the writer, its rolls, the reads and the trims.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use probe::Bug;
@@ -15,7 +16,7 @@ use super::writer::Writer;
 use super::{Env, Loss, Notice, RollTurn};
 use crate::archive::{ArchiveReply, Order};
 use crate::contents::{self, Contents};
-use crate::cut::Cut;
+use crate::cut::{Cut, Enclosure};
 use crate::log::{Log, LogEvent, Ticket};
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Class, MoreEntries, ReadId, ReadResult, Refusal, Span};
@@ -135,6 +136,18 @@ impl ShardLog {
             trims: trims.to_vec(),
             archived_below: self.archived_below(),
         })
+    }
+
+    /// What a restore point needs beside [that cut](Self::cut) to have all of the open generation, if that is quiet.
+    pub fn enclosure(&self) -> Option<Enclosure> {
+        self.archiver.as_ref()?.enclosure(self.writer.key())
+    }
+
+    /// Takes a keeper's word of how many entries of each generation it has been given in enclosures.
+    pub fn on_enclosed(&mut self, counts: &BTreeMap<Key, u64>, env: &mut Env) {
+        if let Some(archiver) = &mut self.archiver {
+            archiver.on_enclosed(counts.get(&self.writer.key()).copied().unwrap_or(0), env);
+        }
     }
 
     fn has_no_room_for_cuts(&self, env: &Env) -> bool {
@@ -360,7 +373,11 @@ impl ShardLog {
 
     fn confirm(&mut self, events: &mut Vec<LogEvent>) {
         if !self.is_rolling() || probe::planted(Bug::ConfirmDuringRoll) {
+            let earlier = events.len();
             self.writer.confirm(events);
+            if let Some(archiver) = &mut self.archiver {
+                archiver.on_confirmed(&events[earlier..]);
+            }
         }
     }
 
@@ -406,7 +423,7 @@ impl ShardLog {
 
                     self.writer.roll_to(open, roll_call, self.contents(roll_call, env), env);
                     if let Some(archiver) = &mut self.archiver {
-                        archiver.on_opened(&self.closed);
+                        archiver.on_opened(&self.closed, env);
                     }
                 }
                 Rolled::Reread(fresh) => {

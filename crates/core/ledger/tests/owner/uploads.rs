@@ -64,6 +64,7 @@ fn an_upload_stops_asking_for_a_ledger_that_is_trimmed_meanwhile() {
         absence: long,
         keep: long,
         pack_bytes: 1 << 20,
+        enclosed_bytes: 0,
     });
     cluster.claim("old");
     cluster.log("old").append(OTHER_TOPIC, Payload::new("kept"));

@@ -27,6 +27,8 @@ pub enum Call {
     Cut(u64),
     /// Asks for that beat's cuts, without the contents of these generations, which are in order.
     Fetch(u64, Vec<Key>),
+    /// See [`lane::Input::Enclosed`].
+    Enclosed(Vec<(Key, u64)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,6 +58,7 @@ async fn answer(station: &Station, call: Call) -> Option<Answer> {
             }
             station.step(Step::Prepare).await?;
         }
+        Call::Enclosed(counts) => station.tell_enclosed(counts.into_iter().collect())?,
         Call::Hold(beat) => drop(station.step(Step::Hold(beat)).await?),
         Call::Cut(beat) => {
             let cuts = station.step(Step::Cut(beat)).await?;

@@ -10,7 +10,7 @@ use bucket::Bucket;
 use futures_util::future::join_all;
 use lane::beat::Cuts;
 use ledger::catalogue_copy::Write;
-use ledger::{NodeName, Revision, WallTime};
+use ledger::{Key, NodeName, Revision, WallTime};
 use metadata::Client;
 use metadata::backup::Owners;
 use metadata::backup::site::{self, Site};
@@ -203,7 +203,7 @@ impl Keeper {
             Restore::plan(&self.bucket, order, time).await?;
             site::replace(&self.etcd, revision, Some(Site::Marking(time))).await?;
         }
-        self.call_all(&Owners::read(&self.etcd).await?, publisher).await;
+        self.call_all(&Owners::read(&self.etcd).await?, series, publisher).await;
         let keep_from = WallTime(now().0.saturating_sub(self.keep_millis));
         if self.clock_check().is_trusted()
             && let Err(cause) = publisher.prune(&self.bucket, keep_from).await
@@ -213,10 +213,22 @@ impl Keeper {
         Ok(())
     }
 
-    /// Tells the brokers of the newest point. Returns a line to each of those whose lanes answer.
-    async fn call_all(&self, owners: &Owners, publisher: &Publisher) -> BTreeMap<NodeName, Line> {
+    /// Tells the brokers of the newest point, and of what the series encloses. Returns a line to each of those whose lanes answer.
+    async fn call_all(
+        &self,
+        owners: &Owners,
+        series: &Series,
+        publisher: &Publisher,
+    ) -> BTreeMap<NodeName, Line> {
+        let enclosed = series.enclosed();
         let calls = owners.brokers.iter().map(async |(name, record)| {
             let mut line = Line::open(record).await?;
+            if let Some(counts) = &enclosed {
+                let is_its =
+                    |key: &Key| owners.shards.get(&key.shard).is_some_and(|it| it.owner.name == *name);
+                let own = counts.iter().filter(|(key, _)| is_its(key)).map(|(&key, &count)| (key, count));
+                line.ask(&Call::Enclosed(own.collect())).await?;
+            }
             line.ask(&Call::Prepare(publisher.backed_up_at())).await.map(|_| (name.clone(), line))
         });
         join_all(calls).await.into_iter().flatten().collect()
@@ -225,7 +237,7 @@ impl Keeper {
     /// Returns the clock's time too, which the beat's is ahead of if an earlier keeper's clock was fast.
     async fn lead_beat(&self, series: &Series, publisher: &Publisher) -> Result<(Beat, WallTime), Miss> {
         let owners = Owners::read(&self.etcd).await?;
-        let mut lines = self.call_all(&owners, publisher).await;
+        let mut lines = self.call_all(&owners, series, publisher).await;
         if let Some((&shard, record)) =
             owners.shards.iter().find(|(_, it)| !lines.contains_key(&it.owner.name))
         {
@@ -240,8 +252,7 @@ impl Keeper {
         let after = Owners::read(&self.etcd).await?;
 
         let fetch = |name: &NodeName| {
-            let is_its =
-                |key: &ledger::Key| after.shards.get(&key.shard).is_some_and(|it| it.owner.name == *name);
+            let is_its = |key: &Key| after.shards.get(&key.shard).is_some_and(|it| it.owner.name == *name);
             Call::Fetch(beat, series.known().filter(is_its).collect())
         };
         let mut cuts = Cuts::default();

@@ -1,10 +1,12 @@
 //! What the backup's tasks and routes share within one broker.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Instant;
 
+use lane::Input;
 use lane::beat::{Cuts, Step};
-use ledger::{Revision, WallTime};
+use ledger::{Key, Revision, WallTime};
 use transport::Clock;
 use transport::status::Metrics;
 
@@ -47,6 +49,13 @@ impl Station {
             cuts.add(answer.await.ok()?);
         }
         Some(cuts)
+    }
+
+    /// `None` if the broker has not joined yet.
+    pub fn tell_enclosed(&self, counts: BTreeMap<Key, u64>) -> Option<()> {
+        let counts = Arc::new(counts);
+        self.lanes.get()?.iter().for_each(|lane| lane.send(vec![Input::Enclosed(counts.clone())]));
+        Some(())
     }
 
     pub fn note_backed_up(&self, time: WallTime) {

@@ -19,6 +19,7 @@ use crate::starts::{self, Starts};
 use crate::{Error, checksum, cluster, copy, in_force, key, level, roll_call, seats};
 
 /// All that a restored cluster begins with.
+#[derive(Clone)]
 pub struct Image {
     pub catalogue: Catalogue,
     /// None of these has a holder.

@@ -1,0 +1,50 @@
+# A quiet cluster's uploads
+
+**Verdict.** While a shard's open generation is small, its entries go into the restore points themselves, in one piece for the whole cluster and beat. The shard then makes no periodic roll, and uploads once an hour, or at 256 KiB. A restore writes those entries as generations of the new cluster. **This stands.**
+
+    make cases CASES=backup/quiet-cluster-uploads-little-and-loses-nothing
+    cargo run --profile soak -p sim -- --backups --seeds 3000
+
+## The problem
+
+A restore point could be used only when each shard had closed and uploaded the generation that it cut. So every shard with one message rolled every three minutes, and wrote a pack and a head. With the default 1,024 shards, 150 messages a second made 29 million uploads a month, of 4 KB each. Amazon prices that at $145, for data that costs $3 a month to keep. Each roll also wrote etcd twice, and added a record to be merged.
+
+## The limit
+
+The loss is to stay under five minutes, so something must be written at least that often. The restore points already take three requests in each beat, which is 260,000 a month. Nothing else is needed until a shard has enough for an object.
+
+## The options
+
+Only the chosen one was built.
+
+| Option | Uploads a month, by calculation | Why not |
+|---|--:|---|
+| The pack inside its head | 15 million | It only halves them, and the rolls remain. |
+| One object for each lane and period, with the closed generations of all its shards | 350,000 with six lanes | The rolls remain. An object would belong to 170 shards, which move apart, and could expire only when all their owners agreed. Every later read and merge would go through it. |
+| Each point holds the whole of every small open generation | 1.7 million | It needs no protocol, but each beat would write 80 MB. |
+| **Each point adds what is new** | 1.7 million | Chosen. Of those, 1.5 million are the hourly rolls. |
+
+Pieces already belong to a series, are read back after each beat, and are deleted with their points. So the new objects need no expiry of their own, and no reader ever meets them.
+
+## How it stays right
+
+An owner copies each confirmed entry until a keeper says that it has it. A cut comes with those that wait, and the number before them. The keeper encloses a generation only if it has every entry that the cut names, and otherwise the point waits for the upload as it always did.
+
+So the one new danger is a shard that never rolls while the points wait for it. That happens when a new series begins, which lacks what the last was given. The keeper therefore tells its counts before every beat, and an owner that hears a lower one than it has gone by rolls within half a period. No timer decides anything. An owner also stops when 64 KiB wait, which bounds its memory while no beat comes, and a busy shard's cost to that one copy in each generation.
+
+A hand-over encloses nothing, since it reads back all that the disks have in any case. Nor does a cluster of up to 16 shards, whose uploads are no more than the points' own requests.
+
+The simulator checks every enclosed entry of the points that it plans, and runs clusters that were restored from them. It plants a keeper that ignores a gap, and an owner that ignores a new series.
+
+## Figures
+
+A real cluster of 64 shards took messages in every shard for ten periods. It made no roll and no upload, where it would have made 640 of each. It had lost its keeper before that, and a restore from its last point had every message under its ID.
+
+A point whose shards are all quiet is usable as soon as it is written. So such a cluster loses 30 s with its site, and not four minutes.
+
+## What is left
+
+- A shard that takes over 256 KiB in a period rolls in each, as before. So from about 5,000 messages a second over 1,024 shards, there are 29 million uploads again.
+- Just below that, 1.5 MB/s pass through the one keeper, and a restore may read an hour of those, which is 5 GB.
+- A cluster that is put back to earlier disks is noticed by a generation that its store lacks. A quiet one may go back by an hour, and not three minutes, without that sign. Its restore points still have that hour for a day.
+- The owners' patrol still makes two requests for each shard and period. Those read, which costs a twelfth as much.
