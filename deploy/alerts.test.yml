@@ -12,6 +12,8 @@ tests:
       - {series: 'up{job="ledgerline-meta"}', values: 1x70}
       - {series: ledgerline_broker_shards_stuck, values: 0x70}
       - {series: ledgerline_broker_unarchived_seconds, values: 20x70}
+      - {series: ledgerline_broker_scrub_damaged_shards, values: 0x70}
+      - {series: ledgerline_broker_scrub_late_seconds, values: 3600x70}
       - {series: ledgerline_broker_restore_point_age_seconds, values: 240x70}
       - {series: ledgerline_broker_shards_forked, values: 0x70}
       - {series: ledgerline_broker_limits_unconfirmed, values: 0x70}
@@ -66,6 +68,8 @@ tests:
       - {series: 'ledgerline_certificate_expiry_seconds{file="node.pem"}', values: 5000x70}
       - {series: 'ledgerline_certificate_lifetime_seconds{file="node.pem"}', values: 86400x70}
       - {series: ledgerline_broker_unarchived_seconds, values: 0+60x70}
+      - {series: ledgerline_broker_scrub_damaged_shards, values: 1x70}
+      - {series: ledgerline_broker_scrub_late_seconds, values: 90000x70}
       - {series: ledgerline_broker_restore_point_age_seconds, values: 0+60x70}
       - {series: ledgerline_credentials_unusable, values: 1x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="0.1"}', values: 0+100x70}
@@ -73,7 +77,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{value: 27}]
+        exp_samples: [{value: 29}]
 
   # Each node dies at a multiple of ten minutes, after which it has no series but `up`.
   - name: three zones fail piece by piece

@@ -219,6 +219,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is behind with its uploads to the bucket, so the disks are filling"
 
+      - alert: ArchiveDamaged
+        expr: ledgerline_broker_scrub_damaged_shards > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has found that the bucket lacks archived messages"
+
+      - alert: ScrubBehind
+        expr: ledgerline_broker_scrub_late_seconds > 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is a day behind with reading back the bucket"
+
       - alert: MetadataLarge
         expr: ledgerline_meta_database_used_bytes > 4 * 1024 * 1024 * 1024
         for: 10m

@@ -55,5 +55,5 @@ Neither 183 days nor 3 TB were built. What is left to repair follows `generation
 - **Packs are not divided by retention.** A generation's objects stay until its last ledger goes, and a merged one's until its volume does.
 - Without merging, etcd and the contents grow twenty times as fast as with hourly rolls. So with a bucket it is on by default, above 256 generations. That is half a day, which spares short retentions the wait for a whole volume. A shard of many topics [now merges sooner](history-in-the-bucket.md).
 - A feed's backlog is in the order of time, and a pack was in that of ledgers. [That is mended](packs-by-time.md).
-- Once the disks have let go, nothing reads the bucket's bytes unless `verify --bucket` is run.
+- Once the disks have let go, nothing read the bucket's bytes unless `verify --bucket` was run. [The scrub](scrub.md) now does.
 - `standalone` cannot give up archived entries. The console shows no copies for them.

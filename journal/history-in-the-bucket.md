@@ -37,7 +37,7 @@ The first version kept the rule that any merge will do once a shard has twice it
 
 ## The timeline
 
-Its older spans now lie in blocks of 16, as differences. Each block has its last span in full, so a search decodes one block. Housekeeping thins the newest block at each look, and each older one half as often. The answers and the saved form are exactly as before.
+Its older spans now lie in blocks of 16, as differences. Each block has its last span in full, so a search decodes one block. Housekeeping thins a block again when it has aged by an eighth. Our first version took each older block half as often as the one after it, and so fell ever further behind. The answers and the saved form are exactly as before.
 
 Coarser spans would have saved more, but a time to live is promised to within an eighth, and may be set at any time.
 

@@ -127,6 +127,32 @@ def hole_is_refused_until_it_is_accepted(folder):
         return verdict(read=(new.read("van", 30)[0], kept), newest_is_whole=(is_newest_whole, True))
 
 
+def scrub_finds_a_hole_and_dates_the_rest(folder):
+    """Nobody reads the message, which only the bucket has, and in a volume."""
+    settings = "generations_on_disk=0", "merge_above_generations=2", "bucket_scrub_seconds=4"
+    with Site(folder, 0, directory_bucket(folder), *(f"broker:{each}" for each in settings), **SMALL) as site:
+        site.up()
+        lost, *_ = archive_until_the_first_has_left(site, folder)
+        damaged = lambda: site.metric("broker_scrub_damaged_shards", "broker")
+        require(wait_until(lambda: "scrub has read all older" in site.plan(), 60), f"the scrub has no date: {site.plan()}")
+        pack = pack_with(folder, lost)
+        intact = pack.read_bytes()
+        flip_a_bit(folder, lost)
+        is_found = wait_until(damaged, 60)
+        site.kill("broker")
+        site.up("broker")
+        is_remembered = wait_until(damaged, 60)
+        pack.write_bytes(intact)
+        is_over = wait_until(lambda: not damaged() and site.metric("broker_scrub_late_seconds", "broker") < 2, 60)
+        said = site.command("cluster", "hand-over")[1]
+        return verdict(
+            found=(bool(is_found and is_remembered), True),
+            named=(site.brokers_say(pack.name), True),
+            mended=(bool(is_over), True),
+            hand_over_has_the_date=("scrub has read all older messages" in said, True),
+        )
+
+
 def stuck_shard_names_the_bucket(folder):
     """A restored shard's state is only in the bucket, which has lost it. No storage node can help, and the alert must say so."""
     bucket = directory_bucket(folder)
@@ -324,6 +350,7 @@ CASES = by_name(
     hand_over_mends_the_bucket,
     points_outlive_a_lost_piece,
     hole_is_refused_until_it_is_accepted,
+    scrub_finds_a_hole_and_dates_the_rest,
     stuck_shard_names_the_bucket,
     large_pack_is_read,
     restore_checks_the_brokers_bucket,

@@ -25,6 +25,7 @@ use crate::dice::Dice;
 use crate::env::{Env, Event};
 use crate::metadata::Caller;
 use crate::scenario::Scenario;
+use crate::scrubs::Scrubs;
 
 type Result<T> = std::result::Result<T, Error>;
 type Write = Box<dyn FnOnce(&MemoryBucket) + Send>;
@@ -36,6 +37,7 @@ pub struct FaultyBucket {
     pub objects: MemoryBucket,
     weather: Arc<Mutex<Weather>>,
     timers: Arc<Mutex<Timers>>,
+    scrubs: Arc<Mutex<Scrubs>>,
 }
 
 struct Weather {
@@ -77,6 +79,7 @@ impl FaultyBucket {
             generations_on_disk: dice.pick(&[0, 0, 1, 2, 8]),
             absence: dice.millis(100..=8_000),
             keep,
+            scrub_round: dice.millis(1_000..=30_000),
             pack_bytes: dice.scale(2_000..=1 << 20),
             enclosed_bytes: dice.pick(&[0, 8 << 10, 64 << 10, 1 << 20]),
         });
@@ -88,7 +91,12 @@ impl FaultyBucket {
             late: Vec::new(),
             dice,
         };
-        Self { objects: MemoryBucket::default(), weather: Arc::new(weather.into()), timers: Arc::default() }
+        Self {
+            objects: MemoryBucket::default(),
+            weather: Arc::new(weather.into()),
+            timers: Arc::default(),
+            scrubs: Arc::default(),
+        }
     }
 
     pub fn heal(&self) {
@@ -190,7 +198,9 @@ impl Weather {
 
 impl Bucket for FaultyBucket {
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        self.read(name, 0..u64::MAX).await
+        let bytes = self.read(name, 0..u64::MAX).await?;
+        lock(&self.scrubs).note_read(name, lock(&self.timers).now);
+        Ok(bytes)
     }
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
@@ -238,8 +248,17 @@ impl BucketThread {
         request: ArchiveRequest,
     ) {
         let (archive, replies) = (self.archive.clone(), self.replies.clone());
-        let reply =
-            move |reply: ArchiveReply| lock(&replies).push((caller, lane::Input::Archive(shard, id, reply)));
+        let (bucket, step) = match &request {
+            ArchiveRequest::Scrub(step) => (archive.bucket.clone(), Some(step.clone())),
+            _ => (archive.bucket.clone(), None),
+        };
+        step.iter().for_each(|step| lock(&bucket.scrubs).note_step(step, env.now()));
+        let reply = move |reply: ArchiveReply| {
+            if let (Some(step), ArchiveReply::Scrubbed(progress)) = (step, &reply) {
+                lock(&bucket.scrubs).check(&step, progress, &bucket.objects);
+            }
+            lock(&replies).push((caller, lane::Input::Archive(shard, id, reply)))
+        };
         self.jobs.push(Box::pin(async move { archive.serve(request, reply).await }));
         env.agenda.after(Duration::ZERO, Event::Bucket(caller.address.host.number()));
     }

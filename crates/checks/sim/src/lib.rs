@@ -40,6 +40,7 @@ mod repair_pace;
 mod routing;
 mod run;
 mod scenario;
+mod scrubs;
 mod sickness;
 mod soak;
 mod storage;

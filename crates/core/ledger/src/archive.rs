@@ -20,7 +20,7 @@ use crate::reconcile::Gap;
 pub use crate::record::Archived;
 use crate::{
     ClosedGeneration, ClusterId, Entry, EntryId, GenerationId, Key, LedgerId, Payload, Ranges, ShardId,
-    WallTime,
+    WallTime, scrub,
 };
 
 /// Says which objects are those of one closed generation.
@@ -81,6 +81,8 @@ pub enum ArchiveRequest {
     Read(ArchiveRead),
     /// Answered with [`ArchiveReply::Swept`].
     Sweep(Sweep),
+    /// Answered with [`ArchiveReply::Scrubbed`].
+    Scrub(Box<scrub::Step>),
 }
 
 /// The outcome of an [`ArchiveRequest`].
@@ -101,6 +103,8 @@ pub enum ArchiveReply {
         /// Some objects wait to be deleted by a later one.
         has_more: bool,
     },
+    /// A step of the scrub has ended.
+    Scrubbed(Box<scrub::Progress>),
 }
 
 /// Asks for some entries of an archived generation.

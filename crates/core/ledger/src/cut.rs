@@ -60,7 +60,12 @@ impl Cut {
     }
 
     /// The shard's closed generations in a restored cluster, oldest first. `home` is the cluster that was cut.
-    pub fn records(&self, home: ClusterId, at: WallTime) -> Result<Vec<ClosedGeneration>, Unreadable> {
+    /// With them come the numbers of those that had not left the disks, and so may never have been read back.
+    pub fn records(
+        &self,
+        home: ClusterId,
+        at: WallTime,
+    ) -> Result<(Vec<ClosedGeneration>, Vec<GenerationId>), Unreadable> {
         let mut contents: Contents = contents::decode(&self.contents)?;
         for trims in self.trims.iter().filter(|_| !probe::planted(Bug::RestoreForgetsTrims)) {
             contents.trims.merge(&contents::decode(trims)?);
@@ -74,12 +79,13 @@ impl Cut {
             !record.ledgers.is_empty()
         });
         records.extend(contents.record.open.and_then(|open| open.close(self.ends.clone(), Vec::new(), at)));
+        let recent = records.iter().filter(|record| record.is_on_disks()).map(|record| record.id).collect();
         for record in &mut records {
             record.archived.get_or_insert(Archived::whole(home));
             record.leave_disks();
             record.released.clear();
         }
-        Ok(records)
+        Ok((records, recent))
     }
 }
 
@@ -128,8 +134,9 @@ mod tests {
             trims: vec![contents::encode(&deletion).bytes],
             archived_below: second.id,
         };
-        let restored =
-            || Vec::from_iter(cut.records(ClusterId(1), WallTime(2)).unwrap().iter().map(|record| record.id));
+        let restored = || {
+            Vec::from_iter(cut.records(ClusterId(1), WallTime(2)).unwrap().0.iter().map(|record| record.id))
+        };
         assert_eq!(restored(), [second.id]);
         probe::plant(Some(Bug::RestoreForgetsTrims));
         assert_eq!(restored(), [first.id, second.id]);

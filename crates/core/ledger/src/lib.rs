@@ -30,6 +30,7 @@ mod record;
 pub mod replica;
 mod replication;
 pub mod roll_call;
+pub mod scrub;
 mod tenure;
 mod time;
 mod timeouts;

@@ -73,7 +73,7 @@ impl Head {
     }
 
     /// Those that this record's ledgers are read from.
-    pub(crate) fn packs_for(&self, record: &ClosedGeneration) -> Vec<&Pack> {
+    pub fn packs_for(&self, record: &ClosedGeneration) -> Vec<&Pack> {
         let is_wanted = |run: &Run| run.ledger == LedgerId::INDEX || record.ledgers.contains_key(&run.ledger);
         let numbers: BTreeSet<_> = self.runs().into_iter().filter(is_wanted).map(|run| run.block).collect();
         let mut end = 0;

@@ -42,6 +42,9 @@ impl<B: Bucket> Archive<B> {
                         .map(|has_more| ArchiveReply::Swept { has_more }),
                 );
             }
+            ArchiveRequest::Scrub(step) => {
+                reply(self.scrub(&step).await.map(|it| ArchiveReply::Scrubbed(it.into())))
+            }
             ArchiveRequest::Read(read) => {
                 let reply = |outcome| match outcome {
                     Err(Error::Missing(_)) if probe::planted(Bug::MissingObjectIsTrimmed) => {

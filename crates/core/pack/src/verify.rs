@@ -17,6 +17,8 @@ use crate::names;
 pub enum Depth {
     /// Each must be there in its full size.
     Sizes,
+    /// Besides, the blocks of the state ledger are read, without which the shard could not be served.
+    State,
     /// Every byte is read, and held against its checksum.
     Bytes,
 }
@@ -40,6 +42,21 @@ impl<B: Bucket> Archive<B> {
         }
     }
 
+    /// The same with every byte of one `part`, which is the record's own generation or one that its index leads to.
+    pub(crate) async fn check_part(&self, name: Name, record: &ClosedGeneration, part: Name) -> Result<()> {
+        let check = async {
+            let head = self.head(part).await?;
+            if part == name {
+                check_entries(&head, record)?;
+            }
+            self.check_packs(&head, record, Depth::Bytes).await
+        };
+        match unless_damaged(check.await)? {
+            Ok(()) => Ok(()),
+            Err(_) => self.verify_parts(name, record, Some(part)).await?.map_or(Ok(()), |it| Err(it.example)),
+        }
+    }
+
     async fn check_objects(&self, name: Name, record: &ClosedGeneration, depth: Depth) -> Result<()> {
         let head = self.head(name).await?;
         check_entries(&head, record)?;
@@ -57,12 +74,26 @@ impl<B: Bucket> Archive<B> {
         record: &ClosedGeneration,
         depth: Depth,
     ) -> Result<()> {
+        let has_state = |block: &Block| {
+            record.ledgers.contains_key(&LedgerId::STATE)
+                && block.entries.iter().any(|run| run.0 == LedgerId::STATE)
+        };
         for pack in head.packs_for(record) {
             let (object, size) =
                 (names::pack(head.name, pack), pack.blocks.last().map_or(0, |last| last.place.end));
             let is_intact = if depth == Depth::Bytes {
                 let bytes = self.bucket.get(&object).await?;
                 bytes.map(|bytes| pack.blocks.iter().all(|block| is_intact(block, &bytes)))
+            } else if depth == Depth::State
+                && let Some(last) = pack.blocks.iter().rposition(has_state)
+            {
+                // That ledger has the lowest number, so its blocks come first.
+                let bytes = self.bucket.get_range(&object, 0..pack.blocks[last].place.end).await?;
+                let is_intact =
+                    bytes.map(|bytes| pack.blocks[..=last].iter().all(|block| is_intact(block, &bytes)));
+                is_intact
+                    .zip(self.bucket.size(&object).await?)
+                    .map(|(is_intact, found)| is_intact && found == size)
             } else {
                 self.bucket.size(&object).await?.map(|found| found == size)
             };
@@ -77,8 +108,18 @@ impl<B: Bucket> Archive<B> {
 
     /// Reads every object of the record, and of what it stands for. It fails only if that proves nothing.
     pub async fn verify(&self, name: Name, record: &ClosedGeneration) -> Result<Option<Damage>> {
-        let (mut unread, mut damaged) = (vec![name], BTreeMap::new());
-        while let Some(next) = unread.pop() {
+        self.verify_parts(name, record, None).await
+    }
+
+    /// It reads `only` this one, if that is given, and takes the others to be intact.
+    async fn verify_parts(
+        &self,
+        name: Name,
+        record: &ClosedGeneration,
+        only: Option<Name>,
+    ) -> Result<Option<Damage>> {
+        let (mut unread, mut damaged) = (vec![only.unwrap_or(name)], BTreeMap::new());
+        while let Some(next) = unread.pop().filter(|&next| only.is_none_or(|only| only == next)) {
             let damage = self.verify_own(next, (next == name).then_some(record), &mut unread).await?;
             damaged.extend(damage.map(|damage| (next, damage)));
         }

@@ -395,6 +395,12 @@ pub enum Bug {
     /// A gather looks for a ledger's entries in a volume where another ledger's are.
     #[strum(props(caught_by = "a_feed_in_a_volume_is_given_the_entries_that_it_names"))]
     SectionOfAnotherLedger,
+    /// A scrub that has read the first generations of a volume passes over the rest.
+    #[strum(props(needs = "bucket"))]
+    ScrubSkipsWhatWasMerged,
+    /// A round of the scrub vouches for a restore point from before its end, some of which it may not have read.
+    #[strum(props(caught_by = "a_restore_says_what_was_read_now_and_what_the_scrub_vouches_for"))]
+    ScrubVouchesForThePast,
     /// A topic lets go of some of the ledgers that are being merged.
     TrimInsideMerge,
     /// A request goes ahead without the page that says which message it names.

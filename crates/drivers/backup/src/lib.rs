@@ -12,7 +12,6 @@
 mod enclosed;
 mod error;
 mod examine;
-mod object;
 mod piece;
 mod point;
 mod publisher;
@@ -22,7 +21,7 @@ mod signature;
 pub mod succession;
 
 pub use error::Error;
-pub use examine::examine_history;
+pub use examine::{EXAMINED_BYTES, Findings, examine_history};
 pub use point::Point;
 pub use publisher::{Published, Publisher};
 pub use restore::{Order, Restore};

@@ -2,11 +2,9 @@
 
 use std::ops::Range;
 
-use pack::{Bucket, Error};
+use pack::{Bucket, Error, object};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use crate::object;
 
 pub(crate) const REQUESTS_AT_ONCE: usize = 32;
 

@@ -8,11 +8,10 @@ use ledger::cut::Cut;
 use ledger::{
     ClosedGeneration, ClusterId, ClusterSettings, Entry, GenerationId, Key, Revision, ShardId, WallTime,
 };
-use pack::{Bucket, Error, backups};
+use pack::{Bucket, Error, backups, object};
 use serde::{Deserialize, Serialize};
 
 use crate::enclosed::Enclosed;
-use crate::object;
 use crate::piece::{Piece, REQUESTS_AT_ONCE};
 
 /// A whole cluster at one beat.
@@ -34,6 +33,9 @@ pub struct Point {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) enclosed: Option<Enclosed>,
 }
+
+/// Each shard's generations that had not left the disks.
+pub(crate) type Recent = BTreeMap<ShardId, Vec<GenerationId>>;
 
 /// A page of the catalogue, or some later changes of it.
 pub(crate) type Writes = Vec<(String, Write)>;
@@ -72,16 +74,16 @@ impl Point {
     pub(crate) async fn records(
         &self,
         bucket: &impl Bucket,
-    ) -> Result<BTreeMap<ShardId, Vec<ClosedGeneration>>, Error> {
+    ) -> Result<(BTreeMap<ShardId, Vec<ClosedGeneration>>, Recent), Error> {
         let read = |index: usize| async move {
             let (cut, contents) = &self.cuts[index];
             let whole = Cut { contents: contents.read(bucket).await?, ..cut.clone() };
-            let mut records = whole.records(self.settings.id, self.time)?;
+            let (mut records, recent) = whole.records(self.settings.id, self.time)?;
             if let Some(open) = records.last_mut().filter(|_| self.encloses(cut.key.shard)) {
                 assert_eq!(open.id, cut.key.generation, "only a generation with entries is enclosed");
                 open.archived = None;
             }
-            Ok((cut.key.shard, records))
+            Ok(((cut.key.shard, records), (cut.key.shard, recent)))
         };
         stream::iter(0..self.cuts.len()).map(read).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
     }

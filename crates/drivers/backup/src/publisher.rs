@@ -10,9 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ledger::cut::Cut;
 use ledger::{ClusterId, GenerationId, Revision, ShardId, WallTime};
-use pack::{Bucket, Error, backups, copies};
+use pack::{Bucket, Error, backups, copies, object};
 
-use crate::object;
 use crate::piece::REQUESTS_AT_ONCE;
 use crate::point::Point;
 use crate::series::SERIES_MAX;

@@ -15,9 +15,9 @@ use probe::Bug;
 use topics::transactions::SKEW_MILLIS_MAX;
 
 use crate::error::Error;
-use crate::examine::{Examiner, SHARDS_AT_ONCE};
+use crate::examine::{Examiner, Findings, Subject};
 use crate::piece::REQUESTS_AT_ONCE;
-use crate::point::Point;
+use crate::point::{Point, Recent};
 use crate::publisher;
 use crate::succession::{self, Promotion};
 
@@ -44,6 +44,7 @@ pub struct Restore {
     pub enclosed: BTreeMap<Key, Vec<Entry>>,
     /// The promotions that have followed the original already.
     line: Vec<Promotion>,
+    recent: Recent,
     order: Order,
     planned_at: WallTime,
 }
@@ -74,7 +75,7 @@ impl Restore {
         let point = Point::read(bucket, original, time.ok_or(Error::TooEarly(oldest))?).await?;
 
         let catalogue = point.read_catalogue(bucket).await?;
-        let shards = point.records(bucket).await?;
+        let (shards, recent) = point.records(bucket).await?;
         let enclosed = point.read_enclosed(bucket).await?;
 
         let line = succession::line_of(bucket, original).await?;
@@ -95,24 +96,38 @@ impl Restore {
             )
         });
         let image = Image { catalogue, shards, first_free: used.first_free()?, aborted_below };
-        Ok(Self { point, image, enclosed, line, order, planned_at: now })
+        Ok(Self { point, image, enclosed, recent, line, order, planned_at: now })
     }
 
-    /// Reads every generation, and fails if any of it is missing or damaged.
-    pub async fn examine(&self, bucket: &impl Bucket) -> Result<(), Error> {
-        examine(bucket, &self.image.shards).await
+    /// Reads about `bytes_max` of the generations, and looks for all that are recent. Fails if anything is found to be missing
+    /// or damaged, now or by the original's scrub.
+    pub async fn examine(&self, bucket: &impl Bucket, bytes_max: u64) -> Result<Findings, Error> {
+        self.examine_some(bucket, &self.image.shards, bytes_max).await
     }
 
-    /// Call it after [`Self::examine`], which may take hours while the original goes on confirming. A promotion now stops
-    /// the original, and only then takes the newest point, of which it reads what is new.
+    async fn examine_some(
+        &self,
+        bucket: &impl Bucket,
+        shards: &BTreeMap<ShardId, Vec<ClosedGeneration>>,
+        bytes_max: u64,
+    ) -> Result<Findings, Error> {
+        let subject =
+            |open: Key| Subject { open, records: &shards[&open.shard], recent: &self.recent[&open.shard] };
+        let examiner = Examiner::new(bucket, self.point.settings.id, self.point.time, bytes_max);
+        examiner.examine(self.point.generations().map(subject).collect()).await
+    }
+
+    /// Call it after [`Self::examine`], during which the original goes on confirming. A promotion now stops
+    /// the original, and only then takes the newest point, of which it examines what is new in the same way.
     pub async fn catch_up(
         self,
         bucket: &impl Bucket,
         store: &impl Store,
         now: WallTime,
-    ) -> Result<Self, Error> {
+        bytes_max: u64,
+    ) -> Result<(Self, Findings), Error> {
         if !self.order.promotes {
-            return Ok(self);
+            return Ok((self, Findings::default()));
         }
         let vacancy = Vacancy::read(store).await?;
         self.prepare(bucket, store, vacancy).await?;
@@ -131,8 +146,8 @@ impl Restore {
                 .collect();
             records.retain(|record| read.get(&record.id) != Some(&record));
         }
-        examine(bucket, &unread).await?;
-        Ok(newest)
+        let findings = newest.examine_some(bucket, &unread, bytes_max).await?;
+        Ok((newest, findings))
     }
 
     /// Whether the point is that of a hand-over, so that nothing is lost.
@@ -227,15 +242,6 @@ impl Restore {
         }
         Ok(())
     }
-}
-
-async fn examine(
-    bucket: &impl Bucket,
-    shards: &BTreeMap<ShardId, Vec<ClosedGeneration>>,
-) -> Result<(), Error> {
-    let examiner = Examiner::new(bucket);
-    let shards = shards.iter().map(|(&shard, records)| examiner.examine_shard(shard, records));
-    stream::iter(shards).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
 }
 
 /// The highest numbers that the original and its successors are known to have used, after the point too.

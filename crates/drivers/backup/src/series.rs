@@ -14,12 +14,11 @@ use ledger::{ClusterSettings, Key, Revision, RollCallId, ShardId, WallTime};
 use metadata::backup::{Owners, spoils_a_beat};
 use metadata::copy::Snapshot;
 use metadata::kv::Store;
-use pack::{Bucket, backups};
+use pack::{Bucket, backups, object};
 use serde::Serialize;
 
 use crate::enclosed::Collection;
 use crate::error::Error;
-use crate::object;
 use crate::piece::Piece;
 use crate::point::{Point, Writes};
 

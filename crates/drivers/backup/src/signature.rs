@@ -48,7 +48,7 @@ async fn has_other_history(
     let Some(&newest) = backups::written(bucket, cluster).await?.last() else { return Ok(false) };
     let read = async {
         let point = Point::read(bucket, cluster, newest).await?;
-        Ok((point.records(bucket).await?, point.read_catalogue(bucket).await?))
+        Ok((point.records(bucket).await?.0, point.read_catalogue(bucket).await?))
     };
     let (shards, catalogue) = match read.await {
         Err(pack::Error::Missing(_) | pack::Error::Damaged(_)) => return Ok(false),

@@ -4,12 +4,11 @@
 //! old brokers stop once they see it. A *hand-over* leaves a marker that names its last restore point.
 
 use ledger::{ClusterId, GenerationId, WallTime};
-use pack::{Bucket, backups};
+use pack::{Bucket, backups, object};
 use probe::Bug;
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
-use crate::object;
 use crate::point::Point;
 
 /// What the marker of a promotion says.

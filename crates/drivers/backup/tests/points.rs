@@ -187,7 +187,7 @@ fn a_promotion_takes_the_point_that_came_while_it_read_the_archive() {
         let first_free = planned.image.first_free;
         original.put(key::topic("a/b/later"));
         original.back_up(20);
-        let restore = done(planned.catch_up(&original.bucket, &store, WallTime(30)));
+        let restore = done(planned.catch_up(&original.bucket, &store, WallTime(30), u64::MAX)).0;
         assert_eq!(done(succession::promotion(&original.bucket, ClusterId(1))).is_some(), promotes);
         assert_eq!((restore.point.time, restore.image.first_free), (WallTime(taken), first_free));
         done(restore.carry_out(&original.bucket, &store));

@@ -111,6 +111,11 @@ impl BucketThread {
                 if let (true, ArchiveReply::Failed(cause)) = (is_sweep, &answer) {
                     tracing::warn!(%cause, "what has expired cannot be deleted from the bucket");
                 }
+                if let ArchiveReply::Scrubbed(progress) = &answer
+                    && let Some(cause) = &progress.finding
+                {
+                    tracing::error!(%cause, "the bucket has lost archived messages; put the object back, or see `ledgerline cluster accept-loss --bucket URL`");
+                }
                 reply(answer)
             };
             this.archive.serve(request, reply).await;

@@ -137,6 +137,9 @@ pub struct Config {
     /// How long the bucket keeps what retention has let go.
     #[serde_inline_default(ArchiveTuning::default().keep.as_secs() as u32)]
     pub bucket_keep_seconds: u32,
+    /// Brokers read back all that only the bucket has once in this time, to find what it has lost.
+    #[serde_inline_default(NonZeroU32::new(ArchiveTuning::default().scrub_round.as_secs() as u32).unwrap())]
+    bucket_scrub_seconds: NonZeroU32,
     /// How many of a shard's newest archived generations stay on the disks too.
     #[serde_inline_default(ArchiveTuning::default().generations_on_disk)]
     generations_on_disk: usize,
@@ -189,6 +192,7 @@ impl Config {
             period: Duration::from_secs(self.bucket_seconds.get().into()),
             generations_on_disk: self.generations_on_disk,
             keep: Duration::from_secs(self.bucket_keep_seconds.into()),
+            scrub_round: Duration::from_secs(self.bucket_scrub_seconds.get().into()),
             pack_bytes: memory::pack_bytes(self.lane_bytes()),
             ..ArchiveTuning::default()
         });

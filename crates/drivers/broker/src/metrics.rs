@@ -62,6 +62,7 @@ const GAUGES: &[Row<usize>] = &[
     ("shards_forked",     "Those of them whose history etcd has lost",   |r| r.lane.forked_shards),
     ("limits_unconfirmed", "Retentions that a restore has suspended",    |r| r.lane.unconfirmed_limits),
     ("unarchived_generations", "Closed generations that await their upload", |r| r.lane.unarchived_generations),
+    ("scrub_damaged_shards", "Shards of which the bucket has lost something; see the log", |r| r.lane.damaged_archives),
     ("topics",            "Topics of the shards served",                 |r| r.lane.topics.topics),
     ("undecided_transactions", "Transactions that hold messages here, counted in each shard", |r| r.lane.undecided_transactions),
     ("producers",         "Attached producers",                          |r| r.lane.topics.producers),
@@ -98,6 +99,12 @@ pub fn export(reports: &[Report], metrics: &mut Metrics) {
         "For how long the oldest generation has awaited its upload",
         longest,
     );
+    let longest = reports.iter().map(|report| report.lane.scrub_age.as_secs()).max().unwrap_or(0);
+    let help =
+        "Every archived byte has been read within this time; before the first round has ended, its age";
+    metrics.gauge("broker_scrub_age_seconds", help, longest);
+    let longest = reports.iter().map(|report| report.lane.scrub_late.as_secs()).max().unwrap_or(0);
+    metrics.gauge("broker_scrub_late_seconds", "How far the scrub of the bucket is behind its plan", longest);
     let absent = Family::<[(&str, String); 1], Gauge>::default();
     // A family without a series would vanish from the page.
     absent.get_or_create(&[("node", String::new())]).set(0);

@@ -89,6 +89,12 @@ pub struct LaneStats {
     pub unarchived_generations: usize,
     /// How long the oldest of them has been closed.
     pub unarchived_for: Duration,
+    /// The worst [standings](ledger::owner::ScrubStanding) of its shards' scrubs.
+    pub scrub_age: Duration,
+    /// Likewise.
+    pub scrub_late: Duration,
+    /// Its shards whose scrub has stopped at damage.
+    pub damaged_archives: usize,
     /// Why some upload does not get on.
     pub upload_obstacle: Option<String>,
 }
@@ -110,7 +116,12 @@ impl Lane {
         };
         let unarchived = || shards.table.iter().filter_map(|owned| owned.open()?.log.unarchived());
         let unarchived_since = unarchived().filter_map(|shard| shard.since).min().unwrap_or(env.now.wall);
+        let scrubs =
+            || shards.table.iter().filter_map(|owned| owned.open()?.log.scrub_standing(env.now.wall));
         LaneStats {
+            scrub_age: scrubs().map(|scrub| scrub.age).max().unwrap_or_default(),
+            scrub_late: scrubs().map(|scrub| scrub.late).max().unwrap_or_default(),
+            damaged_archives: scrubs().filter(|scrub| scrub.is_damaged).count(),
             unarchived_generations: unarchived().map(|shard| shard.generations).sum(),
             unarchived_for: Duration::from_millis(env.now.wall.0.saturating_sub(unarchived_since.0)),
             upload_obstacle: shards.alerts.upload.clone(),

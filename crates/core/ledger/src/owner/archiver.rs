@@ -14,6 +14,7 @@ use rand::RngExt;
 use super::encloser::Encloser;
 use super::patrol::Patrol;
 use super::reader::{Generations, Reader};
+use super::scrubber::Scrubber;
 use super::upload::{self, Upload};
 use super::writer::Writer;
 use super::{ArchiveTuning, Env};
@@ -63,6 +64,7 @@ pub(super) struct Archiver {
     /// Whether the upload is a last look for the sake of a hand-over or the patrol, after which the generation keeps its seats.
     stays_on_disks: bool,
     patrol: Patrol,
+    pub scrubber: Scrubber,
     review_at: Time,
     roll_at: Time,
     /// Present while the restore points can enclose the open generation.
@@ -122,6 +124,7 @@ impl Archiver {
             read_back: None,
             stays_on_disks: false,
             patrol: Patrol::new(roll_at),
+            scrubber: Scrubber::new(roll_at),
             review_at: Time::default(),
             roll_at,
             encloser: None,
@@ -220,6 +223,7 @@ impl Archiver {
         let earlier = mem::replace(&mut self.counted, confirmed);
         env.uploads.note_written(upload::weight(confirmed) - upload::weight(earlier), now);
         self.patrol.tick(self.first.shard, closed, &self.tuning, env);
+        self.scrubber.tick(writer.key(), closed, &self.tuning, env);
         let mut wants_roll = false;
         if self.review_at <= now {
             self.review_at = now + REVIEW_INTERVAL;
@@ -402,6 +406,7 @@ impl Archiver {
         env: &mut Env,
     ) {
         self.patrol.on_reply(id, &reply);
+        self.scrubber.on_reply(id, &reply, &self.tuning, env);
         if self.sweep.take_if(|awaited| *awaited == id).is_some() {
             if reply != (ArchiveReply::Swept { has_more: false }) {
                 self.want_sweep(env);

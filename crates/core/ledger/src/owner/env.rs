@@ -56,6 +56,8 @@ pub struct ArchiveTuning {
     pub absence: Duration,
     /// How long a generation stays in the bucket after its record has gone.
     pub keep: Duration,
+    /// The [scrub](crate::scrub) reads every byte that only the bucket has once in this time.
+    pub scrub_round: Duration,
     /// How much a pack holds before it is compressed. A lane's uploads take up to eight times as much memory.
     pub pack_bytes: u64,
     /// A generation of up to this size is [enclosed](crate::cut::Enclosure) in the restore points, and not closed in each period.
@@ -69,6 +71,7 @@ impl Default for ArchiveTuning {
             generations_on_disk: 8,
             absence: Duration::from_secs(45),
             keep: Duration::from_secs(86_400),
+            scrub_round: Duration::from_secs(30 * 86_400),
             pack_bytes: 16 << 20,
             enclosed_bytes: 256 << 10,
         }
@@ -124,6 +127,8 @@ pub struct Env {
     pub(super) rolls: Rolls,
     /// Each merge that is under way holds a clone.
     pub(super) merge_permits: Arc<()>,
+    /// The same for the steps of scrubs.
+    pub(super) scrub_permits: Arc<()>,
     next_id: u64,
 }
 
@@ -149,6 +154,7 @@ impl Env {
             uploads: Uploads::default(),
             rolls: Rolls::default(),
             merge_permits: Arc::default(),
+            scrub_permits: Arc::default(),
             next_id: 0,
         }
     }

@@ -13,7 +13,7 @@ use super::reader::{Generations, Reader};
 use super::roll::{Rolled, Roller};
 use super::trim::Trimmer;
 use super::writer::Writer;
-use super::{Env, Loss, Notice, RollTurn};
+use super::{Env, Loss, Notice, RollTurn, ScrubStanding};
 use crate::archive::{ArchiveReply, Order};
 use crate::contents::{self, Contents};
 use crate::cut::{Cut, Enclosure};
@@ -22,7 +22,7 @@ use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Class, MoreEntries, ReadId, ReadResult, Refusal, Span};
 use crate::{
     ClosedGeneration, GenerationId, Key, LedgerId, NodeName, OpenGeneration, Payload, RollCallId, ShardId,
-    ShardRecord, Time, Versioned, volume,
+    ShardRecord, Time, Versioned, WallTime, volume,
 };
 
 /// The [`Log`] of a shard that this broker has taken over. It lasts until a method returns a [`Loss`].
@@ -196,6 +196,11 @@ impl ShardLog {
     /// What awaits its upload, as of the last second. `None` without a bucket.
     pub fn unarchived(&self) -> Option<&Unarchived> {
         Some(&self.archiver.as_ref()?.unarchived)
+    }
+
+    /// How the [scrub](crate::scrub) stands. `None` without a bucket.
+    pub fn scrub_standing(&self, now: WallTime) -> Option<ScrubStanding> {
+        Some(self.archiver.as_ref()?.scrubber.standing(now))
     }
 
     /// Why the upload that is under way does not get on.

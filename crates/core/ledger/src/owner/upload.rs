@@ -226,7 +226,9 @@ impl Upload {
                 self.fail("the bucket lacks what has just been written to it".into(), now);
             }
             ArchiveReply::Failed(reason) => self.fail(reason, now),
-            ArchiveReply::Read(_) | ArchiveReply::Swept { .. } => unreachable!("an upload asks for neither"),
+            ArchiveReply::Read(_) | ArchiveReply::Swept { .. } | ArchiveReply::Scrubbed(_) => {
+                unreachable!("an upload asks for none of these")
+            }
         }
     }
 

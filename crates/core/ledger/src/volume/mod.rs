@@ -100,7 +100,7 @@ impl ClosedGeneration {
     }
 
     /// How many generations with entries it stands for.
-    fn originals(&self) -> u64 {
+    pub fn originals(&self) -> u64 {
         self.volume.as_ref().map_or(1, |volume| volume.originals)
     }
 

@@ -52,7 +52,7 @@ fn full_disks_free_what_no_cut_names_without_waiting_for_its_upload() {
 
     set_room(&mut cluster, "old", Room::Ample);
     let records = cluster.cut("old").unwrap().records(Default::default(), Default::default()).unwrap();
-    assert_eq!(records, [], "a later cut names nothing that is gone");
+    assert_eq!(records.0, [], "a later cut names nothing that is gone");
 }
 
 #[test]

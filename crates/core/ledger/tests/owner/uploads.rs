@@ -65,6 +65,7 @@ fn an_upload_stops_asking_for_a_ledger_that_is_trimmed_meanwhile() {
         keep: long,
         pack_bytes: 1 << 20,
         enclosed_bytes: 0,
+        ..ArchiveTuning::default()
     });
     cluster.claim("old");
     cluster.log("old").append(OTHER_TOPIC, Payload::new("kept"));

@@ -254,7 +254,7 @@ fn long_contents_are_written_in_parts() {
     cluster.roll("old");
     cluster.append("old", "y");
     let cut = cluster.cut("old").unwrap();
-    assert_eq!(cut.records(Default::default(), Default::default()).unwrap().len(), 2);
+    assert_eq!(cut.records(Default::default(), Default::default()).unwrap().0.len(), 2);
     cluster.claim("new");
     let written = cluster.closed().pop().unwrap().ledgers[&ledger::LedgerId::CONTENTS];
     assert!(written.entries > 2 && written.bytes <= 45 * written.entries, "{written:?}");

@@ -33,7 +33,7 @@ pub struct State {
     pub backed_up: Option<(WallTime, Instant)>,
     /// The number of the examination of the bucket that is under way, and that of the last with its outcome.
     pub examining: Option<u64>,
-    pub examined: Option<(u64, Result<(), String>)>,
+    pub examined: Option<(u64, Result<backup::Findings, String>)>,
 }
 
 impl Station {

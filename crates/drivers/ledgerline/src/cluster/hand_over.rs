@@ -44,11 +44,13 @@ async fn hand_over(etcd: &Client, is_agreed: bool) -> Result<()> {
         }
         // What the disks still have is read back, and mended, once the brokers have hung up.
         let examining = broker::examine_bucket(brokers.values().next().expect("there is one"));
-        if let Err(finding) = Waiting::during("the bucket is being examined", examining).await {
-            bail!(
+        match Waiting::during("the bucket is being examined", examining).await {
+            Ok(findings) if findings.is_empty() => {}
+            Ok(findings) => println!("The history that only the bucket has was examined.\n{findings}"),
+            Err(finding) => bail!(
                 "the bucket cannot be shown to have everything: {finding}. Nothing was changed. If objects are lost, put them \
                  back, or see `ledgerline cluster accept-loss --bucket URL`"
-            );
+            ),
         }
         println!(
             "A hand-over hangs up on every client, uploads all to the bucket, and stops the brokers for good."
@@ -80,7 +82,7 @@ async fn hand_over(etcd: &Client, is_agreed: bool) -> Result<()> {
             }
             Some(Site::HandedOver(last)) if have_stopped => {
                 println!(
-                    "Cluster {} is handed over. Its restore point of {} has everything.",
+                    "Cluster {} is handed over. Nothing came after its restore point of {}, and all that the disks had has been read back from the bucket.",
                     etcd.settings().id,
                     shown(last)
                 );

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
-use backup::{Order, Restore};
+use backup::{EXAMINED_BYTES, Findings, Order, Restore};
 use bucket::Bucket;
 use ledger::{ClusterId, WallTime};
 use metadata::backup::Vacancy;
@@ -41,7 +41,10 @@ pub struct Args {
     /// The client URLs of the new cluster's etcd members. Start its brokers only afterwards.
     #[arg(long, value_name = "URL,...", value_delimiter = ',', conflicts_with = "dir")]
     etcd: Vec<String>,
-    /// Do not read the archive first, which takes as long as to download it. Readers wait for messages that it lacks, until `cluster accept-loss`.
+    /// Read the whole archive first, which takes as long as to download it. Otherwise the brokers' scrub vouches for what is old.
+    #[arg(long, conflicts_with = "even_if_data_is_lost")]
+    read_everything: bool,
+    /// Do not examine the archive. Readers wait for messages that it lacks, until `cluster accept-loss`.
     #[arg(long)]
     even_if_data_is_lost: bool,
     /// Do it. Without this, only say what would be restored.
@@ -56,14 +59,13 @@ pub fn run(args: &Args) -> Result<()> {
         Order { cluster: args.cluster, at: args.at, promotes: args.promote, instead_of: args.instead_of };
     let planning = Restore::plan(&bucket, order, wall_time(SystemTime::now()));
     let restore = runtime.block_on(Waiting::during("the bucket is being read", planning)).map_err(explain)?;
-    if !args.even_if_data_is_lost {
-        let examining = Waiting::during(
-            "the whole archive is being read; --even-if-data-is-lost would skip that",
-            restore.examine(&bucket),
-        );
-        runtime.block_on(examining).map_err(explain_hole)?;
-    }
-    summarise(&restore, args);
+    let bytes_max = if args.read_everything { u64::MAX } else { EXAMINED_BYTES };
+    let examine = || {
+        let examining = restore.examine(&bucket, bytes_max);
+        runtime.block_on(Waiting::during("the archive is being examined", examining)).map_err(explain_hole)
+    };
+    let findings = (!args.even_if_data_is_lost).then(examine).transpose()?;
+    summarise(&restore, findings, args);
     if runtime.block_on(pack::copies::is_noticed(&bucket, restore.point.settings.id))? {
         println!(
             "WARNING: a copy of that cluster has used the bucket too, and this restore point may be the copy's."
@@ -108,8 +110,11 @@ pub fn run(args: &Args) -> Result<()> {
                 )
             })?;
         }
-        let restore =
-            if args.even_if_data_is_lost { restore } else { catch_up(restore, &bucket, &etcd).await? };
+        let restore = if args.even_if_data_is_lost {
+            restore
+        } else {
+            catch_up(restore, &bucket, &etcd, bytes_max).await?
+        };
         Waiting::during("etcd is being filled", restore.carry_out(&bucket, &etcd)).await?;
         anyhow::Ok(own)
     })?;
@@ -128,10 +133,10 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-async fn catch_up(restore: Restore, bucket: &Bucket, etcd: &impl Store) -> Result<Restore> {
+async fn catch_up(restore: Restore, bucket: &Bucket, etcd: &impl Store, bytes_max: u64) -> Result<Restore> {
     let examined = restore.point.time;
-    let catching_up = restore.catch_up(bucket, etcd, wall_time(SystemTime::now()));
-    let newest = match Waiting::during("what came meanwhile is being read", catching_up).await {
+    let catching_up = restore.catch_up(bucket, etcd, wall_time(SystemTime::now()), bytes_max);
+    let (newest, findings) = match Waiting::during("what came meanwhile is being read", catching_up).await {
         Err(backup::Error::Bucket(cause)) if cause.is_damage() => bail!(
             "{cause}. The original may have been stopped already. Bring it back, or run this again with --at {}",
             shown(examined)
@@ -143,6 +148,9 @@ async fn catch_up(restore: Restore, bucket: &Bucket, etcd: &impl Store) -> Resul
             "The original went on meanwhile, so its restore point of {} is taken.",
             shown(newest.point.time)
         );
+        if !findings.has_read_all() {
+            println!("What is new in that one was examined in the same way.\n{findings}");
+        }
     }
     Ok(newest)
 }
@@ -156,7 +164,7 @@ async fn ensure_same(bucket: &Bucket, other_url: &str, own: ClusterId) -> Result
     }
 }
 
-fn summarise(restore: &Restore, args: &Args) {
+fn summarise(restore: &Restore, findings: Option<Findings>, args: &Args) {
     let ([namespaces, topics, schemas], settings) = (restore.image.counts(), restore.point.settings);
     println!(
         "Cluster {} has a restore point of {}: {} shards, {namespaces} namespaces, {topics} topics and {schemas} schemas.",
@@ -164,12 +172,11 @@ fn summarise(restore: &Restore, args: &Args) {
         shown(restore.point.time),
         settings.shards,
     );
-    if args.even_if_data_is_lost {
-        println!("Whether the bucket has its messages has not been checked.");
-    } else {
-        println!("All its objects are there, and have been read.");
+    match findings {
+        Some(findings) => println!("{findings}"),
+        None => println!("Whether the bucket has its messages has not been checked."),
     }
-    if restore.is_whole() && args.even_if_data_is_lost {
+    if restore.is_whole() && !findings.is_some_and(|findings| findings.has_read_all()) {
         println!("It was handed over then, so nothing came later.");
     } else if restore.is_whole() {
         println!("It was handed over then, so nothing is lost.");

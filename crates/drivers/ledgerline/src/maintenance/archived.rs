@@ -67,7 +67,7 @@ async fn verify_point(etcd: &Client, bucket: &Bucket) -> Result<(), backup::Erro
             now.is_none_or(|now| now.ledgers != record.ledgers || now.lost != record.lost)
         });
     }
-    restore.examine(bucket).await
+    restore.examine(bucket, u64::MAX).await.map(drop)
 }
 
 /// Counts the archived generations, and reads all of them if it is given their bucket.

@@ -1,0 +1,48 @@
+# The scrub, and what a restore reads
+
+**Verdict.** Each shard's owner reads back all that only the bucket has, once in 30 days, and keeps the date in the bucket. A restore or a hand-over reads 2 GiB, looks for everything recent, and says what it left to the scrub and how old that one's word is. **This stands.**
+
+    cargo test -p backup --test examination
+    make cases CASES=backup/scrub-finds-a-hole-and-dates-the-rest
+
+## The problem
+
+A restore and a hand-over read every archived byte in one process, at 340 MB/s. For half a year of 2 million vehicles, which is 5.8 PB, that is 197 days. A restore could skip it all with a flag that says data is lost, and a hand-over could not. Yet between two such commands nothing read the bucket at all, so a lifecycle rule could eat the archive unseen.
+
+## The limit
+
+In two minutes one process reads about 40 GB. The fleet's newest generations alone are 138 GB, and those on its disks 1.1 TB. So a restore cannot read even what is recent. It can read their heads, which are 2.8 GB, ask for the size of 74,000 packs, and read the state ledgers.
+
+The brokers together can read it all. Half a year in 30 days is six times what the fleet writes, or 14 MB/s for each of 330 brokers. Its 900 million requests cost $360 a month at Amazon's prices. All of these figures are calculated.
+
+## The options
+
+Only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who scrubs | Each shard's owner, on the bucket's threads. It has the records, the work spreads with the shards, and the simulator runs it. | The keeper, which is one process again. |
+| What it reads | Every byte of the packs that some record needs. | Listings, which would find a deleted object a hundred times cheaper, but say nothing of bytes. They would be a good daily addition. |
+| Where the date is | In the bucket, one object for each shard, written at most once an hour. | In etcd, which a restore no longer has. In the restore points, which would change each cut's format. |
+| What damage does | The round waits there, and its alert fires. | Going on with a list of findings. A round's date would then need exceptions, which must stay true as the damaged generations expire or are given up. |
+| How much a restore reads | Up to 2 GiB, each shard's newest first. So a small archive is still read whole. | Only heads and sizes. |
+
+## No command claims more than was read
+
+- A round's date is that of its *beginning*. A generation that leaves the disks later is read back before it does.
+- A round that ended after a restore point does not count for that point, since it may have passed over what expired in between. So two rounds are kept.
+- A restored or rebuilt cluster has no date until its own first round has ended.
+- Where a scrub has stopped, the command reads that generation again, and refuses if it is still damaged.
+- The command prints how many bytes it read, of how many it saw only the sizes, and how many it did not look at. It says that nothing is lost only if it has read everything.
+
+The simulator notes every fetch, and checks at the end of each round that every needed pack was fetched since the round began. It plants a scrub that skips the rest of a volume.
+
+## Figures
+
+FIGURES
+
+## What is left
+
+- The date may be 57 days old, since it is the beginning of the last round that has ended.
+- Damage that comes after the scrub has passed is found only in the next round, or by a reader. `--read-everything` and `cluster verify --bucket` still read all.
+- A store that fails the requests for a damaged object, and does not serve it, raises only the alert for a late scrub.
