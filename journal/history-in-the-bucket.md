@@ -41,10 +41,6 @@ Its older spans now lie in blocks of 16, as differences. Each block has its last
 
 Coarser spans would have saved more, but a time to live is promised to within an eighth, and may be set at any time.
 
-## Figures
-
-FIGURES
-
 ## What is left
 
 - Volumes end at 16,384 generations, so beyond four months a shard gains a record every few weeks.

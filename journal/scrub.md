@@ -37,10 +37,6 @@ Only the chosen ones were built.
 
 The simulator notes every fetch, and checks at the end of each round that every needed pack was fetched since the round began. It plants a scrub that skips the rest of a volume.
 
-## Figures
-
-FIGURES
-
 ## What is left
 
 - The date may be 57 days old, since it is the beginning of the last round that has ended.
