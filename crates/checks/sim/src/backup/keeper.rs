@@ -10,7 +10,7 @@ use metadata_core::{MemoryStore, if_known, without_waiting};
 
 use super::state::{Backup, BeatUnderWay, Keeper, Restored, Step};
 use crate::billing::Audit;
-use crate::check::{ensure, violated};
+use crate::check::{Promise, ensure, violated};
 use crate::clock::START;
 use crate::env::Event;
 use crate::host::Address;
@@ -45,7 +45,7 @@ impl World {
     pub fn demand_backup(&mut self) {
         let now = self.wall();
         self.backup.iter_mut().for_each(|backup| backup.wanted = now);
-        self.demand("after healing", |world| {
+        self.demand_as(Promise::Durable, "after healing", |world| {
             let backup = world.backup.as_ref()?;
             let newest = backup.keeper.as_ref().and_then(|keeper| keeper.publisher.newest());
             (newest < Some(backup.wanted)).then(|| format!("the newest restore point is of {newest:?}"))
