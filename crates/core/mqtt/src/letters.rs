@@ -27,7 +27,7 @@ pub fn to_edge(edge: Edge, news: EdgeNews) -> Letter {
 }
 
 /// Who has asked a topic something, and where that one is.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Asker(Sender, Addressee);
 
 impl Asker {

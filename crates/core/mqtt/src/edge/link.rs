@@ -282,6 +282,19 @@ impl Link {
         matches!(self.stage, Stage::Absent | Stage::Admitted(..))
     }
 
+    /// Whether it is becoming a guest, or has to.
+    #[inline]
+    pub fn must_join(&self) -> bool {
+        match self.stage {
+            Stage::Admitted(..) | Stage::Resuming => false,
+            Stage::Joining | Stage::Joined(_) => true,
+            Stage::Absent => {
+                let is_copying = self.subscriber.as_ref().is_some_and(|subscriber| subscriber.is_copying);
+                !self.queue.is_empty() || (self.is_changing() && !is_copying)
+            }
+        }
+    }
+
     /// Whether it waits for nothing, and has nothing to say.
     pub fn is_at_rest(&self, now: Time) -> bool {
         self.is_settled()
@@ -326,8 +339,7 @@ impl Link {
     /// Sends what is new, and repeats what is overdue. `index` is the connection's for this link.
     pub fn speak(&mut self, index: u8, me: &Identity, lane: &mut Lane) {
         let now = lane.now().time;
-        let is_copying = self.subscriber.as_ref().is_some_and(|subscriber| subscriber.is_copying);
-        if self.stage == Stage::Absent && (!self.queue.is_empty() || (self.is_changing() && !is_copying)) {
+        if self.stage == Stage::Absent && self.must_join() {
             self.stage = Stage::Joining;
         }
         match self.stage {

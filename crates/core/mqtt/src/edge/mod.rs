@@ -1,5 +1,6 @@
 //! A lane's connections: which of them have something to say, and how each ends.
 
+mod admission;
 mod connection;
 mod deliveries;
 mod early;
@@ -20,9 +21,11 @@ use budget::LogRate;
 use lane::traffic::Work;
 use lane::{ClientId, ClientTable, Sweep};
 use ledger::Time;
+use mqtt_proto::v5::DisconnectReasonCode as Code;
 use security::{Examined, TokenKeys};
 use topics::devices::EdgeNews;
 
+use self::admission::{Admission, Outcome, Ticket};
 use self::connection::{Connection, End};
 use self::deliveries::Deliveries;
 use self::handshake::{Age, Applicant};
@@ -52,6 +55,7 @@ pub struct Edges {
     pub relieved: Vec<ClientId>,
     /// Those that were closed here, of which the lane has yet to hear.
     pub hung_up: Vec<ClientId>,
+    admission: Admission,
     sweep: Sweep,
     sweeps: u64,
     swept_at: Time,
@@ -79,6 +83,7 @@ struct Seat {
     is_restless: bool,
     /// The work before which it has been left unread.
     waits_for: Option<Work>,
+    ticket: Option<Ticket>,
 }
 
 impl Edges {
@@ -90,6 +95,7 @@ impl Edges {
             restless: Vec::new(),
             relieved: Vec::new(),
             hung_up: Vec::new(),
+            admission: Admission::default(),
             sweep: Sweep::default(),
             sweeps: 0,
             swept_at: Time::default(),
@@ -283,7 +289,25 @@ impl Edges {
     /// Ends a turn.
     pub fn speak(&mut self, cx: &mut Cx) {
         self.review(cx);
-        let mut next = 0;
+        loop {
+            self.let_stirred_speak(cx);
+            for outcome in self.admission.advance(cx.lane.now().time) {
+                match outcome {
+                    Outcome::Placed(client) => _ = self.stir(client),
+                    Outcome::TurnedAway(client) => {
+                        let reason = "too many devices are connecting at once; try again";
+                        self.hang_up(client, End::CutShort(Refusal::new(Code::ServerBusy, reason)), cx)
+                    }
+                }
+            }
+            if self.stirred.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn let_stirred_speak(&mut self, cx: &mut Cx) {
+        let (mut next, now) = (0, cx.lane.now().time);
         while let Some(&client) = self.stirred.get(next) {
             next += 1;
             let Some(seat) = self.closing.get_mut(&client).or_else(|| self.open.get_mut(client)) else {
@@ -291,7 +315,14 @@ impl Edges {
             };
             let connection = seat.connection.as_mut().expect("only a connection is stirred");
             seat.is_stirred = false;
-            if let Err(end) = connection.speak(cx) {
+            let mut must_wait = |connection: &Connection| {
+                let namespace = &connection.links.me.session.namespace;
+                self.admission.fit(&mut seat.ticket, connection.need(), (namespace, client), now)
+            };
+            let spoken = connection.speak(must_wait(connection), cx);
+            // What it has just done may have ended its need, or given it another.
+            let is_waiting = must_wait(connection);
+            if let Err(end) = spoken {
                 self.hang_up(client, end, cx);
             } else if connection.is_over() {
                 self.closing.remove(&client);
@@ -302,7 +333,7 @@ impl Edges {
                 if seat.waits_for.take_if(|work| !connection.must_wait(*work)).is_some() {
                     self.relieved.push(client);
                 }
-                if !mem::replace(&mut seat.is_restless, true) {
+                if !is_waiting && !mem::replace(&mut seat.is_restless, true) {
                     self.restless.push(client);
                 }
             }

@@ -10,11 +10,16 @@ use crate::letters::to_topic;
 
 /// Marks a question for a missing copy. No epoch is zero.
 pub(super) const FOR_A_COPY: u64 = 0;
-const QUESTIONS_PER_LOOK: usize = 256;
+/// So many sessions' topics are asked at each look.
+pub(super) const QUESTIONS_PER_LOOK: usize = 256;
 
 /// An earlier build made no copies, and noted no calls.
 pub(super) fn lacks_copy(session: &Session, topic: &TopicName) -> bool {
     session.called_at == 0 && session.saved().topics.contains(topic) && !session.filters.contains_key(topic)
+}
+
+pub(super) fn lacks_any_copy(session: &Session) -> bool {
+    session.called_at == 0 && session.saved().topics.iter().any(|topic| lacks_copy(session, topic))
 }
 
 /// The questions for the copies that a session lacks.
@@ -39,16 +44,4 @@ pub(super) fn ask_for_copies(name: &SessionName, store: &mut DeviceStore, shardi
         store.post_when_durable(letter);
     }
     lacks_any
-}
-
-/// Asks the topics for the filters of the sessions that an earlier build has left.
-pub(super) fn ask_for_missing_copies(store: &mut DeviceStore, sharding: &Sharding) {
-    let all = store
-        .sessions()
-        .filter(|(_, session)| session.called_at == 0)
-        .flat_map(|(name, session)| questions(name, session, sharding));
-    let letters: Vec<_> = all.take(QUESTIONS_PER_LOOK).collect();
-    for letter in letters {
-        store.post_when_durable(letter);
-    }
 }

@@ -3,7 +3,9 @@
 //! Every answer that promises something waits until the state ledger has all changes so far, so a deposed home gives
 //! none.
 
+mod agenda;
 mod filters;
+mod looks;
 mod missing_copies;
 mod seniority;
 mod wills;
@@ -20,6 +22,8 @@ use topics::devices::{Edge, EdgeNews, HomeAsk, Objection, Sender, SessionName, T
 use topics::stored::{DeviceRecord, Presence, SavedSession};
 use topics::{DeviceStore, Session};
 
+use self::agenda::Agenda;
+use self::looks::look_over;
 use self::seniority::{HomeClock, Standing, must_remember, standing_of};
 use crate::letters::{home_of, to_edge, to_topic};
 use crate::port::KeySource;
@@ -45,6 +49,7 @@ pub struct Homes {
     topics: Vec<(ShardId, TopicName)>,
     invitations: BTreeMap<Edge, Invitation>,
     clocks: BTreeMap<TopicName, HomeClock>,
+    agendas: BTreeMap<TopicName, Agenda>,
     /// The next home to look over, and when.
     next: (usize, Time),
 }
@@ -80,6 +85,7 @@ impl Homes {
             topics,
             invitations: BTreeMap::new(),
             clocks: BTreeMap::new(),
+            agendas: BTreeMap::new(),
             next: Default::default(),
         }
     }
@@ -110,6 +116,7 @@ impl Homes {
         else {
             return;
         };
+        self.agendas.entry(topic.clone()).or_default().add(name);
         let clock = self.clocks.entry(topic).or_default().read(epoch, store.saved_clock(), driver_time);
         let mut visit = Visit { store, sharding: &self.sharding, name, keys, clock };
         let invited =
@@ -206,7 +213,11 @@ impl Homes {
                     store.saved_clock(),
                     driver_time,
                 );
-                look_over(store, &self.sharding, running.as_deref(), keys, clock);
+                let agenda = self.agendas.entry(topic.clone()).or_default();
+                let due = agenda.take_due(store, epoch, running.as_deref());
+                look_over((due, agenda), store, &self.sharding, running.as_deref(), keys, clock);
+            } else {
+                self.agendas.remove(topic);
             }
         }
     }
@@ -217,43 +228,6 @@ fn is_holder_dead(name: &SessionName, (shard, home): (ShardId, &TopicName), lane
     let presence =
         lane.device_store(shard, home).ok().and_then(|mut store| Some(store.session(name)?.saved().presence));
     matches!(presence, Some(Presence::Connected(Edge(edge, _))) if lane.is_known_dead(edge.broker))
-}
-
-fn look_over(
-    store: &mut DeviceStore,
-    sharding: &Sharding,
-    running: Option<&[Incarnation]>,
-    keys: Option<&KeySource>,
-    clock: u64,
-) {
-    let now = store.now().time;
-    let mut due = Vec::new();
-    let mut last_called_at = 0;
-    for (name, session) in store.sessions() {
-        last_called_at = last_called_at.max(session.called_at);
-        if is_over(session.saved()) && session.due_wills.is_empty() && must_remember(session.called_at, clock)
-        {
-            continue;
-        }
-        match patience_of(session.saved(), running) {
-            Some(patience) if now - *session.missed_since.get_or_insert(now) >= patience => {
-                due.push(name.clone())
-            }
-            Some(_) => {}
-            None => session.missed_since = None,
-        }
-        if !(session.saved().leaving.is_empty() && session.due_wills.is_empty()) && due.last() != Some(name) {
-            due.push(name.clone());
-        }
-    }
-    for name in &due {
-        Visit { store, sharding, name, keys, clock }.on_timer(running);
-    }
-    missing_copies::ask_for_missing_copies(store, sharding);
-    // This tells a successor that those connections are older than any which has waited for it.
-    if last_called_at > 0 && must_remember(last_called_at, store.saved_clock()) {
-        store.change(DeviceRecord::Clock(clock));
-    }
 }
 
 fn is_over(saved: &SavedSession) -> bool {

@@ -32,7 +32,7 @@ pub struct Inlets {
     /// Wills have an inlet of their own. A full backlog must not hold one up: its device may be the one to empty that.
     by_topic: BTreeMap<(TopicName, bool), Attachment>,
     by_producer: BTreeMap<Attachment, Inlet>,
-    /// Those at which notes wait.
+    /// Those that are attached, and at which notes wait. The others have nothing to do until they are.
     pub crowded: BTreeSet<Attachment>,
     /// Whether retained messages may be cleared by the wall clock.
     pub is_clock_trusted: bool,
@@ -123,9 +123,10 @@ impl Inlets {
         let [_, account] = lane.device_accounts(topic.namespace());
         let inlet = self.by_producer.get_mut(&producer).expect("both maps have the same inlets");
         // The account may be full of the very messages that wait for this note.
-        if inlet.waiting.is_empty() || !account.is_overdrawn() {
+        let is_repeat = inlet.waiting.back().is_some_and(|last| last.0 == asker && last.1 == ask);
+        if inlet.waiting.is_empty() || !(is_repeat || account.is_overdrawn()) {
             inlet.waiting.push_back((asker, ask, account.charge(WAITING_BYTES + bytes)));
-            self.crowded.insert(producer);
+            self.crowded.extend(inlet.is_attached.then_some(producer));
         }
     }
 
@@ -238,7 +239,10 @@ impl Inlets {
     pub fn on_heard(&mut self, producer: Attachment, heard: Heard, is_last: bool, lane: &mut Lane) {
         let Some(inlet) = self.by_producer.get_mut(&producer) else { return };
         match heard {
-            Heard::Attached => inlet.is_attached = true,
+            Heard::Attached => {
+                inlet.is_attached = true;
+                self.crowded.extend((!inlet.waiting.is_empty()).then_some(producer));
+            }
             Heard::Stored => {
                 let Send { asker, stamp, growth } =
                     inlet.unconfirmed.pop_front().expect("a receipt answers a send");

@@ -80,6 +80,9 @@ impl Owner {
 
     /// Carries out the notes that need wait no longer.
     pub fn release_notes(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
+        if !lane.accepts_publishes() {
+            return;
+        }
         for producer in self.inlets.crowded.clone() {
             while let Some((topic, asker, ask)) = self.inlets.release(producer, lane) {
                 let shard = lane.shard_of(&topic);

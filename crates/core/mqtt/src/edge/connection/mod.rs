@@ -13,6 +13,7 @@ use security::TokenKeys;
 use smol_str::SmolStr;
 use topics::devices::{GuestAsk, HomeAsk};
 
+use super::admission::Need;
 use super::deliveries::Deliveries;
 use super::early::Early;
 use super::handshake::{Applicant, Application};
@@ -309,13 +310,26 @@ impl Connection {
         self.links.all.iter_mut().for_each(Link::shrink);
     }
 
-    /// Sends all that is new or overdue, to its device, its home and its topics.
-    pub fn speak(&mut self, cx: &mut Cx) -> Result<(), End> {
+    /// What it needs [a place](super::admission) for.
+    #[inline]
+    pub fn need(&self) -> Option<Need> {
+        match self.phase {
+            Phase::Applying(_) | Phase::Resuming(_) => Some(Need::Session),
+            Phase::Open | Phase::Draining(_) => self.links.all.iter().any(Link::must_join).then_some(Need::Topic),
+            Phase::Closing(_) | Phase::Over => None,
+        }
+    }
+
+    /// Sends all that is new or overdue, to its device, its home and its topics. While it `awaits_place`, it asks for nothing
+    /// that needs one.
+    pub fn speak(&mut self, awaits_place: bool, cx: &mut Cx) -> Result<(), End> {
+        let may_join = !awaits_place && self.need().is_some();
+        let was_connecting = !self.has_connack();
         let now = cx.lane.now().time;
         let mut waited = Duration::ZERO;
         match self.phase {
             Phase::Applying(_) => {
-                if self.retry.is_due(now) {
+                if !awaits_place && self.retry.is_due(now) {
                     self.apply(cx);
                 }
                 waited = self.retry.waited(now);
@@ -350,6 +364,8 @@ impl Connection {
             self.links.begin_runs(cx);
         }
         self.catch_up(cx)?;
+        // The place that it has had for its session does not serve for what it has sent ahead.
+        let may_join = may_join && !(was_connecting && self.has_connack());
         let Links { all, me, .. } = &mut self.links;
         if let Phase::Closing(Farewell { wants_will, expiry_seconds }) = self.phase {
             if self.retry.is_due(now) {
@@ -360,7 +376,7 @@ impl Connection {
                 cx.lane.post(to_home(cx.lane, &me.session, ask));
             }
         } else if !matches!(self.phase, Phase::Over) {
-            for (index, link) in (0..).zip(all) {
+            for (index, link) in (0..).zip(all).filter(|(_, link)| may_join || !link.must_join()) {
                 link.speak(index, me, cx.lane);
                 waited = waited.max(link.waited(now));
                 if !(self.is_etcd_away && matches!(self.phase, Phase::Open)) {

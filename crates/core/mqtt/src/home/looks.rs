@@ -1,0 +1,57 @@
+//! Looking over a home's sessions, for what time alone has made due.
+
+use ledger::{Incarnation, Time};
+use records::Sharding;
+use topics::devices::SessionName;
+use topics::stored::DeviceRecord;
+use topics::{DeviceStore, Session};
+
+use super::agenda::Agenda;
+use super::missing_copies::{QUESTIONS_PER_LOOK, ask_for_copies, lacks_any_copy};
+use super::seniority::must_remember;
+use super::{Visit, is_over, patience_of};
+use crate::port::KeySource;
+
+/// Looks at the sessions with these `names`, and puts down those that need another look.
+pub fn look_over(
+    (names, agenda): (Vec<SessionName>, &mut Agenda),
+    store: &mut DeviceStore,
+    sharding: &Sharding,
+    running: Option<&[Incarnation]>,
+    keys: Option<&KeySource>,
+    clock: u64,
+) {
+    let now = store.now().time;
+    let mut questions = 0..QUESTIONS_PER_LOOK;
+    for name in names {
+        let Some(session) = store.session(&name) else { continue };
+        agenda.last_called_at = agenda.last_called_at.max(session.called_at);
+        let lacks_copy = lacks_any_copy(session);
+        let is_kept_in_mind =
+            is_over(session.saved()) && session.due_wills.is_empty() && must_remember(session.called_at, clock);
+        let due_at = if is_kept_in_mind { None } else { due_at(session, running, now) };
+        if due_at.is_some_and(|time| time <= now) {
+            Visit { store, sharding, name: &name, keys, clock }.on_timer(running);
+        }
+        if lacks_copy && questions.next().is_some() {
+            ask_for_copies(&name, store, sharding);
+        }
+        match due_at {
+            _ if is_kept_in_mind || lacks_copy => agenda.add(&name),
+            Some(time) => agenda.add_at(time, name),
+            None => {}
+        }
+    }
+    // This tells a successor that those connections are older than any which has waited for it.
+    if agenda.last_called_at > 0 && must_remember(agenda.last_called_at, store.saved_clock()) {
+        store.change(DeviceRecord::Clock(clock));
+    }
+}
+
+/// When something is next due for a session, if ever. This begins or ends the count of its device's absence.
+fn due_at(session: &mut Session, running: Option<&[Incarnation]>, now: Time) -> Option<Time> {
+    let patience = patience_of(session.saved(), running);
+    session.missed_since = patience.and(session.missed_since.or(Some(now)));
+    let has_errands = !(session.saved().leaving.is_empty() && session.due_wills.is_empty());
+    if has_errands { Some(now) } else { Some(session.missed_since? + patience?) }
+}
