@@ -15,6 +15,7 @@ mod edge;
 mod entries;
 mod home;
 mod letters;
+mod memory;
 mod names;
 mod owner;
 mod packets;

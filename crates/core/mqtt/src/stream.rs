@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledger::Time;
 use topics::devices::Segment;
 
+use crate::memory::free_if_empty;
 use crate::retry::Retry;
 
 /// How many packet IDs a topic has for one guest, at each level.
@@ -65,6 +66,7 @@ impl<T: Clone> Stream<T> {
         let confirmed = segment.heard.saturating_sub(self.first).min(self.sent as u64) as usize;
         if confirmed > 0 {
             self.unconfirmed.drain(..confirmed);
+            free_if_empty(&mut self.unconfirmed);
             self.first += confirmed as u64;
             self.sent -= confirmed;
             self.retry.end();

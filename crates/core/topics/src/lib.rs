@@ -81,7 +81,7 @@ pub use self::operations::prefetch::Errand;
 pub use self::operations::requests::Sequel;
 pub use self::prefetch::{Pass, prefetch};
 pub use self::quirks::{LookupHold, SORTING_MAX};
-pub use self::sessions::{Guest, Held, Retained, Session};
+pub use self::sessions::{Guest, Held, Retained, Session, SmallMap};
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{
     BudgetStats, Budgets, BusyTopic, Censuses, Context, DiskRoom, DropCounts, DropTotals, HotProducer,

@@ -81,7 +81,8 @@ impl Admission {
     pub fn advance(&mut self, now: Time) -> Vec<Outcome> {
         let mut outcomes = Vec::new();
         self.gates.retain(|&(_, need), Gate { waiting, placed }| {
-            while let Some(oldest) = placed.first_entry().filter(|oldest| now - *oldest.get() >= PLACE_LASTS) {
+            while let Some(oldest) = placed.first_entry().filter(|oldest| now - *oldest.get() >= PLACE_LASTS)
+            {
                 oldest.remove();
             }
             while let Some(oldest) = waiting.first_entry() {

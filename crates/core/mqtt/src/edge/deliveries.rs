@@ -3,7 +3,7 @@
 //! A new run offers again what the last one had. This remembers what the connection has in flight, so that the device
 //! is not sent that twice.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use budget::{Account, Charge};
 use bytes::Bytes;
@@ -11,13 +11,14 @@ use ledger::Time;
 use mqtt_proto::v5::{Publish, PublishProperties, Pubrec};
 use mqtt_proto::{Pid, QosPid};
 use smol_str::SmolStr;
-use topics::DropReason;
 use topics::devices::{Answer, Offer, Parcel, Place};
+use topics::{DropReason, SmallMap};
 
 use super::link::{Ahead, Stage};
 use super::links::Links;
 use super::socket::Cx;
 use crate::entries::contents_of;
+use crate::memory::free_if_empty;
 use crate::packets::pubrel;
 use crate::retry::PATIENCE;
 use crate::stream::NUMBERS;
@@ -44,7 +45,7 @@ pub struct Deliveries {
     /// Each with the index of its link, and what came ahead of it. The topics bound them, and pay for them.
     unsent: VecDeque<(usize, Offer, Ahead)>,
     leaving: Option<Box<Leaving>>,
-    in_flight: BTreeMap<u16, (usize, Step)>,
+    in_flight: SmallMap<u16, (usize, Step)>,
 }
 
 /// A large message that its socket has begun to write.
@@ -116,7 +117,7 @@ impl Deliveries {
             aliases: Vec::new(),
             unsent: VecDeque::new(),
             leaving: None,
-            in_flight: BTreeMap::new(),
+            in_flight: SmallMap::default(),
         }
     }
 
@@ -250,7 +251,7 @@ impl Deliveries {
                 free(index, bytes, links);
             }
         }
-        self.unsent.shrink_to(4);
+        free_if_empty(&mut self.unsent);
     }
 
     /// Goes on with a large message. Returns whether the next may begin.

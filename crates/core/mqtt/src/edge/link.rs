@@ -13,6 +13,7 @@ use topics::devices::{
 };
 
 use crate::letters::{to_home, to_topic};
+use crate::memory::free_if_empty;
 use crate::names::Namer;
 use crate::retry::Retry;
 use crate::stream::{SIGN_OF_LIFE, Stream};
@@ -183,15 +184,17 @@ impl Link {
         self.settled + self.queue.len() as u64
     }
 
-    /// The messages that this news shows to be stored.
-    pub fn on_stored(&mut self, stored: u64) -> impl Iterator<Item = Publication> {
+    /// Lets go of the messages that this news shows to be stored, and returns the sum of what each `weighs`.
+    pub fn on_stored(&mut self, stored: u64, weighs: impl Fn(Publication) -> usize) -> usize {
         let count = stored.saturating_sub(self.settled).min(self.queue.len() as u64);
         if count > 0 {
             self.settled += count;
             self.sent = self.sent.max(self.settled);
             self.publishing.end();
         }
-        self.queue.drain(..count as usize)
+        let weight = self.queue.drain(..count as usize).map(weighs).sum();
+        free_if_empty(&mut self.queue);
+        weight
     }
 
     pub fn on_missing(&mut self, arrived: u64) {
@@ -329,11 +332,6 @@ impl Link {
 
     pub fn publishes_and_listens(&self) -> bool {
         self.current_run().is_some() && !self.queue.is_empty()
-    }
-
-    /// Gives back the memory of a burst.
-    pub fn shrink(&mut self) {
-        self.queue.shrink_to(4);
     }
 
     /// Sends what is new, and repeats what is overdue. `index` is the connection's for this link.

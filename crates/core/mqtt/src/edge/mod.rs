@@ -277,11 +277,8 @@ impl Edges {
                 continue;
             };
             seat.is_restless = false;
-            match &mut seat.connection {
-                Some(connection) if connection.is_at_rest(now) && seat.waits_for.is_none() => {
-                    connection.shrink()
-                }
-                _ => _ = self.stir(client),
+            if seat.waits_for.is_some() || seat.connection.as_ref().is_some_and(|own| !own.is_at_rest(now)) {
+                self.stir(client);
             }
         }
     }

@@ -18,6 +18,7 @@ use topics::devices::{Proof, Publication};
 use super::links::Links;
 use super::socket::{Cx, Refusal, Socket};
 use crate::entries::{body_of, entry_of};
+use crate::memory::free_if_empty;
 use crate::names::{NAME_BYTES_MAX, is_name};
 use crate::packets::{Version, puback, pubcomp, pubrec};
 
@@ -203,8 +204,7 @@ impl Publishing {
     }
 
     pub fn on_stored(&mut self, index: usize, stored: u64, links: &mut Links, cx: &mut Cx) {
-        let freed: usize =
-            links.all[index].on_stored(stored).map(|done| QUEUED_BYTES + done.entry.len()).sum();
+        let freed = links.all[index].on_stored(stored, |done| QUEUED_BYTES + done.entry.len());
         self.queued.set(self.queued.amount() - freed);
         self.answer(links, cx);
     }
@@ -225,6 +225,7 @@ impl Publishing {
             };
             links.socket.send(packet.expect("only what can be answered is owed"), cx.driver);
         }
+        free_if_empty(&mut self.owed);
     }
 
     /// Takes the IDs that an earlier connection has left at the link with this index.
@@ -264,11 +265,6 @@ impl Publishing {
         if self.held.range(under(pid.value())).next().is_none() {
             links.socket.send(pubcomp(pid), cx.driver);
         }
-    }
-
-    /// Gives back the memory of a burst.
-    pub fn shrink(&mut self) {
-        self.owed.shrink_to(4);
     }
 }
 

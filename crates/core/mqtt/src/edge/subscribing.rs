@@ -108,6 +108,7 @@ pub fn on_changed(index: usize, serial: u64, is_made: bool, links: &mut Links) -
     subscriber.filters.extend(change.added.iter().map(|(filter, _)| filter.text.clone()));
     subscriber.filters.sort_unstable();
     subscriber.filters.dedup();
+    subscriber.filters.shrink_to_fit();
     links.kept.set(links.kept.amount() + subscriber.bytes() - before);
     if links.me.is_kept && !change.added.is_empty() {
         subscriber.change = Some(change);

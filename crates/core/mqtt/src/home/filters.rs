@@ -34,6 +34,7 @@ impl Visit<'_, '_> {
                 filters.retain(|filter| filter.text != added.text);
                 filters.push(added);
             }
+            filters.shrink_to_fit();
             let copy = SavedFilters { as_of: (saved.epoch, change.serial), filters };
             self.store.change(DeviceRecord::Filters(self.name.clone(), topic.clone(), Box::new(copy)));
         }

@@ -27,8 +27,9 @@ pub fn look_over(
         let Some(session) = store.session(&name) else { continue };
         agenda.last_called_at = agenda.last_called_at.max(session.called_at);
         let lacks_copy = lacks_any_copy(session);
-        let is_kept_in_mind =
-            is_over(session.saved()) && session.due_wills.is_empty() && must_remember(session.called_at, clock);
+        let is_kept_in_mind = is_over(session.saved())
+            && session.due_wills.is_empty()
+            && must_remember(session.called_at, clock);
         let due_at = if is_kept_in_mind { None } else { due_at(session, running, now) };
         if due_at.is_some_and(|time| time <= now) {
             Visit { store, sharding, name: &name, keys, clock }.on_timer(running);

@@ -284,6 +284,7 @@ fn slot_of(saved: &mut SavedSession, topic: TopicName) -> Result<u8, Objection> 
         return Err(Objection::OverLimit(too_many_topics()));
     }
     if slot == saved.topics.len() {
+        saved.topics.reserve_exact(1);
         saved.topics.push(topic);
     }
     Ok(slot as u8)

@@ -191,6 +191,7 @@ impl Host<'_> {
                 }
             }
         }
+        filters.shrink_to_fit();
         let needed = subscriptions_of(name, &filters);
         let is_new_share =
             |name: &&SmolStr| is_shared(name) && !store.has_filter(name) && !store.has_subscription(name);

@@ -12,11 +12,12 @@ use ledger::{ShardId, Time};
 use message::{Body, DeviceStamp};
 use records::TopicName;
 use topics::devices::{GuestAsk, Objection, Publication, TopicAsk, TopicNews};
-use topics::{Access, Attachment, DeviceStore, ProducerOptions, Request, Retained, Role, SendId};
+use topics::{Access, Attachment, DeviceStore, ProducerOptions, Request, Retained, Role, SendId, SmallMap};
 
 use super::client::{self, Client, Heard};
 use crate::entries::{body_of, has_expired};
 use crate::letters::Asker;
+use crate::memory::free_if_empty;
 use topics::stored::DeviceRecord;
 
 /// What a topic's retained messages may take. Every snapshot of its shard copies them.
@@ -47,7 +48,7 @@ struct Inlet {
     rests_until: Time,
     unconfirmed: VecDeque<Send>,
     /// For each guest and epoch with unconfirmed sends, how many of its messages have been taken.
-    taken: BTreeMap<(u64, u64), u64>,
+    taken: SmallMap<(u64, u64), u64>,
     /// The most by which those sends will make the retained messages grow.
     growth: usize,
     used_at: Time,
@@ -158,7 +159,7 @@ impl Inlets {
             waiting: VecDeque::new(),
             rests_until: Time::default(),
             unconfirmed: VecDeque::new(),
-            taken: BTreeMap::new(),
+            taken: SmallMap::default(),
             growth: 0,
             used_at: lane.now().time,
             is_used: false,
@@ -248,6 +249,7 @@ impl Inlets {
                     inlet.unconfirmed.pop_front().expect("a receipt answers a send");
                 let (connection, stored) = ((stamp.guest, stamp.epoch), stamp.sequence + 1);
                 inlet.growth -= growth;
+                free_if_empty(&mut inlet.unconfirmed);
                 if inlet.taken.get(&connection) == Some(&stored) {
                     inlet.taken.remove(&connection);
                 }

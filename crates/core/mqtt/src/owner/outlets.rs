@@ -96,6 +96,7 @@ impl Outlets {
                 Ok(()) => {
                     let consumer = client.attach(&outlet.topic, Tap::role(&subscription, &name), lane, out);
                     self.by_consumer.insert(consumer, number);
+                    outlet.taps.reserve_exact(1);
                     outlet.taps.push(Tap::new(consumer, subscription));
                 }
                 // Only a connection that has begun without the subscription knows that it must keep trying.

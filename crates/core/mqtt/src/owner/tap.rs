@@ -1,6 +1,6 @@
 //! A *tap* is the consumer by which one subscription's messages reach one guest.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::mem;
 use std::task::{Poll, ready};
 
@@ -9,10 +9,12 @@ use message::{Body, Plain, Unpacking};
 use smol_str::SmolStr;
 use topics::devices::{Place, Source};
 use topics::{
-    Ack, Attachment, ConsumerOptions, EntryPart, MessageId, Request, Role, StartAt, SubscriptionKind,
+    Ack, Attachment, ConsumerOptions, EntryPart, MessageId, Request, Role, SmallMap, StartAt,
+    SubscriptionKind,
 };
 
 use super::chunks::Chunks;
+use crate::memory::free_if_empty;
 use crate::names::is_shared;
 
 /// A tap asks for up to so many messages at a time, and for fewer if they would take more than so many bytes.
@@ -29,7 +31,7 @@ pub struct Tap {
     /// The entries that have messages yet to be looked at.
     arrived: VecDeque<Arrival>,
     /// The entries that are not acked, by their offsets.
-    open: BTreeMap<u64, Open>,
+    open: SmallMap<u64, Open>,
     /// What those that have arrived take, once they are unpacked.
     bytes: usize,
     chunks: Chunks,
@@ -125,7 +127,7 @@ impl Tap {
             subscription,
             is_attached: false,
             arrived: VecDeque::new(),
-            open: BTreeMap::new(),
+            open: SmallMap::default(),
             bytes: 0,
             chunks: Chunks::default(),
             drawn_end: 0,
@@ -176,7 +178,8 @@ impl Tap {
     pub fn leave_packed(&mut self) {
         let next = self.arrived.front_mut().expect("it has just been seen");
         // An encrypted batch shows only its first message's key, and the device may have wanted the others.
-        self.unreadable += u64::from(self.open[&next.offset].permits - 1);
+        self.unreadable +=
+            u64::from(self.open.get(&next.offset).expect("an entry is open from its arrival").permits - 1);
         next.rest = Some((Unpacking::untouched(next.body.clone()), 0));
     }
 
@@ -201,6 +204,7 @@ impl Tap {
             if is_last {
                 self.bytes -= *bytes;
                 self.arrived.pop_front();
+                free_if_empty(&mut self.arrived);
                 self.drawn_end = offset + 1;
                 self.let_go(offset, lane, out);
             }
@@ -238,7 +242,7 @@ impl Tap {
 
     /// The same for all batches. A device whose link always breaks within a large one would never get past it.
     pub fn save_progress(&self, lane: &mut Lane, out: &mut impl Protocol) {
-        for &offset in self.open.keys() {
+        for (&offset, _) in self.open.iter() {
             self.save_batch(offset, lane, out);
         }
     }

@@ -54,7 +54,7 @@ fn forget_copies(rig: &mut Rig) {
         let Ok(mut store) = lane.device_store(lane.shard_of(&home), &home) else { continue };
         for (_, session) in store.sessions() {
             session.called_at = 0;
-            session.filters.clear();
+            session.filters = Default::default();
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Devices that send real packets to one lane, above a storage node and metadata in memory.
 
+mod crowds;
 mod deletions;
 mod deliveries;
 mod large;

@@ -7,6 +7,7 @@ mod digest_search;
 mod guest;
 mod open_keys;
 mod retained;
+mod small_map;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -20,6 +21,7 @@ pub use self::digest_search::DigestSearch;
 use self::digest_search::GuestId;
 pub use self::guest::{Guest, Held};
 pub use self::retained::Retained;
+pub use self::small_map::SmallMap;
 use crate::api::devices::{Filter, History, SessionName};
 use crate::log::Confirmation;
 use crate::stored::{DeviceRecord, DueWill, GuestRecord, SavedFilters, SavedSession};
@@ -35,14 +37,14 @@ pub struct Devices {
     pub last_epoch: u64,
     /// See [`DeviceRecord::Clock`].
     pub clock: u64,
-    guests: BTreeMap<u64, Box<Guest>>,
-    numbers: BTreeMap<SmolStr, u64>,
+    guests: SmallMap<u64, Box<Guest>>,
+    numbers: SmallMap<SmolStr, u64>,
     pub retained: Retained,
     pub open_keys: open_keys::OpenKeys,
     /// How many guests have each filter.
-    filters: BTreeMap<SmolStr, usize>,
+    filters: SmallMap<SmolStr, usize>,
     /// See [`DeviceRecord::ShareBegan`].
-    pub late_shares: BTreeMap<SmolStr, u64>,
+    pub late_shares: SmallMap<SmolStr, u64>,
     /// What the guests take.
     bytes: usize,
     pub charge: Option<Charge>,
@@ -65,7 +67,7 @@ pub struct Session {
     /// See [`DeviceRecord::Warrant`].
     pub warrant: Option<SmolStr>,
     /// See [`DeviceRecord::Filters`].
-    pub filters: BTreeMap<TopicName, SavedFilters>,
+    pub filters: SmallMap<TopicName, SavedFilters>,
     /// See [`DeviceRecord::Began`]. Level 1 notes none.
     pub began: Option<History>,
     /// The oldest is first.
@@ -117,7 +119,7 @@ impl Devices {
     }
 
     pub fn guest_numbers(&self) -> Vec<u64> {
-        self.guests.keys().copied().collect()
+        self.guests.iter().map(|(&number, _)| number).collect()
     }
 
     /// The held IDs whose digests have yet to be sought, in order.
@@ -161,7 +163,7 @@ impl Devices {
     /// The guests that have nothing, and have not been heard since the last call.
     pub fn take_idle(&mut self) -> Vec<u64> {
         let mut idle = Vec::new();
-        for (&number, guest) in &mut self.guests {
+        for (&number, guest) in self.guests.iter_mut() {
             if mem::replace(&mut guest.is_quiet, true) && guest.is_blank() {
                 idle.push(number);
             }
@@ -179,7 +181,7 @@ impl Devices {
                     missed_since: None,
                     called_at: 0,
                     warrant: None,
-                    filters: BTreeMap::new(),
+                    filters: SmallMap::default(),
                     began: None,
                     due_wills: VecDeque::new(),
                     charge: None,
@@ -207,13 +209,13 @@ impl Devices {
             DeviceRecord::Clock(millis) => self.clock = millis,
             DeviceRecord::Called(name, millis) => self.sessions.get_mut(&name)?.called_at = millis,
             DeviceRecord::Joined { guest: number, name, birth, epoch } => {
-                let guest = self.guests.entry(number).or_insert_with(|| {
+                if !self.guests.contains_key(&number) {
                     let guest = Guest { name: name.clone(), birth, ..Guest::default() };
                     self.bytes += guest.bytes();
                     self.numbers.insert(name, number);
-                    Box::new(guest)
-                });
-                guest.begin_epoch(epoch);
+                    self.guests.insert(number, Box::new(guest));
+                }
+                self.guests.get_mut(&number)?.begin_epoch(epoch);
             }
             DeviceRecord::Left(number) => {
                 self.apply(DeviceRecord::Guest(number, GuestRecord::Filters(0, Vec::new())))?;
@@ -297,9 +299,9 @@ impl Devices {
 }
 
 /// Counts a guest's filters `after` a change, in place of those `before` it.
-fn recount(counts: &mut BTreeMap<SmolStr, usize>, before: &[(Filter, u64)], after: &[(Filter, u64)]) {
+fn recount(counts: &mut SmallMap<SmolStr, usize>, before: &[(Filter, u64)], after: &[(Filter, u64)]) {
     for (filter, _) in after {
-        *counts.entry(filter.text.clone()).or_default() += 1;
+        counts.insert(filter.text.clone(), counts.get(&filter.text).map_or(1, |count| count + 1));
     }
     for (filter, _) in before {
         if let Some(count @ 2..) = counts.remove(&filter.text) {

@@ -1,9 +1,9 @@
 //! A topic's retained messages: the last that was published so under each name.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use smol_str::SmolStr;
+
+use super::SmallMap;
 
 /// What one costs beside its entry, which has its name too.
 const OVERHEAD_BYTES: usize = 64;
@@ -11,8 +11,8 @@ const OVERHEAD_BYTES: usize = 64;
 /// See the module.
 #[derive(Debug, Default)]
 pub struct Retained {
-    by_name: BTreeMap<SmolStr, u64>,
-    by_offset: BTreeMap<u64, Bytes>,
+    by_name: SmallMap<SmolStr, u64>,
+    by_offset: SmallMap<u64, Bytes>,
     bytes: usize,
 }
 
@@ -39,7 +39,7 @@ impl Retained {
 
     /// The names that begin with `prefix`, and their offsets.
     pub fn beginning_with<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a SmolStr, u64)> {
-        let later = self.by_name.range(SmolStr::from(prefix)..);
+        let later = self.by_name.iter_from(prefix);
         later.take_while(move |(name, _)| name.starts_with(prefix)).map(|(name, &offset)| (name, offset))
     }
 

@@ -304,18 +304,14 @@ impl Connection {
             && self.links.all.iter().all(|link| link.is_at_rest(now))
     }
 
-    /// Gives back the memory of a burst.
-    pub fn shrink(&mut self) {
-        self.publishing.shrink();
-        self.links.all.iter_mut().for_each(Link::shrink);
-    }
-
     /// What it needs [a place](super::admission) for.
     #[inline]
     pub fn need(&self) -> Option<Need> {
         match self.phase {
             Phase::Applying(_) | Phase::Resuming(_) => Some(Need::Session),
-            Phase::Open | Phase::Draining(_) => self.links.all.iter().any(Link::must_join).then_some(Need::Topic),
+            Phase::Open | Phase::Draining(_) => {
+                self.links.all.iter().any(Link::must_join).then_some(Need::Topic)
+            }
             Phase::Closing(_) | Phase::Over => None,
         }
     }

@@ -23,12 +23,13 @@ use topics::devices::{
 };
 use topics::stored::{GuestRecord, Handing};
 use topics::transactions::Letter;
-use topics::{Attachment, DeviceStore, DropReason, EntryPart, Guest, MessageId};
+use topics::{Attachment, DeviceStore, DropReason, EntryPart, Guest, MessageId, SmallMap};
 
 use super::client::address_of;
 use super::tap::{Drawn, Tap, WINDOW_MAX};
 use crate::entries::body_of;
 use crate::letters::Asker;
+use crate::memory::free_if_empty;
 use crate::names::{Namer, is_shared, matches, pattern_of};
 use crate::retry::PATIENCE;
 use crate::stream::{NUMBERS, Stream};
@@ -79,7 +80,7 @@ pub struct Outlet {
     pub stream: Stream<Parcel>,
     pub taps: Vec<Tap>,
     /// The messages that the device has yet to take.
-    offered: BTreeMap<Place, Offered>,
+    offered: SmallMap<Place, Offered>,
     offered_bytes: usize,
     /// What its edge may still hold. Memory does not wait for a device that is slow to answer.
     at_edge: usize,
@@ -165,7 +166,7 @@ impl Outlet {
             key,
             stream: Stream::default(),
             taps: Vec::new(),
-            offered: BTreeMap::new(),
+            offered: SmallMap::default(),
             offered_bytes: 0,
             at_edge: 0,
             moved_at: store.now().time,
@@ -384,6 +385,7 @@ impl Outlet {
             bytes += parcel.bytes();
             self.stream.push(parcel);
         }
+        free_if_empty(&mut self.saves.waiting);
     }
 
     /// Offers the next message, or passes over it.

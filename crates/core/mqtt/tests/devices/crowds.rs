@@ -1,0 +1,88 @@
+//! What a whole fleet costs a lane, and how it comes online.
+
+use super::*;
+
+/// A lane whose namespace gives each device a topic.
+fn depot() -> Rig {
+    let mut rig = Rig::new(Tuning::default());
+    let policies = records::Policies { mqtt_levels: 1, ..Default::default() };
+    rig.meta.set_policies(records::DEFAULT_NAMESPACE, policies);
+    rig.tick(None);
+    rig
+}
+
+fn call(rig: &mut Rig, number: usize, has_will: bool) -> ClientId {
+    let mut connect =
+        v5::Connect { clean_start: false, ..v5::Connect::new(format!("vehicle-{number}").into(), 600) };
+    connect.properties.session_expiry_interval = Some(u32::MAX);
+    let name = format!("vehicle-{number}/status").as_str().try_into().unwrap();
+    connect.last_will = has_will.then(|| v5::LastWill::new(QoS::Level1, name, "offline".into()));
+    let client = rig.open_device();
+    read(rig, client, &mut encode(connect));
+    client
+}
+
+fn take_pubacks(rig: &mut Rig) -> Vec<ClientId> {
+    rig.port.packets.drain(..).filter(|(_, packet)| packet[0] == 0x40).map(|(client, _)| client).collect()
+}
+
+#[test]
+fn a_crowd_asks_for_a_few_topics_at_a_time_and_the_oldest_comes_first() {
+    const CROWD: usize = 2_000;
+    let mut rig = depot();
+    rig.port.is_catalogue_slow = true;
+    let clients = Vec::from_iter((0..CROWD).map(|number| call(&mut rig, number, false)));
+    (0..8).for_each(|_| rig.tick(None));
+    for (number, &client) in clients.iter().enumerate() {
+        read(&mut rig, client, &mut encode(message(1, &format!("vehicle-{number}/gps"), 9)));
+    }
+    let mut served = Vec::new();
+    for _ in 0..100 {
+        rig.settle(None);
+        let answers = rig.take_answers();
+        assert!(answers.len() <= 512, "{} topics were asked for at once", answers.len());
+        answers.into_iter().for_each(|answer| rig.input(answer));
+        served.extend(take_pubacks(&mut rig));
+    }
+    assert_eq!(served.len(), CROWD);
+    let overtaken = served.iter().zip(&clients).map(|(served, due)| served.0.abs_diff(due.0)).max();
+    assert!(overtaken < Some(512), "a device was served {overtaken:?} places from its turn");
+}
+
+/// What the lane holds for each device of a fleet that has been online for some minutes.
+fn bytes_for_each(has_all: bool) -> i64 {
+    const FLEET: usize = 2_000;
+    let bytes_of = |devices: usize| {
+        let mut rig = depot();
+        let clients = Vec::from_iter((0..devices).map(|number| call(&mut rig, number, has_all)));
+        (0..8).for_each(|_| rig.tick(None));
+        for (number, &client) in clients.iter().enumerate() {
+            let status =
+                v5::Publish { retain: has_all, ..message(1, &format!("vehicle-{number}/status"), 6) };
+            read(&mut rig, client, &mut encode(status));
+            if has_all {
+                read(&mut rig, client, &mut subscription(&format!("vehicle-{number}/orders")));
+            }
+        }
+        (0..8).for_each(|_| rig.tick(None));
+        for (number, &client) in clients.iter().enumerate() {
+            read(&mut rig, client, &mut encode(message(2, &format!("vehicle-{number}/gps"), 9)));
+        }
+        (0..120).for_each(|_| rig.tick(None));
+        assert_eq!(take_pubacks(&mut rig).len(), 2 * devices);
+        -allocation_counter::measure(|| drop(rig.server)).bytes_current
+    };
+    (bytes_of(2 * FLEET) - bytes_of(FLEET)) / FLEET as i64
+}
+
+#[test]
+fn a_device_with_a_topic_and_a_session_takes_little_memory() {
+    let bytes = bytes_for_each(false);
+    assert!(bytes < 5_500, "{bytes}");
+}
+
+#[test]
+fn a_will_a_retained_status_and_a_filter_add_little_to_that() {
+    let bytes = bytes_for_each(true);
+    assert!(bytes < 8_700, "{bytes}");
+}
