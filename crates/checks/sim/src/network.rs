@@ -154,6 +154,11 @@ impl Network {
         self.ends[socket.0].address
     }
 
+    /// Has another thread of the same host read this socket.
+    pub fn move_to_port(&mut self, socket: Socket, port: u16) {
+        self.ends[socket.0].address.port = port;
+    }
+
     pub fn reaches(&self, from: Host, to: Host) -> bool {
         !self.unplugged.iter().any(|&host| host == from || host == to)
             && !self.cuts.iter().any(|cut| cut.from.contains(&from) && cut.to.contains(&to))

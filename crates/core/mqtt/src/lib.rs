@@ -24,6 +24,7 @@ mod retry;
 mod server;
 mod stream;
 
+pub use self::edge::Mover;
 pub use self::packets::{Frame, password_of};
 pub use self::port::{Devices, KeySource};
 pub use self::server::Mqtt;

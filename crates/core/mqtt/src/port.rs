@@ -5,6 +5,8 @@ use std::sync::Arc;
 use lane::ClientId;
 use security::{TokenError, TokenKeys};
 
+use crate::Mover;
+
 /// Gives the keys that sign valid tokens. An operator may change them while the broker runs.
 pub type KeySource = Box<dyn Fn() -> Arc<TokenKeys> + Send + Sync>;
 
@@ -18,6 +20,22 @@ pub trait Devices {
 
     /// Closes the connection, after trying to send what is queued.
     fn hang_up(&mut self, client: ClientId);
+
+    /// How many lanes the broker has, among which connections can be moved.
+    fn lanes(&self) -> u16 {
+        1
+    }
+
+    /// Whether a connection could be moved now. It cannot while anything is queued for it.
+    fn can_move(&mut self, _client: ClientId) -> bool {
+        false
+    }
+
+    /// Opens a connection's socket at the lane with this index, with all that is unread, and gives `mover` to
+    /// [`Mqtt::take_in`](crate::Mqtt::take_in) there. That must not fail, and must come before any later mail of this lane's.
+    fn move_to(&mut self, _client: ClientId, _lane: u16, _mover: Mover) {
+        unreachable!("no connection can be moved")
+    }
 
     /// Whether other nodes bear the wall clock out. One that may be ahead expires no message.
     fn is_clock_trusted(&self) -> bool {

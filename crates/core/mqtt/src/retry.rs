@@ -38,6 +38,10 @@ impl Retry {
         self.0 = None;
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.0.is_none()
+    }
+
     pub fn waited(&self, now: Time) -> Duration {
         self.0.map_or(Duration::ZERO, |(since, _)| now - since)
     }

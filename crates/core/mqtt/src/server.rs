@@ -9,10 +9,10 @@ use lane::{
 };
 use ledger::{Now, Time};
 use mqtt_proto::v5::DisconnectReasonCode as Code;
-use topics::devices::{DeviceNote, Edge};
+use topics::devices::DeviceNote;
 use topics::{Address, Event, Events};
 
-use crate::edge::{Cx, Edges, Refusal};
+use crate::edge::{Cx, Edges, Mover, Refusal};
 use crate::home::Homes;
 use crate::letters::Asker;
 use crate::owner::{Inbox, Owner};
@@ -57,6 +57,18 @@ impl Mqtt {
         self.edges.note_age(client, age, driver_time);
     }
 
+    /// Takes over a connection that another lane has [moved](Devices::move_to) here. Its socket has just been opened as `client`.
+    /// The error says why its token may have no more connections, and the driver must then dismiss it.
+    pub fn take_in(
+        &mut self,
+        client: ClientId,
+        mover: Mover,
+        lane: &mut Lane,
+        driver: &mut impl Devices,
+    ) -> Result<(), String> {
+        self.edges.take_in(client, mover, &mut Cx { lane, driver })
+    }
+
     fn report_hang_ups<D: Devices + Peers>(&mut self, lent: &mut Lent<impl Speaks<D>, D>) {
         while let Some(client) = self.edges.hung_up.pop() {
             let (lane, wires) = &mut lent.with(self);
@@ -88,14 +100,11 @@ impl Mqtt {
                 DeviceNote::ToTopic(topic, sender, ask) => {
                     owner.on_note(topic, Asker::new(sender, lane), ask, lane, wires)
                 }
-                DeviceNote::ToEdge(Edge(edge, client), said) if edge == lane.id() => {
-                    news.push((ClientId(client), said))
-                }
-                DeviceNote::ToEdge(..) => {}
+                DeviceNote::ToEdge(edge, said) => news.push((edge, said)),
             }
         }
-        for (client, said) in news {
-            self.edges.on_news(client, said, &mut Cx { lane: lent.lane, driver: lent.driver });
+        for (edge, said) in news {
+            self.edges.on_news(edge, said, &mut Cx { lane: lent.lane, driver: lent.driver });
         }
         has_notes
     }

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 use lane::beat::{Cuts, Step};
 use lane::{Input, LaneStats, Timeline};
 use metadata::catalogue::Room;
+use mqtt::Mover;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 use topics::admin::{Outcome, Request, RequestId};
-use transport::Waker;
 use transport::own_core::Binding;
+use transport::{Socket, Waker};
 use web_console::Timelines;
 
 /// A lane that lets this much pile up is beyond recovery, and the process ends.
@@ -65,6 +66,8 @@ struct Shared {
     inbox: SyncSender<Batch>,
     /// What the broker's other lanes have written.
     mailbox: Mutex<Vec<lane::Mail>>,
+    /// The devices that they have moved here. The limit on connections bounds them.
+    movers: Mutex<Vec<(Socket, Mover)>>,
     waker: Arc<Waker>,
     report: Mutex<(Instant, Report)>,
     askers: Mutex<BTreeMap<RequestId, oneshot::Sender<Outcome>>>,
@@ -85,6 +88,7 @@ impl LaneHandle {
                 report,
                 askers: Mutex::default(),
                 mailbox: Mutex::default(),
+                movers: Mutex::default(),
                 keepers: Mutex::default(),
                 timelines,
                 binding: Binding::default(),
@@ -121,6 +125,18 @@ impl LaneHandle {
 
     pub fn take_mail(&self) -> Vec<lane::Mail> {
         std::mem::take(&mut self.0.mailbox.lock().expect("a panic ends the process"))
+    }
+
+    pub fn move_in(&self, socket: Socket, mover: Mover) {
+        let mut movers = self.0.movers.lock().expect("a panic ends the process");
+        movers.push((socket, mover));
+        if movers.len() == 1 {
+            self.0.waker.wake().expect("a waker stays usable");
+        }
+    }
+
+    pub fn take_movers(&self) -> Vec<(Socket, Mover)> {
+        std::mem::take(&mut self.0.movers.lock().expect("a panic ends the process"))
     }
 
     /// Passes on an operator's request, unless too many are unanswered: then `asker` is dropped.

@@ -280,6 +280,19 @@ impl mqtt::Devices for Ports<'_> {
         self.close(client);
     }
 
+    fn lanes(&self) -> u16 {
+        self.wiring.siblings.len() as u16
+    }
+
+    fn can_move(&mut self, client: ClientId) -> bool {
+        self.network.can_uproot(ConnectionId(client.0))
+    }
+
+    fn move_to(&mut self, client: ClientId, lane: u16, mover: mqtt::Mover) {
+        self.wiring.traffic.close(client);
+        self.wiring.siblings[usize::from(lane)].move_in(self.network.uproot(ConnectionId(client.0)), mover);
+    }
+
     fn admit_subject(&mut self, client: ClientId, subject: &str) -> Result<(), String> {
         self.count_against(client, subject)
     }

@@ -28,6 +28,8 @@ pub struct Socket {
     pub(crate) place: Option<Charge>,
     /// What another thread has read from it and left, until it is adopted.
     pub(crate) unread: Vec<u8>,
+    /// Whether that thread was in the middle of reading it, so that there may be decrypted bytes besides.
+    pub(crate) is_uprooted: bool,
     /// The token among those bytes, if that thread has checked it.
     pub examined: Option<Box<Examined>>,
     /// When it was opened, if the other side did that.
@@ -42,6 +44,7 @@ impl Socket {
             hello: None,
             place: None,
             unread: Vec::new(),
+            is_uprooted: false,
             examined: None,
             called_at: None,
         }

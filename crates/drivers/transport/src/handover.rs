@@ -39,6 +39,25 @@ impl<T> Network<T> {
         }
     }
 
+    /// Offers the kernel what is queued for a connection, and returns whether it can be [uprooted](Self::uproot) now.
+    pub fn can_uproot(&mut self, id: ConnectionId) -> bool {
+        self.flush_one(id);
+        self.connections.get(id).is_some_and(|connection| {
+            connection.output.queued() == 0 && connection.socket.as_ref().is_some_and(|own| !own.has_unsent())
+        })
+    }
+
+    /// Gives up a connection that is in use, for another thread to adopt with what its reader has left.
+    pub fn uproot(&mut self, id: ConnectionId) -> Socket {
+        let connection = self.remove(id).expect("it can be uprooted");
+        let mut socket = connection.socket.expect("it can be uprooted");
+        // At worst this thread hears of a connection that it no longer has.
+        socket.deregister(self.poll.registry()).ok();
+        socket.unread = connection.unread;
+        socket.is_uprooted = true;
+        socket
+    }
+
     pub(crate) fn take_handed_over(&mut self) {
         let (sockets, before) =
             (self.handed_over.iter().flat_map(mpsc::Receiver::try_iter), self.events.len());

@@ -137,9 +137,10 @@ impl<T> Network<T> {
                 let connection = self.connections.get_mut(id).expect("just inserted");
                 connection.stranger = socket.place.take().map(|place| self.strangers.arrive(id, place));
                 connection.unread = mem::take(&mut socket.unread);
+                let is_uprooted = mem::take(&mut socket.is_uprooted);
                 connection.socket = Some(socket);
-                if !connection.unread.is_empty() {
-                    connection.reading.interrupted = true;
+                if is_uprooted || !connection.unread.is_empty() {
+                    connection.reading.interrupted = !connection.unread.is_empty();
                     // Decrypted bytes may be waiting, of which the kernel knows nothing.
                     connection.reading.arrived = true;
                     self.queue_read(id);
@@ -185,7 +186,7 @@ impl<T> Network<T> {
         self.close(id);
     }
 
-    fn remove(&mut self, id: ConnectionId) -> Option<Connection<T>> {
+    pub(crate) fn remove(&mut self, id: ConnectionId) -> Option<Connection<T>> {
         self.connections.remove(id).inspect(|connection| self.strangers.leave(connection.stranger))
     }
 

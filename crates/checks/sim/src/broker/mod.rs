@@ -81,7 +81,7 @@ impl Broker {
             };
             let address = Address { host: self.host, port };
             let now = self.clock.read(env.now());
-            let wiring = Wiring::new(address, process.clone(), scenario, now.time);
+            let wiring = Wiring::new((address, lanes), process.clone(), scenario, now.time);
             let mqtt = mqtt::Mqtt::new(&config, None);
             let mut thread = Thread::new(Pulsar::alone(config, None, now).and(mqtt), wiring);
             thread.alarm.set(&mut env.agenda, ledger::Time(0), Event::Wake(address));
@@ -297,6 +297,13 @@ impl Broker {
         // A deadline that has already passed would spin a real driver too, but there time goes on.
         let deadline = self.clock.when(deadline).max(env.now() + Duration::from_micros(20));
         thread.alarm.set(&mut env.agenda, deadline, Event::Wake(thread.wiring.address));
+        let movers = std::mem::take(&mut thread.wiring.movers);
+        let hosts: Vec<_> = movers.iter().map(|&(lane, ..)| usize::from(lane)).collect();
+        for (lane, socket, mover) in movers {
+            env.network.move_to_port(socket, lane);
+            self.threads[usize::from(lane)].take_in(env, now, socket, mover);
+        }
+        hosts.into_iter().for_each(|lane| self.flush_soon(env, lane));
         for (lane, mail) in passed {
             let (sibling, soon) =
                 (&mut self.threads[usize::from(lane)], env.now() + Duration::from_micros(50));

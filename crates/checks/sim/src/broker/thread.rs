@@ -172,20 +172,32 @@ impl Thread {
         self.server.lane.check_invariants();
     }
 
+    fn open(&mut self, env: &mut Env, now: Now, socket: Socket) {
+        let (client, caller) = (client_of(socket), env.network.address(socket.peer()).host);
+        self.wiring.clients.insert(socket, Output::default());
+        let account = Budget::<String>::new(CONNECTIONS_MAX).account(caller.name().as_str());
+        self.wiring.traffic.open(client, &caller.name(), &account).expect("each has a budget of its own");
+        self.handle(env, now, Input::ClientOpened(client));
+        if let Host::Client(FIRST_DEVICE..) = caller {
+            self.server.pass_to_second(client, now);
+            self.server.second.note_age(client, env.now() - env.network.opened_at(socket), now.time);
+        }
+    }
+
+    /// Takes a device that another lane has moved here.
+    pub fn take_in(&mut self, env: &mut Env, now: Now, socket: Socket, mover: mqtt::Mover) {
+        self.open(env, now, socket);
+        let port = &mut Port { wiring: &mut self.wiring, env, now: now.time };
+        let taken = self.server.second.take_in(client_of(socket), mover, &mut self.server.lane, port);
+        taken.expect("no device shows a token");
+        self.wiring.readable.push(socket);
+    }
+
     fn on_packet(&mut self, env: &mut Env, now: Now, socket: Socket, packet: Packet) {
         let (client, link) = (client_of(socket), self.wiring.link_of(socket));
         let input = match (packet, link) {
             (Packet::Open, _) => {
-                self.wiring.clients.insert(socket, Output::default());
-                let tenant = env.network.address(socket.peer()).host.name();
-                let account = Budget::<String>::new(CONNECTIONS_MAX).account(tenant.as_str());
-                self.wiring.traffic.open(client, &tenant, &account).expect("each has a budget of its own");
-                self.handle(env, now, Input::ClientOpened(client));
-                if let Host::Client(FIRST_DEVICE..) = env.network.address(socket.peer()).host {
-                    self.server.pass_to_second(client, now);
-                    self.server.second.note_age(client, env.now() - env.network.opened_at(socket), now.time);
-                }
-                return;
+                return self.open(env, now, socket);
             }
             (Packet::Frame(frame), _) => {
                 env.checker.on_request(socket, &frame);

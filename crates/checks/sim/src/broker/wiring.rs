@@ -48,6 +48,9 @@ pub struct Wiring {
     /// Virtual time stands still during a turn, so pacing is told that each request took `request_cost`.
     pub worked: Duration,
     pub request_cost: Duration,
+    /// How many lanes its broker has, and the devices that this turn has moved to others.
+    lanes: u16,
+    pub movers: Vec<(u16, Socket, mqtt::Mover)>,
 }
 
 /// What the lane has sent to a client, and the broker has not written yet. It is lost if the broker stops.
@@ -76,7 +79,12 @@ pub fn socket_of(client: ClientId) -> Socket {
 }
 
 impl Wiring {
-    pub fn new(address: Address, process: Rc<Process>, scenario: &Scenario, now: Time) -> Self {
+    pub fn new(
+        (address, lanes): (Address, u16),
+        process: Rc<Process>,
+        scenario: &Scenario,
+        now: Time,
+    ) -> Self {
         let limits = Default::default();
         Self {
             address,
@@ -94,6 +102,8 @@ impl Wiring {
             readable: Vec::new(),
             worked: Duration::ZERO,
             request_cost: scenario.request_cost,
+            lanes,
+            movers: Vec::new(),
         }
     }
 
@@ -266,6 +276,22 @@ impl mqtt::Devices for Port<'_> {
 
     fn hang_up(&mut self, client: ClientId) {
         self.close(client);
+    }
+
+    fn lanes(&self) -> u16 {
+        self.wiring.lanes
+    }
+
+    fn can_move(&mut self, client: ClientId) -> bool {
+        self.wiring.clients.contains_key(&socket_of(client))
+    }
+
+    fn move_to(&mut self, client: ClientId, lane: u16, mover: mqtt::Mover) {
+        let socket = socket_of(client);
+        self.wiring.forget(socket);
+        self.wiring.throttled.remove(&socket);
+        self.wiring.readable.retain(|&other| other != socket);
+        self.wiring.movers.push((lane, socket, mover));
     }
 }
 

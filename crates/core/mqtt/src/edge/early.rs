@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use budget::Charge;
+use budget::{Account, Charge};
 
 use crate::packets::Frame;
 
@@ -20,6 +20,10 @@ pub struct Early {
 impl Early {
     pub fn new(charge: Charge) -> Self {
         Self { frames: VecDeque::new(), charge, is_closed: false }
+    }
+
+    pub fn charge_to(&mut self, account: &Account) {
+        self.charge = account.charge(self.charge.amount());
     }
 
     pub fn is_full(&self) -> bool {

@@ -134,6 +134,7 @@ impl Applicant {
         let is_kept = properties.session_expiry_interval > Some(0);
         let me = Identity {
             edge,
+            address: edge,
             author: session.name.clone(),
             session,
             birth: 0,

@@ -35,6 +35,11 @@ impl Doubt {
             // The homes may hear of its new record later than it does.
             self.until = now + LEASE;
         }
+        self.lasts(now)
+    }
+
+    /// What the last review has found.
+    pub fn lasts(&self, now: Time) -> bool {
         now < self.until
     }
 }
@@ -62,6 +67,16 @@ impl Hold {
         let interval = if is_in_doubt { self.wait_max / 4 } else { REPORT_EVERY };
         let is_unconfirmed = now - self.confirmed_at >= interval || !self.retry.waited(now).is_zero();
         is_unconfirmed && self.retry.is_due(now)
+    }
+
+    /// Whether no report is unanswered.
+    pub fn is_confirmed(&self) -> bool {
+        self.retry.is_idle()
+    }
+
+    /// Counts from now, as a new connection does. The broker must not be in doubt.
+    pub fn begin_again(&mut self, now: Time) {
+        *self = Self::new(self.wait_max, now);
     }
 
     pub fn confirm(&mut self, now: Time) {

@@ -20,7 +20,9 @@ use crate::stream::{SIGN_OF_LIFE, Stream};
 
 /// Who a connection is, to its home and its topics.
 pub struct Identity {
+    /// What its home calls it, and where its topics answer it. They differ once it has [moved](super::moves).
     pub edge: Edge,
+    pub address: Edge,
     pub session: SessionName,
     pub birth: u64,
     pub epoch: u64,
@@ -166,6 +168,10 @@ impl Link {
             has_had_filters: false,
             awaits_right: false,
         }
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
     }
 
     pub fn stage(&self) -> Stage {
@@ -382,14 +388,14 @@ impl Link {
     pub fn join(&self, may_create: bool, index: u8, me: &Identity, lane: &mut Lane) {
         let Identity { birth, epoch, .. } = *me;
         let ask = TopicAsk::Join { name: me.session.name.clone(), birth, epoch, may_create };
-        lane.post(to_topic(self.shard, &self.topic, Sender::Edge(me.edge, index), ask));
+        lane.post(to_topic(self.shard, &self.topic, Sender::Edge(me.address, index), ask));
     }
 
     /// Asks something as the guest, if it is admitted.
     pub fn tell(&self, ask: GuestAsk, index: u8, me: &Identity, lane: &mut Lane) {
         if let Stage::Admitted(guest, _) = self.stage {
             let ask = TopicAsk::As { guest, epoch: me.epoch, ask };
-            lane.post(to_topic(self.shard, &self.topic, Sender::Edge(me.edge, index), ask));
+            lane.post(to_topic(self.shard, &self.topic, Sender::Edge(me.address, index), ask));
         }
     }
 

@@ -8,6 +8,7 @@ mod handshake;
 mod hold;
 mod link;
 mod links;
+mod moves;
 mod publishing;
 mod socket;
 mod subscribing;
@@ -23,13 +24,15 @@ use lane::{ClientId, ClientTable, Sweep};
 use ledger::Time;
 use mqtt_proto::v5::DisconnectReasonCode as Code;
 use security::{Examined, TokenKeys};
-use topics::devices::EdgeNews;
+use topics::devices::{Edge, EdgeNews};
 
 use self::admission::{Admission, Outcome, Ticket};
 use self::connection::{Connection, End};
 use self::deliveries::Deliveries;
 use self::handshake::{Age, Applicant};
 use self::hold::Doubt;
+pub use self::moves::Mover;
+use self::moves::Moves;
 use self::socket::Socket;
 pub use self::socket::{Cx, Refusal};
 use crate::packets::{Fault, Frame, Version, decode_connect};
@@ -56,6 +59,7 @@ pub struct Edges {
     /// Those that were closed here, of which the lane has yet to hear.
     pub hung_up: Vec<ClientId>,
     admission: Admission,
+    moves: Moves,
     sweep: Sweep,
     sweeps: u64,
     swept_at: Time,
@@ -96,6 +100,7 @@ impl Edges {
             relieved: Vec::new(),
             hung_up: Vec::new(),
             admission: Admission::default(),
+            moves: Moves::default(),
             sweep: Sweep::default(),
             sweeps: 0,
             swept_at: Time::default(),
@@ -212,10 +217,56 @@ impl Edges {
         Ok(())
     }
 
-    pub fn on_news(&mut self, client: ClientId, news: EdgeNews, cx: &mut Cx) {
-        if let Some(Err(end)) = self.stir(client).map(|connection| connection.on_news(news, cx)) {
-            self.hang_up(client, end, cx);
+    pub fn on_news(&mut self, edge: Edge, news: EdgeNews, cx: &mut Cx) {
+        let is_own = edge.0 == cx.lane.id();
+        let Some(client) = (if is_own { Some(ClientId(edge.1)) } else { self.moves.find(edge) }) else {
+            return;
+        };
+        match self.stir(client) {
+            Some(connection) => {
+                if let Err(end) = connection.on_news(news, cx) {
+                    self.hang_up(client, end, cx);
+                }
+            }
+            None if is_own => self.moves.pass_on(edge, news, cx.lane),
+            None => {}
         }
+    }
+
+    /// Hands a connection to another lane, if this is the moment and that lane would serve it better. Returns whether it has.
+    fn try_to_move(&mut self, client: ClientId, cx: &mut Cx) -> bool {
+        let connection = self.open.get_mut(client).and_then(|seat| seat.connection.as_mut());
+        let Some(shard) = connection.and_then(|connection| connection.take_destination()) else {
+            return false;
+        };
+        let (lanes, now) = (cx.driver.lanes(), cx.lane.now().time);
+        let choice = self.moves.choose(shard.lane(lanes), (cx.lane.id().lane, lanes));
+        let Some(index) = choice.filter(|_| !self.doubt.lasts(now) && cx.driver.can_move(client)) else {
+            return false;
+        };
+        probe::reached("devices: a connection moves to another lane");
+        let Some(Seat { connection: Some(connection), mut ticket, .. }) = self.open.remove(client) else {
+            unreachable!("it has just been found")
+        };
+        self.admission.fit(&mut ticket, None, (&connection.links.me.session.namespace, client), now);
+        self.moves.note_gone(client, index);
+        self.hung_up.push(client);
+        cx.driver.move_to(client, index, Mover(connection));
+        true
+    }
+
+    /// Gives a socket that has just been opened here the connection that it had at another lane.
+    pub fn take_in(
+        &mut self,
+        client: ClientId,
+        Mover(mut connection): Mover,
+        cx: &mut Cx,
+    ) -> Result<(), String> {
+        let arrived = connection.arrive(client, cx);
+        self.moves.note_come(connection.links.me.edge, client);
+        self.open.get_mut(client).expect("it has just been opened").connection = Some(connection);
+        self.stir(client);
+        arrived
     }
 
     pub fn dismiss(&mut self, client: ClientId, refusal: Refusal, cx: &mut Cx) {
@@ -307,6 +358,9 @@ impl Edges {
         let (mut next, now) = (0, cx.lane.now().time);
         while let Some(&client) = self.stirred.get(next) {
             next += 1;
+            if self.try_to_move(client, cx) {
+                continue;
+            }
             let Some(seat) = self.closing.get_mut(&client).or_else(|| self.open.get_mut(client)) else {
                 continue;
             };
@@ -322,6 +376,7 @@ impl Edges {
             if let Err(end) = spoken {
                 self.hang_up(client, end, cx);
             } else if connection.is_over() {
+                self.moves.note_over(connection.links.me.edge);
                 self.closing.remove(&client);
                 if self.open.get(client).is_some_and(|seat| seat.awaits_home) {
                     self.hang_up(client, End::Lost, cx);

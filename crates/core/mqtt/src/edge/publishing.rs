@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use budget::Charge;
+use budget::{Account, Charge};
 use ledger::{Level, WallTime};
 use mqtt_proto::v5::{self, DisconnectReasonCode as Code, Packet, Publish};
 use mqtt_proto::{Pid, QosPid, TopicName};
@@ -74,6 +74,10 @@ impl Publishing {
             aliases: BTreeMap::new(),
             queued,
         }
+    }
+
+    pub fn charge_to(&mut self, account: &Account) {
+        self.queued = account.charge(self.queued.amount());
     }
 
     /// Whether the device's next publish must wait.

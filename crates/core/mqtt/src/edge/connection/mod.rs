@@ -1,5 +1,6 @@
 //! One connection, from its `CONNECT` until its home has saved its end. That may be after its socket has closed.
 
+mod moving;
 mod news;
 mod reading_ahead;
 
@@ -55,6 +56,8 @@ pub struct Connection {
     early: Option<Box<Early>>,
     /// See [`Self::disown`].
     is_disowned: bool,
+    /// Whether its moment to move is over.
+    has_its_lane: bool,
     pub heard_at: Time,
     excused_at: Time,
 }
@@ -111,6 +114,7 @@ impl Connection {
             hold: Hold::new(keep_alive_of(&application.terms), now),
             early: None,
             is_disowned: false,
+            has_its_lane: false,
             phase: Phase::Applying(Box::new(application)),
             links,
             publishing,
@@ -373,6 +377,7 @@ impl Connection {
             }
         } else if !matches!(self.phase, Phase::Over) {
             for (index, link) in (0..).zip(all).filter(|(_, link)| may_join || !link.must_join()) {
+                self.has_its_lane = true;
                 link.speak(index, me, cx.lane);
                 waited = waited.max(link.waited(now));
                 if !(self.is_etcd_away && matches!(self.phase, Phase::Open)) {
