@@ -36,6 +36,7 @@ fn the_fixed_seeds_keep_every_promise_to_devices() {
     let tally = soak.execute_by(|run| Run { has_devices: true, ..run }.execute());
     assert_eq!(tally.failures.first_key_value(), None, "`sim --devices --replay SEED` prints its trace");
     assert!(tally.reached.contains_key("devices: a resend at level 2 is not stored"));
+    assert!(tally.reached.contains_key("devices: a connection moves to another lane"));
 }
 
 #[test]

@@ -81,7 +81,18 @@ fn a_circle_is_found_through_re_exports_and_subfolders() {
 #[test]
 fn no_hash_table_that_serves_clients_is_keyed_by_what_they_choose() {
     // The broker numbers all of these but the key slots, which are too few to collide much.
-    let allowed = ["ClientId", "Handle", "LedgerId", "LinkId", "MetaId", "Offset", "ShardId", "u16"];
+    let allowed = [
+        "ClientId",
+        "GuestNumber",
+        "Handle",
+        "LedgerId",
+        "LinkId",
+        "MetaId",
+        "Offset",
+        "OwnAttachment",
+        "ShardId",
+        "u16",
+    ];
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let mut paths = [
         "core/lane",

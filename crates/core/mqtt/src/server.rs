@@ -207,7 +207,7 @@ impl<D: Devices + Peers> Speaks<D> for Mqtt {
         let mut shards = self.shards.take().expect("no flush is inside another");
         if self.tick_at <= now {
             self.tick_at = now + TICK;
-            self.edges.stir_restless(now);
+            self.edges.stir_restless();
             shards.0.tick(self.edges.key_source.as_deref(), lent.lane);
             let (lane, wires) = &mut lent.with(self);
             shards.1.outlets.tick(lane, wires);

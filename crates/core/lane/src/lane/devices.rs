@@ -55,6 +55,14 @@ impl Lane {
         Some(self.cluster.directory.shard(shard)?.record.value.epoch)
     }
 
+    /// A number that changes whenever this lane hears that any shard has been claimed.
+    pub fn owners_heard(&self) -> u64 {
+        self.cluster
+            .directory
+            .shards()
+            .fold(0, |sum, (_, known)| sum.wrapping_add(known.record.value.epoch.0))
+    }
+
     /// Whether it has been given the cluster's records since it started.
     pub fn has_followed(&self) -> bool {
         self.cluster.directory.has_followed

@@ -39,8 +39,10 @@ use crate::packets::{Fault, Frame, Version, decode_connect};
 use crate::port::{Devices, KeySource};
 use crate::retry::PATIENCE;
 
-/// Every connection is looked at this often, and its token at every fourth look.
+/// Every connection is looked at this often, unless it is quiet and nothing has changed in the cluster.
 const SWEEP: Duration = Duration::from_millis(250);
+/// One sweep in so many looks at all of them, and at their tokens.
+const THOROUGH_EVERY: u64 = 4;
 /// A caller has this long to send its `CONNECT`.
 const GREETING_MAX: Duration = Duration::from_secs(10);
 /// A device that was told why it is refused has this long to hang up. A close that finds unread bytes resets the
@@ -63,6 +65,9 @@ pub struct Edges {
     sweep: Sweep,
     sweeps: u64,
     swept_at: Time,
+    /// Whether the present sweep looks at quiet connections, and [`Lane::owners_heard`](lane::Lane::owners_heard) at its start.
+    is_thorough: bool,
+    owners_heard: u64,
     doubt: Doubt,
     /// Present if clients must show tokens, and then also the keys by which the present sweep checks those.
     pub key_source: Option<Arc<KeySource>>,
@@ -85,6 +90,10 @@ struct Seat {
     awaits_home: bool,
     is_stirred: bool,
     is_restless: bool,
+    /// Whether it had nothing more to say when it last spoke. This spares the sweeps a visit to its connection.
+    is_quiet: bool,
+    /// Whether its keep-alive is too short to be judged only by the thorough sweeps.
+    is_hasty: bool,
     /// The work before which it has been left unread.
     waits_for: Option<Work>,
     ticket: Option<Ticket>,
@@ -104,6 +113,8 @@ impl Edges {
             sweep: Sweep::default(),
             sweeps: 0,
             swept_at: Time::default(),
+            is_thorough: false,
+            owners_heard: 0,
             doubt: Doubt::default(),
             key_source: key_source.map(Arc::new),
             keys: None,
@@ -322,13 +333,13 @@ impl Edges {
     }
 
     /// Has those speak that may have to repeat something.
-    pub fn stir_restless(&mut self, now: Time) {
+    pub fn stir_restless(&mut self) {
         for client in mem::take(&mut self.restless) {
             let Some(seat) = self.closing.get_mut(&client).or_else(|| self.open.get_mut(client)) else {
                 continue;
             };
             seat.is_restless = false;
-            if seat.waits_for.is_some() || seat.connection.as_ref().is_some_and(|own| !own.is_at_rest(now)) {
+            if seat.waits_for.is_some() || !seat.is_quiet {
                 self.stir(client);
             }
         }
@@ -385,6 +396,7 @@ impl Edges {
                 if seat.waits_for.take_if(|work| !connection.must_wait(*work)).is_some() {
                     self.relieved.push(client);
                 }
+                (seat.is_quiet, seat.is_hasty) = (connection.is_at_rest(now), connection.is_hasty());
                 if !is_waiting && !mem::replace(&mut seat.is_restless, true) {
                     self.restless.push(client);
                 }
@@ -402,12 +414,16 @@ impl Edges {
             self.swept_at = now;
             self.sweep = Sweep::begin(now, SWEEP);
             self.sweeps += 1;
-            self.keys = self.key_source.as_ref().filter(|_| self.sweeps.is_multiple_of(4)).map(|keys| keys());
+            let is_due = self.sweeps.is_multiple_of(THOROUGH_EVERY);
+            self.keys = self.key_source.as_ref().filter(|_| is_due).map(|keys| keys());
+            let heard_before = mem::replace(&mut self.owners_heard, cx.lane.owners_heard());
+            self.is_thorough = is_due || heard_before != self.owners_heard;
         }
         let is_in_doubt = self.doubt.review(cx.lane);
         let mut outcomes = Vec::new();
         for (client, seat) in self.sweep.next_slice(&mut self.open, now) {
             let outcome = match &mut seat.connection {
+                Some(_) if seat.is_quiet && !(self.is_thorough || seat.is_hasty || is_in_doubt) => Ok(false),
                 Some(connection) => connection.review(self.keys.as_deref(), is_in_doubt, cx),
                 None if seat.closes_at <= now => Err(End::Lost),
                 None => Ok(false),

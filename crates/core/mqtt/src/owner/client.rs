@@ -10,6 +10,9 @@ use topics::{Address, Attach, Attachment, Event, Habits, MessageId, Refusal, Ref
 /// Entries are charged for only once they leave the inbox, and are unpacked then. So it takes this much at a time.
 const INBOX_BYTES_MAX: usize = 16 << 20;
 
+/// One of its producers or consumers. It numbers them itself, so no device can choose ids that hash alike.
+pub type OwnAttachment = Attachment;
+
 /// What one of its producers or consumers has been told.
 #[derive(Debug)]
 pub enum Heard {

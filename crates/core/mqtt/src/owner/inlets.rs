@@ -11,10 +11,11 @@ use lane::{Lane, Protocol};
 use ledger::{ShardId, Time};
 use message::{Body, DeviceStamp};
 use records::TopicName;
+use rustc_hash::FxHashMap;
 use topics::devices::{GuestAsk, Objection, Publication, TopicAsk, TopicNews};
 use topics::{Access, Attachment, DeviceStore, ProducerOptions, Request, Retained, Role, SendId, SmallMap};
 
-use super::client::{self, Client, Heard};
+use super::client::{self, Client, Heard, OwnAttachment};
 use crate::entries::{body_of, has_expired};
 use crate::letters::Asker;
 use crate::memory::free_if_empty;
@@ -32,7 +33,7 @@ const WAITING_BYTES: usize = 256;
 pub struct Inlets {
     /// Wills have an inlet of their own. A full backlog must not hold one up: its device may be the one to empty that.
     by_topic: BTreeMap<(TopicName, bool), Attachment>,
-    by_producer: BTreeMap<Attachment, Inlet>,
+    by_producer: FxHashMap<OwnAttachment, Box<Inlet>>,
     /// Those that are attached, and at which notes wait. The others have nothing to do until they are.
     pub crowded: BTreeSet<Attachment>,
     /// Whether retained messages may be cleared by the wall clock.
@@ -96,11 +97,22 @@ impl Inlet {
 }
 
 impl Inlets {
-    /// Whether a note that needs this topic's inlet may be carried out at once.
-    pub fn is_free(&self, topic: &TopicName, asker: &Asker, lane: &Lane) -> bool {
-        let inlet =
-            self.by_topic.get(&(topic.clone(), asker.is_home())).map(|producer| &self.by_producer[producer]);
-        inlet.is_some_and(|inlet| inlet.waiting.is_empty() && inlet.is_open(lane))
+    /// The inlet of a topic for this asker. A search by name would miss the cache at every step, so the topic keeps a hint.
+    pub fn find(&self, topic: &TopicName, asker: &Asker, store: &mut DeviceStore) -> Option<Attachment> {
+        if asker.is_home() {
+            return self.by_topic.get(&(topic.clone(), true)).copied();
+        }
+        let is_its_own =
+            |hint: &Attachment| self.by_producer.get(hint).is_some_and(|own| own.topic == *topic);
+        let hint = store.inlet_hint();
+        *hint = hint.filter(is_its_own).or_else(|| self.by_topic.get(&(topic.clone(), false)).copied());
+        *hint
+    }
+
+    /// Whether a note that needs this inlet may be carried out at once.
+    pub fn is_free(&self, producer: Attachment, lane: &Lane) -> bool {
+        let inlet = &self.by_producer[&producer];
+        inlet.waiting.is_empty() && inlet.is_open(lane)
     }
 
     /// Keeps a note until the topic's inlet can take it. If there is no room it is dropped, and will come again.
@@ -166,7 +178,7 @@ impl Inlets {
             has_newcomers: false,
         };
         self.by_topic.insert((topic.clone(), is_for_wills), producer);
-        self.by_producer.insert(producer, inlet);
+        self.by_producer.insert(producer, Box::new(inlet));
         producer
     }
 
@@ -184,13 +196,12 @@ impl Inlets {
     /// Appends those of a guest's messages that are next in its order. The inlet must be free, or have released them.
     pub fn publish(
         &mut self,
-        (shard, topic): (ShardId, &TopicName),
+        (producer, shard, topic): (Attachment, ShardId, &TopicName),
         asker: &Asker,
         Batch { guest, epoch, stored, settled, first, publications }: Batch,
         lane: &mut Lane,
         out: &mut impl Protocol,
     ) {
-        let producer = self.by_topic[&(topic.clone(), asker.is_home())];
         let inlet = self.by_producer.get_mut(&producer).expect("both maps have the same inlets");
         inlet.used_at = lane.now().time;
         inlet.is_used = true;
@@ -277,7 +288,7 @@ impl Inlets {
         let inlet = self.by_producer.remove(&producer).expect("it has just been found");
         self.by_topic.remove(&(inlet.topic.clone(), inlet.is_for_wills));
         self.crowded.remove(&producer);
-        inlet
+        *inlet
     }
 
     /// Closes an inlet that has only made its topic. It would keep an exclusive producer out.
@@ -298,6 +309,7 @@ impl Inlets {
                 idle.push(producer);
             }
         }
+        idle.sort_unstable();
         for producer in idle {
             self.remove(producer);
             client::close(producer, lane, out);

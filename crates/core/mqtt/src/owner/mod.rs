@@ -116,13 +116,16 @@ impl Owner {
             return;
         }
         let shard = lane.shard_of(&topic);
-        let must_wait = match (lane.device_store(shard, &topic).map(|store| store.is_swamped()), &ask) {
+        let is_publish = matches!(ask, TopicAsk::As { ask: GuestAsk::Publish { .. }, .. });
+        let mut inlet = None;
+        let is_swamped = lane.device_store(shard, &topic).map(|mut store| {
+            inlet = is_publish.then(|| self.inlets.find(&topic, &asker, &mut store)).flatten();
+            store.is_swamped()
+        });
+        let must_wait = match (is_swamped, &ask) {
             (Ok(_), TopicAsk::As { ask: GuestAsk::Saved(..) | GuestAsk::Greet, .. }) => false,
             (Err(NoStore::Elsewhere) | Ok(true), _) => return,
-            (Ok(false), TopicAsk::As { ask: GuestAsk::Publish { .. }, .. }) => {
-                !self.inlets.is_free(&topic, &asker, lane)
-            }
-            (Ok(false), _) => false,
+            (Ok(false), _) => is_publish && inlet.is_none_or(|inlet| !self.inlets.is_free(inlet, lane)),
             // Only an attach makes the catalogue list a topic.
             (Err(NoStore::NoTopic), TopicAsk::Join { may_create: true, .. }) => {
                 // A device that only returns to its filters must not wait for etcd.
@@ -239,7 +242,8 @@ impl Owner {
             GuestAsk::Publish { settled, first, publications } => {
                 let stored = if guest.epoch == epoch { guest.stored } else { 0 };
                 let batch = Batch { guest: number, epoch, stored, settled, first, publications };
-                self.inlets.publish((shard, topic), &asker, batch, lane, out);
+                let inlet = self.inlets.find(topic, &asker, store).expect("a publish waits for its inlet");
+                self.inlets.publish((inlet, shard, topic), &asker, batch, lane, out);
             }
             GuestAsk::Release(releases) => {
                 let is_held =

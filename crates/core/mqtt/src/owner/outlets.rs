@@ -1,16 +1,17 @@
 //! A lane's outlets: when each begins and ends, and which of them have work.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
 use lane::{Lane, Protocol};
 use ledger::Epoch;
 use records::TopicName;
+use rustc_hash::FxHashMap;
 use topics::Attachment;
 use topics::devices::{Answer, Objection, Segment, TopicNews};
 
-use super::client::{self, Client, Heard};
+use super::client::{self, Client, Heard, OwnAttachment};
 use super::guests::{Host, subscriptions_of};
 use super::outlet::{Broken, Listening, Outlet};
 use super::tap::{Tap, WINDOW_MAX};
@@ -20,12 +21,15 @@ use crate::stream::SIGN_OF_LIFE;
 /// A run ends if its edge confirms nothing for this long, so that a share's other members get its messages.
 const UNCONFIRMED_MAX: Duration = Duration::from_secs(5);
 
+/// Its topic draws it at random, so no device can choose numbers that hash alike.
+type GuestNumber = u64;
+
 /// Each is known by its guest's number.
 #[derive(Default)]
 pub struct Outlets {
     /// With the epoch of its shard. It must not go on if the shard has been elsewhere meanwhile.
-    by_guest: BTreeMap<u64, (Option<Epoch>, Box<Outlet>)>,
-    by_consumer: BTreeMap<Attachment, u64>,
+    by_guest: FxHashMap<GuestNumber, (Option<Epoch>, Box<Outlet>)>,
+    by_consumer: FxHashMap<OwnAttachment, u64>,
     /// Those that have work now, and those that may have to repeat a segment.
     awake: BTreeSet<u64>,
     unconfirmed: BTreeSet<u64>,
@@ -189,7 +193,7 @@ impl Outlets {
         let silent = self.by_guest.iter().filter(|(_, (_, outlet))| {
             is_all || now - outlet.heard_at > 3 * SIGN_OF_LIFE || outlet.is_in_the_way(now)
         });
-        for guest in silent.map(|(&guest, _)| guest).collect::<Vec<_>>() {
+        for guest in silent.map(|(&guest, _)| guest).collect::<BTreeSet<_>>() {
             self.end(guest, lane, out);
         }
     }

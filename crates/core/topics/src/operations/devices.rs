@@ -13,7 +13,7 @@ use records::TopicName;
 
 use crate::api::devices::{History, Proof, SessionName};
 use crate::api::transactions::{Letter, time_of_restore};
-use crate::api::{DropReason, Events, MessageId, Refusal};
+use crate::api::{Attachment, DropReason, Events, MessageId, Refusal};
 use crate::entries::{Offset, metadata_of};
 use crate::log::Action;
 use crate::sessions::{Devices, Guest, Retained, Session};
@@ -51,6 +51,11 @@ impl<'a> DeviceStore<'a> {
     /// The lane's time.
     pub fn now(&self) -> Now {
         self.now
+    }
+
+    /// Where the protocol may note its producer for this topic. That is not saved, and may be out of date.
+    pub fn inlet_hint(&mut self) -> &mut Option<Attachment> {
+        &mut self.devices_mut().inlet_hint
     }
 
     /// A session of which this is the home.

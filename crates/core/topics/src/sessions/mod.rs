@@ -22,6 +22,7 @@ use self::digest_search::GuestId;
 pub use self::guest::{Guest, Held};
 pub use self::retained::Retained;
 pub use self::small_map::SmallMap;
+use crate::api::Attachment;
 use crate::api::devices::{Filter, History, SessionName};
 use crate::log::Confirmation;
 use crate::stored::{DeviceRecord, DueWill, GuestRecord, SavedFilters, SavedSession};
@@ -48,6 +49,8 @@ pub struct Devices {
     /// What the guests take.
     bytes: usize,
     pub charge: Option<Charge>,
+    /// See [`DeviceStore::inlet_hint`](crate::DeviceStore::inlet_hint).
+    pub inlet_hint: Option<Attachment>,
     /// When the guests were last reviewed, and a confirmation that follows all that they had sent by then.
     pub reviewed: Option<(Time, Confirmation)>,
     /// The search for the digests that level 1 has not saved, while it runs.

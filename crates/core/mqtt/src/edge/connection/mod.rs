@@ -132,6 +132,11 @@ impl Connection {
         !matches!(self.phase, Phase::Applying(_) | Phase::Resuming(_))
     }
 
+    /// Whether its keep-alive is so short that a second matters.
+    pub fn is_hasty(&self) -> bool {
+        (1..10).contains(&self.keep_alive.as_secs())
+    }
+
     pub fn is_over(&self) -> bool {
         matches!(self.phase, Phase::Over)
     }
