@@ -35,7 +35,6 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 - [Every broker now mirrors all schemas](schemas-without-etcd.md). That was measured only at 60 MB. Its memory is outside the broker's budget, and its first copy must end before etcd compacts, which is a minute. With a schema on each of two million topics it needs another look.
 - [Names that are kept for a week](a-week-of-names.md) keep their volumes' pages loaded, which was not measured.
-- A session's left topics still count against its 64. To free a place within a connection needs a number for each tenancy in the notes between edge and owner, a durable departure of the guest, a use that replaces a slot and is safe against late copies, serials that go on across links, and a release of the slot's packet IDs.
 - `deploy/haproxy.cfg` carries no MQTT. The gateway and the chart do.
 
 ## Upgrades

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from depot import fleet, port_of, restart
 from harness import PROCESSES, ledgerline, require, wait_until
+from trucks import PATIENCE, Truck
 
 
 def bench_flags(cluster, folder, flags):
@@ -34,4 +35,21 @@ def bench_needs_one_level(folder):
         return not has_passed and "--mqtt-levels 1" in output, output
 
 
-ALL = [fleet_through_a_kill, bench_needs_one_level]
+def screen_watches_truck_after_truck(folder):
+    """A screen watches 150 trucks in turn, while a desk sends each its order. The broker that neither has called dies halfway."""
+    with fleet(folder, brokers=2, levels=2) as (cluster, _):
+        screen, desk, seen = Truck("screen"), Truck("desk"), []
+        for number in range(150):
+            if number == 100:
+                restart(cluster, "broker-1")
+            name = f"trucks/{number % 75}/orders"
+            if screen.subscribe(name, 1) != 1:
+                return False, f"the filter for truck {number} was refused"
+            desk.publish(name, b"%d" % number, 1)
+            seen.append(screen.messages.get(timeout=PATIENCE).payload)
+            screen.client.unsubscribe(name)
+        has_stayed = screen.ends.empty() and desk.ends.empty()
+        return has_stayed and seen == [b"%d" % number for number in range(150)], f"it saw {len(set(seen))} orders; both stayed connected: {has_stayed}"
+
+
+ALL = [screen_watches_truck_after_truck, fleet_through_a_kill, bench_needs_one_level]

@@ -33,7 +33,7 @@ pub struct Asker(Sender, Addressee);
 impl Asker {
     pub fn new(sender: Sender, lane: &Lane) -> Self {
         let addressee = match &sender {
-            Sender::Edge(Edge(lane, _), _) => Addressee::Lane(*lane),
+            Sender::Edge(Edge(lane, _), _) | Sender::Link(Edge(lane, _), _) => Addressee::Lane(*lane),
             Sender::Home(session, _) => Addressee::Shard(lane.shard_of(&home_of(session))),
         };
         Self(sender, addressee)
@@ -55,6 +55,7 @@ impl Asker {
     pub fn answer(&self, topic: &TopicName, news: TopicNews) -> Letter {
         let note = match &self.0 {
             Sender::Edge(edge, index) => DeviceNote::ToEdge(*edge, EdgeNews::FromTopic(*index, news)),
+            Sender::Link(edge, number) => DeviceNote::ToEdge(*edge, EdgeNews::ToLink(*number, news)),
             Sender::Home(session, number) => {
                 DeviceNote::ToHome(session.clone(), HomeAsk::FromTopic(topic.clone(), *number, news))
             }

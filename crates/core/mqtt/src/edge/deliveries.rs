@@ -121,6 +121,15 @@ impl Deliveries {
         }
     }
 
+    /// A bit for each link that has messages on their way to the device.
+    pub fn links_in_use(&self) -> u64 {
+        let unsent =
+            self.unsent.iter().map(|&(index, ..)| index).chain(self.leaving.as_ref().map(|own| own.index));
+        unsent
+            .chain(self.in_flight.values().map(|&(index, _)| index))
+            .fold(0, |bits, index| bits | 1 << index)
+    }
+
     pub fn has_unsent(&self) -> bool {
         !self.unsent.is_empty() || self.leaving.is_some()
     }

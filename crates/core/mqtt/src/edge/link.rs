@@ -12,6 +12,7 @@ use topics::devices::{
     Answer, Change, Edge, Filter, GuestAsk, History, HomeAsk, Publication, Sender, SessionName, TopicAsk,
 };
 
+use super::departures::Predecessor;
 use crate::letters::{to_home, to_topic};
 use crate::memory::free_if_empty;
 use crate::names::Namer;
@@ -43,6 +44,8 @@ pub enum Stage {
     Resuming,
     /// The session is no guest, and need not be one yet.
     Absent,
+    /// The topic whose place it takes is being asked to forget its guest.
+    Vacating,
     Joining,
     /// It is this guest, but may have been replaced before that. Its home is being asked.
     Joined(u64),
@@ -53,6 +56,12 @@ pub enum Stage {
 pub struct Link {
     pub topic: TopicName,
     shard: ShardId,
+    /// What its topic's answers call it. That is its index, unless it has [taken another's place](super::departures).
+    pub number: u64,
+    /// Present until it has that place.
+    predecessor: Option<Box<Predecessor>>,
+    /// How many uses of its connection's links there had been, with the last of this one.
+    pub used_at: u64,
     pub namer: Namer,
     stage: Stage,
     /// The guest that it has last been admitted as.
@@ -146,9 +155,12 @@ const RESTART_AFTER: Duration = Duration::from_millis(50);
 pub const MAKING_ROOM_MAX: Duration = Duration::from_secs(10);
 
 impl Link {
-    pub fn new(topic: TopicName, levels: u8, stage: Stage, lane: &Lane) -> Self {
+    pub fn new(topic: TopicName, (number, levels): (u64, u8), stage: Stage, lane: &Lane) -> Self {
         Self {
             shard: lane.shard_of(&topic),
+            number,
+            predecessor: None,
+            used_at: 0,
             namer: Namer::new(&topic, levels),
             topic,
             stage,
@@ -168,6 +180,51 @@ impl Link {
             has_had_filters: false,
             awaits_right: false,
         }
+    }
+
+    /// Has a new link take the place of another.
+    pub fn succeed(&mut self, predecessor: Predecessor) {
+        self.predecessor = Some(Box::new(predecessor));
+        (self.settled, self.sent) = (self.number, self.number);
+        // The device may still hold packet IDs of that place.
+        self.has_had_filters = true;
+    }
+
+    /// The topic whose place it has yet to get.
+    pub fn predecessor(&self) -> Option<&TopicName> {
+        self.predecessor.as_ref().map(|predecessor| &predecessor.topic)
+    }
+
+    /// No message and no change of its has a higher number.
+    pub fn highest_count(&self) -> u64 {
+        let changes = self.subscriber.as_ref().map_or(0, |subscriber| subscriber.changes);
+        (self.settled + self.queue.len() as u64).max(changes).max(self.number)
+    }
+
+    /// What it needs for its filters, which is made at the first.
+    pub fn as_subscriber(&mut self) -> &mut Subscriber {
+        self.subscriber
+            .get_or_insert_with(|| Box::new(Subscriber { changes: self.number, ..Subscriber::default() }))
+    }
+
+    /// Whether the session has no filter here, and wants none.
+    fn is_unsubscribed(&self) -> bool {
+        self.expected.is_empty()
+            && self.subscriber.as_ref().is_none_or(|own| own.filters.is_empty() && own.change.is_none())
+    }
+
+    /// Whether nothing would be lost with it, apart from packet IDs that are in use.
+    pub fn is_left(&self) -> bool {
+        self.is_unsubscribed()
+            && self.is_settled()
+            && self.is_drained()
+            && self.releases.is_empty()
+            && self.predecessor.is_none()
+    }
+
+    /// Whether that needs only its topic's answers.
+    pub fn will_be_left(&self) -> bool {
+        self.is_unsubscribed() && !self.is_left()
     }
 
     pub fn shard(&self) -> ShardId {
@@ -237,7 +294,7 @@ impl Link {
             return;
         }
         let added = self.expected.iter().map(|filter| (filter.clone(), false)).collect();
-        let subscriber = self.subscriber.get_or_insert_default();
+        let subscriber = self.as_subscriber();
         subscriber.changes += 1;
         subscriber.change = Some(Change { serial: subscriber.changes, added, removed: Vec::new() });
     }
@@ -258,11 +315,12 @@ impl Link {
 
     /// Begins a run of deliveries, in place of any earlier one.
     pub fn begin_run(&mut self, lane: &Lane) {
-        let run = &mut self.subscriber.get_or_insert_default().run;
+        let shard = self.shard;
+        let run = &mut self.as_subscriber().run;
         *run = Some(Run {
             number: run.as_ref().map_or(1, |earlier| earlier.number + 1),
             key: None,
-            epoch: lane.epoch_of(self.shard),
+            epoch: lane.epoch_of(shard),
             speaks_at: lane.now().time + if run.is_some() { RESTART_AFTER } else { Duration::ZERO },
             starting: Retry::default(),
             stream: Stream::default(),
@@ -296,7 +354,7 @@ impl Link {
     pub fn must_join(&self) -> bool {
         match self.stage {
             Stage::Admitted(..) | Stage::Resuming => false,
-            Stage::Joining | Stage::Joined(_) => true,
+            Stage::Vacating | Stage::Joining | Stage::Joined(_) => true,
             Stage::Absent => {
                 let is_copying = self.subscriber.as_ref().is_some_and(|subscriber| subscriber.is_copying);
                 !self.queue.is_empty() || (self.is_changing() && !is_copying)
@@ -340,8 +398,8 @@ impl Link {
         self.current_run().is_some() && !self.queue.is_empty()
     }
 
-    /// Sends what is new, and repeats what is overdue. `index` is the connection's for this link.
-    pub fn speak(&mut self, index: u8, me: &Identity, lane: &mut Lane) {
+    /// Sends what is new, and repeats what is overdue.
+    pub fn speak(&mut self, me: &Identity, lane: &mut Lane) {
         let now = lane.now().time;
         if self.stage == Stage::Absent && self.must_join() {
             self.stage = Stage::Joining;
@@ -358,19 +416,35 @@ impl Link {
                     self.next_word(now),
                 ];
                 for ask in asks.into_iter().flatten() {
-                    self.tell(ask, index, me, lane);
+                    self.tell(ask, me, lane);
                 }
-                self.repeat_change(index, me, lane);
+                self.repeat_change(me, lane);
             }
-            Stage::Absent => self.repeat_change(index, me, lane),
+            Stage::Absent => self.repeat_change(me, lane),
             _ if !self.joining.is_due(now) => {}
+            Stage::Vacating => {
+                let Some(Predecessor { topic, guest: Some(guest) }) = self.predecessor.as_deref() else {
+                    unreachable!("only a guest can depart")
+                };
+                let ask = TopicAsk::Depart { guest: *guest, epoch: me.epoch };
+                lane.post(to_topic(lane.shard_of(topic), topic, self.sender(me), ask));
+            }
             Stage::Joined(guest) => self.ask_to_use(guest, me, lane),
-            Stage::Resuming | Stage::Joining => self.join(self.stage == Stage::Joining, index, me, lane),
+            Stage::Resuming | Stage::Joining => self.join(self.stage == Stage::Joining, me, lane),
         }
     }
 
+    fn sender(&self, me: &Identity) -> Sender {
+        u8::try_from(self.number)
+            .map_or(Sender::Link(me.address, self.number), |index| Sender::Edge(me.address, index))
+    }
+
     fn ask_to_use(&self, guest: u64, me: &Identity, lane: &mut Lane) {
-        let ask = HomeAsk::Use { edge: me.edge, topic: self.topic.clone(), guest };
+        let (edge, topic) = (me.edge, self.topic.clone());
+        let ask = match self.predecessor().cloned() {
+            Some(left) => HomeAsk::UseInstead { edge, topic, guest, link: self.number, left },
+            None => HomeAsk::Use { edge, topic, guest },
+        };
         lane.post(to_home(lane, &me.session, ask));
     }
 
@@ -380,22 +454,23 @@ impl Link {
         if self.stage == Stage::Joined(guest) || is_will_stored {
             self.enter(Stage::Admitted(guest, slot));
             self.guest = Some(guest);
+            self.predecessor = None;
             self.awaits_will = awaits_will;
         }
     }
 
     /// To repeat this changes nothing, and only the topic's present owner answers it.
-    pub fn join(&self, may_create: bool, index: u8, me: &Identity, lane: &mut Lane) {
+    pub fn join(&self, may_create: bool, me: &Identity, lane: &mut Lane) {
         let Identity { birth, epoch, .. } = *me;
         let ask = TopicAsk::Join { name: me.session.name.clone(), birth, epoch, may_create };
-        lane.post(to_topic(self.shard, &self.topic, Sender::Edge(me.address, index), ask));
+        lane.post(to_topic(self.shard, &self.topic, self.sender(me), ask));
     }
 
     /// Asks something as the guest, if it is admitted.
-    pub fn tell(&self, ask: GuestAsk, index: u8, me: &Identity, lane: &mut Lane) {
+    pub fn tell(&self, ask: GuestAsk, me: &Identity, lane: &mut Lane) {
         if let Stage::Admitted(guest, _) = self.stage {
             let ask = TopicAsk::As { guest, epoch: me.epoch, ask };
-            lane.post(to_topic(self.shard, &self.topic, Sender::Edge(me.address, index), ask));
+            lane.post(to_topic(self.shard, &self.topic, self.sender(me), ask));
         }
     }
 
@@ -424,7 +499,7 @@ impl Link {
         (from < self.releases.len()).then(|| GuestAsk::Release(self.releases[from..].into()))
     }
 
-    fn repeat_change(&mut self, index: u8, me: &Identity, lane: &mut Lane) {
+    fn repeat_change(&mut self, me: &Identity, lane: &mut Lane) {
         let Some(Subscriber { change, is_copying, changing, .. }) = self.subscriber.as_deref_mut() else {
             return;
         };
@@ -434,9 +509,9 @@ impl Link {
         if *is_copying {
             lane.post(to_home(lane, &me.session, HomeAsk::Copy(me.edge, self.topic.clone(), change)));
         } else if self.has_had_filters {
-            self.tell(GuestAsk::PutBack(self.restorable().to_vec(), change), index, me, lane);
+            self.tell(GuestAsk::PutBack(self.restorable().to_vec(), change), me, lane);
         } else {
-            self.tell(GuestAsk::Change(change), index, me, lane);
+            self.tell(GuestAsk::Change(change), me, lane);
         }
     }
 

@@ -1,13 +1,14 @@
 //! The topics that one connection uses, and what its token allows there.
 
 use budget::Charge;
+use ledger::Level;
 use mqtt_proto::v5::DisconnectReasonCode as Code;
 use records::TopicName;
 use security::{Pass, Right};
 
 use super::link::{Identity, Link, Stage};
 use super::socket::{Cx, Refusal, Socket};
-use crate::home::{TOPICS_MAX, too_many_topics};
+use crate::home::too_many_topics;
 use crate::names::topic_of;
 
 /// A connection's ways to its device and to its topics.
@@ -17,6 +18,9 @@ pub struct Links {
     /// Present if clients must show tokens.
     pub pass: Option<Box<Pass>>,
     pub all: Vec<Link>,
+    /// How often any has been used. While all places are taken, a bit for each link that has packet IDs in use.
+    pub uses: u64,
+    pub in_use: u64,
     /// What the connection keeps, beside its messages.
     pub kept: Charge,
 }
@@ -67,18 +71,28 @@ impl Links {
     /// The same for a use that needs this right. The link is added if it is new.
     pub fn open(&mut self, name: &str, right: Right, cx: &mut Cx) -> Result<usize, Refusal> {
         let known = self.find(name);
-        if let Some(index) = known.filter(|&index| right == Right::Produce && self.all[index].may_publish) {
-            return Ok(index);
-        }
-        let topic = self.allowed_topic(name, right, cx)?;
-        let index = known.unwrap_or(self.all.len());
-        if index == TOPICS_MAX {
-            return Err(Refusal::new(Code::QuotaExceeded, too_many_topics()));
-        }
-        if known.is_none() {
-            self.add(topic, Stage::Absent, cx);
-        }
+        let index = match known.filter(|&index| right == Right::Produce && self.all[index].may_publish) {
+            Some(index) => index,
+            None => {
+                let topic = self.allowed_topic(name, right, cx)?;
+                known.map_or_else(|| self.make_room_for(topic, cx), Ok)?
+            }
+        };
+        self.uses += 1;
+        self.all[index].used_at = self.uses;
         self.all[index].may_publish |= right == Right::Produce;
+        Ok(index)
+    }
+
+    /// Returns the index of its new link.
+    fn make_room_for(&mut self, topic: TopicName, cx: &Cx) -> Result<usize, Refusal> {
+        if !self.is_full() {
+            self.add(topic, Stage::Absent, cx);
+            return Ok(self.all.len() - 1);
+        }
+        let left = self.find_left().filter(|_| cx.lane.level() >= Level::TWO);
+        let index = left.ok_or_else(|| Refusal::new(Code::QuotaExceeded, too_many_topics()))?;
+        self.replace(index, topic, cx);
         Ok(index)
     }
 
@@ -116,7 +130,7 @@ impl Links {
     pub fn add(&mut self, topic: TopicName, stage: Stage, cx: &Cx) -> &mut Link {
         self.kept.set(self.kept.amount() + size_of::<Link>() + 2 * topic.as_str().len());
         self.all.reserve_exact(1);
-        self.all.push(Link::new(topic, self.me.levels, stage, cx.lane));
+        self.all.push(Link::new(topic, (self.all.len() as u64, self.me.levels), stage, cx.lane));
         self.all.last_mut().expect("it has just been added")
     }
 }

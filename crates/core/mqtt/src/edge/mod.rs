@@ -3,6 +3,7 @@
 mod admission;
 mod connection;
 mod deliveries;
+mod departures;
 mod early;
 mod handshake;
 mod hold;

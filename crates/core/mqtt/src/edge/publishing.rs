@@ -80,6 +80,14 @@ impl Publishing {
         self.queued = account.charge(self.queued.amount());
     }
 
+    /// A bit for each link under whose messages the device has yet to release a packet ID.
+    pub fn links_in_use(&self) -> u64 {
+        self.held
+            .iter()
+            .filter(|(_, held)| !held.is_released)
+            .fold(0, |bits, (&(_, index), _)| bits | 1 << index)
+    }
+
     /// Whether the device's next publish must wait.
     pub fn is_full(&self) -> bool {
         let account = self.queued.account();

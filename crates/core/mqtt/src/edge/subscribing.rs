@@ -161,7 +161,7 @@ fn add(
         return Err(Refusal::new(Code::WildcardSubscriptionsNotSupported, reason));
     }
     let index = links.open(pattern, Right::Consume, cx)?;
-    let subscriber = links.all[index].subscriber.get_or_insert_default();
+    let subscriber = links.all[index].as_subscriber();
     let is_new = subscriber.filters.iter().all(|known| known != text);
     let asked = subscriber.change.as_ref().map_or(0, |change| change.added.len());
     if asked + if is_new { subscriber.filters.len() } else { 0 } >= FILTERS_MAX {
@@ -197,7 +197,7 @@ fn remove(text: &str, link: &mut Link, is_kept: bool) -> bool {
     // The topic or the home may have one that has not been put back.
     if is_known || is_kept || own.is_some_and(|own| own.is_resumed) {
         let is_gone = link.stage() == Stage::Absent;
-        let subscriber = link.subscriber.get_or_insert_default();
+        let subscriber = link.as_subscriber();
         subscriber.is_copying = is_kept || is_gone;
         let removed = &mut change_of(subscriber).removed;
         if removed.iter().all(|earlier| earlier != text) && (is_known || removed.len() < FILTERS_MAX) {

@@ -28,7 +28,9 @@ impl Visit<'_, '_> {
         };
         let known = self.store.session(self.name).and_then(|session| session.filters.get(&topic));
         let SavedFilters { as_of, mut filters } = known.cloned().unwrap_or_default();
-        if as_of < (saved.epoch, change.serial) && !(filters.is_empty() && change.added.is_empty()) {
+        // A topic that is not listed has given up its place since this was sent.
+        let is_news = as_of < (saved.epoch, change.serial) && saved.topics.contains(&topic);
+        if is_news && !(filters.is_empty() && change.added.is_empty()) {
             filters.retain(|filter| !change.removed.contains(&filter.text));
             for (added, _) in change.added {
                 filters.retain(|filter| filter.text != added.text);

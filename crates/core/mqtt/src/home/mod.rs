@@ -7,6 +7,7 @@ mod agenda;
 mod filters;
 mod looks;
 mod missing_copies;
+mod places;
 mod seniority;
 mod wills;
 
@@ -15,7 +16,6 @@ use std::time::Duration;
 
 use lane::{Lane, NoStore, Protocol};
 use ledger::{Epoch, Incarnation, Level, ShardId, Time};
-use probe::Bug;
 use records::{HOMES, Sharding, TopicName};
 use smol_str::SmolStr;
 use topics::devices::{Edge, EdgeNews, HomeAsk, Objection, Sender, SessionName, Terms, TopicAsk, TopicNews};
@@ -24,12 +24,12 @@ use topics::{DeviceStore, Session};
 
 use self::agenda::Agenda;
 use self::looks::look_over;
+use self::places::slot_of;
+pub use self::places::{TOPICS_MAX, too_many_topics};
 use self::seniority::{HomeClock, Standing, must_remember, standing_of};
 use crate::letters::{home_of, to_edge, to_topic};
 use crate::port::KeySource;
 
-/// How many topics a session may use. Its packet IDs have six bits for them.
-pub const TOPICS_MAX: usize = 64;
 /// Each home's sessions are looked over this often.
 const ROUND: Duration = Duration::from_millis(500);
 const INVITATION_LASTS: Duration = Duration::from_secs(10);
@@ -170,16 +170,12 @@ impl Homes {
                 store.post(to_edge(edge, EdgeNews::Invited(ticket)));
             }
             HomeAsk::Use { edge, topic, guest } => {
-                let must_wait = visit.has_due_will_for(&topic) && !probe::planted(Bug::PublishBeforeDueWill);
-                let news = match visit.admit(edge, topic) {
-                    Ok(slot) if must_wait => {
-                        probe::reached("devices: a connection is let in before an earlier will is stored");
-                        EdgeNews::AdmittedToRead { guest, slot }
-                    }
-                    Ok(slot) => EdgeNews::Admitted { guest, slot },
-                    Err(objection) => EdgeNews::Refused(objection),
-                };
-                store.post_when_durable(to_edge(edge, news));
+                let slot = visit.admit(edge, topic.clone());
+                visit.answer_use(edge, (&topic, guest), slot)
+            }
+            HomeAsk::UseInstead { edge, topic, guest, link, left } => {
+                let slot = visit.admit_instead(edge, (topic.clone(), link), &left);
+                visit.answer_use(edge, (&topic, guest), slot)
             }
             HomeAsk::Close { edge, wants_will, expiry_seconds } => {
                 self.invitations.remove(&edge);
@@ -275,25 +271,6 @@ fn begin_anew(saved: &mut SavedSession, birth: u64) {
     saved.leaving.append(&mut saved.topics);
     saved.leaving.sort_unstable();
     saved.leaving.dedup();
-}
-
-/// A topic's place in the session's list, to which it is added if it is new.
-fn slot_of(saved: &mut SavedSession, topic: TopicName) -> Result<u8, Objection> {
-    let slot = saved.topics.iter().position(|listed| *listed == topic).unwrap_or(saved.topics.len());
-    if slot == TOPICS_MAX {
-        return Err(Objection::OverLimit(too_many_topics()));
-    }
-    if slot == saved.topics.len() {
-        saved.topics.reserve_exact(1);
-        saved.topics.push(topic);
-    }
-    Ok(slot as u8)
-}
-
-pub fn too_many_topics() -> String {
-    format!(
-        "a session may use {TOPICS_MAX} topics at most; start it clean, or lower its namespace's mqtt_levels"
-    )
 }
 
 impl Visit<'_, '_> {
@@ -411,17 +388,6 @@ impl Visit<'_, '_> {
             _ => EdgeNews::Refused(Objection::Superseded),
         };
         self.store.post_when_durable(to_edge(edge, news));
-    }
-
-    /// Whoever replaces the connection after this finds the topic in the list, and the guest at the topic.
-    fn admit(&mut self, edge: Edge, topic: TopicName) -> Result<u8, Objection> {
-        let mut saved = self.of_connection(edge).ok_or(Objection::Superseded)?;
-        let listed = saved.topics.len();
-        let slot = slot_of(&mut saved, topic)?;
-        if saved.topics.len() > listed {
-            self.save_if_room(saved)?;
-        }
-        Ok(slot)
     }
 
     fn close(&mut self, edge: Edge, wants_will: bool, expiry_seconds: Option<u32>) {

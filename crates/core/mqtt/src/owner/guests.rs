@@ -89,6 +89,19 @@ impl Host<'_> {
         store.number_of(name).filter(|&number| store.guest(number).is_some_and(|guest| guest.birth < birth))
     }
 
+    /// Why the connection with this epoch cannot have its guest forgotten. Its next connection finishes what is under way.
+    pub fn objection_to_departure(self, number: u64, epoch: u64, lane: &mut Lane) -> Option<Objection> {
+        let store = self.store(lane);
+        let guest = store.guest(number)?;
+        if guest.epoch > epoch {
+            return Some(Objection::Superseded);
+        }
+        let is_busy = guest.must_listen() || !guest.held.is_empty();
+        is_busy.then(|| {
+            Objection::OverLimit(format!("messages of {} are still under way; connect again", self.1))
+        })
+    }
+
     pub fn forget(self, number: u64, lane: &mut Lane, out: &mut impl Protocol) {
         let store = &mut self.store(lane);
         let had = store.guest(number).map(|guest| subscriptions_of(&guest.name, &guest.filters));

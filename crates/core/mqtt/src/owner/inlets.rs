@@ -205,7 +205,7 @@ impl Inlets {
         let inlet = self.by_producer.get_mut(&producer).expect("both maps have the same inlets");
         inlet.used_at = lane.now().time;
         inlet.is_used = true;
-        inlet.has_newcomers |= first == 0;
+        inlet.has_newcomers |= first == 0 || stored == 0;
         let next = inlet.taken.get(&(guest, epoch)).copied().unwrap_or(0).max(stored).max(settled);
         if stored > settled && (first < stored || publications.is_empty()) {
             lane.post(asker.answer(topic, TopicNews::Stored(stored)));

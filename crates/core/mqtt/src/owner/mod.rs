@@ -137,6 +137,9 @@ impl Owner {
             (Err(NoStore::NoTopic), &TopicAsk::As { guest, .. }) => {
                 return lane.post(asker.answer(&topic, TopicNews::Unknown(guest)));
             }
+            (Err(NoStore::NoTopic), TopicAsk::Depart { .. }) => {
+                return lane.post_when_durable(shard, asker.answer(&topic, TopicNews::Departed), out);
+            }
             (Err(NoStore::NoTopic), _) => {
                 return lane.post_when_durable(shard, asker.answer(&topic, TopicNews::Absent), out);
             }
@@ -170,6 +173,14 @@ impl Owner {
         let letter = match ask {
             TopicAsk::As { guest, epoch, ask } => {
                 return self.serve_guest(host, asker, (guest, epoch), ask, lane, out);
+            }
+            TopicAsk::Depart { guest, epoch } => {
+                let objection = host.objection_to_departure(guest, epoch, lane);
+                if objection.is_none() && host.store(lane).guest(guest).is_some() {
+                    self.outlets.end(guest, lane, out);
+                    host.forget(guest, lane, out);
+                }
+                asker.answer(topic, objection.map_or(TopicNews::Departed, TopicNews::Refused))
             }
             TopicAsk::Forget { .. } => asker.answer(topic, TopicNews::Absent),
             TopicAsk::Join { name, birth, epoch, may_create } => {

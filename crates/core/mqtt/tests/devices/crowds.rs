@@ -3,7 +3,7 @@
 use super::*;
 
 /// A lane whose namespace gives each device a topic.
-fn depot() -> Rig {
+pub fn depot() -> Rig {
     let mut rig = Rig::new(Tuning::default());
     let policies = records::Policies { mqtt_levels: 1, ..Default::default() };
     rig.meta.set_policies(records::DEFAULT_NAMESPACE, policies);

@@ -6,6 +6,7 @@ mod deliveries;
 mod large;
 mod limits;
 mod lost_ids;
+mod places;
 mod sessions;
 mod wills;
 

@@ -56,15 +56,14 @@ impl DeviceNote {
                 _,
                 EdgeNews::Connected { topics, .. } | EdgeNews::ConnectedInDoubt { topics, .. },
             ) => topics.iter().map(|(_, filters)| NAME * (1 + filters.iter().flatten().count())).sum(),
-            Self::ToEdge(_, EdgeNews::FromTopic(_, TopicNews::Joined { held, filters, .. })) => {
-                size_of_val(&held[..]) + NAME * filters.len()
-            }
-            Self::ToEdge(_, EdgeNews::FromTopic(_, TopicNews::JoinedWithProofs { held, filters, .. })) => {
-                size_of_val(&held[..]) + NAME * filters.len()
-            }
-            Self::ToEdge(_, EdgeNews::FromTopic(_, TopicNews::Parcels { segment, .. })) => {
-                segment.items.iter().map(Parcel::bytes).sum()
-            }
+            Self::ToEdge(_, EdgeNews::FromTopic(_, news) | EdgeNews::ToLink(_, news)) => match news {
+                TopicNews::Joined { held, filters, .. } => size_of_val(&held[..]) + NAME * filters.len(),
+                TopicNews::JoinedWithProofs { held, filters, .. } => {
+                    size_of_val(&held[..]) + NAME * filters.len()
+                }
+                TopicNews::Parcels { segment, .. } => segment.items.iter().map(Parcel::bytes).sum(),
+                _ => 0,
+            },
             _ => 0,
         };
         size_of::<Self>() + lists
@@ -110,6 +109,8 @@ pub enum Sender {
     Edge(Edge, u8),
     /// A session's home. The number is the epoch of a will, or the birth before which guests are to be forgotten.
     Home(SessionName, u64),
+    /// The same as `Edge`, for a connection's link that has taken another's place, and has this number.
+    Link(Edge, u64),
 }
 
 /// A message on its way to a topic.
@@ -177,6 +178,9 @@ pub enum HomeAsk {
     Stay(Edge),
     /// This topic has made that change to the connection's filters.
     Copy(Edge, TopicName, Change),
+    /// The same as `Use`, in the place of a topic that the connection has `left`. The `link`'s number is above the serial
+    /// numbers of all the connection's changes so far.
+    UseInstead { edge: Edge, topic: TopicName, guest: u64, link: u64, left: TopicName },
 }
 
 /// What a connection can be told.
@@ -210,6 +214,8 @@ pub enum EdgeNews {
     },
     /// The same as `Admitted`, but it must publish nothing there until it is admitted in full. An earlier will is to come first.
     AdmittedToRead { guest: u64, slot: u8 },
+    /// A topic's answer to [`Sender::Link`].
+    ToLink(u64, TopicNews),
 }
 
 /// Why a connection cannot go on. A text is for a person.
@@ -233,6 +239,8 @@ pub enum TopicAsk {
     Forget { name: SmolStr, birth: u64 },
     /// What a guest's connection with this epoch asks.
     As { guest: u64, epoch: u64, ask: GuestAsk },
+    /// Removes a guest whose connection with this epoch needs it no more, unless anything would be lost with it.
+    Depart { guest: u64, epoch: u64 },
 }
 
 /// What a guest can ask.
@@ -330,6 +338,8 @@ pub enum TopicNews {
     RunEnded(u64),
     /// The same as `Joined`. A packet ID that level 1 has held has no proof.
     JoinedWithProofs { guest: u64, held: Vec<(u16, Option<Proof>)>, filters: Vec<Filter>, must_listen: bool },
+    /// The guest that was to depart is gone.
+    Departed,
 }
 
 /// A stretch of what one side of a run has to say, and how much it has heard from the other.

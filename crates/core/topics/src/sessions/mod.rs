@@ -196,6 +196,11 @@ impl Devices {
                     if earlier.saved.birth == session.saved.birth {
                         session.filters = earlier.filters;
                         session.began = earlier.began;
+                        for (left, present) in earlier.saved.topics.iter().zip(&session.saved.topics) {
+                            if left != present {
+                                session.filters.remove(left);
+                            }
+                        }
                     }
                 }
                 self.sessions.insert(name, session);

@@ -157,7 +157,12 @@ impl Connection {
         !matches!(self.phase, Phase::Open)
             || self.pending.is_some()
             || self.links.socket.has_many_replies()
+            || (work != Work::Ack && self.links.awaits_place(|| self.links_in_use()))
             || (work == Work::Publish && self.reprieve.is_none() && self.publishing.is_full())
+    }
+
+    fn links_in_use(&self) -> u64 {
+        self.publishing.links_in_use() | self.deliveries.links_in_use()
     }
 
     /// The device is being left unread, so its pings may be stuck. Each side is told that the other is alive.
@@ -174,6 +179,9 @@ impl Connection {
         self.heard_at = cx.lane.now().time;
         if let Packet::Pingreq = packet {
             self.excused_at = self.heard_at;
+        }
+        if self.links.is_full() {
+            self.links.in_use = self.links_in_use();
         }
         let links = &mut self.links;
         match packet {
@@ -281,8 +289,8 @@ impl Connection {
             cx.lane.post(to_home(cx.lane, &self.links.me.session, HomeAsk::Stay(self.links.me.edge)));
             let pause = self.links.all.iter().map(|link| link.run_waited(now.time)).max().unwrap_or_default();
             if is_in_doubt && self.hold.needs_voucher(pause, now.time) {
-                for (index, link) in (0..).zip(&self.links.all) {
-                    link.join(false, index, &self.links.me, cx.lane);
+                for link in &self.links.all {
+                    link.join(false, &self.links.me, cx.lane);
                 }
             }
         }
@@ -371,19 +379,23 @@ impl Connection {
         self.catch_up(cx)?;
         // The place that it has had for its session does not serve for what it has sent ahead.
         let may_join = may_join && !(was_connecting && self.has_connack());
-        let Links { all, me, .. } = &mut self.links;
         if let Phase::Closing(Farewell { wants_will, expiry_seconds }) = self.phase {
+            let Links { all, me, .. } = &self.links;
             if self.retry.is_due(now) {
-                for (index, link) in (0..).zip(all).filter(|(_, link)| link.subscriber.is_some()) {
-                    link.tell(GuestAsk::Leave, index, me, cx.lane);
+                for link in all.iter().filter(|link| link.subscriber.is_some()) {
+                    link.tell(GuestAsk::Leave, me, cx.lane);
                 }
                 let ask = HomeAsk::Close { edge: me.edge, wants_will, expiry_seconds };
                 cx.lane.post(to_home(cx.lane, &me.session, ask));
             }
         } else if !matches!(self.phase, Phase::Over) {
-            for (index, link) in (0..).zip(all).filter(|(_, link)| may_join || !link.must_join()) {
+            for index in 0..self.links.all.len() {
+                if self.links.all[index].must_join() && (!may_join || self.links.is_still_listed(index)) {
+                    continue;
+                }
                 self.has_its_lane = true;
-                link.speak(index, me, cx.lane);
+                let link = &mut self.links.all[index];
+                link.speak(&self.links.me, cx.lane);
                 waited = waited.max(link.waited(now));
                 if !(self.is_etcd_away && matches!(self.phase, Phase::Open)) {
                     waited = waited.max(link.run_waited(now));

@@ -67,9 +67,8 @@ impl Connection {
             (EdgeNews::AdmittedToRead { guest, slot }, _) => {
                 self.links.all.iter_mut().for_each(|link| link.on_admitted((guest, slot), true))
             }
-            (EdgeNews::FromTopic(index, news), _) if usize::from(index) < self.links.all.len() => {
-                self.on_topic_news(index, news, cx)?
-            }
+            (EdgeNews::FromTopic(number, news), _) => self.on_topic_news(number.into(), news, cx)?,
+            (EdgeNews::ToLink(number, news), _) => self.on_topic_news(number, news, cx)?,
             _ => {}
         }
         Ok(())
@@ -95,8 +94,9 @@ impl Connection {
         self.links.join_common_topic(cx);
     }
 
-    fn on_topic_news(&mut self, number: u8, news: TopicNews, cx: &mut Cx) -> Result<(), End> {
-        let (index, links) = (usize::from(number), &mut self.links);
+    fn on_topic_news(&mut self, number: u64, news: TopicNews, cx: &mut Cx) -> Result<(), End> {
+        let links = &mut self.links;
+        let Some(index) = links.all.iter().position(|link| link.number == number) else { return Ok(()) };
         let link = &mut links.all[index];
         if matches!(news, TopicNews::Joined { .. } | TopicNews::JoinedWithProofs { .. } | TopicNews::Absent) {
             self.hold.vouch(cx.lane.now().time);
@@ -118,7 +118,9 @@ impl Connection {
         match (news, link.stage()) {
             (TopicNews::Stored(stored), _) => self.publishing.on_stored(index, stored, links, cx),
             (TopicNews::Missing(arrived), _) => link.on_missing(arrived),
-            (TopicNews::Released(releases), _) => self.publishing.on_released(number, releases, links, cx),
+            (TopicNews::Released(releases), _) => {
+                self.publishing.on_released(index as u8, releases, links, cx)
+            }
             // A topic that cannot be made again must not lock its devices out.
             (TopicNews::Refused(Objection::OverLimit(reason) | Objection::Unfit(reason)), Stage::Joining)
                 if is_restoring =>
@@ -138,13 +140,14 @@ impl Connection {
                 self.give_up(objection.into(), cx.lane.now().time)?
             }
             (TopicNews::Refused(objection), _) => return Err(End::CutShort(objection.into())),
+            (TopicNews::Departed, Stage::Vacating) => link.enter(Stage::Joining),
             (TopicNews::Absent, Stage::Resuming) => {
                 link.enter(Stage::Absent);
                 link.restore_filters();
             }
             (TopicNews::JoinedWithProofs { guest, held, filters, must_listen }, Stage::Resuming) => {
                 link.enter(Stage::Joined(guest));
-                self.publishing.inherit(number, held);
+                self.publishing.inherit(index as u8, held);
                 let uncopied =
                     filters.iter().filter(|filter| links.me.is_kept && !link.expected.contains(filter));
                 let uncopied: Vec<_> = uncopied.cloned().collect();
@@ -201,7 +204,7 @@ impl Connection {
         // The device cannot be told that its messages wait for the right, but the operator can.
         _ = self.links.check(&self.links.all[index].topic, Right::Consume, cx);
         let link = &mut self.links.all[index];
-        let subscriber = link.subscriber.get_or_insert_default();
+        let subscriber = link.as_subscriber();
         subscriber.filters = filters.into_iter().map(|filter| filter.text).collect();
         subscriber.is_resumed = true;
         self.links.kept.set(self.links.kept.amount() + subscriber.bytes());

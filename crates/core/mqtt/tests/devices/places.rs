@@ -1,0 +1,147 @@
+//! A session has 64 places for topics, and a topic that it has left gives its place up.
+
+use topics::devices::{Addressee, DeviceNote, Edge, EdgeNews, HomeAsk, SessionName, TopicNews};
+use topics::transactions::Letter;
+
+use super::crowds::depot;
+use super::*;
+
+fn order(id: u16, truck: usize) -> Vec<u8> {
+    encode(message(id, &format!("truck-{truck}/orders"), 1 + truck))
+}
+
+fn unsubscription(filter: &str) -> Vec<u8> {
+    encode(v5::Unsubscribe::new(Pid::default(), vec![filter.try_into().unwrap()]))
+}
+
+/// Goes on until the lane has read all of these bytes.
+fn exchange_all(rig: &mut Rig, client: ClientId, mut bytes: Vec<u8>) -> Vec<Packet> {
+    for _ in 0..100 {
+        read(rig, client, &mut bytes);
+        rig.settle(None);
+    }
+    exchange(rig, client, bytes)
+}
+
+fn stored(answers: &[Packet]) -> usize {
+    answers.iter().filter(|packet| matches!(packet, Packet::Puback(it) if it.reason_code as u8 == 0)).count()
+}
+
+fn is_granted(answers: &[Packet]) -> bool {
+    matches!(&answers[0], Packet::Suback(it) if it.topics[0] as u8 <= 2)
+}
+
+fn post(rig: &mut Rig, note: DeviceNote) {
+    let lane = &mut rig.server.lane;
+    lane.post(Letter::Device(Addressee::Lane(lane.id()), Box::new(note)));
+    rig.tick(None);
+}
+
+#[test]
+fn a_screen_watches_any_number_of_trucks_in_turn_and_keeps_the_filter_that_it_has_not_left() {
+    let mut rig = depot();
+    let (screen, desk) = (connected(&mut rig, "screen", 3600), connected(&mut rig, "desk", 0));
+    exchange(&mut rig, screen, subscription("truck-999/orders"));
+    for truck in (0..100).chain(0..100) {
+        let filter = format!("truck-{truck}/orders");
+        let answers = exchange(&mut rig, screen, subscription(&filter));
+        assert!(is_granted(&answers), "{answers:?}");
+        exchange(&mut rig, screen, completions(&answers));
+        exchange(&mut rig, desk, order(1, truck));
+        let got = exchange(&mut rig, screen, Vec::new());
+        let [Packet::Publish(publish)] = &got[..] else { panic!("truck {truck}: {got:?}") };
+        assert_eq!(publish.payload.len(), 1 + truck);
+        let puback = encode(v5::Puback::new_success(publish.qos_pid.pid().unwrap()));
+        exchange(&mut rig, screen, [puback, unsubscription(&filter)].concat());
+    }
+    rig.restart_broker();
+    (0..40).for_each(|_| rig.tick(None));
+    let desk = connected(&mut rig, "desk", 0);
+    exchange(&mut rig, desk, [order(1, 999), order(2, 99), order(3, 0)].concat());
+    assert_eq!(payloads(&resumed(&mut rig, "screen").1), [&[7; 1000]]);
+}
+
+#[test]
+fn a_desk_sends_orders_to_any_number_of_trucks_without_waiting_and_each_is_stored_once() {
+    let mut rig = depot();
+    let watchers = [0, 70].map(|truck| {
+        let watcher = connected(&mut rig, &format!("watcher-{truck}"), 0);
+        exchange(&mut rig, watcher, subscription(&format!("truck-{truck}/#")));
+        watcher
+    });
+    let desk = connected(&mut rig, "desk", 3600);
+    let mut used = Vec::new();
+    // With 65 topics, each is used again while it is still giving up its place.
+    for trucks in [200, 200, 65] {
+        let orders = (0..3 * trucks).flat_map(|number| order(1 + number as u16, number % trucks));
+        assert_eq!(stored(&exchange_all(&mut rig, desk, orders.collect())), 3 * trucks);
+        used.push(rig.server.lane.stats().budgets.fixed_bytes);
+    }
+    assert_eq!(watchers.map(|watcher| payloads(&exchange(&mut rig, watcher, Vec::new())).len()), [9, 6]);
+    assert!(used[1] < used[0] + 200 * 100, "the topics have kept their guests: {used:?}");
+}
+
+#[test]
+fn a_topic_with_a_filter_or_an_unreleased_message_keeps_its_place() {
+    let mut rig = depot();
+    let screen = connected(&mut rig, "screen", 0);
+    for truck in 0..63 {
+        exchange(&mut rig, screen, subscription(&format!("truck-{truck}/orders")));
+    }
+    let once = v5::Publish { qos_pid: QosPid::Level2(Pid::default()), ..message(1, "truck-63/orders", 1) };
+    exchange(&mut rig, screen, encode(once));
+    assert!(!is_granted(&exchange(&mut rig, screen, subscription("truck-64/orders"))));
+    exchange(&mut rig, screen, encode(v5::Pubrel::new_success(Pid::default())));
+    assert!(is_granted(&exchange(&mut rig, screen, subscription("truck-64/orders"))));
+}
+
+#[test]
+fn a_late_receipt_for_the_topic_that_had_a_place_acknowledges_nothing_of_the_next() {
+    let mut rig = depot();
+    let desk = connected(&mut rig, "desk", 0);
+    assert_eq!(
+        stored(&exchange_all(&mut rig, desk, (0..65).flat_map(|truck| order(1, truck)).collect())),
+        65
+    );
+    rig.port.loses_entries = true;
+    read(&mut rig, desk, &mut order(2, 64));
+    let edge = Edge(rig.server.lane.id(), desk.0);
+    for index in 0..64 {
+        let news = EdgeNews::FromTopic(index, TopicNews::Stored(1_000));
+        let lane = &mut rig.server.lane;
+        lane.post(Letter::Device(Addressee::Lane(lane.id()), Box::new(DeviceNote::ToEdge(edge, news))));
+    }
+    rig.settle(None);
+    assert_eq!(rig.port.packets, []);
+}
+
+#[test]
+fn a_late_copy_of_a_replacement_does_not_unlist_a_topic_to_which_the_session_has_returned() {
+    let mut rig = depot();
+    let screen = connected(&mut rig, "screen", 3600);
+    for truck in (1..64).chain([0]) {
+        exchange(&mut rig, screen, subscription(&format!("truck-{truck}/orders")));
+    }
+    for (left, next) in [(0, 64), (64, 0)] {
+        exchange(&mut rig, screen, unsubscription(&format!("truck-{left}/orders")));
+        let answers = exchange(&mut rig, screen, subscription(&format!("truck-{next}/orders")));
+        assert!(is_granted(&answers));
+        exchange(&mut rig, screen, completions(&answers));
+    }
+    let (edge, topic) = (Edge(rig.server.lane.id(), screen.0), |name: &str| name.parse().unwrap());
+    let late =
+        HomeAsk::UseInstead { edge, topic: topic("truck-64"), guest: 1, link: 256, left: topic("truck-0") };
+    post(
+        &mut rig,
+        DeviceNote::ToHome(
+            SessionName { namespace: "public/default".into(), name: "mqtt:screen".into() },
+            late,
+        ),
+    );
+    rig.input(Input::ClientClosed(screen));
+    let desk = connected(&mut rig, "desk", 0);
+    exchange(&mut rig, desk, order(1, 0));
+    let (screen, answers) = resumed(&mut rig, "screen");
+    let later = exchange(&mut rig, screen, completions(&answers));
+    assert_eq!(payloads(&[answers, later].concat()).len(), 1);
+}
