@@ -1,1 +1,35 @@
-# A device's lane
+# A device moves to the lane that would own its topic
+
+**Verdict: a connection moves once, within its broker, to the lane that the broker would give its first topic's shard. It stands. A relayed publish still costs 1.6 to 1.8 times what Pulsar's protocol does, and the aim was 1.2.**
+
+## The problem
+
+A device landed on any lane of any broker, so with N lanes all but one message in N were relayed. A lane wrote one mail to each other lane in each turn. Ten brokers of eight lanes at 3 million messages a second would put 0.7 messages into a mail, so nearly every message paid for packets of its own.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| **Move the socket to the lane with the shard's index** | Chosen. Every broker gives a shard to the same one of its lanes. So a lane writes to one lane of each other broker, which in that cluster is 5.6 messages a mail. That stays so when shards move, and needs no new note. |
+| Let the greeter choose the lane, from the will or the token | Not built. A `CONNECT` need name no topic, and default clients name none. |
+| One mail for each broker, which the receiving lane sorts | Not built. Lanes pause between beats, so the further hop costs up to a beat each way. |
+| Move at any time, when the connection is at rest | Not built. Its runs would have to begin again, which may drop a message at QoS 0. |
+| Send the device to the owner, by MQTT 5's Server Reference | Not built. MQTT 3.1.1 has none, and stock clients leave it to the application. |
+| Keep the session in the topic's shard | Not built. A takeover must find the session from the client ID alone. A home is asked only at a connection's start and end, and once a minute. |
+
+The home keeps knowing a connection by its first lane, which passes its answers on. Telling the home of the move would have cost a sync, and a second name for each connection in every rule about takeovers.
+
+## Figures
+
+Six brokers, a feed that nobody reads, 256 bytes at QoS 1, and a socket and a topic for each device. Each figure is the brokers' µs and the packets for each message, from one run on a machine with three times as much work as cores. That inflates all of them.
+
+| | 12 lanes, 40,000 a second | 6 lanes, 120,000 a second |
+|---|--:|--:|
+| Before | 91; 6.2 | 48.5; 3.5 |
+| With the move | 90; 5.2 | It changes nothing with one lane. |
+| Also with hash tables for inlets and outlets, and lighter sweeps | | 43.7; 3.5 |
+| Pulsar's protocol | 49; 4.0 | 25.9; 3.2 |
+
+## Why the aim is out of reach
+
+We expected the move to gain more. But at 3,300 messages a second a lane has five in a beat, for five other brokers, so a mail still holds one. In the dense run the kernel's part alone was larger than under Pulsar's protocol by 30% of that one's whole cost. The rest is spread over sixty functions, none above 2%, which wait for memory: a relayed message touches a connection twice, and a guest and an inlet besides its topic. Only a device that calls its topic's owner avoids the relay.

@@ -24,7 +24,6 @@ mod retry;
 mod server;
 mod stream;
 
-pub use self::edge::Mover;
 pub use self::packets::{Frame, password_of};
-pub use self::port::{Devices, KeySource};
+pub use self::port::{Devices, KeySource, Mover};
 pub use self::server::Mqtt;

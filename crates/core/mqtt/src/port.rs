@@ -1,14 +1,16 @@
 //! The way from a lane to the sockets of devices.
 
+use std::any::Any;
 use std::sync::Arc;
 
 use lane::ClientId;
 use security::{TokenError, TokenKeys};
 
-use crate::Mover;
-
 /// Gives the keys that sign valid tokens. An operator may change them while the broker runs.
 pub type KeySource = Box<dyn Fn() -> Arc<TokenKeys> + Send + Sync>;
+
+/// A connection on its way to another lane of its broker. Only an edge can look inside.
+pub struct Mover(pub(crate) Box<dyn Any + Send>);
 
 /// What a driver does for MQTT. Anything that is sent to a closed connection is dropped.
 pub trait Devices {

@@ -12,12 +12,12 @@ use mqtt_proto::v5::DisconnectReasonCode as Code;
 use topics::devices::DeviceNote;
 use topics::{Address, Event, Events};
 
-use crate::edge::{Cx, Edges, Mover, Refusal};
+use crate::edge::{Cx, Edges, Refusal};
 use crate::home::Homes;
 use crate::letters::Asker;
 use crate::owner::{Inbox, Owner};
 use crate::packets::Frame;
-use crate::port::{Devices, KeySource};
+use crate::port::{Devices, KeySource, Mover};
 
 /// How often it looks for questions to repeat, and for what is no longer used.
 const TICK: Duration = Duration::from_millis(40);

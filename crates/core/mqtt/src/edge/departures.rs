@@ -6,16 +6,10 @@
 
 use records::TopicName;
 
-use super::link::{Link, Stage};
+use super::link::{Link, Predecessor, Stage};
 use super::links::Links;
 use super::socket::Cx;
 use crate::home::TOPICS_MAX;
-
-/// The topic whose place a link takes, and the session's guest there.
-pub struct Predecessor {
-    pub topic: TopicName,
-    pub guest: Option<u64>,
-}
 
 impl Links {
     pub fn is_full(&self) -> bool {

@@ -12,7 +12,6 @@ use topics::devices::{
     Answer, Change, Edge, Filter, GuestAsk, History, HomeAsk, Publication, Sender, SessionName, TopicAsk,
 };
 
-use super::departures::Predecessor;
 use crate::letters::{to_home, to_topic};
 use crate::memory::free_if_empty;
 use crate::names::Namer;
@@ -87,6 +86,12 @@ pub struct Link {
     pub has_had_filters: bool,
     /// Whether those that are expected wait for the right to consume.
     pub awaits_right: bool,
+}
+
+/// The topic whose place a link takes, and the session's guest there.
+pub struct Predecessor {
+    pub topic: TopicName,
+    pub guest: Option<u64>,
 }
 
 /// What a link needs once its guest has had a filter.

@@ -32,12 +32,11 @@ use self::connection::{Connection, End};
 use self::deliveries::Deliveries;
 use self::handshake::{Age, Applicant};
 use self::hold::Doubt;
-pub use self::moves::Mover;
 use self::moves::Moves;
 use self::socket::Socket;
 pub use self::socket::{Cx, Refusal};
 use crate::packets::{Fault, Frame, Version, decode_connect};
-use crate::port::{Devices, KeySource};
+use crate::port::{Devices, KeySource, Mover};
 use crate::retry::PATIENCE;
 
 /// Every connection is looked at this often, unless it is quiet and nothing has changed in the cluster.
@@ -268,12 +267,8 @@ impl Edges {
     }
 
     /// Gives a socket that has just been opened here the connection that it had at another lane.
-    pub fn take_in(
-        &mut self,
-        client: ClientId,
-        Mover(mut connection): Mover,
-        cx: &mut Cx,
-    ) -> Result<(), String> {
+    pub fn take_in(&mut self, client: ClientId, mover: Mover, cx: &mut Cx) -> Result<(), String> {
+        let mut connection: Box<Connection> = mover.0.downcast().expect("only an edge makes a mover");
         let arrived = connection.arrive(client, cx);
         self.moves.note_come(connection.links.me.edge, client);
         self.open.get_mut(client).expect("it has just been opened").connection = Some(connection);

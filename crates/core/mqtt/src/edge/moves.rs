@@ -13,16 +13,11 @@ use lane::{ClientId, Lane};
 use topics::devices::{Addressee, DeviceNote, Edge, EdgeNews, LaneId};
 use topics::transactions::Letter;
 
-use super::connection::Connection;
-
 /// A lane is given so many more devices than its even part, and a quarter more, before others stay where they are. Devices that
 /// all begin with one topic would otherwise all go to one lane.
 const SLACK: usize = 64;
 /// The counts are halved when they add up to this, so that they follow the devices that are coming now.
 const COUNTED_MAX: usize = 1 << 13;
-
-/// A connection on its way to another lane of its broker.
-pub struct Mover(pub(super) Box<Connection>);
 
 #[derive(Default)]
 pub struct Moves {

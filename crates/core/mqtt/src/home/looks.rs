@@ -1,7 +1,10 @@
 //! Looking over a home's sessions, for what time alone has made due.
 
+use std::time::Duration;
+
+use lane::Lane;
 use ledger::{Incarnation, Time};
-use records::Sharding;
+use records::{HOMES, Sharding};
 use topics::devices::SessionName;
 use topics::stored::DeviceRecord;
 use topics::{DeviceStore, Session};
@@ -9,11 +12,47 @@ use topics::{DeviceStore, Session};
 use super::agenda::Agenda;
 use super::missing_copies::{QUESTIONS_PER_LOOK, ask_for_copies, lacks_any_copy};
 use super::seniority::must_remember;
-use super::{Visit, is_over, patience_of};
+use super::{Homes, Visit, is_over, patience_of};
 use crate::port::KeySource;
 
+/// Each home's sessions are looked over this often.
+const ROUND: Duration = Duration::from_millis(500);
+const INVITATION_LASTS: Duration = Duration::from_secs(10);
+
+impl Homes {
+    /// Looks over the homes whose turn has come.
+    pub fn tick(&mut self, keys: Option<&KeySource>, lane: &mut Lane) {
+        let now = lane.now().time;
+        if now - self.next.1 > ROUND {
+            self.next.1 = now;
+        }
+        while self.next.1 <= now {
+            let (shard, topic) = &self.topics[self.next.0];
+            self.next = ((self.next.0 + 1) % self.topics.len(), self.next.1 + ROUND / HOMES);
+            if self.next.0 == 0 {
+                self.invitations.retain(|_, invitation| now - invitation.since < INVITATION_LASTS);
+            }
+            if lane.device_store(*shard, topic).is_ok_and(|store| !store.is_swamped()) {
+                let running = lane.running_brokers();
+                let (epoch, driver_time) = (lane.epoch_of(*shard), lane.driver_time());
+                let store = &mut lane.device_store(*shard, topic).expect("it has just been found");
+                let clock = self.clocks.entry(topic.clone()).or_default().read(
+                    epoch,
+                    store.saved_clock(),
+                    driver_time,
+                );
+                let agenda = self.agendas.entry(topic.clone()).or_default();
+                let due = agenda.take_due(store, epoch, running.as_deref());
+                look_over((due, agenda), store, &self.sharding, running.as_deref(), keys, clock);
+            } else {
+                self.agendas.remove(topic);
+            }
+        }
+    }
+}
+
 /// Looks at the sessions with these `names`, and puts down those that need another look.
-pub fn look_over(
+fn look_over(
     (names, agenda): (Vec<SessionName>, &mut Agenda),
     store: &mut DeviceStore,
     sharding: &Sharding,

@@ -9,6 +9,7 @@ mod looks;
 mod missing_copies;
 mod places;
 mod seniority;
+mod slots;
 mod wills;
 
 use std::collections::BTreeMap;
@@ -23,16 +24,12 @@ use topics::stored::{DeviceRecord, Presence, SavedSession};
 use topics::{DeviceStore, Session};
 
 use self::agenda::Agenda;
-use self::looks::look_over;
-use self::places::slot_of;
-pub use self::places::{TOPICS_MAX, too_many_topics};
 use self::seniority::{HomeClock, Standing, must_remember, standing_of};
+use self::slots::slot_of;
+pub use self::slots::{TOPICS_MAX, too_many_topics};
 use crate::letters::{home_of, to_edge, to_topic};
 use crate::port::KeySource;
 
-/// Each home's sessions are looked over this often.
-const ROUND: Duration = Duration::from_millis(500);
-const INVITATION_LASTS: Duration = Duration::from_secs(10);
 /// A connection that is being replaced has this long to report its end. It may have read a goodbye, which cancels its will.
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(2);
 /// For this long a connection waits until its session's wills are stored, so that as a rule they precede all that it does.
@@ -185,36 +182,6 @@ impl Homes {
             HomeAsk::FromTopic(topic, missing_copies::FOR_A_COPY, news) => visit.copy_answer(topic, news),
             HomeAsk::FromTopic(topic, birth, TopicNews::Absent) => visit.note_forgotten(&topic, birth),
             HomeAsk::FromTopic(_, epoch, news) => visit.carry_out_will(epoch, news),
-        }
-    }
-
-    /// Looks over the homes whose turn has come.
-    pub fn tick(&mut self, keys: Option<&KeySource>, lane: &mut Lane) {
-        let now = lane.now().time;
-        if now - self.next.1 > ROUND {
-            self.next.1 = now;
-        }
-        while self.next.1 <= now {
-            let (shard, topic) = &self.topics[self.next.0];
-            self.next = ((self.next.0 + 1) % self.topics.len(), self.next.1 + ROUND / HOMES);
-            if self.next.0 == 0 {
-                self.invitations.retain(|_, invitation| now - invitation.since < INVITATION_LASTS);
-            }
-            if lane.device_store(*shard, topic).is_ok_and(|store| !store.is_swamped()) {
-                let running = lane.running_brokers();
-                let (epoch, driver_time) = (lane.epoch_of(*shard), lane.driver_time());
-                let store = &mut lane.device_store(*shard, topic).expect("it has just been found");
-                let clock = self.clocks.entry(topic.clone()).or_default().read(
-                    epoch,
-                    store.saved_clock(),
-                    driver_time,
-                );
-                let agenda = self.agendas.entry(topic.clone()).or_default();
-                let due = agenda.take_due(store, epoch, running.as_deref());
-                look_over((due, agenda), store, &self.sharding, running.as_deref(), keys, clock);
-            } else {
-                self.agendas.remove(topic);
-            }
         }
     }
 }
