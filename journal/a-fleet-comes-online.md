@@ -20,7 +20,7 @@ A join needs a socket, five round trips between lanes, four syncs and a new topi
 
 ## Figures
 
-FIGURES
+One run each, on a busy machine, with the nodes on four cores. 42,000 devices with wills and filters came online in 10.9 s, for 0.66 ms of the brokers' time each. Before, 45,000 needed about 15 s, and then 3,000 more could not connect at all, which was the limit on connections.
 
 ## Memory
 
