@@ -30,6 +30,10 @@ const SIGNING_PATIENCE: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// Every busy node raises its disk's mark each second. Nobody waits for those, so they share a sync.
 const MARKS_DELAY: Duration = Duration::from_secs(10);
+/// Each save is a write to the store, of which every broker hears. So a keeper rests after one, for this long times the root
+/// of the number of its writes. That costs a lone change nothing, and lets a crowd share few saves.
+const REST: Duration = Duration::from_millis(2);
+const REST_MAX: Duration = Duration::from_millis(50);
 /// A smaller file is not worth a compaction.
 const COMPACTION_BYTES_MIN: u64 = 4 << 20;
 
@@ -256,8 +260,9 @@ impl Keeper {
             while writer.length() < length_max {
                 drop(news.wait_for(|unsaved| !unsaved.writes.is_empty()).await);
                 drop(timeout(MARKS_DELAY, news.wait_for(|unsaved| unsaved.is_awaited)).await);
+                let writes = unsaved.borrow().writes.len();
                 self.save(&mut writer, unsaved, saved)?;
-                tokio::task::yield_now().await;
+                sleep(REST_MAX.min(REST * writes.isqrt() as u32)).await;
             }
             self.compact(&mut writer, unsaved, saved).await?;
         }

@@ -5,7 +5,7 @@ use records::catalogue::Selection;
 use records::listing::Recent;
 
 use super::Failure;
-use super::usage::{self, Change};
+use super::usage::{Account, Change, Committed, Group};
 use crate::MemoryStore;
 use crate::kv::{Store, Txn};
 
@@ -31,7 +31,14 @@ pub trait CatalogueStore: Store {
     where
         Self: Sized,
     {
-        async move { usage::commit(self, namespace, &[change], false, 0).await?.remove(0).map_err(Failure::from) }
+        async move {
+            let mut group = Group::default();
+            group.push(change);
+            match Account::read(self, namespace).await?.commit(self, namespace, &group, false, 0).await? {
+                Committed::Verdicts(mut verdicts) => Ok(verdicts.remove(0)?),
+                Committed::StripeTaken => Ok(false),
+            }
+        }
     }
 
     /// The topics that have come and gone in a watcher's namespace after a revision. It may wait a while for there to be some.

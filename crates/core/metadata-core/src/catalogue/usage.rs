@@ -4,6 +4,8 @@
 //! counter all brokers' transactions would conflict. So the count is the sum of several *stripes*, and one
 //! transaction carries many changes.
 
+use std::collections::BTreeSet;
+
 use ledger::Revision;
 use records::catalogue::Refusal;
 use records::quota::Amounts;
@@ -37,31 +39,71 @@ impl Change {
     pub fn bytes(&self) -> usize {
         self.txn.bytes()
     }
+}
 
-    /// Whether this can go in one transaction with `group`. An empty group has room for anything.
-    pub fn fits_with(&self, group: &[Self]) -> bool {
-        let txns = || group.iter().chain([self]).map(|change| &change.txn);
-        let ops: usize = txns().map(|txn| txn.guards.len().max(txn.then.len())).sum();
-        group.is_empty() || (ops <= GROUP_OPS_MAX && txns().map(Txn::bytes).sum::<usize>() <= GROUP_BYTES_MAX)
+/// Changes that go in one transaction.
+#[derive(Debug, Default)]
+pub struct Group {
+    changes: Vec<Change>,
+    guards: usize,
+    writes: usize,
+    bytes: usize,
+}
+
+impl Group {
+    /// Whether the change fits. An empty group has room for anything.
+    pub fn has_room_for(&self, Change { txn, .. }: &Change) -> bool {
+        let ops = (self.guards + txn.guards.len()).max(self.writes + txn.then.len());
+        self.changes.is_empty() || (ops <= GROUP_OPS_MAX && self.bytes + txn.bytes() <= GROUP_BYTES_MAX)
     }
 
-    /// Whether either writes a key that the other reads or writes.
-    fn clashes_with(&self, other: &Self) -> bool {
-        let writes_into = |writer: &Txn, txn: &Txn| {
-            let guarded = txn.guards.iter().map(|(key, _)| key.as_str());
-            guarded.chain(txn.written_keys()).any(|key| writer.written_keys().any(|written| written == key))
-        };
-        writes_into(&self.txn, &other.txn) || writes_into(&other.txn, &self.txn)
+    /// Adds a change for which it [has room](Self::has_room_for).
+    pub fn push(&mut self, change: Change) {
+        self.guards += change.txn.guards.len();
+        self.writes += change.txn.then.len();
+        self.bytes += change.bytes();
+        self.changes.push(change);
+    }
+
+    /// Its changes, in the order in which they were added.
+    pub fn into_changes(self) -> Vec<Change> {
+        self.changes
+    }
+
+    /// For each change, whether it writes a key that an earlier one reads or writes, or reads one that is written.
+    fn clashes(&self) -> Vec<bool> {
+        let (mut written, mut guarded) = (BTreeSet::new(), BTreeSet::new());
+        let mut clashes = Vec::new();
+        for Change { txn, .. } in &self.changes {
+            let guards = || txn.guards.iter().map(|(key, _)| key.as_str());
+            clashes.push(
+                txn.written_keys().any(|key| written.contains(key) || guarded.contains(key))
+                    || guards().any(|key| written.contains(key)),
+            );
+            written.extend(txn.written_keys());
+            guarded.extend(guards());
+        }
+        clashes
     }
 }
 
+/// What came of a group.
+#[derive(Debug)]
+pub enum Committed {
+    /// A verdict for each change, in their order.
+    Verdicts(Vec<Verdict>),
+    /// Another broker has moved the stripe. Nothing is written, and the same changes may be tried again.
+    StripeTaken,
+}
+
 /// A namespace's usage, and the revisions at which its stripes were read.
-pub(super) struct Account {
-    pub usage: Usage,
+pub struct Account {
+    pub(super) usage: Usage,
     revisions: [Revision; STRIPES],
 }
 
 impl Account {
+    /// Reads it at one moment.
     pub async fn read(store: &impl Store, namespace: &str) -> Result<Self, Error> {
         let read = store
             .transact(Txn::of([Op::Get(key::quota(namespace)), Op::List(key::usage_of(namespace))]))
@@ -80,51 +122,62 @@ impl Account {
     }
 
     /// Makes a transaction apply only if the usage is as it was read.
-    pub fn guard_all(&self, namespace: &str, txn: Txn) -> Txn {
+    pub(super) fn guard_all(&self, namespace: &str, txn: Txn) -> Txn {
         (0..STRIPES).fold(txn, |txn, stripe| self.guard(namespace, stripe, txn))
     }
 
     fn guard(&self, namespace: &str, stripe: usize, txn: Txn) -> Txn {
         txn.guarded(key::usage(namespace, stripe), self.revisions[stripe])
     }
-}
 
-/// Applies those of a namespace's changes that its quota has room for, in one transaction that charges them to
-/// one `stripe`. They must [fit](Change::fits_with). If the store `is_crowded`, only a namespace that the operator
-/// has given a quota may grow.
-pub async fn commit(
-    store: &impl Store,
-    namespace: &str,
-    changes: &[Change],
-    is_crowded: bool,
-    stripe: usize,
-) -> Result<Vec<Verdict>, Failure> {
-    let account = Account::read(store, namespace).await?;
-    let (used, mut charge) = (account.usage.used(), Amounts::default());
-    let mut txn = Txn::default();
-    let mut verdicts = Vec::new();
-    for (index, change) in changes.iter().enumerate() {
-        if changes[..index].iter().any(|earlier| earlier.clashes_with(change)) {
-            verdicts.push(Ok(false));
-            continue;
+    /// Whether the quota has room for all these groups. If so they can be written side by side, each to its own stripe.
+    pub fn has_room_for<'a>(&self, namespace: &str, groups: impl Iterator<Item = &'a Group>) -> bool {
+        let charge = groups.flat_map(|group| &group.changes).map(Change::charge).sum();
+        self.usage.check(namespace, self.usage.used(), charge, false).is_ok()
+    }
+
+    /// Applies those of a group's changes that the quota has room for, in one transaction that charges them to one `stripe`.
+    /// If the store `is_crowded`, only a namespace that the operator has given a quota may grow.
+    pub async fn commit(
+        &self,
+        store: &impl Store,
+        namespace: &str,
+        group: &Group,
+        is_crowded: bool,
+        stripe: usize,
+    ) -> Result<Committed, Failure> {
+        let (used, mut charge) = (self.usage.used(), Amounts::default());
+        let mut txn = Txn::default();
+        let mut verdicts = Vec::new();
+        for (change, clashes) in group.changes.iter().zip(group.clashes()) {
+            if clashes {
+                verdicts.push(Ok(false));
+                continue;
+            }
+            // A refusal is final, so it is guarded too: another broker may have made this topic with the last room.
+            txn.guards.extend_from_slice(&change.txn.guards);
+            let verdict = self.usage.check(namespace, used + charge, change.charge, is_crowded);
+            if verdict.is_ok() {
+                txn.then.extend_from_slice(&change.txn.then);
+                charge = charge + change.charge;
+            }
+            verdicts.push(verdict.map(|()| true));
         }
-        // A refusal is final, so it is guarded too: another broker may have made this topic with the last room.
-        txn.guards.extend_from_slice(&change.txn.guards);
-        let verdict = account.usage.check(namespace, used + charge, change.charge, is_crowded);
-        if verdict.is_ok() {
-            txn.then.extend_from_slice(&change.txn.then);
-            charge = charge + change.charge;
+        let writes = txn.writes();
+        if writes {
+            let key = key::usage(namespace, stripe);
+            txn.then.push(Op::put(key.clone(), &(self.usage.stripes[stripe] + charge)));
+            txn = self.guard(namespace, stripe, txn).or_else(Op::Get(key));
+            // etcd stops at the first guard that fails, and among many brokers that is mostly this one.
+            txn.guards.rotate_right(1);
         }
-        verdicts.push(verdict.map(|()| true));
+        let outcome = store.transact(txn).await?;
+        if !outcome.guards_held {
+            if writes && outcome.revision_at(0) != self.revisions[stripe] {
+                return Ok(Committed::StripeTaken);
+            }
+            verdicts.fill(Ok(false));
+        }
+        Ok(Committed::Verdicts(verdicts))
     }
-    if txn.writes() {
-        txn.then.push(Op::put(key::usage(namespace, stripe), &(account.usage.stripes[stripe] + charge)));
-        txn = account.guard(namespace, stripe, txn);
-        // etcd stops at the first guard that fails, and among many brokers that is mostly this one.
-        txn.guards.rotate_right(1);
-    }
-    if !store.transact(txn).await?.guards_held {
-        verdicts.fill(Ok(false));
-    }
-    Ok(verdicts)
 }

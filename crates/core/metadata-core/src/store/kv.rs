@@ -32,7 +32,7 @@ pub struct Txn {
     pub otherwise: Vec<Op>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Op {
     Get(String),
     List(String),
@@ -51,7 +51,7 @@ pub enum Op {
 }
 
 /// A record put with a lease vanishes when the lease ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lease(pub i64);
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -2,8 +2,11 @@
 //!
 //! The whole is guarded too: it does nothing unless the store is our cluster's, and at least as recent as
 //! we have ever seen it. So no write reaches metadata that is empty, foreign or has gone backwards.
+//!
+//! A batch is answered as of one moment, so a read that several of its transactions make is sent once. Every question
+//! about a topic reads the roll call and its namespace's records, which would be most of etcd's work in a crowd of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use etcd_client::{Compare, CompareOp, TxnOp, TxnOpResponse, TxnResponse};
 use ledger::{ClusterSettings, Revision};
@@ -23,6 +26,8 @@ const LONG_LISTS_MAX: usize = 8;
 #[derive(Default)]
 pub struct Batch {
     txns: Vec<Txn>,
+    /// The reads of the transactions that [only read](only_reads), each once, and where its answer comes.
+    shared: BTreeMap<Op, usize>,
     ops: usize,
     largest_child: usize,
     bytes: usize,
@@ -35,7 +40,7 @@ pub struct Batch {
 impl Batch {
     /// An empty batch has room for anything.
     pub fn has_room_for(&self, txn: &Txn) -> bool {
-        let (ops, child) = size(txn);
+        let (ops, child) = self.size(txn);
         let clock_op = 1;
         let fits = clock_op + self.ops + ops + self.largest_child.max(child) <= OPS_MAX
             && self.bytes + txn.bytes() <= BYTES_MAX
@@ -50,7 +55,12 @@ impl Batch {
     }
 
     pub fn push(&mut self, txn: Txn) {
-        let (ops, child) = size(&txn);
+        let (ops, child) = self.size(&txn);
+        for op in txn.then.iter().filter(|_| only_reads(&txn)) {
+            if !self.shared.contains_key(op) {
+                self.shared.insert(op.clone(), self.shared.len());
+            }
+        }
         self.ops += ops;
         self.largest_child = self.largest_child.max(child);
         self.bytes += txn.bytes();
@@ -73,8 +83,11 @@ impl Batch {
     pub fn request(&self, settings: &ClusterSettings, seen: Revision) -> etcd_client::Txn {
         let clock = if self.writes() { Op::put(key::CLOCK.into(), &()) } else { Op::Get(key::CLOCK.into()) };
         let mut ops = vec![wire::op(&clock)];
-        for txn in &self.txns {
-            // Left flat, a batch of reads is served without a write to etcd's log.
+        // Left flat, a batch of reads is served without a write to etcd's log.
+        let mut shared = Vec::from_iter(&self.shared);
+        shared.sort_unstable_by_key(|&(_, place)| place);
+        ops.extend(shared.into_iter().map(|(op, _)| wire::op(op)));
+        for txn in self.txns.iter().filter(|txn| !only_reads(txn)) {
             if txn.guards.is_empty() {
                 ops.extend(txn.then.iter().map(wire::op));
             } else {
@@ -110,7 +123,22 @@ impl Batch {
             }
             .into());
         }
+        let mut shared = wire::outcome(true, responses.by_ref().take(self.shared.len()), response);
+        let mut found = std::mem::take(&mut shared.reads);
+        let mut readers = vec![0; found.len()];
+        for op in self.txns.iter().filter(|txn| only_reads(txn)).flat_map(|txn| &txn.then) {
+            readers[self.shared[op]] += 1;
+        }
+        // A list may be megabytes, so its last reader gets it without a copy.
+        let mut answer = |op: &Op| {
+            let place = self.shared[op];
+            readers[place] -= 1;
+            if readers[place] == 0 { std::mem::take(&mut found[place]) } else { found[place].clone() }
+        };
         let outcome = |txn: &Txn| {
+            if only_reads(txn) {
+                return Outcome { reads: txn.then.iter().map(&mut answer).collect(), ..shared.clone() };
+            }
             if txn.guards.is_empty() {
                 return wire::outcome(true, responses.by_ref().take(txn.then.len()), response);
             }
@@ -121,15 +149,22 @@ impl Batch {
         };
         Ok((if self.writes() { revision } else { clock }, self.txns.iter().map(outcome).collect()))
     }
+
+    /// The operations that a transaction adds to the batch, and those that it has as a child.
+    fn size(&self, txn: &Txn) -> (usize, usize) {
+        if only_reads(txn) {
+            (txn.then.iter().filter(|op| !self.shared.contains_key(op)).count(), 0)
+        } else if txn.guards.is_empty() {
+            (txn.then.len(), 0)
+        } else {
+            (1, (txn.guards.len() + txn.contents.len()).max(txn.then.len()).max(txn.otherwise.len()))
+        }
+    }
 }
 
-/// The operations that it adds to the batch, and those that it has as a child.
-fn size(txn: &Txn) -> (usize, usize) {
-    if txn.guards.is_empty() {
-        (txn.then.len(), 0)
-    } else {
-        (1, (txn.guards.len() + txn.contents.len()).max(txn.then.len()).max(txn.otherwise.len()))
-    }
+/// Whether it has neither guards nor writes.
+fn only_reads(txn: &Txn) -> bool {
+    txn.guards.is_empty() && !txn.writes()
 }
 
 /// How many of its reads have an answer of any length.
@@ -146,6 +181,18 @@ mod tests {
     use ledger::ShardId;
 
     use super::*;
+
+    #[test]
+    fn what_many_transactions_read_takes_room_only_once() {
+        let mut batch = Batch::default();
+        for topic in (0..1000).map(|number| key::topic(&format!("a/b/{number}"))) {
+            let txn = Txn::of([key::namespace("a/b"), topic, key::ROLL_CALL.into()].map(Op::Get));
+            if batch.has_room_for(&txn) {
+                batch.push(txn);
+            }
+        }
+        assert_eq!(batch.txns().len(), OPS_MAX - 3);
+    }
 
     #[test]
     fn the_histories_of_many_shards_are_not_read_in_one_answer() {

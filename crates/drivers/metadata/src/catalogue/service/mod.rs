@@ -64,8 +64,20 @@ pub struct Share {
     rests_on: Arc<AtomicU64>,
     /// The same of the records that the mirror keeps.
     schemas_rest_on: Arc<AtomicU64>,
-    /// Asked before each write.
-    is_abandoned: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
+    wanted: Wanted,
+}
+
+/// Says before each write whether the work has been abandoned.
+#[derive(Clone, Default)]
+struct Wanted(Option<Arc<dyn Fn() -> bool + Send + Sync>>);
+
+impl Wanted {
+    fn check(&self) -> Result<(), Error> {
+        if self.0.as_ref().is_some_and(|is_abandoned| is_abandoned()) {
+            return Err(Error::Unknown("not in time, so the request may be out of date; try again".into()));
+        }
+        Ok(())
+    }
 }
 
 /// The room that an answer takes up. Drop it once the answer has been dealt with, or long lists could pile up on their way.
@@ -97,7 +109,7 @@ impl Service {
             kept: None,
             rests_on: Arc::default(),
             schemas_rest_on: Arc::default(),
-            is_abandoned: None,
+            wanted: Wanted::default(),
         }
     }
 
@@ -119,7 +131,7 @@ impl Service {
             let admits_a_schema = question.admits_a_schema();
             // A watcher waits for news first, so a list takes its pass only when it is gathered.
             let is_list = matches!(question, Question::Topics(_) | Question::Changes { .. });
-            let pass = if is_list { None } else { Some(share.enter(Work::Question).await) };
+            let pass = if is_list { None } else { Some(share.enter(Work::of(&question)).await) };
             // The future takes kilobytes, so it is not made for a question that still waits.
             let answer = Box::pin(super::answer(&share, question)).await;
             let mut answer = answer.inspect_err(|error| share.service.client().report(error)).ok();
@@ -157,7 +169,7 @@ impl Share {
 
     /// The same store, which begins no write once the work `is_abandoned`. A read may have waited for any time.
     pub fn until(&self, is_abandoned: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { is_abandoned: Some(Arc::new(is_abandoned)), ..self.clone() }
+        Self { wanted: Wanted(Some(Arc::new(is_abandoned))), ..self.clone() }
     }
 
     /// Returns once all that it has read or written of the catalogue would outlive etcd. Call it before answering.
@@ -188,20 +200,13 @@ impl Share {
             self.schemas_rest_on.fetch_max(client.schemas_written().0, Ordering::Relaxed);
         }
     }
-
-    fn check_wanted(&self) -> Result<(), Error> {
-        if self.is_abandoned.as_ref().is_some_and(|is_abandoned| is_abandoned()) {
-            return Err(Error::Unknown("not in time, so the request may be out of date; try again".into()));
-        }
-        Ok(())
-    }
 }
 
 impl Store for Share {
     async fn transact(&self, mut txn: Txn) -> Result<Outcome, Error> {
         let (client, writes) = (self.service.client(), txn.writes());
         if writes {
-            self.check_wanted()?;
+            self.wanted.check()?;
         }
         // That a record is missing rests on its deletion, which is no later than the last of all.
         let reads = txn.ops().any(|op| op.is_read() && copy::is_kept(op.key()));
@@ -233,13 +238,12 @@ impl CatalogueStore for Share {
     }
 
     async fn commit(&self, namespace: &str, change: Change) -> Result<bool, Failure> {
-        let Service { saving_lag, copies, .. } = &self.service;
+        let Service { saving_lag, copies, committers, resources, .. } = &self.service;
         if change.charge().grows() {
             let written = || self.service.client().catalogue_written();
             saving_lag.wait(written, |revision| copies.cover(revision)).await?;
         }
-        self.check_wanted()?;
-        let verdict = self.service.committers.commit(&self.service.resources, namespace, change).await;
+        let verdict = committers.commit(resources, namespace, change, self.wanted.clone()).await;
         self.rest_on(std::iter::empty(), true);
         verdict
     }

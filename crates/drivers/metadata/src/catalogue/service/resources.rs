@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use records::catalogue::Question;
 use smol_str::SmolStr;
 use tokio::runtime::Handle;
 
@@ -24,6 +25,8 @@ const STORE_CHECK: Duration = Duration::from_secs(2);
 pub enum Work {
     /// A client's question about one topic: its partitions, its schema, or whether it may attach.
     Question,
+    /// The same, if it may create the topic and involves no schema. A fleet brings these by the million.
+    Creation,
     /// A list of topics for a client.
     Listing,
     /// A client's lookup over HTTP.
@@ -39,11 +42,25 @@ pub enum Work {
 }
 
 impl Work {
+    /// The kind of a question that is for no list.
+    pub(super) fn of(question: &Question) -> Self {
+        match question {
+            Question::Admit(asked)
+                if asked.is_new && !asked.requires_schema && !question.admits_a_schema() =>
+            {
+                Self::Creation
+            }
+            _ => Self::Question,
+        }
+    }
+
     /// What it is charged at first.
     fn bytes(self) -> usize {
         match self {
             // The largest schema.
             Self::Question | Self::Lookup | Self::SmallPublish => 256 << 10,
+            // Its future and a few small records, with room to spare so that one namespace leaves most places to others.
+            Self::Creation => 64 << 10,
             // A frame of names, and a page of the store.
             Self::Listing => 8 << 20,
             // The largest body, or a page of the store, and what is made of it.
