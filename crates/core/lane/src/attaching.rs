@@ -137,8 +137,22 @@ impl<P: Protocol> Attaching<'_, P> {
         if let Some(open) = self.open_mut(shard) {
             open.admitted.forget(topic);
         }
+        self.ask_again(shard, |other| other == topic);
+    }
+
+    /// The same for all that a shard has of a namespace.
+    pub fn forget_admissions_in(&mut self, shard: ShardId, namespace: &str) {
+        self.catalogue.forget_admissions_in(namespace);
+        if let Some(open) = self.open_mut(shard) {
+            open.admitted.forget_namespace(namespace);
+        }
+        self.ask_again(shard, |topic| topic.namespace() == namespace);
+    }
+
+    fn ask_again(&mut self, shard: ShardId, is_chosen: impl Fn(&TopicName) -> bool) {
         let Some(owned) = self.shards.table.touch(shard) else { return };
-        for waiting in owned.waitlist.arriving().iter_mut().filter(|waiting| waiting.attach.topic == *topic) {
+        for waiting in owned.waitlist.arriving().iter_mut().filter(|waiting| is_chosen(&waiting.attach.topic))
+        {
             waiting.wait = Wait::Shard;
         }
     }

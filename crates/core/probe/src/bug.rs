@@ -274,6 +274,12 @@ pub enum Bug {
     /// An abandoned deletion is forgotten although some partitions are left.
     #[strum(props(caught_by = "a_change_that_leaves_the_partitions_unlike_is_caught"))]
     ForgetHalfDeleted,
+    /// A clearance deletes topics that it does not hold, and so, if it comes late, their successors.
+    #[strum(props(caught_by = "a_clearance_that_takes_too_much_or_too_little_is_caught"))]
+    ClearanceTakesTheUnheld,
+    /// An operator's change does not wait for a clearance, and makes a topic behind it.
+    #[strum(props(caught_by = "a_clearance_that_takes_too_much_or_too_little_is_caught"))]
+    ClearanceLetsChangesIn,
     /// A roll call is held only if an operator says that the metadata store was restored.
     RollCallOnlyIfDeclared,
     /// A swap is acknowledged in a Raft term that nobody has vouched for.

@@ -22,6 +22,23 @@ pub struct Deletion {
     pub done: Vec<u32>,
 }
 
+/// The path under which a *clearance* is recorded, which is the deletion of all the plain topics of a namespace. Its
+/// partitions are the shards. It needs level 2.
+pub fn clearance_of(namespace: &str) -> String {
+    format!("{namespace}/")
+}
+
+/// Whether a deletion that is recorded under this path is a clearance. No topic's name is empty.
+pub fn is_clearance(path: &str) -> bool {
+    path.ends_with('/')
+}
+
+/// Whether a clearance deletes the topic with this path, if it is a plain one. An owner cannot tell a partition from a
+/// topic that is only named like one.
+pub fn is_cleared(path: &str) -> bool {
+    crate::partitions::partition_of(path).is_none()
+}
+
 /// A growth whose new partitions may still lack some of the subscriptions. It keeps no client waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Growth {
@@ -85,6 +102,12 @@ pub enum Call {
     AnnounceDeletion(IntentId),
     /// Forgets the topic and its deletion together.
     Forget(IntentId),
+    /// Records a clearance of so many shards. This and the next two are about [its path](clearance_of).
+    BeginClearance(IntentId, u32),
+    /// Whether some topic of the namespace has a deletion of its own.
+    IsClearancePreceded,
+    /// Forgets the topics that the clearance has deleted, and then the clearance.
+    ForgetCleared(IntentId),
     /// Every deletion that is under way, of whichever topic.
     AllDeletions,
     /// Has a feed's sources share its schemas from now on. Returns the revision of that, unless the feed is listed already.

@@ -3,10 +3,10 @@
 use ::topics::admin::Verb;
 use axum::Json;
 use axum::response::Response;
-use control::changes::{Author, deletion};
-use ledger::Revision;
+use control::changes::{Author, clearance, deletion};
+use ledger::{Level, Revision};
 use metadata::catalogue::listing::TopicPages;
-use metadata::catalogue::namespaces;
+use metadata::catalogue::{namespaces, quota};
 use pulsar_wire::TopicsMode;
 use records::TopicName;
 use serde::Deserialize;
@@ -26,6 +26,8 @@ use crate::topics::Force;
 const WIDE_PARTITIONS: u32 = 256;
 /// So many topics share the wait at the end of their deletions, which takes seconds while a node is away.
 const FORGOTTEN_AT_ONCE: usize = 256;
+/// With fewer topics, it is cheaper to delete each by itself than to ask every shard.
+const CLEARED_MIN: i64 = 512;
 
 pub fn routes() -> Routes {
     let at = |rest: &str| format!("{NAMESPACE}{rest}");
@@ -68,6 +70,11 @@ pub async fn remove_with_topics(api: &Api, namespace: &str, asked: Revision) -> 
     // Refuse before any topic goes, and not after all have.
     namespaces::check_removable(namespace)?;
     let (api, mut pages) = (&api.to_the_end(), TopicPages::of(namespace));
+    if quota::report(&api.store, namespace).await?.used.topics >= CLEARED_MIN
+        && metadata::in_force::level(&api.store).await? >= Level::TWO
+    {
+        clearance::clear(Author(api), namespace, api.store.settings().shards).await?;
+    }
     while let Some(page) = pages.next(&api.store).await? {
         // A topic that is newer stays, and so then does the namespace.
         let empty = |(path, _): (records::TopicPath, u32)| async move {

@@ -164,6 +164,8 @@ pub fn is_harmless_twice(verb: &Verb) -> bool {
         verb,
         Verb::Compact
             | Verb::ForgetSchemas
+            | Verb::HoldAll { .. }
+            | Verb::DeleteHeld(_)
             | Verb::Inspect { .. }
             | Verb::Mark
             | Verb::HoldsLookup(_)

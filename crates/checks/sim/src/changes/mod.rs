@@ -4,6 +4,7 @@
 //! Once all is quiet, its partitions must be alike, and as the answers have said.
 
 mod calls;
+mod clearing;
 mod feed;
 mod task;
 mod verdict;
@@ -12,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use control::changes::unfinished::Janitor;
-use control::changes::{Author, Failure, Kind, deletion, growth};
+use control::changes::{Author, Failure, Kind, clearance, deletion, growth};
 use metadata_core::catalogue::{deletions, topics as catalogue};
 use records::TopicName;
 use topics::MessageId;
@@ -39,6 +40,11 @@ enum Change {
     /// Of the first of the clients' topics, by force. The checker knows it by this id.
     DeleteInUse(RequestId),
     DeclareFeed(&'static str, u32),
+    /// Of the namespace of the depots, in a cluster with so many shards.
+    Clear(u32),
+    /// To the depot with this index, under that number.
+    SubscribeToDepot(usize, usize),
+    DeleteDepot(usize),
     /// Not a request, but the broker's watch over abandoned deletions.
     Janitor,
     /// The operator's last look at every partition.
@@ -95,6 +101,9 @@ impl Change {
                 let name = TopicName::parse(name).expect("the name is well formed");
                 control::changes::feed::declare(author, &name, shards).await
             }
+            Self::Clear(shards) => clearance::clear(author, clearing::NAMESPACE, shards).await,
+            Self::SubscribeToDepot(index, number) => clearing::subscribe(author, index, number).await,
+            Self::DeleteDepot(index) => clearing::delete(author, index).await,
             Self::Janitor => {
                 let mut janitor = Janitor::default();
                 loop {
@@ -137,6 +146,7 @@ impl World {
             _ => Change::Subscribe(history.len()),
         };
         self.begin_change(broker, change);
+        self.change_namespace(broker);
         self.tend_changes();
         Some(())
     }
@@ -181,6 +191,7 @@ impl World {
                 .retain(|feed| *feed != name),
             (Change::DeleteInUse(id), Ok(())) => self.env.checker.on_deleted_by_force(id),
             (Change::Grow(_), Ok(())) => probe::reached("change: a growth succeeds"),
+            (Change::Clear(_), Ok(())) => probe::reached("change: a clearance succeeds"),
             (Change::Delete, Ok(())) => probe::reached("change: a deletion succeeds"),
             (Change::Grow(_) | Change::Delete, Err(_)) => {
                 probe::reached("change: a growth or a deletion fails")

@@ -16,13 +16,13 @@ use crate::world::World;
 /// How often the operator repeats a request that fails in the healed cluster, as one may whose owner is moving.
 const ATTEMPTS: usize = 5;
 
-/// The subscriptions of each partition that there could be. `None` if its owner knows nothing of it.
+/// The subscriptions of each partition that there could be, and then of each depot. `None` if its owner knows nothing of it.
 #[derive(Clone, Default)]
 pub struct Audit(Arc<Mutex<Vec<Option<BTreeSet<usize>>>>>);
 
 impl Audit {
     pub async fn take(self, author: Author<'_>) -> Result<(), Failure> {
-        let partitions = members_of(&topic(), PARTITIONS_MAX)?;
+        let partitions = [members_of(&topic(), PARTITIONS_MAX)?, super::clearing::topics()].concat();
         let outcomes = author.ask_all(&partitions, &Verb::Inspect { barrier: true }).await?;
         let subscriptions = |outcome| match outcome {
             Outcome::Report(report) => {
@@ -36,11 +36,11 @@ impl Audit {
 }
 
 impl Record {
-    fn succeeded(&self) -> bool {
+    pub(super) fn succeeded(&self) -> bool {
         matches!(self.ended, Some((_, true)))
     }
 
-    fn ended_before(&self, other: &Self) -> bool {
+    pub(super) fn ended_before(&self, other: &Self) -> bool {
         self.ended.is_some_and(|(at, _)| at < other.began)
     }
 }
@@ -66,7 +66,8 @@ impl World {
         }
         self.insist_on(Change::Audit);
         let listed = run_now(catalogue::partitions(&self.metadata.store, PATH, false)).unwrap_or(0) as usize;
-        let found = self.changes.audit.0.lock().unwrap().clone();
+        let mut found = self.changes.audit.0.lock().unwrap().clone();
+        self.judge_clearances(&found.split_off(PARTITIONS_MAX as usize));
         for (index, subscriptions) in found.iter().enumerate() {
             ensure!(
                 index < listed || subscriptions.is_none(),

@@ -1,5 +1,6 @@
 //! The small steps of which changes are made.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use ledger::{Revision, Time, Versioned};
@@ -119,7 +120,7 @@ impl<'a> Author<'a> {
 
 impl Wait<'_> {
     /// Pauses before the next attempt, or fails if there have been enough.
-    pub async fn for_others(&self, topic: &TopicName) -> Result<(), Failure> {
+    pub async fn for_others(&self, topic: &(impl Display + Sync)) -> Result<(), Failure> {
         if self.world.time() >= self.until {
             return Err(Kind::Unavailable.because(format!("another request is changing {topic}; try again")));
         }

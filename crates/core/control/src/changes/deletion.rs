@@ -203,12 +203,17 @@ async fn hold(
     author.change_if(&members, &verb, || stands(author, path, deletion.id)).await.map(drop)
 }
 
-async fn stands(author: Author<'_>, path: &str, id: IntentId) -> Result<bool, Failure> {
+pub(super) async fn stands(author: Author<'_>, path: &str, id: IntentId) -> Result<bool, Failure> {
     author.call::<Option<Deletion>>(path, Call::FindDeletion(id)).await?.map(|_| true).ok_or_else(called_off)
 }
 
 /// Runs `work`, and keeps the other brokers from taking the deletion for abandoned meanwhile.
-async fn at_work<T>(author: Author<'_>, path: &str, id: IntentId, work: impl Future<Output = T>) -> T {
+pub(super) async fn at_work<T>(
+    author: Author<'_>,
+    path: &str,
+    id: IntentId,
+    work: impl Future<Output = T>,
+) -> T {
     let show_life = async {
         loop {
             author.0.sleep(SIGN_OF_LIFE).await;
@@ -234,7 +239,7 @@ async fn end(author: Author<'_>, topic: &TopicName, deletion: &Deletion) -> Resu
     Ok(())
 }
 
-fn called_off() -> Failure {
+pub(super) fn called_off() -> Failure {
     Kind::Unavailable
         .because("this broker was too slow, and the others have called the deletion off; try again")
 }

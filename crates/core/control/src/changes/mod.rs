@@ -8,6 +8,7 @@
 
 mod at_once;
 mod author;
+pub mod clearance;
 pub mod deletion;
 mod failure;
 pub mod feed;

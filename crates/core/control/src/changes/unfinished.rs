@@ -2,6 +2,7 @@
 //!
 //! One that is not decided is called off. One that is decided is finished: each broker
 //! deletes the partitions that it owns and notes them in the catalogue. Doing either too early is safe.
+//! A [clearance](super::clearance) is ended in the same way, with shards for partitions.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -10,12 +11,13 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use ledger::{Revision, Time, Versioned};
 use probe::Bug;
-use records::intents::{Call, Deletion};
-use records::{TopicName, TopicPath};
+use records::intents::{Call, Deletion, is_clearance};
+use records::{TopicName, TopicPath, namespace_of};
 use topics::admin::Outcome;
 
 use super::at_once::for_each;
 use super::author::{Author, members_of};
+use super::clearance;
 use super::deletion::{SIGN_OF_LIFE, deletion_verb, forget};
 use super::failure::{Failure, Kind};
 
@@ -25,7 +27,8 @@ const SILENCE_MAX: Duration = SIGN_OF_LIFE.saturating_mul(4);
 /// One broker's watch over the deletions.
 #[derive(Debug, Default)]
 pub struct Janitor {
-    /// When each was first seen. One that is not decided counts as new whenever it is rewritten.
+    /// When each was first seen. One that is not decided counts as new whenever it is rewritten, and so does any clearance,
+    /// since its author may need minutes.
     seen: BTreeMap<(u64, Revision), Time>,
 }
 
@@ -39,7 +42,8 @@ impl Janitor {
         let (before, now) = (mem::take(&mut self.seen), author.0.time());
         let mut abandoned = Vec::new();
         for (path, Versioned { revision, value: deletion }) in all {
-            let key = (deletion.id.0, if deletion.is_decided { Revision::ABSENT } else { revision });
+            let shows_life = !deletion.is_decided || is_clearance(&path);
+            let key = (deletion.id.0, if shows_life { revision } else { Revision::ABSENT });
             let since = *self.seen.entry(key).or_insert(*before.get(&key).unwrap_or(&now));
             if now - since >= SILENCE_MAX {
                 abandoned.push((path, deletion));
@@ -57,13 +61,23 @@ async fn end(author: Author<'_>, path: TopicPath, deletion: Deletion) -> Result<
         probe::reached("change: a silent author's deletion is called off");
         return author.call(&path, Call::CallOff(id)).await;
     }
-    let topic = TopicName::from_path(&path).map_err(|error| Kind::Refused.because(error))?;
-    let members = &members_of(&topic, deletion.partitions)?;
+    let is_clearance = is_clearance(&path);
+    let members = &if is_clearance {
+        clearance::addresses(namespace_of(&path), deletion.partitions)?
+    } else {
+        let topic = TopicName::from_path(&path).map_err(|error| Kind::Refused.because(error))?;
+        members_of(&topic, deletion.partitions)?
+    };
     let left: Vec<u32> =
         (0..members.len() as u32).filter(|index| deletion.done.binary_search(index).is_err()).collect();
     let done = for_each(left, |index| async move {
-        let outcome = author.0.ask(&members[index as usize], deletion_verb(id)).await;
-        Ok::<_, Failure>(matches!(outcome, Ok(Outcome::Done | Outcome::Changed)).then_some(index))
+        let member = &members[index as usize];
+        let is_done = if is_clearance {
+            clearance::empty(author, id, vec![member.clone()]).await.is_ok()
+        } else {
+            matches!(author.0.ask(member, deletion_verb(id)).await, Ok(Outcome::Done | Outcome::Changed))
+        };
+        Ok::<_, Failure>(is_done.then_some(index))
     });
     let done: Vec<u32> = done.await?.into_iter().flatten().collect();
     let noted = if done.is_empty() {
@@ -74,6 +88,10 @@ async fn end(author: Author<'_>, path: TopicPath, deletion: Deletion) -> Result<
     if noted.is_some_and(|noted| noted.done.len() == members.len() || probe::planted(Bug::ForgetHalfDeleted))
     {
         probe::reached("change: a silent author's deletion is finished");
+        if is_clearance {
+            probe::reached("change: a silent author's clearance is finished");
+            return clearance::forget(author, &path, id).await;
+        }
         forget(author, &[(path, id)]).await?;
     }
     Ok(())

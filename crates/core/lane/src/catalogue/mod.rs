@@ -168,6 +168,11 @@ impl Catalogue {
         self.admissions.retain(|admission, _| admission.topic != topic);
     }
 
+    /// The same for the topics of a namespace.
+    pub fn forget_admissions_in(&mut self, namespace: &str) {
+        self.admissions.retain(|admission, _| records::namespace_of(&admission.topic) != namespace);
+    }
+
     /// The same for all topics, since another broker may have held some for a deletion while it owned their shard.
     pub fn forget_all_admissions(&mut self) {
         self.admissions.clear();

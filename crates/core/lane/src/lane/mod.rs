@@ -194,6 +194,9 @@ impl Lane {
                 if matches!(request.verb.bare(), Verb::Hold { .. } | Verb::ForgetSchemas) {
                     let shard = self.cluster.shard_of(&request.topic);
                     self.attaching(out).forget_admissions(shard, &request.topic);
+                } else if matches!(request.verb, Verb::HoldAll { .. }) {
+                    let shard = self.cluster.shard_of(&request.topic);
+                    self.attaching(out).forget_admissions_in(shard, request.topic.namespace());
                 }
                 admin::administer(id, request, &mut self.shards, &mut self.cluster, out)
             }

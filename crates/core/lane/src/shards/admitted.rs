@@ -36,6 +36,10 @@ impl Admitted {
         }
     }
 
+    pub fn forget_namespace(&mut self, namespace: &str) {
+        self.0.retain(|topic, _| topic.namespace() != namespace);
+    }
+
     /// A refusal says that the catalogue has changed its mind.
     pub fn forget_schema_of(&mut self, attach: &Attach) {
         if let Some(known) = self.0.get_mut(&attach.topic) {

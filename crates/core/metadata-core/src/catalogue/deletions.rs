@@ -4,10 +4,11 @@
 //! one transaction with that topic. So for as long as it stands, the name is no other topic's.
 
 use ledger::{Revision, Versioned};
-use records::TopicPath;
+use probe::Bug;
 pub use records::intents::Start;
 use records::intents::{Deletion, Growth, IntentId};
 use records::partitions::partition_of;
+use records::{TopicPath, namespace_of};
 
 use super::listing::Pages;
 use super::{CatalogueStore, Failure};
@@ -29,7 +30,8 @@ pub async fn begin(
     id: IntentId,
 ) -> Result<Start, Failure> {
     loop {
-        let keys = [key::topic(topic), key::growth(topic), key::deletion(topic)];
+        let clearance = key::clearance(namespace_of(topic));
+        let keys = [key::topic(topic), key::growth(topic), key::deletion(topic), clearance.clone()];
         let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
         let (record, growth) = (read.record::<u32>(0)?, read.record::<Growth>(1)?);
         let partitions = record.as_ref().map_or(0, |record| record.value);
@@ -39,6 +41,10 @@ pub async fn begin(
         if let Some(other) = read.record::<Deletion>(2)? {
             return Ok(Start::Preceded(other.value));
         }
+        if let Some(other) = read.record::<Deletion>(3)? {
+            // It is waited for even once it is decided, since only its own steps finish it.
+            return Ok(Start::Preceded(Deletion { is_decided: false, ..other.value }));
+        }
         if was_listed && record.is_none() {
             return Ok(Start::Gone);
         }
@@ -46,6 +52,7 @@ pub async fn begin(
         let deletion = Deletion { id, partitions, is_decided: false, done: Vec::new() };
         let txn = Txn::of([Op::put(key::deletion(topic), &deletion)])
             .guarded(key::deletion(topic), Revision::ABSENT)
+            .guarded(clearance, Revision::ABSENT)
             .guarded(key::growth(topic), revision_of(&growth))
             .guarded(key::topic(topic), revision_of(&record));
         if store.transact(txn).await?.guards_held {
@@ -72,10 +79,12 @@ pub async fn announce(store: &impl Store, topic: &str, id: IntentId) -> Result<b
     Ok(false)
 }
 
-/// Whether a deletion is recorded for this topic, or for the one that it is a partition of.
+/// Whether a deletion is recorded for this topic, for the one that it is a partition of, or for its namespace.
 pub async fn is_under_way(store: &impl Store, topic: &str) -> Result<bool, Failure> {
     let names = partition_of(topic).map(|(parent, _)| parent).into_iter().chain([topic]);
-    let read = store.transact(Txn::of(names.map(key::deletion).map(Op::Get))).await?;
+    let clearance =
+        (!probe::planted(Bug::ClearanceLetsChangesIn)).then(|| key::clearance(namespace_of(topic)));
+    let read = store.transact(Txn::of(names.map(key::deletion).chain(clearance).map(Op::Get))).await?;
     Ok(read.reads.iter().any(|found| !found.is_empty()))
 }
 

@@ -1,8 +1,9 @@
 //! Carrying out what the author of a deletion or a growth asks of the catalogue.
 
 use records::intents::{Call, Deletion, Reply};
+use records::namespace_of;
 
-use super::{CatalogueStore, Failure, deletions, feed_record, feeds, growths, topics};
+use super::{CatalogueStore, Failure, clearances, deletions, feed_record, feeds, growths, topics};
 
 /// Makes one call about `topic`.
 pub async fn carry_out(store: &impl CatalogueStore, topic: &str, call: Call) -> Result<Reply, Failure> {
@@ -46,6 +47,13 @@ pub async fn carry_out(store: &impl CatalogueStore, topic: &str, call: Call) -> 
         Call::ListFeed(shards, reserved) => {
             Reply::Whether(feeds::list(store, topic, shards, reserved).await?)
         }
+        Call::BeginClearance(id, shards) => {
+            Reply::Start(clearances::begin(store, namespace_of(topic), shards, id).await?)
+        }
+        Call::IsClearancePreceded => {
+            Reply::Whether(clearances::is_preceded(store, namespace_of(topic)).await?)
+        }
+        Call::ForgetCleared(id) => Reply::Done(clearances::forget(store, namespace_of(topic), id).await?),
         Call::AllDeletions => Reply::Deletions(deletions::all(store).await?),
     })
 }

@@ -7,6 +7,7 @@
 //! [quota], and a broker's `Service` shares its time fairly among the namespaces.
 
 mod answer;
+pub mod clearances;
 pub mod deletions;
 mod failure;
 mod feed_record;

@@ -31,12 +31,14 @@ struct Standing {
 
 impl Standing {
     async fn of(store: &impl Store, topic: &str) -> Result<Self, Failure> {
-        let keys = [key::namespace(namespace_of(topic)), key::topic(topic), key::deletion(topic)];
+        let namespace = namespace_of(topic);
+        let keys =
+            [key::namespace(namespace), key::topic(topic), key::deletion(topic), key::clearance(namespace)];
         let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
         Ok(Self {
             policies: read.record(0)?.map(|record| record.value).unwrap_or_default(),
             record: read.record(1)?,
-            has_deletion: !read.reads[2].is_empty(),
+            has_deletion: read.reads[2..].iter().any(|found| !found.is_empty()),
         })
     }
 
@@ -331,6 +333,24 @@ pub async fn remove(
     topic: &str,
     deletion: Option<IntentId>,
 ) -> Result<(), Failure> {
+    remove_if(store, topic, deletion, None).await
+}
+
+/// The same for a topic whose record was written at this revision. Any other of that name stays.
+pub(super) async fn remove_listed(
+    store: &impl CatalogueStore,
+    topic: &str,
+    listed_at: Revision,
+) -> Result<(), Failure> {
+    remove_if(store, topic, None, Some(listed_at)).await
+}
+
+async fn remove_if(
+    store: &impl CatalogueStore,
+    topic: &str,
+    deletion: Option<IntentId>,
+    listed_at: Option<Revision>,
+) -> Result<(), Failure> {
     loop {
         let intent = match deletion {
             Some(id) => deletions::find(store, topic, id).await?,
@@ -339,19 +359,24 @@ pub async fn remove(
         if deletion.is_some() && intent.is_none() {
             return Ok(());
         }
-        super::grants::forget(store, topic).await?;
         let keys = [key::topic(topic), key::retention(topic), key::notes(topic)];
         let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
         let record = read.record::<u32>(0)?;
+        if listed_at.is_some_and(|revision| revision != revision_of(&record)) {
+            return Ok(());
+        }
+        super::grants::forget(store, topic).await?;
         let retention = revision_of(&read.record::<Retention>(1)?);
         let Change { mut txn, mut charge } = Kept::read(store, topic).await?.at_deletion(store).await?;
-        txn = txn.guarded(key::deletion(topic), revision_of(&intent));
+        txn = txn
+            .guarded(key::deletion(topic), revision_of(&intent))
+            .guarded(key::topic(topic), revision_of(&record));
         if txn.then.len() > SCHEMAS_WITH_TOPIC_MAX {
             store.commit(namespace_of(topic), Change { txn, charge }).await?;
             continue;
         }
         txn.then.extend([key::topic(topic), key::partitioned(topic), key::retention(topic)].map(Op::Delete));
-        txn = txn.guarded(key::topic(topic), revision_of(&record)).guarded(key::retention(topic), retention);
+        txn = txn.guarded(key::retention(topic), retention);
         txn.then.extend([key::deletion(topic), key::growth(topic), key::growing(topic)].map(Op::Delete));
         txn.then.push(Op::Delete(key::notes(&growths_of(topic))));
         charge = charge - cost_of(topic, &record);

@@ -35,9 +35,14 @@ impl Change {
         self.charge
     }
 
-    /// About how large a request it makes.
-    pub fn bytes(&self) -> usize {
-        self.txn.bytes()
+    /// About how much it writes.
+    pub fn written_bytes(&self) -> usize {
+        self.txn.then.iter().map(Op::bytes).sum()
+    }
+
+    /// Whether it adds anything, other than as a part of forgetting a topic.
+    fn adds(&self) -> bool {
+        self.charge.grows() && self.charge.topics >= 0
     }
 }
 
@@ -61,7 +66,7 @@ impl Group {
     pub fn push(&mut self, change: Change) {
         self.guards += change.txn.guards.len();
         self.writes += change.txn.then.len();
-        self.bytes += change.bytes();
+        self.bytes += change.txn.bytes();
         self.changes.push(change);
     }
 
@@ -100,14 +105,19 @@ pub enum Committed {
 pub struct Account {
     pub(super) usage: Usage,
     revisions: [Revision; STRIPES],
+    /// While a [clearance](super::clearances) is recorded, nothing may be added.
+    is_being_cleared: bool,
 }
 
 impl Account {
     /// Reads it at one moment.
     pub async fn read(store: &impl Store, namespace: &str) -> Result<Self, Error> {
-        let read = store
-            .transact(Txn::of([Op::Get(key::quota(namespace)), Op::List(key::usage_of(namespace))]))
-            .await?;
+        let reads = [
+            Op::Get(key::quota(namespace)),
+            Op::List(key::usage_of(namespace)),
+            Op::Get(key::clearance(namespace)),
+        ];
+        let read = store.transact(Txn::of(reads)).await?;
         let own_quota = read.record(0)?.map(|quota| quota.value);
         let mut usage = Usage { own_quota, stripes: [Amounts::default(); STRIPES] };
         let mut revisions = [Revision::ABSENT; STRIPES];
@@ -118,7 +128,12 @@ impl Account {
                 usage.stripes[stripe] = item.decode()?;
             }
         }
-        Ok(Self { usage, revisions })
+        Ok(Self { usage, revisions, is_being_cleared: !read.reads[2].is_empty() })
+    }
+
+    /// The quota in force.
+    pub fn quota(&self) -> Amounts {
+        self.usage.quota()
     }
 
     /// Makes a transaction apply only if the usage is as it was read.
@@ -154,6 +169,12 @@ impl Account {
                 verdicts.push(Ok(false));
                 continue;
             }
+            if change.adds() && self.is_being_cleared {
+                verdicts.push(Err(Refusal::NotNow(format!(
+                    "the topics of {namespace} are being deleted; try again"
+                ))));
+                continue;
+            }
             // A refusal is final, so it is guarded too: another broker may have made this topic with the last room.
             txn.guards.extend_from_slice(&change.txn.guards);
             let verdict = self.usage.check(namespace, used + charge, change.charge, is_crowded);
@@ -162,6 +183,9 @@ impl Account {
                 charge = charge + change.charge;
             }
             verdicts.push(verdict.map(|()| true));
+        }
+        if !self.is_being_cleared && group.changes.iter().any(Change::adds) {
+            txn = txn.guarded(key::clearance(namespace), Revision::ABSENT);
         }
         let writes = txn.writes();
         if writes {

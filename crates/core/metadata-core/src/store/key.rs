@@ -256,6 +256,11 @@ pub fn deletion(path: &str) -> String {
     format!("{DELETIONS}{path}")
 }
 
+/// The deletion of all the plain topics of a namespace.
+pub fn clearance(namespace: &str) -> String {
+    deletion(&records::intents::clearance_of(namespace))
+}
+
 pub fn growth(path: &str) -> String {
     format!("{GROWTHS}{path}")
 }

@@ -180,6 +180,16 @@ pub enum Verb {
     Inherit,
     /// Lifts the refusals of Go's batches and of its plain acks of batches, until its next transaction. It needs level 2.
     AllowBatches,
+    /// A [`Self::Hold`] by force of the plain topics that this shard has of the namespace. It is answered with
+    /// [`Outcome::Changed`] until all are held. It needs level 2.
+    HoldAll {
+        /// The clearance that needs the holds.
+        deletion: IntentId,
+        /// A topic that has been made or changed since is not held.
+        mark: Mark,
+    },
+    /// Deletes the topics that this shard holds for that clearance, and is answered alike. It needs level 2.
+    DeleteHeld(IntentId),
 }
 
 /// How much of an operator's seek is to be done.

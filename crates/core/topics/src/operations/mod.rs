@@ -7,6 +7,7 @@ pub mod attach_producer;
 pub mod blocked_attach;
 pub mod bookmarks;
 mod census;
+mod clearance;
 pub mod compaction;
 pub mod conditions;
 pub mod create;

@@ -8,8 +8,8 @@ use records::TopicName;
 
 use super::transactions::{announcements, inquiries, queries};
 use super::{
-    bookmarks, conditions, create, detach, feed_life, pages, peek, relayed_requests, report, retention, seek,
-    skip, unload,
+    bookmarks, clearance, conditions, create, detach, feed_life, pages, peek, relayed_requests, report,
+    retention, seek, skip, unload,
 };
 use crate::api::admin::{self, Condition, Outcome, RequestId, ResetStep, Verb};
 use crate::api::{DropReason, Events, MessageId, NAME_BYTES_MAX, Refusal};
@@ -101,6 +101,18 @@ fn apply_verb(
                 conditions::check_unused(shard, ledger, subscription.as_deref(), cx)?;
             }
             conditions::hold(shard, ledger, deletion, cx.now);
+        }
+        Verb::HoldAll { deletion, mark } => {
+            if !clearance::hold_all(shard, topic.namespace(), (deletion, mark), cx) {
+                return Err(Outcome::Changed);
+            }
+        }
+        Verb::DeleteHeld(deletion) => {
+            let (held, is_all) = clearance::held(shard, topic.namespace(), deletion, cx);
+            held.into_iter().for_each(|ledger| delete(shard, ledger, cx));
+            if !is_all {
+                return Err(Outcome::Changed);
+            }
         }
         // The lane has done that.
         Verb::ForgetSchemas => {}

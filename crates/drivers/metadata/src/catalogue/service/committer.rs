@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use records::quota::Amounts;
 use records::usage::STRIPES;
 use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot};
@@ -147,7 +148,7 @@ impl Round<'_> {
                 Ok(Committed::Verdicts(verdicts)) => verdicts.into_iter().map(|it| Ok(it?)).collect(),
                 Err(failure) => vec![Err(failure); authors.len()],
             };
-            group.into_changes().iter().for_each(|change| pace.count(change));
+            group.into_changes().iter().for_each(|change| pace.count(change, self.account.quota()));
             authors.into_iter().zip(verdicts).for_each(|(author, verdict)| author.tell(verdict));
         }
         has_conflict
@@ -206,11 +207,13 @@ struct DeletionPace {
 }
 
 impl DeletionPace {
-    fn count(&mut self, change: &Change) {
+    /// A namespace that may have more topics than others may delete as many times faster.
+    fn count(&mut self, change: &Change, quota: Amounts) {
         if !change.charge().grows() {
-            // The keys that it names, and the schemas that it refunds.
-            let bytes = change.bytes() as i64 - change.charge().schema_bytes;
-            let seconds = bytes as f64 / f64::from(self.limits.deleted_bytes_per_second.get());
+            // The keys that it deletes, and the schemas that it refunds.
+            let bytes = change.written_bytes() as i64 - change.charge().schema_bytes;
+            let scale = (quota.topics as f64 / Amounts::DEFAULT_QUOTA.topics as f64).max(1.0);
+            let seconds = bytes as f64 / f64::from(self.limits.deleted_bytes_per_second.get()) / scale;
             self.paid_at = self.paid_at.max(Instant::now()) + Duration::from_secs_f64(seconds);
         }
     }
