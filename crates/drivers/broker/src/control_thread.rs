@@ -257,6 +257,9 @@ async fn start(
             let mut seats = polls.seats();
             changes.iter().for_each(|change| seats.observe(change));
         }
+        if changes.iter().any(|change| matches!(change, records::Change::Following(true))) {
+            polls.hang_up();
+        }
         overview.observe(&changes);
         console.observe(&changes);
     });

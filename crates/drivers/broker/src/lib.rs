@@ -28,6 +28,7 @@ mod post_mortem;
 mod protocols;
 mod provider_keys;
 mod relays;
+mod seat_lines;
 mod seat_polls;
 mod shutdown;
 mod status;

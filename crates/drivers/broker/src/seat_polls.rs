@@ -8,19 +8,27 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use crate::seat_lines::SeatLines;
+
 pub struct SeatPolls {
     thread: Handle,
     seats: Mutex<Seats>,
+    lines: SeatLines,
 }
 
 impl SeatPolls {
     /// The questions are asked on the calling thread.
     pub fn new(seats: Seats) -> Self {
-        Self { thread: Handle::current(), seats: Mutex::new(seats) }
+        Self { thread: Handle::current(), seats: Mutex::new(seats), lines: SeatLines::default() }
     }
 
     pub fn seats(&self) -> MutexGuard<'_, Seats> {
         self.seats.lock().expect("a panic ends the process")
+    }
+
+    /// Call it when the watch on etcd has begun again, after which no seat is asked.
+    pub fn hang_up(&self) {
+        self.lines.close();
     }
 
     /// Answers as etcd would, if enough seats of every shard say that the limits are current.
@@ -28,7 +36,7 @@ impl SeatPolls {
         let polls = Arc::clone(self);
         self.thread.spawn(async move {
             let due = Instant::now() + Seats::PATIENCE;
-            if let Some(version) = polls.confirmed().await {
+            if let Some(version) = polls.confirmed(due).await {
                 return reply(MetaReply::LimitsBySeats(version));
             }
             sleep_until(due).await;
@@ -36,12 +44,12 @@ impl SeatPolls {
         });
     }
 
-    async fn confirmed(&self) -> Option<LimitsVersion> {
+    async fn confirmed(&self, due: Instant) -> Option<LimitsVersion> {
         let mut poll = self.seats().poll()?;
         let mut words = JoinSet::new();
         for (name, address, question) in poll.questions.drain(..) {
-            let url = url_of(&address, question);
-            words.spawn(async move { transport::call::get(&url, Seats::PATIENCE).await.ok().map(|_| name) });
+            let word = self.lines.ask(address, path_of(question), due);
+            words.spawn(async move { word.await.then_some(name) });
         }
         while let Some(word) = words.join_next().await {
             if let Ok(Some(node)) = word
@@ -54,15 +62,15 @@ impl SeatPolls {
     }
 }
 
-fn url_of(address: &str, question: Question) -> String {
+fn path_of(question: Question) -> String {
     let Question { version: LimitsVersion { roll_call, changed }, premise } = question;
-    let mut url = format!("http://{address}/limits/{}?{}", changed.0, roll_call.0);
+    let mut path = format!("/limits/{}?{}", changed.0, roll_call.0);
     match premise {
         Some(Premise::Seat(Seating { shard, generation, incarnation })) => {
-            url += &format!("&{}&{}&{}", shard.0, generation.0, incarnation.0);
+            path += &format!("&{}&{}&{}", shard.0, generation.0, incarnation.0);
         }
-        Some(Premise::Joined(nodes)) => url += &format!("&{nodes}"),
+        Some(Premise::Joined(nodes)) => path += &format!("&{nodes}"),
         None => {}
     }
-    url
+    path
 }
