@@ -23,6 +23,9 @@ use crate::settings::Setting;
 
 const LOOPBACK: &str = "127.0.0.1";
 const DEFAULT_NODES_PER_ROLE: usize = 3;
+/// A thread with fewer shards can be neither balanced nor relieved by many others when it dies. See journal/shards.md.
+const SHARDS_PER_THREAD: u32 = 6;
+const SHARDS_MIN: u32 = 1024;
 
 #[derive(clap::Parser)]
 pub struct Args {
@@ -57,9 +60,10 @@ pub struct Args {
     /// Has the brokers and gateways serve MQTT: the first of each host on this port, and each further one on the next.
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..65_000))]
     mqtt_port: Option<u16>,
-    /// How many shards the topics are hashed into. Fixed for the life of the cluster.
-    #[arg(long, value_name = "N", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
-    shards: u32,
+    /// How many shards the topics are hashed into. Fixed for the life of the cluster [default: 1024, or with over 170 threads
+    /// of brokers the power of two that gives each six or more]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    shards: Option<u32>,
     /// Over how many storage nodes a generation is striped (E).
     #[arg(long, value_name = "N", default_value_t = 3)]
     seats: u8,
@@ -201,6 +205,18 @@ impl Args {
         Ok(layout)
     }
 
+    /// A cluster that exists keeps its number, however it has grown.
+    fn shards(&self, layout: &Layout) -> u32 {
+        let existing = || {
+            let before: Table =
+                transport::text::read(&config_file(&self.dir, &layout.places[0])).ok()?.parse().ok()?;
+            before.get("shards")?.as_integer()?.try_into().ok()
+        };
+        let brokers = layout.places.iter().filter(|place| place.role == Role::Broker).count() as u32;
+        let suited = (SHARDS_PER_THREAD * brokers * u32::from(self.threads)).next_power_of_two();
+        self.shards.or_else(existing).unwrap_or(suited.max(SHARDS_MIN))
+    }
+
     fn check_quorums(&self, layout: &Layout) -> Result<()> {
         ensure!(
             (1..=self.write_quorum).contains(&self.ack_quorum) && self.write_quorum <= self.seats,
@@ -269,7 +285,7 @@ impl Args {
             Role::Meta => {
                 put("peer_listen", address(place.peer_port()));
                 put("members", layout.etcd_members().into());
-                put("shards", self.shards.into());
+                put("shards", self.shards(layout).into());
                 put("seats", self.seats.into());
                 put("write_quorum", self.write_quorum.into());
                 put("ack_quorum", self.ack_quorum.into());
@@ -448,6 +464,18 @@ mod tests {
         init(dir.path(), "--set broker:tuning.log.roll_bytes=2000").unwrap();
         let written = std::fs::read_to_string(dir.path().join("broker-0/config.toml")).unwrap();
         assert_eq!(interpret::<broker::Config>(written.parse().unwrap()).unwrap().roll_bytes, 2000);
+    }
+
+    #[test]
+    fn a_large_cluster_gets_more_shards_and_one_that_grows_keeps_its_own() {
+        let shards_after = |inits: &[&str]| {
+            let dir = tempfile::tempdir().unwrap();
+            inits.iter().for_each(|flags| drop(init(dir.path(), flags).unwrap()));
+            let written = std::fs::read_to_string(dir.path().join("meta-0/config.toml")).unwrap();
+            written.parse::<Table>().unwrap()["shards"].as_integer().unwrap()
+        };
+        assert_eq!(shards_after(&["--brokers 330 --threads 2"]), 4096);
+        assert_eq!(shards_after(&["--brokers 40 --threads 2", "--brokers 330 --threads 2"]), 1024);
     }
 
     #[test]
