@@ -416,6 +416,11 @@ impl Presence {
 }
 
 impl Standing {
+    /// Whether the node has signed, and waits for witnesses.
+    pub fn is_joining(&self) -> bool {
+        !self.is_member && self.signed != RollCallId::NONE
+    }
+
     /// Ends a join.
     pub fn make_member(&mut self) {
         self.witnesses.clear();

@@ -6,11 +6,13 @@
 
 use std::cell::Cell;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use ledger::catalogue_copy::{Addition, Catalogue, Saved, Version, Write, is_keeper};
+use ledger::reconcile::News;
+use ledger::roll_call::Roll;
 use ledger::{Holder, Revision, RollCallId};
 use metadata::copy::{self, Snapshot};
 use metadata::latecomer::{self, Returned};
@@ -45,11 +47,24 @@ pub struct Keeping {
     is_done: AtomicBool,
     /// The last roll call during which the store's catalogue was found to be no older than the copy.
     compared: watch::Sender<RollCallId>,
+    /// The nodes as the watch has shown them. If each node read them all every so often, that would grow with their square.
+    watched: Mutex<Roll>,
 }
 
 impl Keeping {
     pub fn is_done(&self) -> bool {
         self.is_done.load(Relaxed)
+    }
+
+    /// Takes what the watch on the store has seen.
+    pub fn observe(&self, news: &News) {
+        let mut roll = self.watched.lock().expect("a panic ends the process");
+        match news {
+            News::Node(name, record) => _ = roll.nodes.insert(name.clone(), record.clone()),
+            News::Presence(name, Some(_)) => _ = roll.present.insert(name.clone()),
+            News::Presence(name, None) => _ = roll.present.remove(name),
+            News::Generation(..) | News::RollCall(_) | News::Level(_) | News::Following(_) => {}
+        }
     }
 
     /// Whether the node may sign this roll call, which is under way. It waits a moment for that.
@@ -143,6 +158,11 @@ impl Keeper {
             };
         } else {
             self.shared.is_done.store(true, Relaxed);
+            tokio::select! {
+                () = self.until_watch_says(true) => {}
+                () = self.roll_call_news.notified() => {}
+            }
+            return Ok(());
         }
         _ = timeout(LOOK_EVERY, self.roll_call_news.notified()).await;
         Ok(())
@@ -150,8 +170,20 @@ impl Keeper {
 
     async fn until_relieved(&self) {
         loop {
-            sleep(LOOK_EVERY).await;
+            self.until_watch_says(false).await;
             if roll_call::read(&self.etcd).await.is_ok_and(|roll| !is_keeper(&roll, &self.me.node)) {
+                return;
+            }
+        }
+    }
+
+    /// Returns once the watch shows this node to be a keeper, or to be none. That may be stale, so the store is asked next.
+    async fn until_watch_says(&self, keeps: bool) {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let mut roll = self.shared.watched.lock().expect("a panic ends the process");
+            roll.ack_quorum = self.etcd.settings().replication.ack_quorum();
+            if is_keeper(&roll, &self.me.node) == keeps {
                 return;
             }
         }

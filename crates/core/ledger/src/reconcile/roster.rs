@@ -95,6 +95,30 @@ impl Roster {
         self.nodes.len()
     }
 
+    /// How many running members of its rack come before this node by name.
+    pub fn members_before(&self, name: &str) -> usize {
+        let is_fellow = |node: &Node| {
+            let counts = |it: &StorageRecord| it.standing.is_member && it.state != StorageState::Lost;
+            matches!(node.life, Life::Present(_))
+                && node.record.as_ref().is_some_and(|it| counts(it) && it.rack.as_ref() == self.rack(name))
+        };
+        self.nodes
+            .iter()
+            .take_while(|(other, _)| other.as_str() < name)
+            .filter(|(_, node)| is_fellow(node))
+            .count()
+    }
+
+    /// Whether some node waits for a witness of its join, or has a pledge that does not agree with the labels.
+    pub fn needs_a_witness(&self, replication: Replication) -> bool {
+        let has_limit = self.racks.limit(replication).is_some();
+        let mut kept =
+            self.nodes.values().flat_map(|node| &node.record).filter(|it| it.state != StorageState::Lost);
+        kept.any(|it| {
+            it.standing.is_joining() || it.pledge.rack.as_ref() != it.rack.as_ref().filter(|_| has_limit)
+        })
+    }
+
     /// Whether the node's lease is alive.
     pub fn is_present(&self, name: &str) -> bool {
         self.nodes.get(name).is_some_and(|node| matches!(node.life, Life::Present(_)))

@@ -2,6 +2,10 @@
 //!
 //! It is always the same three steps: read the roll from the metadata store, note it on the disk, and sign. The watch
 //! only says when to take them, so it may be as stale as it likes.
+//!
+//! The roll is as long as the cluster is large, and a join needs only a few witnesses. So only the first members of each rack
+//! attend to another node's join or pledge at once. Each of the others has a later turn, and takes it only if the work is
+//! still undone by then.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +25,8 @@ pub(super) struct Attendance {
     is_wanted: bool,
     /// [`Time::NEVER`] while the steps are under way.
     not_before: Time,
+    /// When it is this node's turn to witness what the first of its rack have left undone.
+    turn: Option<Time>,
     /// The store has been shown this node's watermarks since the process started. Until then nothing is deleted.
     pub has_checked: bool,
     /// What the disk had signed when it last took note.
@@ -57,15 +63,14 @@ impl Attendance {
             }
             // A join may need this node as a witness, or fewer witnesses than it did.
             News::Node(name, node) => {
-                let is_joining = !node.standing.is_member && node.standing.signed != RollCallId::NONE;
+                let is_joining = node.standing.is_joining() && !node.standing.witnesses.contains(&cx.me.node);
                 let may_change_pledges = cx.roster.record(name).is_none_or(|before| {
                     (&before.rack, before.state, &before.pledge) != (&node.rack, node.state, &node.pledge)
                 });
                 let has_racks = node.rack.is_some() || cx.roster.racks().count() > 0;
-                *name == cx.me.node
-                    || is_joining
-                    || node.state == StorageState::Lost
-                    || (has_racks && may_change_pledges)
+                let is_for_all = *name == cx.me.node || node.state == StorageState::Lost;
+                let may_need_a_witness = is_joining || (has_racks && may_change_pledges);
+                is_for_all || (may_need_a_witness && !self.is_wanted && self.take_turn(cx))
             }
             News::Presence(_, presence) => self.is_under_way && presence.is_none(),
             News::Generation(..) | News::Level(_) | News::Following(_) => false,
@@ -75,15 +80,32 @@ impl Attendance {
         }
     }
 
+    /// Returns whether this node's turn to witness is now, and otherwise notes when it is.
+    fn take_turn(&mut self, cx: &Context) -> bool {
+        let me = &cx.me.node;
+        let first = cx.replication.ack_quorum() * if cx.roster.racks().count() > 1 { 1 } else { 2 };
+        // Only a member can witness a join.
+        let is_member = cx.roster.record(me).is_some_and(|own| own.standing.is_member);
+        let place = if is_member { cx.roster.members_before(me) } else { first + cx.roster.size() };
+        if let Some(behind) = place.checked_sub(first) {
+            self.turn.get_or_insert(cx.now + cx.tuning.retry() * (behind as u32 + 2));
+        }
+        place < first
+    }
+
     /// Takes the first step, if that is wanted and allowed. Returns when to call again.
     pub fn poll(&mut self, cx: &mut Context) -> Time {
+        if self.turn.take_if(|turn| *turn <= cx.now).is_some() && cx.roster.needs_a_witness(cx.replication) {
+            probe::reached("roll call: a node takes its turn to witness what others have not");
+            self.is_wanted = true;
+        }
         if self.is_wanted && self.not_before <= cx.now {
             self.is_wanted = false;
             self.not_before = Time::NEVER;
             let is_empty = self.signed == Some(RollCallId::NONE);
             cx.outputs.push(Output::Ask(Question::ReadRoll { is_empty }));
         }
-        if self.is_wanted { self.not_before } else { Time::NEVER }
+        self.turn.unwrap_or(Time::NEVER).min(if self.is_wanted { self.not_before } else { Time::NEVER })
     }
 
     pub fn on_roll(&mut self, roll: Box<Roll>, cx: &mut Context) {

@@ -79,8 +79,10 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
     });
     let (inputs, inbox) = mpsc::unbounded_channel();
     let (watcher, news) = mpsc::unbounded_channel();
+    let keeping = shared.keeping.clone();
     etcd.watch_seats(seat.node.clone(), move |news| {
         for news in news {
+            keeping.iter().for_each(|keeping| keeping.observe(&news));
             drop(watcher.send(news));
         }
     });
