@@ -28,8 +28,10 @@ const RETRY: Duration = Duration::from_millis(100);
 const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
 /// After this long the reconciler reads the roll again, since another roll call may have begun.
 const SIGNING_PATIENCE: Duration = Duration::from_millis(500);
-/// How often a node looks whether it is among those that keep a copy.
+/// How often a node looks whether a roll call is over, if its watch does not say.
 const LOOK_EVERY: Duration = Duration::from_secs(10);
+/// The news of other nodes gathers for so long, before a node looks whether it is among those that keep a copy.
+const NEWS_PAUSE: Duration = Duration::from_millis(50);
 /// Every busy node raises its disk's mark each second. Nobody waits for those, so they share a sync.
 const MARKS_DELAY: Duration = Duration::from_secs(10);
 /// Each save is a write to the store, of which every broker hears. So a keeper rests after one, for this long times the root
@@ -49,6 +51,7 @@ pub struct Keeping {
     compared: watch::Sender<RollCallId>,
     /// The nodes as the watch has shown them. If each node read them all every so often, that would grow with their square.
     watched: Mutex<Roll>,
+    news_of_nodes: Notify,
 }
 
 impl Keeping {
@@ -63,8 +66,9 @@ impl Keeping {
             News::Node(name, record) => _ = roll.nodes.insert(name.clone(), record.clone()),
             News::Presence(name, Some(_)) => _ = roll.present.insert(name.clone()),
             News::Presence(name, None) => _ = roll.present.remove(name),
-            News::Generation(..) | News::RollCall(_) | News::Level(_) | News::Following(_) => {}
+            News::Generation(..) | News::RollCall(_) | News::Level(_) | News::Following(_) => return,
         }
+        self.news_of_nodes.notify_one();
     }
 
     /// Whether the node may sign this roll call, which is under way. It waits a moment for that.
@@ -151,13 +155,13 @@ impl Keeper {
         }
         if !roll.call.is_over {
             self.compare(roll.call.id).await?;
-        } else if is_keeper(&roll, &self.me.node) {
+        } else if self.must_keep(&roll) {
             return tokio::select! {
                 Err(cause) = self.keep_one_copy(roll.call.id) => Err(cause),
                 () = self.until_relieved() => Ok(()),
             };
         } else {
-            self.shared.is_done.store(true, Relaxed);
+            self.shared.is_done.fetch_or(!is_keeper(&roll, &self.me.node), Relaxed);
             tokio::select! {
                 () = self.until_watch_says(true) => {}
                 () = self.roll_call_news.notified() => {}
@@ -168,10 +172,17 @@ impl Keeper {
         Ok(())
     }
 
+    /// Only a member's copy counts. If the others kept one too, each node of a new cluster would hear every other's writes.
+    fn must_keep(&self, roll: &Roll) -> bool {
+        is_keeper(roll, &self.me.node)
+            && roll.nodes.get(&self.me.node).is_some_and(|own| own.standing.is_member)
+    }
+
     async fn until_relieved(&self) {
         loop {
             self.until_watch_says(false).await;
-            if roll_call::read(&self.etcd).await.is_ok_and(|roll| !is_keeper(&roll, &self.me.node)) {
+            let roll = until_answered(async || roll_call::read(&self.etcd).await).await;
+            if roll.is_ok_and(|roll| !self.must_keep(&roll)) {
                 return;
             }
         }
@@ -180,10 +191,11 @@ impl Keeper {
     /// Returns once the watch shows this node to be a keeper, or to be none. That may be stale, so the store is asked next.
     async fn until_watch_says(&self, keeps: bool) {
         loop {
-            sleep(LOOK_EVERY).await;
+            self.shared.news_of_nodes.notified().await;
+            sleep(NEWS_PAUSE).await;
             let mut roll = self.shared.watched.lock().expect("a panic ends the process");
             roll.ack_quorum = self.etcd.settings().replication.ack_quorum();
-            if is_keeper(&roll, &self.me.node) == keeps {
+            if self.must_keep(&roll) == keeps {
                 return;
             }
         }
