@@ -145,9 +145,11 @@ impl Account {
         txn.guarded(key::usage(namespace, stripe), self.revisions[stripe])
     }
 
-    /// Whether the quota has room for all these groups. If so they can be written side by side, each to its own stripe.
+    /// Whether these groups may be written side by side, each to its own stripe. The quota must have room for as much on every
+    /// stripe, since other brokers may be doing the same.
     pub fn has_room_for<'a>(&self, namespace: &str, groups: impl Iterator<Item = &'a Group>) -> bool {
-        let charge = groups.flat_map(|group| &group.changes).map(Change::charge).sum();
+        let own: Amounts = groups.flat_map(|group| &group.changes).map(Change::charge).sum();
+        let charge = std::iter::repeat_n(own, STRIPES).sum();
         self.usage.check(namespace, self.usage.used(), charge, false).is_ok()
     }
 
