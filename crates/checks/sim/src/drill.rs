@@ -34,6 +34,8 @@ pub enum Drill {
     Lease,
     /// One partitioned topic grows, is deleted and has its subscriptions changed, all at once.
     Changes,
+    /// A namespace is cleared while its topics are made, changed and deleted.
+    Clearance,
     /// Disks or links carry only half of a steady load. It takes too long for any seed to draw it.
     Overload(Bottleneck),
     /// Some machine is slow under a steady load. No seed draws this either.
@@ -45,6 +47,10 @@ pub enum Drill {
 }
 
 impl Drill {
+    pub(crate) fn is_of_changes(self) -> bool {
+        matches!(self, Self::Changes | Self::Clearance)
+    }
+
     /// Whether some topics have producers that send all the time.
     pub(crate) fn has_steady_load(self) -> bool {
         matches!(
@@ -58,7 +64,7 @@ const fn within(millis: u64, fault: Fault) -> Drill {
     Drill::Failure(fault, Duration::from_millis(millis))
 }
 
-pub const DRILLS: [Drill; 16] = [
+pub const DRILLS: [Drill; 17] = [
     within(100, Fault::KillBroker),
     within(1_500, Fault::RetireBroker),
     within(900, Fault::PauseBroker),
@@ -72,6 +78,7 @@ pub const DRILLS: [Drill; 16] = [
     Drill::Growth,
     Drill::Lease,
     Drill::Changes,
+    Drill::Clearance,
     Drill::Separation(Separation::OneFromStorage),
     Drill::Separation(Separation::AllFromStorage),
     Drill::Separation(Separation::OneFromClients),
@@ -96,6 +103,7 @@ impl World {
             Drill::RepairPace => self.drill_repair_pace(),
             Drill::Lease => self.drill_lease(),
             Drill::Changes => self.drill_changes(),
+            Drill::Clearance => self.drill_clearance(),
             Drill::Separation(separation) => self.drill_separation(separation),
         }
     }

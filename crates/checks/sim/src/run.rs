@@ -200,7 +200,7 @@ impl Run {
         let mut world = World::new(scenario, &mut dice, self.traced);
         world.env.checker.bucket = bucket.as_ref().map(|bucket| bucket.objects.clone()).unwrap_or_default();
         world.env.bucket = bucket;
-        let is_timed = world.scenario.drill.is_some_and(|drill| drill != Drill::Changes);
+        let is_timed = world.scenario.drill.is_some_and(|drill| !drill.is_of_changes());
         if (self.interrupts_requests || self.bug.is_some_and(Bug::needs_interruptions)) && !is_timed {
             let kills_brokers = world.scenario.faults.contains(&Fault::KillBroker);
             world.metadata.interruptions =

@@ -176,7 +176,7 @@ impl Scenario {
     }
 
     fn into_drill(mut self, drill: Drill, dice: &mut Dice) -> Self {
-        if drill == Drill::Changes {
+        if drill.is_of_changes() {
             self.settings.shards = 4;
         }
         if drill.has_steady_load() {

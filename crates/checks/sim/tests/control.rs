@@ -84,12 +84,17 @@ fn a_shard_whose_roll_is_stuck_moves_although_its_lane_is_heard() {
 }
 
 #[test]
+fn a_clearance_takes_all_that_was_there_and_nothing_later() {
+    for seed in 0..CHANGE_SEEDS {
+        assert_eq!(drill(Drill::Clearance, seed, None), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_clearance_that_takes_too_much_or_too_little_is_caught() {
     let is_seen = |it: Violation| it.promise == Promise::RightAnswer && it.evidence.starts_with("depot");
-    std::thread::scope(|scope| {
-        for bug in [Bug::ClearanceTakesTheUnheld, Bug::ClearanceLetsChangesIn] {
-            let is_caught = move |seed| drill(Drill::Changes, seed, Some(bug)).is_some_and(is_seen);
-            scope.spawn(move || assert!((0..50 * CHANGE_SEEDS).any(is_caught), "{bug} escaped"));
-        }
-    });
+    for bug in [Bug::ClearanceTakesTheUnheld, Bug::ClearanceLetsChangesIn] {
+        let is_caught = |seed| drill(Drill::Clearance, seed, Some(bug)).is_some_and(is_seen);
+        assert!((0..5 * CHANGE_SEEDS).any(is_caught), "{bug} escaped");
+    }
 }

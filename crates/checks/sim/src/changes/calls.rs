@@ -12,7 +12,7 @@ use metadata_core::catalogue::{self, intents};
 use metadata_core::reinstate::last_change;
 use metadata_core::{at_once, copy};
 use records::intents::{Call, Reply};
-use topics::admin::{Outcome, Request, RequestId};
+use topics::admin::{Outcome, Request, RequestId, Verb};
 
 use super::task::{PATIENCE, Slot, Wish};
 use crate::env::Event;
@@ -26,6 +26,8 @@ use crate::world::World;
 const ID_TAG: u64 = 0x24a9_6e5d;
 /// The chance that a call to an owner is held up.
 const HOLD_UP: f64 = 0.01;
+/// The chance that a step of a clearance arrives twice.
+const REPEAT: f64 = 0.3;
 
 type Answer = Box<dyn FnOnce(Result<Outcome, Failure>)>;
 
@@ -238,6 +240,11 @@ impl World {
         if is_raging && self.nemesis.dice.chance(HOLD_UP) {
             self.hold_up(Step::LateRequest(asking.request.clone()));
             return self.conclude_asking(asking, Err(unanswered()));
+        }
+        // A broker repeats these by itself if an owner is slow, so the first may come after the second.
+        let is_repeated = matches!(asking.request.verb, Verb::HoldAll { .. } | Verb::DeleteHeld(_));
+        if is_raging && is_repeated && self.nemesis.dice.chance(REPEAT) {
+            self.hold_up(Step::LateRequest(asking.request.clone()));
         }
         self.send_request(asking, broker, Duration::ZERO);
     }

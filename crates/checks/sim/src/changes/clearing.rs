@@ -2,7 +2,7 @@
 //!
 //! In the end no owner may have a topic that is not listed, and each subscription must be there or gone as the answers have said.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use control::changes::{Author, Failure, deletion};
 use ledger::Level;
@@ -14,6 +14,7 @@ use topics::admin::Verb;
 
 use super::{Change, Record, run_now};
 use crate::check::ensure;
+use crate::drill::WARM_UP;
 use crate::world::World;
 
 pub const NAMESPACE: &str = "depots/closing";
@@ -42,23 +43,61 @@ pub async fn delete(author: Author<'_>, index: usize) -> Result<(), Failure> {
 impl World {
     /// Asks a broker that runs for some change in the namespace.
     pub(super) fn change_namespace(&mut self, broker: usize) {
-        let may_clear = at_once(in_force::level(&self.metadata.store)) >= Level::TWO;
         let index = self.nemesis.dice.index(TOPICS);
-        let change = match self.nemesis.dice.index(8) {
-            0..2 if may_clear => Change::Clear(self.scenario.settings.shards),
-            2 => Change::DeleteDepot(index),
-            _ => {
-                // It is refused if the topic exists or is being deleted, and the subscription is asked for all the same.
-                _ = run_now(catalogue::create(&self.metadata.store, &topic(index).path(), 0));
-                self.metadata.notify(&mut self.env);
-                Change::SubscribeToDepot(index, self.changes.history.len())
+        match self.nemesis.dice.index(8) {
+            0..2 => self.clear(broker),
+            2 => _ = self.begin_change(broker, Change::DeleteDepot(index)),
+            _ => self.subscribe_to_depot(broker, index, true),
+        }
+    }
+
+    /// One clearance, whose author may die, and requests that go on until its late calls have come.
+    pub(crate) fn drill_clearance(&mut self) {
+        probe::reached("fault: a namespace is cleared among other changes, as a drill");
+        self.run_for(WARM_UP);
+        // A topic that is made anew would hide one that its owner has kept.
+        let makes_anew = self.nemesis.dice.chance(0.5);
+        let clears_at: u32 = self.nemesis.dice.within(4..=12);
+        for step in 0..clears_at + 30 {
+            let (broker, index) =
+                (self.nemesis.dice.index(self.brokers.len()), self.nemesis.dice.index(TOPICS));
+            if self.brokers[broker].process().is_none() {
+                continue;
             }
-        };
-        self.begin_change(broker, change);
+            if step == clears_at {
+                self.clear(broker);
+                if self.nemesis.dice.chance(0.4) {
+                    self.crash_once_decided(broker);
+                }
+            } else if self.nemesis.dice.chance(0.1) {
+                self.begin_change(broker, Change::DeleteDepot(index));
+            } else {
+                self.subscribe_to_depot(broker, index, step < clears_at || makes_anew);
+            }
+            self.tend_changes();
+            let pause =
+                self.nemesis.dice.micros(500..=if step.abs_diff(clears_at) < 4 { 30_000 } else { 400_000 });
+            self.run_for(pause);
+        }
+    }
+
+    fn clear(&mut self, broker: usize) {
+        if at_once(in_force::level(&self.metadata.store)) >= Level::TWO {
+            self.begin_change(broker, Change::Clear(self.scenario.settings.shards));
+        }
+    }
+
+    fn subscribe_to_depot(&mut self, broker: usize, index: usize, may_create: bool) {
+        if may_create {
+            // It is refused if the topic exists or is being deleted, and the subscription is asked for all the same.
+            _ = run_now(catalogue::create(&self.metadata.store, &topic(index).path(), 0));
+            self.metadata.notify(&mut self.env);
+        }
+        self.begin_change(broker, Change::SubscribeToDepot(index, self.changes.history.len()));
     }
 
     /// `found` has the subscriptions of each topic, or `None` if its owner knows nothing of it.
-    pub(super) fn judge_clearances(&self, found: &[Option<std::collections::BTreeSet<usize>>]) {
+    pub(super) fn judge_clearances(&self, found: &[Option<BTreeSet<usize>>]) {
         assert_eq!(found.len(), TOPICS);
         for (index, subscriptions) in found.iter().enumerate() {
             let is_listed =
