@@ -18,9 +18,10 @@ use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::Limits;
 use super::by_namespace::{ByNamespace, lock};
 use super::resources::Resources;
-use super::{Limits, Wanted};
+use super::wanted::Wanted;
 use crate::Error;
 use crate::catalogue::Failure;
 use crate::catalogue::usage::{Account, Change, Committed, Group};

@@ -13,6 +13,7 @@ mod limits;
 mod mirroring;
 mod resources;
 mod saving_lag;
+mod wanted;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -32,6 +33,7 @@ use self::mirroring::Mirroring;
 use self::resources::Resources;
 pub use self::resources::Work;
 use self::saving_lag::SavingLag;
+use self::wanted::Wanted;
 use super::listing::is_long;
 use super::mirror::Mirror;
 use super::usage::Change;
@@ -65,19 +67,6 @@ pub struct Share {
     /// The same of the records that the mirror keeps.
     schemas_rest_on: Arc<AtomicU64>,
     wanted: Wanted,
-}
-
-/// Says before each write whether the work has been abandoned.
-#[derive(Clone, Default)]
-struct Wanted(Option<Arc<dyn Fn() -> bool + Send + Sync>>);
-
-impl Wanted {
-    fn check(&self) -> Result<(), Error> {
-        if self.0.as_ref().is_some_and(|is_abandoned| is_abandoned()) {
-            return Err(Error::Unknown("not in time, so the request may be out of date; try again".into()));
-        }
-        Ok(())
-    }
 }
 
 /// The room that an answer takes up. Drop it once the answer has been dealt with, or long lists could pile up on their way.
@@ -169,7 +158,7 @@ impl Share {
 
     /// The same store, which begins no write once the work `is_abandoned`. A read may have waited for any time.
     pub fn until(&self, is_abandoned: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { wanted: Wanted(Some(Arc::new(is_abandoned))), ..self.clone() }
+        Self { wanted: Wanted::until(is_abandoned), ..self.clone() }
     }
 
     /// Returns once all that it has read or written of the catalogue would outlive etcd. Call it before answering.
