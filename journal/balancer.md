@@ -1,6 +1,6 @@
 # A balancer that would rather wait
 
-**Verdict.** Load is counted in messages. Shards move only when a broker is 18% over the mean or 30% under it, and never because of an overload. **This stands.**
+**Verdict.** Load is counted in messages. Shards move only when a broker is 18% over the mean or 30% under it, and never because of an overload that is everybody's. A lane whose work waits is relieved by a rule of its own. **This stands.**
 
 ## The problem
 
@@ -44,3 +44,23 @@ is an accident of whose queue is longest.
 | **Ignore measurements while any lane is overloaded, for up to a minute** | Chosen. No shard moves in the drill. The earlier rates stand, so a failover's imbalance or a new broker is still dealt with. |
 
 A lane is overloaded if it had to leave input unread at three of a period's twenty ticks.
+
+## It gave starved brokers more
+
+[At full size](where-the-time-goes.md), two brokers that had lost half of their cores carried 33,000 messages a second where the best carried 158,000. The balancer took them for idle, and raised them from 25 and 26 shards to 31 and 33. By reading, they did not even count as overloaded, because a starved lane can read all its input in each of a few long turns. [Standing aside](gauge.md) did not apply either, since that needs peers which are not loaded.
+
+Three things changed, all in `lane/src/balancer/relief.rs` and its caller. No format did.
+
+- **A lane also counts as overloaded if its work waits for 50 ms on average.** The measure is the one by which it would stand aside: how late it wakes, and its shortest round trip to storage. So a full network counts too.
+- **What such a lane carried is taken as its capacity.** After two measurements in a row it gives up shards until two thirds of that are left. What is asked of its shards is guessed from the other lanes' shards, so a lane that is five times too slow needs one step and not four. A shard with most of the load stays, and its neighbours leave.
+- **Its broker is then given nothing for two minutes**, and twice as long after each relapse. Otherwise the count of messages would hand the shards straight back.
+
+The earlier lesson still holds, so relief comes only while at least half of the brokers keep up, or to a lane that carries under half of what the median lane does.
+
+| Option | Verdict |
+|---|---|
+| Weigh each broker's messages by a factor that grows while it waits | Not built. It needs a rule for the factor's decay, and cannot say which of a broker's lanes must give. |
+| Publish each lane's delay, and compare them | Not built. It needs a new record, and under load delays differ widely by chance. What a saturated lane carries is steadier. |
+| **A rule of its own, beside the evening** | Chosen. |
+
+A model of that cluster, in the unit tests, leaves the starved broker with 7 of 24 shards after 10 s, and then moves nothing. The simulator's drill `OverworkedBroker` demands that such a broker loses shards and gains none, and catches the old rule as the planted bug `FeedTheStarved`. The drill `starved-in-an-overload` does the same with real processes.

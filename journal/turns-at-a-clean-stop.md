@@ -1,6 +1,6 @@
 # A stopping broker's shards take turns
 
-**Verdict: each shard of a broker that stops has a turn, which its owner and its successor both compute from its number. Java's ordered consumers are silenced only just before that turn. It stands, but the balancer's moves do not use it yet.**
+**Verdict: each shard of a broker that stops has a turn, which its owner and its successor both compute from its number. Java's ordered consumers are silenced only just before that turn. The balancer's moves have turns too, and an owner invites the claim as soon as those consumers have acked. It stands.**
 
 ## The problem
 
@@ -29,8 +29,14 @@ The aim was 0.5 s. The quiet itself and Java's backoff of 100 ms add up to that,
 
 Release 0.1.0 claims without waiting for a turn. So an owner puts its silence off only at level 2, while a successor always waits.
 
-## What is left
+## The balancer's moves, and invitations
 
-The balancer spreads its moves over 25 heartbeats, and silences all of them from the start. That is the larger stall, and the same cure should serve. Its turns must then agree with the faster pace of a rescue, which owner and target each judge by their own view.
+The balancer's moves now have turns too, by their place in the plan, which owner and target both read from the same record. Whether a plan is a rescue, with its faster pace, depends only on its length.
 
-**Test.** `a_clean_stop_silences_a_shard_only_just_before_its_turn_and_no_successor_comes_sooner`.
+Turns alone cannot reach 0.5 s, since the notice and Java's backoff add up to that. Under load they do worse: some message is always unacked when the quiet begins, so the owner writes a hold, and that puts the claim off for 0.7 s more.
+
+But the notice is only a guess at what an ack proves. So at level 2 the owner writes an *invitation* beside the plan once every consumer that sorts has acked all that it was sent, and the successor claims at once. An invitation overrides the notice and any earlier hold. The owner also commits the acks without their usual delay, or the next owner would deliver those messages again. If the write is lost, the notice and the holds work as before.
+
+To let a successor claim only by invitation would need no shared turns at all. We kept the timer, because a shard whose owner is stuck must still move.
+
+**Test.** `a_clean_stop_silences_a_shard_only_just_before_its_turn_and_no_successor_comes_sooner`. The other tests of `fuzz/src/moves.rs` cover the plan's turns and the invitations.

@@ -58,7 +58,7 @@ One command does make a round trip through S: a delivery with an epoch below zer
 a thousand forged messages for each consumer, each of which the client logs. It is of no use after a crash. Keep slow work out of interceptors and the callbacks of `receiveAsync`, which run on that thread, or ack individually.
 
 **Cost.** A clean stop and a balancer's move take 400 ms longer. Deliveries to those consumers pause from the announcement until their shard has moved,
-which is 0.5 to 3.5 s. At a clean stop [each shard now has its own turn](../turns-at-a-clean-stop.md). Publishes do not pause. An unload may be answered up to 4 s before it evicts them. While one such consumer is slow to ack, its shard's move,
+which is 0.5 to 3.5 s. [Each shard now has its own turn](../turns-at-a-clean-stop.md), and moves as soon as they have acked. Publishes do not pause. An unload may be answered up to 4 s before it evicts them. While one such consumer is slow to ack, its shard's move,
 and so a clean stop, takes up to 4.5 s more, and the other such consumers on that shard wait too. A hold is a move to nobody, which an older build ignores.
 
 **Test.** `java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_order`,

@@ -197,3 +197,93 @@ fn a_clean_stop_silences_a_shard_only_just_before_its_turn_and_no_successor_come
     let quiet = Timeouts::default().heartbeat() * (claimed_at - silent_from(Level::NEWEST)) as u32;
     assert!((400..=600).contains(&quiet.as_millis()), "{quiet:?}");
 }
+
+/// Whether the lane invites the claim of a shard within so many heartbeats.
+fn invites_within(rig: &mut Rig, heartbeats: usize) -> bool {
+    let before = rig.meta.revision();
+    for _ in 0..heartbeats {
+        rig.now.time.0 += Timeouts::default().heartbeat().as_micros() as u64;
+        rig.flush();
+        rig.settle(None);
+    }
+    let invites =
+        |change: &Change| matches!(change, Change::Moves(steps) if steps.iter().any(Move::is_invitation));
+    rig.meta.changes_after(before).iter().any(invites)
+}
+
+#[test]
+fn an_owner_invites_the_claim_once_java_has_acked_and_only_at_level_2() {
+    for level in [Level::ONE, Level::NEWEST] {
+        let (mut rig, client) = with_eight_shards(level);
+        let body = Body::compose(&Metadata { producer_name: "p", ..Default::default() }, b"");
+        rig.send(client, Frame { command: SendMessage::default().into(), body: Some(body) });
+        rig.settle(None);
+        let Some(Command::Message(message)) = rig.port.heard.pop() else { panic!("no delivery") };
+        let epoch = rig.meta.shard(LAST_TURN).unwrap().value.epoch;
+        let moves = vec![Move { shard: LAST_TURN, epoch, to: "other".into() }];
+        rig.input(Input::Cluster(lane::Input::Change(Change::Moves(moves))));
+        assert!(!invites_within(&mut rig, 10));
+        let id = AckId::new(message.message_id.ledger, message.message_id.entry);
+        rig.send(client, Ack { ids: vec![id], ..Default::default() });
+        assert_eq!(invites_within(&mut rig, 1), level > Level::ONE);
+    }
+}
+
+/// The lane, after the record of the shard with the last turn has been made to name another broker. It has its own name too.
+fn as_successor(is_leaving: bool) -> (Rig, Move) {
+    let (mut rig, _) = with_eight_shards(Level::NEWEST);
+    let mut record = rig.meta.shard(LAST_TURN).unwrap();
+    let to = std::mem::replace(&mut record.value.owner.name, "other".into());
+    record.value.epoch.0 += 1;
+    record.revision.0 += 100;
+    let (incarnation, epoch) = (record.value.owner.incarnation, record.value.epoch);
+    let other = BrokerRecord {
+        incarnation,
+        host: "other".into(),
+        lanes: 1,
+        leaving: is_leaving,
+        ..Default::default()
+    };
+    rig.input(Input::Cluster(lane::Input::Change(Change::Broker("other".into(), Some(other)))));
+    rig.input(Input::Cluster(lane::Input::Change(Change::Shard(LAST_TURN, record))));
+    (rig, Move { shard: LAST_TURN, epoch, to })
+}
+
+#[test]
+fn an_invitation_ends_the_notice_and_a_hold_but_only_in_its_own_epoch() {
+    for is_leaving in [false, true] {
+        let (mut rig, step) = as_successor(is_leaving);
+        let mut claims_after = |owners: Move| {
+            let steps = [owners].into_iter().chain((!is_leaving).then(|| step.clone())).collect();
+            rig.input(Input::Cluster(lane::Input::Change(Change::Moves(steps))));
+            rig.server.lane.stats().owned_shards == 1
+        };
+        assert!(!claims_after(Move::hold(LAST_TURN, step.epoch)));
+        assert!(!claims_after(Move::invitation(LAST_TURN, ledger::Epoch(step.epoch.0 - 1))));
+        assert!(claims_after(Move::invitation(LAST_TURN, step.epoch)));
+    }
+}
+
+#[test]
+fn a_move_late_in_the_balancers_plan_is_silenced_only_just_before_its_turn_and_not_claimed_sooner() {
+    let announce = |rig: &mut Rig, last: Move| {
+        let others = std::iter::repeat_n(Move { shard: SHARD, ..last.clone() }, 23);
+        rig.input(Input::Cluster(lane::Input::Change(Change::Moves(others.chain([last]).collect()))));
+    };
+    let (mut rig, client) = with_eight_shards(Level::NEWEST);
+    let epoch = rig.meta.shard(LAST_TURN).unwrap().value.epoch;
+    announce(&mut rig, Move { shard: LAST_TURN, epoch, to: "other".into() });
+    let silent_from = heartbeats_while(&mut rig, |rig, sequence_id| {
+        let body = Body::compose(&Metadata { producer_name: "p", sequence_id, ..Default::default() }, b"");
+        rig.send(
+            client,
+            Frame { command: SendMessage { sequence_id, ..Default::default() }.into(), body: Some(body) },
+        );
+        rig.settle(None);
+        rig.port.heard.drain(..).any(|it| matches!(it, Command::Message(_)))
+    });
+    let (mut rig, step) = as_successor(false);
+    announce(&mut rig, step);
+    let claimed_at = heartbeats_while(&mut rig, |rig, _| rig.server.lane.stats().owned_shards == 0);
+    assert_eq!((silent_from, claimed_at), (4, 9));
+}

@@ -20,6 +20,7 @@ use crate::fault::{Fault, Script};
 use crate::growth::STEADY_PRODUCERS;
 use crate::layout::Layout;
 use crate::network::Weather;
+use crate::sickness::Sickness;
 
 pub const NAMESPACE: &str = "public/default";
 
@@ -201,7 +202,10 @@ impl Scenario {
             storage_nodes: (replication.seats() + spares).max(2 * self.layout.racks),
             layout: Layout { is_uneven: false, ..self.layout },
             retention: None,
-            tuning: Tuning { balance: drill == Drill::Growth, ..Tuning::default() },
+            tuning: Tuning {
+                balance: matches!(drill, Drill::Growth | Drill::Sickness(Sickness::OverworkedBroker)),
+                ..Tuning::default()
+            },
             weather: Weather::FAIR,
             has_skew: false,
             job_micros_max: 1_000,

@@ -3,8 +3,11 @@
 //! Work must leave those that are much slower than their peers, stay away while they are, and come back afterwards. It
 //! must leave no other.
 
+use std::collections::BTreeSet;
 use std::iter::Sum;
 use std::time::Duration;
+
+use ledger::ShardId;
 
 use crate::check::ensure;
 use crate::client::Client;
@@ -21,6 +24,8 @@ const STALL: Duration = Duration::from_millis(200);
 const STALLS: usize = 150;
 const DISKS_LEFT_WITHIN: Duration = Duration::from_secs(3);
 const BROKER_LEFT_WITHIN: Duration = Duration::from_secs(15);
+/// Three of the balancer's measurements, its patience, and the moves.
+const BALANCED_WITHIN: Duration = Duration::from_secs(25);
 /// Longer than a first probation, with the looks that begin and end it.
 const PROBATION: Duration = Duration::from_secs(14);
 
@@ -37,6 +42,8 @@ pub enum Sickness {
     StarvedBroker,
     /// A broker is as late, because it works all the time. It must keep them.
     BusyBroker,
+    /// The same with a balancer, which must take shards off it, and give it none.
+    OverworkedBroker,
     /// A broker pauses for 3 s in every 8. It may lose its shards only once.
     PausingBroker,
     /// All brokers pause in turn, ever longer, as on one crowded machine. None may be deposed.
@@ -63,6 +70,7 @@ impl World {
             Sickness::FitfulNodes => self.stall_nodes_at_random(),
             Sickness::StarvedBroker => self.delay_broker(owner, false),
             Sickness::BusyBroker => self.delay_broker(owner, true),
+            Sickness::OverworkedBroker => self.overwork(owner),
             Sickness::CrowdedBrokers => self.pause_each_in_turn(),
             Sickness::PausingBroker => self.pause_again_and_again(owner),
         }
@@ -132,6 +140,40 @@ impl World {
             Detection,
             "{victim} has left its shards although it is only busy"
         );
+    }
+
+    fn overwork(&mut self, victim: Host) {
+        let shards_of = |world: &Self| {
+            let own = world.records().into_iter().filter(|(_, record)| record.owner.name == victim.name());
+            BTreeSet::from_iter(own.map(|(shard, _)| shard))
+        };
+        self.run_for(BALANCED_WITHIN);
+        let before = shards_of(self);
+        // A lane keeps its last shard, and an idle one has no work that waits.
+        let lanes = self.brokers[victim.number()].record.as_ref().map_or(1, |record| record.lanes);
+        let busy = self
+            .scenario
+            .steady_topics()
+            .map(|topic| ShardId::of_topic(&self.scenario.topics[topic], self.scenario.settings.shards));
+        let shares_lane = |shard: ShardId| {
+            before.iter().any(|other| *other != shard && other.lane(lanes) == shard.lane(lanes))
+        };
+        let can_give =
+            Vec::from_iter(busy).into_iter().any(|shard| before.contains(&shard) && shares_lane(shard));
+        // As long again, so that a balancer which hands the shards back is seen to.
+        for _ in 0..2 {
+            let end = self.env.now() + BALANCED_WITHIN;
+            while self.env.now() < end {
+                self.stutter(victim, Duration::from_millis(200), Duration::from_millis(22));
+                self.brokers[victim.number()].cpu_time += Duration::from_millis(200);
+            }
+            let now = shards_of(self);
+            ensure!(
+                now.is_subset(&before) && (now.len() < before.len() || !can_give),
+                Detection,
+                "the work of {victim} waits, and the balancer has made its shards {before:?} into {now:?}"
+            );
+        }
     }
 
     fn pause_again_and_again(&mut self, victim: Host) {

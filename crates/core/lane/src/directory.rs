@@ -68,6 +68,8 @@ pub struct Directory {
     pub moves_since: Time,
     /// When each shard's owner last asked that its move be put off.
     held_at: BTreeMap<ShardId, Time>,
+    /// When each one last said that it need wait no longer, and in which epoch.
+    invited_at: BTreeMap<ShardId, (Move, Time)>,
     /// The shards of which this broker is one of the first successors.
     watched: BTreeSet<ShardId>,
     /// The shards that no other broker has for good. Ticks look at these few, and not at every shard.
@@ -92,6 +94,7 @@ impl Directory {
             moves: Vec::new(),
             moves_since: Time::default(),
             held_at: BTreeMap::new(),
+            invited_at: BTreeMap::new(),
             watched: BTreeSet::new(),
             unsettled: BTreeSet::new(),
             members_changed: false,
@@ -173,18 +176,34 @@ impl Directory {
         Some(wanted)
     }
 
-    /// The moves that an owner has only written back beside its holds are not announced anew.
+    /// The moves that an owner has only written back beside its holds and invitations are not announced anew.
     pub fn set_moves(&mut self, steps: Vec<Move>, now: Time) {
-        let (holds, moves): (Vec<_>, Vec<_>) = steps.into_iter().partition(Move::is_hold);
-        if holds.is_empty() || moves != self.moves {
+        let is_owners = |step: &Move| step.is_hold() || step.is_invitation();
+        let (owners, moves): (Vec<_>, Vec<_>) = steps.into_iter().partition(is_owners);
+        if owners.is_empty() || moves != self.moves {
             self.moves_since = now;
         }
         self.moves = moves;
-        for hold in holds {
-            if self.is_pending(&hold) {
-                self.held_at.insert(hold.shard, now);
+        for step in owners {
+            match self.is_pending(&step) {
+                true if step.is_hold() => {
+                    self.invited_at.remove(&step.shard);
+                    self.held_at.insert(step.shard, now);
+                }
+                true => _ = self.invited_at.insert(step.shard, (step, now)),
+                false => {}
             }
         }
+    }
+
+    /// When the shard's present owner invited its claim, unless it has put that off since.
+    pub fn invited_at(&self, shard: ShardId) -> Option<Time> {
+        self.invited_at.get(&shard).filter(|(step, _)| self.is_pending(step)).map(|&(_, at)| at)
+    }
+
+    /// How many shards the cluster has, with a record or not.
+    pub fn shard_count(&self) -> usize {
+        self.shards.len()
     }
 
     pub fn held_at(&self, shard: ShardId) -> Option<Time> {

@@ -247,7 +247,7 @@ pub struct ShardLoad {
     pub shard: ShardId,
     /// Publishes and deliveries a second.
     pub rate: u32,
-    /// The shard's lane could not keep up, so the true demand is above `rate`.
+    /// The work of the shard's lane had to wait, so the true demand may be above `rate`.
     pub is_overloaded: bool,
 }
 
@@ -263,6 +263,9 @@ pub struct Move {
 }
 
 impl Move {
+    /// No broker has this name.
+    const ANYBODY: &str = "\0";
+
     /// A move to nobody, by which the shard's owner asks that any planned move of it be put off for a moment.
     pub fn hold(shard: ShardId, epoch: Epoch) -> Self {
         Self { shard, epoch, to: NodeName::default() }
@@ -271,5 +274,15 @@ impl Move {
     /// Whether it is such a [hold](Self::hold).
     pub fn is_hold(&self) -> bool {
         self.to.is_empty()
+    }
+
+    /// A move to anybody, by which the shard's owner says that its planned move need wait no longer. It is level 2.
+    pub fn invitation(shard: ShardId, epoch: Epoch) -> Self {
+        Self { shard, epoch, to: Self::ANYBODY.into() }
+    }
+
+    /// Whether it is one of those.
+    pub fn is_invitation(&self) -> bool {
+        self.to == Self::ANYBODY
     }
 }

@@ -155,6 +155,9 @@ pub enum Bug {
     /// The balancer evens out the number of shards, whatever their traffic.
     #[strum(props(caught_by = "a_balancer_that_misjudges_a_loaded_cluster_is_caught"))]
     BalanceByCount,
+    /// The balancer goes by the messages that a lane has carried, even if its work waits.
+    #[strum(props(caught_by = "a_balancer_that_feeds_a_starved_broker_is_caught"))]
+    FeedTheStarved,
     /// The balancer takes a shard that has just moved for an idle one.
     #[strum(props(caught_by = "a_balancer_that_misjudges_a_loaded_cluster_is_caught"))]
     ForgetMovedLoad,

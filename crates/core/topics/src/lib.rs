@@ -88,5 +88,5 @@ pub use self::shared::{
     Laggard, Latencies, Policies, RelayedRequest, RelayedRequests, Rests, Service, Shared, TopTen,
     TopicStats, Wait, WaitingAttach, Waitlist,
 };
-pub use self::subscription::Properties;
+pub use self::subscription::{Properties, Repose};
 pub use self::topics::Topics;

@@ -26,6 +26,7 @@ use crate::quirks::SendDigest;
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
 use crate::stored::Host;
+use crate::subscription::Repose;
 
 /// One shard's topics.
 #[derive(Debug)]
@@ -170,9 +171,14 @@ impl Topics {
         self.shard.is_moving
     }
 
-    /// Whether the shard is about to move, and a consumer could lose its order if it did so now.
-    pub fn wants_move_put_off(&self, now: Time) -> bool {
-        self.shard.is_moving && handover::is_any_sorting(&self.shard, now)
+    /// How ready for a move the least ready consumer is.
+    pub fn repose(&self, now: Time) -> Repose {
+        handover::repose(&self.shard, now)
+    }
+
+    /// Has the acks that wait for their commit written at the next flush.
+    pub fn hurry_commit(&mut self, now: Time) {
+        self.shard.writer.hurry(now);
     }
 
     /// Drops the shard, and sends its clients to the broker at `next_address` or to a lookup. Whatever waited for its log

@@ -6,18 +6,20 @@
 
 mod plan;
 mod rates;
+mod relief;
 mod tolerance;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::meta::{MetaReply, MetaRequest, Move, ShardLoad};
 use ledger::owner::Env;
-use ledger::{Now, Time};
+use ledger::{NodeName, Now, ShardId, Time};
 use probe::Bug;
 
 use self::plan::{ShardCosts, plan};
 use self::rates::Rates;
+use self::relief::{Relief, Reports};
 use self::tolerance::Tolerance;
 use crate::cluster::Cluster;
 use crate::directory::Directory;
@@ -41,17 +43,27 @@ const SIT_OUT: Duration = Duration::from_millis(12 * PERIOD_MILLIS);
 const DISKS_REST: Duration = Duration::from_millis(6 * PERIOD_MILLIS);
 /// A lane counts as overloaded if it was behind with its input at this many of a period's heartbeats.
 const OVERLOADED_TICKS: u32 = 8;
+/// So does one whose work waited for this long on average, for its thread or for its network. A starved lane may read all
+/// its input in each of a few long turns.
+const WAIT_MAX: Duration = Duration::from_millis(50);
+/// A lane with fewer messages a second is idle, and has no work that could wait.
+const BUSY_RATE_MIN: u64 = 20;
 
 #[derive(Debug)]
 pub struct Balancer {
     pub is_behind: bool,
     ticks_behind: u32,
+    /// The sum of the delays that the lane has measured in this period, and their number.
+    delays: (Duration, u32),
     measured_at: Time,
     measured_period: u64,
     published_any: bool,
     read_period: Option<u64>,
     /// `None` until the first answer: a broker that has just become the balancer must not go by the number of shards.
     rates: Option<Rates>,
+    /// The newest answer, until the next tick.
+    unweighed: Option<Vec<ShardLoad>>,
+    relief: Relief,
     planned_at: Time,
     next_plan: Time,
     plan_expires: Time,
@@ -64,11 +76,14 @@ impl Balancer {
         Self {
             is_behind: false,
             ticks_behind: 0,
+            delays: Default::default(),
             measured_at: now.time,
             measured_period: now.wall.0 / PERIOD_MILLIS,
             published_any: false,
             read_period: None,
             rates: None,
+            unweighed: None,
+            relief: Relief::default(),
             planned_at: now.time,
             next_plan: now.time,
             plan_expires: now.time + PLAN_LASTS,
@@ -98,6 +113,11 @@ impl Balancer {
         }
     }
 
+    /// Takes a sample of how long the lane's work waits.
+    pub fn note_delay(&mut self, delay: Duration) {
+        self.delays = (self.delays.0 + delay, self.delays.1 + 1);
+    }
+
     fn publish_loads(&mut self, lane: u16, table: &mut ShardTable, env: &mut Env) {
         let since = std::mem::replace(&mut self.measured_at, env.now.time);
         let seconds = (env.now.time - since).as_secs_f64();
@@ -114,6 +134,12 @@ impl Balancer {
                 });
             }
         }
+        let (delays, samples) = std::mem::take(&mut self.delays);
+        if delays > WAIT_MAX * samples
+            && loads.iter().map(|load| u64::from(load.rate)).sum::<u64>() >= BUSY_RATE_MIN
+        {
+            loads.iter_mut().for_each(|load| load.is_overloaded = true);
+        }
         // An empty list is published once, to replace the last one.
         let has_news = self.published_any || !loads.is_empty();
         self.published_any = !loads.is_empty();
@@ -124,6 +150,7 @@ impl Balancer {
 
     pub fn on_reply(&mut self, reply: MetaReply, now: Time) {
         if let MetaReply::Loads(loads) = reply {
+            self.unweighed = Some(loads.clone());
             self.rates.get_or_insert_with(|| Rates::new(SIT_OUT)).update(loads, now);
         }
     }
@@ -137,7 +164,7 @@ impl Balancer {
 
     fn step_down(&mut self) {
         self.read_period = None;
-        self.rates = None;
+        (self.rates, self.unweighed, self.relief) = Default::default();
         self.uneven_since = None;
     }
 
@@ -155,6 +182,9 @@ impl Balancer {
 
     fn plan(&mut self, directory: &Directory, env: &mut Env) {
         let now = env.now.time;
+        if let Some(loads) = self.unweighed.take() {
+            self.relief.update(reports(loads, directory, now), now);
+        }
         let has_pending = directory.moves.iter().any(|step| directory.is_pending(step));
         let is_urgent = self.has_crowd_joined(directory, now);
         let is_due = is_urgent || (now >= self.next_plan && (!has_pending || now >= self.plan_expires));
@@ -165,27 +195,59 @@ impl Balancer {
             self.uneven_since = None;
             return;
         }
-        let costs = costs(rates, directory, now);
+        let is_blind = probe::planted(Bug::FeedTheStarved);
+        let relief = if is_blind { BTreeMap::new() } else { self.relief.plan(now) };
+        if !relief.is_empty() {
+            probe::reached("balancer: a lane whose work waits is relieved");
+            tracing::info!(shards = relief.len(), "moving shards off brokers whose work waits");
+            return self.publish(relief, directory, env);
+        }
+        let mut costs = costs(rates, directory, now);
+        let load = |shards: &[(_, f64)]| shards.iter().map(|&(_, cost)| cost).sum::<f64>();
+        let mean = costs.values().map(|shards| load(shards)).sum::<f64>() / costs.len() as f64;
+        // A broker that waits may still give.
+        let can_take = |name: &_| is_blind || self.relief.can_take(name, now);
+        costs.retain(|name, shards| can_take(name) || load(shards) > mean);
         // A broker without any shard has just joined or come back, and that is no passing burst.
         let patience = if costs.values().any(Vec::is_empty) { PLAN_INTERVAL } else { PATIENCE };
         let patience = if is_urgent { Duration::ZERO } else { patience };
         let slack = self.tolerance.slack(&costs, now, PATIENCE);
         // An imbalance that has been noticed is followed up by the same measure.
         let slack = if self.uneven_since.is_some() || has_pending { 0.0 } else { slack };
-        let epoch_of =
-            |shard| directory.shard(shard).expect("a planned shard has a record").record.value.epoch;
-        let moves: Vec<_> = plan(costs, slack)
-            .into_iter()
-            .map(|(shard, to)| Move { shard, epoch: epoch_of(shard), to })
-            .collect();
+        let mut moves = plan(costs, slack);
+        moves.retain(|_, to| can_take(to));
         self.uneven_since = (!moves.is_empty()).then(|| self.uneven_since.unwrap_or(now));
         if has_pending || self.uneven_since.is_some_and(|since| now - since >= patience) {
             tracing::info!(shards = moves.len(), "moving shards to even out the load");
-            env.ask_meta(None, MetaRequest::PublishMoves(moves));
-            self.plan_expires = now + PLAN_LASTS;
-            self.uneven_since = None;
+            self.publish(moves, directory, env);
         }
     }
+
+    fn publish(&mut self, moves: BTreeMap<ShardId, NodeName>, directory: &Directory, env: &mut Env) {
+        let epoch_of =
+            |shard| directory.shard(shard).expect("a planned shard has a record").record.value.epoch;
+        let moves = moves.into_iter().map(|(shard, to)| Move { shard, epoch: epoch_of(shard), to });
+        env.ask_meta(None, MetaRequest::PublishMoves(moves.collect()));
+        self.plan_expires = env.now.time + PLAN_LASTS;
+        self.uneven_since = None;
+    }
+}
+
+/// The loads by lane. One that an earlier owner has measured says nothing of the present one.
+fn reports(loads: Vec<ShardLoad>, directory: &Directory, now: Time) -> Reports {
+    let lanes =
+        directory.available().flat_map(|(name, it)| (0..it.record.lanes).map(|lane| (name.clone(), lane)));
+    let mut reports: Reports = lanes.map(|lane| (lane, Vec::new())).collect();
+    for load in loads {
+        if let Some(known) = directory.shard(load.shard)
+            && now - known.epoch_since > Duration::from_millis(PERIOD_MILLIS + READ_DELAY_MILLIS)
+            && let Some(owner) = directory.member(&known.record.value.owner)
+            && let Some(lane) = reports.get_mut(&(owner.name.clone(), load.shard.lane(owner.record.lanes)))
+        {
+            lane.push(load);
+        }
+    }
+    reports
 }
 
 fn costs(rates: &Rates, directory: &Directory, now: Time) -> ShardCosts {

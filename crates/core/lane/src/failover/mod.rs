@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ledger::meta::Move;
 use ledger::protocol::Suspicion;
-use ledger::{Level, NodeName, Replication, ShardId, Time, Timeouts};
+use ledger::{NodeName, Replication, ShardId, Time, Timeouts};
 use serde::{Deserialize, Serialize};
 
 use self::slowness::Slowness;
@@ -21,14 +21,18 @@ use crate::directory::{Directory, KnownShard};
 const PLANNED_HEARTBEATS: u32 = 25;
 /// A plan that moves most shards relieves a broker which had nearly all, and whose clients wait already.
 const RESCUE_HEARTBEATS: u32 = 6;
-/// A planned move begins this long after it is announced. Its owner stops some deliveries meanwhile, because a client
+/// A small plan needs fewer turns.
+const MOVES_AT_ONCE_MIN: usize = 4;
+/// A planned move begins this long after it is announced, unless its owner invites it sooner. The owner stops some deliveries meanwhile, because a client
 /// that is still sorting messages into its queue when it is sent on can lose their order.
-const NOTICE: Duration = Duration::from_millis(400);
+pub const NOTICE: Duration = Duration::from_millis(400);
 /// The shards of a broker that is leaving take so many turns, a heartbeat apart. Its owner and its successor both know a
 /// shard's turn from its number, so deliveries need to stop only just before that.
 const LEAVING_TURNS: u32 = 8;
 /// An owner that needs longer for a shard says so at every heartbeat. That puts its move off for so many more.
 const HELD_HEARTBEATS: u32 = 7;
+/// An invitation stands for so many, which is far less than its owner goes on keeping the quiet.
+const INVITED_HEARTBEATS: u32 = 10;
 
 /// Why a lane has claimed a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,42 +128,47 @@ impl Failover {
         takes_moves: bool,
         now: Time,
     ) -> Vec<(ShardId, Reason)> {
-        let share = directory.shards().count() / directory.available().count().max(1);
-        let is_rescue = 2 * directory.moves.len() > directory.shards().count()
-            && now - directory.moves_since < PLANNED_HEARTBEATS * self.timeouts.heartbeat();
-        let heartbeats = if is_rescue { RESCUE_HEARTBEATS } else { PLANNED_HEARTBEATS };
-        let mut planned_left = share.div_ceil(heartbeats as usize).max(1);
-        let mut claims = Vec::new();
-        for shard in directory.claimable().into_iter().filter(|&shard| can_claim(shard)) {
-            let Some(reason) = self.reason_in_records(shard, directory, now) else { continue };
-            match reason {
-                Reason::Balancing if !takes_moves => continue,
-                Reason::Balancing if planned_left == 0 => continue,
-                Reason::Balancing => planned_left -= 1,
-                // Its turns have spread these out, and its owner has been silent since just before this one's.
-                Reason::OwnerLeaving => {}
-                Reason::FirstUse | Reason::Unfinished | Reason::OwnerFailed | Reason::OwnerGone => {}
-            }
-            claims.push((shard, reason));
-        }
-        claims
+        let shards = directory.claimable().into_iter().filter(|&shard| can_claim(shard));
+        let claims = shards.filter_map(|shard| Some((shard, self.reason_in_records(shard, directory, now)?)));
+        claims.filter(|&(_, reason)| takes_moves || reason != Reason::Balancing).collect()
     }
 
     /// Whether another broker is about to claim one of this lane's shards. A move that has not happened in the usual
     /// time no longer counts, since its target may have failed.
-    pub fn is_moving(&self, shard: ShardId, directory: &Directory, level: Level, now: Time) -> bool {
-        let is_recent = |since: Time| {
-            now < self.start_of_move(shard, since, directory)
-                + (PLANNED_HEARTBEATS + 10) * self.timeouts.heartbeat()
-        };
-        let is_planned = |step: &Move| step.shard == shard && directory.is_pending(step);
-        let me = directory.member(directory.me());
-        // A broker of release 0.1.0 claims without waiting for a turn. And this is asked only at each heartbeat.
-        let turn = if level >= Level::TWO { self.turn_of(shard) } else { Duration::ZERO };
-        let is_near = |since: Time| now + self.timeouts.heartbeat() >= since + turn;
-        me.is_some_and(|me| {
-            me.record.leaving && is_near(me.since) && is_recent(me.since + self.turn_of(shard))
-        }) || (is_recent(directory.moves_since) && directory.moves.iter().any(is_planned))
+    ///
+    /// If it `awaits_turn`, that is so only from just before the shard's turn. Release 0.1.0 claims without waiting for one.
+    pub fn is_moving(&self, shard: ShardId, directory: &Directory, awaits_turn: bool, now: Time) -> bool {
+        let heartbeat = self.timeouts.heartbeat();
+        let me = directory.member(directory.me()).filter(|me| me.record.leaving);
+        let leaving = me.map(|me| me.since + self.turn_of(shard));
+        let planned = self.planned_turn(shard, directory, |step| directory.is_pending(step));
+        leaving.into_iter().chain(planned).any(|turn| {
+            // This is asked only at each heartbeat.
+            let is_near = !awaits_turn || now + heartbeat >= turn;
+            is_near
+                && now < self.start_of_move(shard, turn, directory) + (PLANNED_HEARTBEATS + 10) * heartbeat
+        })
+    }
+
+    /// When one of the balancer's moves counts as announced. Its owner and its target both know that from its place in the plan.
+    fn planned_turn(
+        &self,
+        shard: ShardId,
+        directory: &Directory,
+        counts: impl Fn(&Move) -> bool,
+    ) -> Option<Time> {
+        let place = directory.moves.iter().position(|step| step.shard == shard && counts(step))?;
+        let is_rescue = 2 * directory.moves.len() > directory.shard_count();
+        let turns = if is_rescue { RESCUE_HEARTBEATS } else { PLANNED_HEARTBEATS };
+        let at_once = directory.moves.len().div_ceil(turns as usize).max(MOVES_AT_ONCE_MIN);
+        Some(directory.moves_since + (place / at_once) as u32 * self.timeouts.heartbeat())
+    }
+
+    /// Whether the owner has invited the claim, and can be trusted to be keeping the quiet still.
+    fn is_invited(&self, shard: ShardId, directory: &Directory, now: Time) -> bool {
+        directory
+            .invited_at(shard)
+            .is_some_and(|at| now - at < INVITED_HEARTBEATS * self.timeouts.heartbeat())
     }
 
     /// How long after its owner has begun to leave a shard's move counts as announced.
@@ -202,17 +211,15 @@ impl Failover {
             let stagger = PLANNED_HEARTBEATS * self.timeouts.heartbeat() + self.timeouts.patience();
             let announced_at = (namesake.since + self.turn_of(shard)).max(known.since);
             let notice = self.start_of_move(shard, announced_at, directory) - unchanged_since;
-            is_due(now - unchanged_since, notice, stagger).then_some(Reason::OwnerLeaving)
+            let is_invited = self.is_invited(shard, directory, now) && directory.rank(shard, 1) == 0;
+            (is_invited || is_due(now - unchanged_since, notice, stagger)).then_some(Reason::OwnerLeaving)
         } else if record.open.is_none() && record.fork.is_none() {
             let grace = self.timeouts.first_opening() + allowance;
             is_due(now - known.since, grace, stagger).then_some(Reason::OwnerFailed)
         } else {
-            let is_mine = |step: &Move| {
-                step.shard == shard && step.epoch == record.epoch && step.to == directory.me().name
-            };
-            (now >= self.start_of_move(shard, directory.moves_since, directory)
-                && directory.moves.iter().any(is_mine))
-            .then_some(Reason::Balancing)
+            let is_mine = |step: &Move| step.epoch == record.epoch && step.to == directory.me().name;
+            let start = self.start_of_move(shard, self.planned_turn(shard, directory, is_mine)?, directory);
+            (now >= start || self.is_invited(shard, directory, now)).then_some(Reason::Balancing)
         }
     }
 

@@ -9,13 +9,14 @@ mod beats;
 mod clients;
 mod devices;
 mod letters;
+mod moves;
 mod stats;
 
 use std::time::Duration;
 
 use std::mem;
 
-use ledger::meta::{MetaId, MetaReply, MetaRequest, Move};
+use ledger::meta::{MetaId, MetaReply, Move};
 use ledger::protocol::Reply;
 use ledger::{Level, NodeName, Now, ShardId, Time};
 use records::Change;
@@ -63,6 +64,8 @@ pub struct Lane {
     beats: Beats,
     failover: Failover,
     balancer: Balancer,
+    /// The shards that are about to move and whose claim has not been invited yet, each with when its quiet began.
+    unoffered: FxHashMap<ShardId, Time>,
     unreadable: UnreadableShards,
     catalogue: Catalogue,
     lookups: Lookups,
@@ -110,6 +113,7 @@ impl Lane {
             beats: Beats::default(),
             failover: Failover::new(tuning.timeouts, settings.replication),
             balancer: Balancer::new(now),
+            unoffered: FxHashMap::default(),
             unreadable: UnreadableShards::default(),
             catalogue: Catalogue::new(tuning),
             lookups: Lookups::default(),
@@ -172,9 +176,14 @@ impl Lane {
             }
             Input::Change(change) => {
                 let may_announce_moves = matches!(change, Change::Broker(..) | Change::Moves(_));
+                let invites =
+                    matches!(&change, Change::Moves(steps) if steps.iter().any(Move::is_invitation));
                 self.on_change(change, out);
                 if may_announce_moves && self.review_moves(out) {
-                    self.put_off_moves();
+                    self.steer_moves(out);
+                }
+                if invites {
+                    self.claim_due_shards();
                 }
             }
             Input::Relayed(id, outcome) if RelayedRequests::is_own(id) => {
@@ -211,6 +220,7 @@ impl Lane {
         self.cluster.env.review_links();
         if let Some(lateness) = self.pulse.take_if_due(self.clock.to_driver(now), &mut self.cluster.env) {
             self.failover.on_own_lateness(lateness, now);
+            self.balancer.note_delay(lateness + self.cluster.env.nodes.shortest_trip(now));
         }
         if self.next_tick <= now {
             self.tick(out);
@@ -450,53 +460,17 @@ impl Lane {
         );
         self.cluster.directory.tick(now);
         self.review_moves(out);
-        self.put_off_moves();
+        self.steer_moves(out);
         self.shards.shared.tick(now);
         self.end_overdue_hold(out);
         self.neighbours.tick(now);
         self.calls.tick(self.neighbours.me, now, &mut self.shards.shared.letters, out);
 
-        // A lane that has met a shard which it cannot read would most likely only stall the next one too.
-        let takes_moves = self.unreadable.first().is_none();
-        let can_claim = |shard| self.shards.can_claim(shard, &self.cluster);
-        for (shard, reason) in self.failover.due_claims(&self.cluster.directory, can_claim, takes_moves, now)
-        {
-            self.shards.claim(shard, reason, &mut self.cluster);
-        }
+        self.claim_due_shards();
         if self.tuning.balance {
             self.balancer.tick(&mut self.shards.table, &mut self.cluster);
         }
         self.cluster.has_news = true;
-    }
-
-    /// Tells the topics of each shard whether it is about to move. Returns whether that is news to any.
-    fn review_moves(&mut self, out: &mut impl Protocol) -> bool {
-        let now = self.cluster.env.now;
-        let changes = self.shards.table.iter().filter_map(|owned| {
-            let is_moving =
-                self.failover.is_moving(owned.id, &self.cluster.directory, self.level(), now.time);
-            (owned.open()?.topics.is_moving() != is_moving).then_some((owned.id, is_moving))
-        });
-        let changes: Vec<_> = changes.collect();
-        for &(shard, is_moving) in &changes {
-            self.shards.with_topics(shard, now, out, |topics, _| topics.set_moving(is_moving));
-        }
-        !changes.is_empty()
-    }
-
-    /// Puts off the planned move of each shard that has a consumer which is not ready for it.
-    fn put_off_moves(&mut self) {
-        let now = self.cluster.env.now.time;
-        let holds = self.shards.table.active().filter_map(|owned| {
-            let open = owned.open().filter(|open| open.topics.wants_move_put_off(now))?;
-            Some(Move::hold(owned.id, open.log.record().value.epoch))
-        });
-        let mut steps: Vec<_> = holds.collect();
-        if !steps.is_empty() {
-            // They share one record with the balancer's moves.
-            steps.extend_from_slice(&self.cluster.directory.moves);
-            self.cluster.env.ask_meta(None, MetaRequest::PublishMoves(steps));
-        }
     }
 
     fn on_storage(&mut self, node: NodeName, reply: Reply, out: &mut impl Protocol) {

@@ -7,7 +7,7 @@ use crate::api::{Address, Event, Events, Refusal, RefusalKind, Request, SeekTarg
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Identity, Party, Shared};
-use crate::subscription::Asker;
+use crate::subscription::{Asker, Repose};
 
 /// Stops the deliveries that must not come just before an eviction, or lets them go on if the move is off.
 pub fn set_moving(shard: &mut Shard, is_moving: bool) {
@@ -16,10 +16,10 @@ pub fn set_moving(shard: &mut Shard, is_moving: bool) {
     }
 }
 
-/// Whether some consumer's client may not have come to rest yet.
-pub fn is_any_sorting(shard: &Shard, now: Time) -> bool {
-    let mut subscriptions = shard.table.ledgers().flat_map(|ledger| shard.table[ledger].subscriptions.iter());
-    subscriptions.any(|subscription| subscription.could_lose_unsorted(now))
+/// How ready for a move the least ready consumer is.
+pub fn repose(shard: &Shard, now: Time) -> Repose {
+    let subscriptions = shard.table.ledgers().flat_map(|ledger| shard.table[ledger].subscriptions.iter());
+    subscriptions.map(|subscription| subscription.repose(now)).min().unwrap_or(Repose::Proven)
 }
 
 /// Drops the shard. Whatever waited for its log may or may not have happened, so requests get

@@ -16,6 +16,17 @@ use crate::entries::{Chain, Entries};
 use crate::quirks::{CountCheck, SORTING_MAX, Welcome};
 use crate::stored::Host;
 
+/// Whether consumers have come to rest before a move, from the least ready to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Repose {
+    /// One could lose a message if it were sent on now.
+    AtRisk,
+    /// One could get messages out of order, or have its seek fail, unless it is left in quiet for a while.
+    Unproven,
+    /// Each that sorts has acked all that it was sent.
+    Proven,
+}
+
 /// Consumers whose clients sort messages on a thread of their own.
 impl Subscription {
     /// Whether such a consumer has lately been sent entries, and has yet to show by its acks that it has sorted them.
@@ -29,6 +40,16 @@ impl Subscription {
     pub fn could_lose_unsorted(&self, now: Time) -> bool {
         let acks_individually = self.consumers.are_shared() || self.quirks.acks_individually();
         !acks_individually && self.may_be_sorting(now)
+    }
+
+    pub fn repose(&self, now: Time) -> Repose {
+        if self.could_lose_unsorted(now) {
+            Repose::AtRisk
+        } else if self.may_be_sorting(now) || self.seek.is_under_way() {
+            Repose::Unproven
+        } else {
+            Repose::Proven
+        }
     }
 
     /// The time of the last delivery, if this is such a consumer and has not acked all.
