@@ -49,8 +49,14 @@ impl Drop for MemoryLimit {
 
 /// The processes that `spawn` starts get only the last of this thread's cores.
 pub fn on_one_core<T>(spawn: impl FnOnce() -> Result<T>) -> Result<T> {
+    on_core(0, spawn)
+}
+
+/// The same with the core that lies so many before the last.
+pub fn on_core<T>(before_last: usize, spawn: impl FnOnce() -> Result<T>) -> Result<T> {
     let (all, mut one) = (sched_getaffinity(None)?, CpuSet::new());
-    one.set((0..CpuSet::MAX_CPU).rfind(|&core| all.is_set(core)).expect("this thread runs on a core"));
+    let mut cores = (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core));
+    one.set(cores.nth_back(before_last).context("this drill needs more cores")?);
     sched_setaffinity(None, &one)?;
     let spawned = spawn();
     sched_setaffinity(None, &all)?;

@@ -3,9 +3,12 @@
 mod backlogs;
 mod brokers;
 mod clients;
+mod departures;
 mod fan_out;
 mod fleet;
+mod heirs;
 mod maintenance;
+mod refill;
 mod repair;
 mod shortage;
 mod sickness;
@@ -25,6 +28,16 @@ pub enum Scene {
     BrokerCrash,
     /// A broker with 12,000 topics is killed
     BigBrokerCrash,
+    /// A broker of one core inherits 10,000 topics, and can carry nearly twice its new load
+    Inheritance,
+    /// The same, and it can only just carry that
+    InheritanceWithoutSlack,
+    /// A broker is stopped under Java's, Go's and Python's clients, which have default settings, and comes back
+    CleanStop,
+    /// A broker falls silent under those clients, which come through a gateway
+    SilentBehindGateway,
+    /// All brokers are overloaded, and one runs only a fifth of the time
+    StarvedInAnOverload,
     /// A broker freezes for 20 s
     BrokerFreeze,
     /// A broker falls silent under Java's, Go's and Python's clients, which have default settings and know one address
@@ -85,6 +98,10 @@ pub enum Scene {
     SlowBacklog,
     /// A storage node is lost for good, and after the repair another
     Repair,
+    /// The same beside a disk that takes eight times as long
+    RepairBesideSlowDisk,
+    /// A zone's storage nodes come back with empty disks
+    ZoneReturnsEmpty,
     /// For 30 s the load is over twice what the cluster can take
     Overload,
     /// The same, with all three brokers on one core
@@ -114,6 +131,11 @@ impl Scene {
         match self {
             Self::BrokerCrash => brokers::crash(stage, 6, 1280, 0.12),
             Self::BigBrokerCrash => brokers::crash(stage, 3, 12_000, 0.5),
+            Self::Inheritance => heirs::inherit(stage, 50_000, 1.0),
+            Self::InheritanceWithoutSlack => heirs::inherit(stage, 90_000, 3.0),
+            Self::CleanStop => departures::clean_stop(stage),
+            Self::SilentBehindGateway => departures::behind_a_gateway(stage),
+            Self::StarvedInAnOverload => heirs::starved_in_an_overload(stage),
             Self::BrokerFreeze => brokers::freeze(stage),
             Self::SilentBroker => silence::broker(stage, false),
             Self::SilentDoor => silence::broker(stage, true),
@@ -144,6 +166,8 @@ impl Scene {
             Self::HungConsumer => backlogs::hung_consumer(stage),
             Self::SlowBacklog => backlogs::slow_backlog(stage),
             Self::Repair => repair::repair(stage),
+            Self::RepairBesideSlowDisk => refill::beside_a_slow_disk(stage),
+            Self::ZoneReturnsEmpty => refill::zone_returns_empty(stage),
             Self::Overload => clients::overload(stage),
             Self::OverloadOnOneCore => clients::overload_on_one_core(stage),
             Self::StuckConsumer => clients::stuck_consumer(stage),

@@ -94,7 +94,12 @@ fn possible_receivers(cluster: &Cluster) -> Result<usize> {
 }
 
 /// The seconds after the event in which all but the first and last hundredth was copied, and how many bytes that is.
-fn watch_repair(cluster: &Cluster, before: &Metrics, load: &Load, seconds: u64) -> Option<(f64, f64, f64)> {
+pub fn watch_repair(
+    cluster: &Cluster,
+    before: &Metrics,
+    load: &Load,
+    seconds: u64,
+) -> Option<(f64, f64, f64)> {
     let time_of = |look: usize| look as f64 / LOOKS_PER_SECOND as f64;
     let copied_by = |look| {
         load.await_event(time_of(look));

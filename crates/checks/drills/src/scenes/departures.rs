@@ -1,0 +1,52 @@
+//! A broker goes away under Java's, Go's and Python's clients, which have default settings and no proxy.
+
+use anyhow::Result;
+use ledgerline::manifest::Role;
+
+use super::brokers::fullest;
+use crate::cluster::Cluster;
+use crate::limits::with_basics;
+use crate::load::{Load, Traffic};
+use crate::score::Figure;
+use crate::stage::Stage;
+use crate::stock::StockClients;
+
+const VICTIM: &str = "broker-1";
+
+/// The figures are those of the stop, and then those of the balancer's moves after the broker's return.
+pub fn clean_stop(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    let (mut cluster, traffic) = (Cluster::up(stage)?, Traffic::lasting(stage, 20));
+    let load = Load::start(stage, &cluster, &traffic)?;
+    let url = format!("pulsar://127.0.0.1:{}", cluster.node("broker-0").ports[0]);
+    let mut clients = StockClients::start(stage, &url)?;
+    load.await_event(-0.3);
+    clients.stalls(0.0)?;
+    load.await_event(0.0);
+    cluster.stop(VICTIM)?;
+    load.await_event(5.0);
+    let mut figures = clients.stalls(0.5)?;
+    cluster.start(VICTIM)?;
+    load.await_event(19.0);
+    let shards = cluster.metrics(Role::Broker).of(VICTIM, "ledgerline_broker_shards ");
+    figures.push(Figure::at_least("shards that the balancer then gave it", shards, 1.0));
+    figures.extend(clients.stalls(0.5)?);
+    Ok(with_basics(&mut cluster, &load.finish()?, &traffic, figures))
+}
+
+/// On loopback the gateway relays by itself. The cases of the family `gateway` have its kernel forward.
+pub fn behind_a_gateway(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    let (mut cluster, traffic) =
+        (Cluster::lay_out_with(stage, 6, 6, "--gateways 1")?, Traffic::lasting(stage, 8));
+    cluster.start_all_but(&[])?;
+    let load = Load::start(stage, &cluster, &traffic)?;
+    let url = format!("pulsar://127.0.0.1:{}", cluster.node("gateway-0").ports[0]);
+    let mut clients = StockClients::start(stage, &url)?;
+    load.await_event(-0.3);
+    let brokers = cluster.metrics(Role::Broker);
+    clients.stalls(0.0)?;
+    load.await_event(0.0);
+    cluster.freeze(fullest(&brokers))?;
+    load.await_event(7.0);
+    let figures = clients.stalls(2.0)?;
+    Ok(with_basics(&mut cluster, &load.finish()?, &traffic, figures))
+}
