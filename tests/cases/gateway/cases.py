@@ -108,6 +108,28 @@ def restarted_gateway(folder):
         return idle_stalls_under(site, restart_and_lose_power)
 
 
+def standby_gateway(folder):
+    """Two gateways share a name. The first loses power, and the second takes the address over, as keepalived would have it do."""
+    shared, standby = "10.9.0.100", "10.9.0.3"
+
+    def take_address(machine):
+        machine.shell(f"ip address add {shared}/32 dev eth0")
+        # This stands for the announcement that keepalived sends.
+        site.machines[CLIENT].shell(f"ip neighbour flush to {shared}")
+
+    with Site(folder, FORWARDING, f"gateway:advertise={shared}", gateways=(GATEWAY, standby), is_secured=False) as site:
+        site.url = f"pulsar://{shared}:{site.nodes['gateway-0']['ports'][0]}"
+        take_address(site.machines[GATEWAY])
+        site.up()
+        site.confine_clients()
+        clients = site.clients()
+        for traffic in clients:
+            traffic.ask()
+        site.lose_power("gateway-0")
+        take_address(site.machines[standby])
+        return judge(site, {"clients": clients})
+
+
 def devices_and_http(folder):
     """Idle devices leave a silent broker, and HTTP's lookups name the gateway. The gateway chooses the kernel by itself."""
     with Site(folder, is_secured=False, **{"mqtt-port": 1883}) as site:
@@ -139,5 +161,5 @@ def behind_a_firewall(folder):
 
 CASES = by_name(
     silent_broker, idle_consumers, idle_consumers_of_a_relay, frozen_broker, restarted_broker, without_etcd, restarted_gateway,
-    devices_and_http, behind_a_firewall,
+    standby_gateway, devices_and_http, behind_a_firewall,
 )
