@@ -129,7 +129,21 @@ and 40 lanes of 12 MB/s, with sources that give 50 MB/s and targets that take 67
 
 So even 140 times the generations would not reach the goal, and young data is already repaired sooner than old: 3 TB take 29 minutes, because with three racks only the lost node's own rack can receive. That caps any repair at 22 MB/s for each survivor.
 Moving a lane at each roll for size would not help, since at this load a shard fills a generation only every 35 minutes. Lanes that shuffled at moments of their own would also load the nodes unevenly.
-An operator who prefers quick repair to few records can shorten `roll_age_seconds`. A ring that turns each rack by the golden ratio would repeat no neighbour for half a day, and should take the 1,080 s to about 430. It was not built.
+An operator who prefers quick repair to few records can shorten `roll_age_seconds`.
+
+### The racks turn by the golden ratio
+
+Repair lasts as long as its busiest source needs, and a shuffle makes some node a neighbour two or three times by chance. So at level 2 each rack keeps its order, and turns by its own multiple of the golden ratio in each period. That needs no more generations. These are the same calculation's seconds for the median node and for the worst, as far as the sources limit them. They were not measured.
+
+| Age of the data | Shuffled | Turned | Sources, shuffled and turned |
+|---|--:|--:|--:|
+| 1 hour | 432, 648 | 432, 648 | 4, 4 |
+| 5 hours | 864, 1,296 | 432, 648 | 18, 20 |
+| 10 hours | 1,080, 1,944 | 648, 864 | 28, 36 |
+| 24 hours | 1,728, 2,808 | 1,080, 1,296 | 44, 53 |
+| 46 hours, or 3 TB | 2,808, 3,456 | 1,728, 1,728 | 52, 53 |
+
+So 3 TB would in fact have taken 47 minutes, and now take the 29 that the receiving rack allows. We had guessed 430 s for ten hours, and it is 648. A cluster without racks, or with one that is much larger than the others, still shuffles, since a node's neighbours there are in its own rack.
 
 ## Wrong guesses
 

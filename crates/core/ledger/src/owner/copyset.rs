@@ -6,13 +6,14 @@
 //! Where that loads the nodes nearly as evenly, each lane takes just one set of seats, and so has one stream.
 //!
 //! A lost node can be repaired only from the nodes that it has shared generations with. So the ring is
-//! shuffled for each period of time, and over a day's data a node has had most others as neighbours.
+//! laid out anew for each period of time, and over a day's data a node has had most others as neighbours. Repair lasts as
+//! long as its busiest source needs, so a neighbour should come again as late as can be.
 
 use std::collections::BTreeMap;
 
 use smol_str::SmolStr;
 
-use crate::{NodeName, racks};
+use crate::{Level, NodeName, racks};
 
 /// With one set of seats for each lane, no node may get more than this many times its share.
 const UNEVENNESS_MAX: f64 = 1.15;
@@ -39,8 +40,14 @@ pub(super) struct Member<'a> {
 }
 
 /// The nodes that the lane prefers, each with its weight among them.
-pub(super) fn shares(members: Vec<Member>, rank: Rank, seats: usize, period: u64) -> BTreeMap<NodeName, f64> {
-    let members = shuffled(members, period);
+pub(super) fn shares(
+    members: Vec<Member>,
+    rank: Rank,
+    seats: usize,
+    period: u64,
+    level: Level,
+) -> BTreeMap<NodeName, f64> {
+    let members = laid_out(members, seats, period, level);
     one_set(&members, rank, seats).unwrap_or_else(|| stretch(&members, rank, seats))
 }
 
@@ -96,27 +103,46 @@ fn stretch(members: &[Member], rank: Rank, seats: usize) -> BTreeMap<NodeName, f
 /// Smaller than any real share, and larger than any error of rounding.
 const SLIVER: f64 = 1e-6;
 
+/// Its fraction, in 64 bits.
+const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+
 /// In an order that every lane agrees on, with each rack's nodes spread evenly through it.
-fn shuffled(members: Vec<Member>, period: u64) -> Vec<Member> {
+///
+/// Where all of a node's neighbours are in other racks, each rack keeps its order and turns by its own multiple of the
+/// golden ratio, which repeats a pair of neighbours later than chance does. Otherwise, and at level 1, each is shuffled.
+fn laid_out(members: Vec<Member>, seats: usize, period: u64, level: Level) -> Vec<Member> {
+    let total = members.len();
     let mut racks: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for member in members {
         racks.entry(member.rack).or_default().push(member);
     }
     let mut placed = Vec::new();
-    for (rack, mut members) in racks {
-        members.sort_by_cached_key(|member| draw(member.name, period));
-        let offset = f64::from(draw(rack.map_or("", |rack| rack), period)) / f64::from(u32::MAX);
+    let turns = level >= Level::TWO
+        && seats > 1
+        && racks.values().all(|rack| (rack.len() - 1) * seats <= total)
+        && racks.len() >= seats;
+    for (number, (rack, mut members)) in (1..).zip(racks) {
+        members.sort_by_cached_key(|member| draw(member.name, if turns { 0 } else { period }));
         let count = members.len() as f64;
-        placed
-            .extend((0..).zip(members).map(|(index, member)| ((f64::from(index) + offset) / count, member)));
+        let offset = if turns {
+            count * (period.wrapping_mul(GOLDEN_RATIO).wrapping_mul(number) >> 32) as f64
+                / f64::from(u32::MAX)
+        } else {
+            f64::from(draw(rack.map_or("", |rack| rack), period)) / f64::from(u32::MAX)
+        };
+        let place = |index| (f64::from(index) + offset) / count;
+        placed.extend(
+            (0..)
+                .zip(members)
+                .map(|(index, member)| (if turns { place(index).fract() } else { place(index) }, member)),
+        );
     }
     placed.sort_by(|a, b| a.0.total_cmp(&b.0));
     placed.into_iter().map(|(_, member)| member).collect()
 }
 
 fn draw(name: &str, period: u64) -> u32 {
-    let word =
-        (period << 32 | u64::from(crc32c::crc32c(name.as_bytes()))).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let word = (period << 32 | u64::from(crc32c::crc32c(name.as_bytes()))).wrapping_mul(GOLDEN_RATIO);
     ((word ^ word >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 32) as u32
 }
 
@@ -133,7 +159,7 @@ mod tests {
             .collect();
         let members =
             || names.iter().map(|(name, rack)| Member { name, rack: Some(rack), arc: 1.0 }).collect();
-        (0..lanes).map(|index| shares(members(), Rank { index, lanes }, 3, period)).collect()
+        (0..lanes).map(|index| shares(members(), Rank { index, lanes }, 3, period, Level::NEWEST)).collect()
     }
 
     #[test]
@@ -158,7 +184,9 @@ mod tests {
         let names: Vec<NodeName> = (0..5).map(|node| node.to_string().into()).collect();
         let without_racks = |lanes| {
             let members = || names.iter().map(|name| Member { name, rack: None, arc: 1.0 }).collect();
-            Vec::from_iter((0..lanes).map(|index| shares(members(), Rank { index, lanes }, 3, 1)))
+            Vec::from_iter(
+                (0..lanes).map(|index| shares(members(), Rank { index, lanes }, 3, 1, Level::NEWEST)),
+            )
         };
         let are_sets = |lanes: Vec<BTreeMap<_, _>>| lanes.iter().all(|shares| shares.len() == 3);
         assert!(are_sets(without_racks(6)) && are_sets(layout(80, 160, 1)));
@@ -187,7 +215,7 @@ mod tests {
         let names: Vec<(NodeName, SmolStr)> =
             names.iter().map(|&name| (name.into(), name[..1].into())).collect();
         let members = names.iter().map(|(name, rack)| Member { name, rack: Some(rack), arc: 1.0 });
-        shuffled(members.collect(), period).iter().map(|member| member.name.clone()).collect()
+        laid_out(members.collect(), 3, period, Level::ONE).iter().map(|member| member.name.clone()).collect()
     }
 
     #[test]
@@ -208,6 +236,25 @@ mod tests {
             rings,
             ["y3 x3 z1 x2 y1 x1 z2 y2 x4", "y2 x4 z2 y3 x3 y1 x1 z1 x2", "x2 y2 x4 z2 x3 y1 x1 z1 y3"]
         );
+    }
+
+    /// The most periods out of ten in which two nodes of 81 in three racks are next to each other.
+    #[test]
+    fn turning_racks_repeat_no_neighbours_in_ten_periods() {
+        let names = Vec::from_iter(
+            (0..81).map(|node| (NodeName::from(node.to_string()), SmolStr::from((node % 3).to_string()))),
+        );
+        let most_repeats = |level| {
+            let mut pairs = BTreeMap::<_, u32>::new();
+            for period in 491_000..491_010 {
+                let members = names.iter().map(|(name, rack)| Member { name, rack: Some(rack), arc: 1.0 });
+                for pair in laid_out(members.collect(), 3, period, level).windows(2) {
+                    *pairs.entry(BTreeSet::from([pair[0].name, pair[1].name])).or_default() += 1;
+                }
+            }
+            pairs.into_values().max().unwrap()
+        };
+        assert_eq!([Level::ONE, Level::NEWEST].map(most_repeats), [3, 1]);
     }
 
     #[test]

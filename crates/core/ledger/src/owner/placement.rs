@@ -291,7 +291,7 @@ impl Env {
             arc: room(node, roomiest),
         });
         let period = self.now.wall.0 / 1000 / self.tuning.roll_age_seconds.max(1);
-        copyset::shares(members.collect(), self.rank, self.replication.seats(), period)
+        copyset::shares(members.collect(), self.rank, self.replication.seats(), period, self.level)
     }
 
     fn roomiest(&self) -> u64 {
