@@ -53,6 +53,6 @@ These are single runs of a debug build at 15,000 messages a second, on a machine
 
 ## What is left
 
-The kernel's way is IPv4 only. The call back is likely to be dropped by a router that translates addresses, which was not tried. A standby gateway that takes the address over was not tried either. The console does not show gateways.
+The kernel's way is IPv4 only. The call back is likely to be dropped by a router that translates addresses, which was not tried. When a standby gateway took the address over, active clients stalled for 3.4 s, until the brokers had given the dead gateway up and let go of its Exclusive consumers. The standby does not know the idle ones, which wait for their ping. The console does not show gateways.
 
 **Tests.** `control/src/gateway/tests.rs`, and the cases of the family `gateway`.

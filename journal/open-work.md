@@ -25,7 +25,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 | Inheriting 10,000 topics costs 1 s, or 3 s without slack | [1.5 to 1.7 s, and 3 to 9 s](overload.md) | Make loading and attaching cheaper. Weighing the sockets gained nothing. |
 | Repair moves 42 MB/s for each survivor | 1.9 for young data | [Three racks cap any repair at 22](repair.md), because only one rack can receive. A returned zone's 6 MB/s is not traced. |
 | One slow disk makes repair 1.3 times as long | About twice, on five nodes | |
-| Default clients leave a silent broker in 2 s | [1.3 s through a gateway](gateway.md) | A gateway's own silent death still costs its clients a minute. Let a standby take its address over, and call the idle ones back. |
+| Default clients leave a silent broker in 2 s | [1.3 s through a gateway](gateway.md) | A gateway's own silent death costs its clients a minute, or 3.4 s with a standby that takes its address over. Tell the standby of the connections, so that it can call the idle ones back. |
 | Overload costs no third copy | 4 of 56 simulated overloads fail, two of them with about ten copies missed | Trace them. |
 | Aborts do not fill a namespace | Not begun | Page the void ranges out. |
 

@@ -13,12 +13,23 @@ use crate::stock::StockClients;
 
 const VICTIM: &str = "broker-1";
 
+/// The load's clock starts only once the stock clients have attached, which takes them long on a busy machine.
+fn start_both(
+    stage: &Stage<'_>,
+    cluster: &Cluster,
+    traffic: &Traffic,
+    url: &str,
+) -> Result<(StockClients, Load)> {
+    let mut clients = StockClients::start(stage, url)?;
+    clients.stalls(0.0)?;
+    Ok((clients, Load::start(stage, cluster, traffic)?))
+}
+
 /// The figures are those of the stop, and then those of the balancer's moves after the broker's return.
 pub fn clean_stop(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     let (mut cluster, traffic) = (Cluster::up(stage)?, Traffic::lasting(stage, 20));
-    let load = Load::start(stage, &cluster, &traffic)?;
     let url = format!("pulsar://127.0.0.1:{}", cluster.node("broker-0").ports[0]);
-    let mut clients = StockClients::start(stage, &url)?;
+    let (mut clients, load) = start_both(stage, &cluster, &traffic, &url)?;
     load.await_event(-0.3);
     clients.stalls(0.0)?;
     load.await_event(0.0);
@@ -38,9 +49,8 @@ pub fn behind_a_gateway(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     let (mut cluster, traffic) =
         (Cluster::lay_out_with(stage, 6, 6, "--gateways 1")?, Traffic::lasting(stage, 8));
     cluster.start_all_but(&[])?;
-    let load = Load::start(stage, &cluster, &traffic)?;
     let url = format!("pulsar://127.0.0.1:{}", cluster.node("gateway-0").ports[0]);
-    let mut clients = StockClients::start(stage, &url)?;
+    let (mut clients, load) = start_both(stage, &cluster, &traffic, &url)?;
     load.await_event(-0.3);
     let brokers = cluster.metrics(Role::Broker);
     clients.stalls(0.0)?;
