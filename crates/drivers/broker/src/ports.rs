@@ -224,7 +224,7 @@ impl Clients for Ports<'_> {
 
     #[inline(always)]
     fn is_congested(&mut self, client: ClientId) -> bool {
-        self.network.is_congested(ConnectionId(client.0), self.wiring.traffic.buffers.queue_max(client))
+        self.network.stays_congested(ConnectionId(client.0), self.wiring.traffic.buffers.queue_max(client))
     }
 
     fn make_room(&mut self, client: ClientId, bytes: usize) -> bool {

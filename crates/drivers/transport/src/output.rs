@@ -114,6 +114,17 @@ impl<T> Network<T> {
         congested
     }
 
+    /// Like [`is_congested`](Self::is_congested), but it first offers the queue to the kernel. So the limit bounds what
+    /// waits for a slow peer, and not what a quick one gets in a turn.
+    #[inline]
+    pub fn stays_congested(&mut self, id: ConnectionId, limit: usize) -> bool {
+        self.queued_bytes(id) > limit && {
+            self.queue_write(id);
+            self.flush_one(id);
+            self.is_congested(id, limit)
+        }
+    }
+
     /// Ends a turn: one write for each connection that has something to send.
     pub fn flush(&mut self) {
         self.queue_gathered();
@@ -258,6 +269,23 @@ mod tests {
     use std::net::TcpListener;
 
     use super::*;
+
+    #[test]
+    fn a_peer_is_congested_only_once_its_socket_is_full() {
+        const LIMIT: usize = 1000;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut network = Network::new().unwrap();
+        let id = network.connect(&listener.local_addr().unwrap().to_string(), ());
+        let _unread = listener.accept().unwrap();
+        network.wait(None).unwrap();
+        let mut offered = 0;
+        while !network.stays_congested(id, LIMIT) {
+            network.write(id, |output| output.extend_from_slice(&[0; LIMIT]));
+            offered += LIMIT;
+        }
+        assert!(offered > 10 * LIMIT, "it was held back after {offered} bytes");
+        assert!(network.queued_bytes(id) <= 2 * LIMIT);
+    }
 
     #[test]
     fn posted_bytes_that_found_no_room_leave_although_nothing_more_is_written() {
