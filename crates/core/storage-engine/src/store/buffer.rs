@@ -5,13 +5,14 @@
 //! *sections*, each as it fills and while it is still in the cache. A read searches those, and a flush merges them.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Bytes, BytesMut};
 use ledger::prefetch::prefetch;
 use ledger::{AppendTime, Entry, EntryId, EntryRef, Extent, Key, LedgerId, Payload};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::answers::SpanRead;
 use super::archive::Contents;
 use crate::journal::SegmentId;
 
@@ -31,6 +32,9 @@ const SLOT_BYTES: u64 = (size_of::<Slot>() + size_of::<u64>()) as u64;
 const FILL_AHEAD_BYTES: usize = 1 << 10;
 /// How many slots before its turn a merge asks for one from memory.
 const FETCH_AHEAD: usize = 16;
+
+/// A read walks up to this many of a ledger's slots in a section. If there are more, it bisects them.
+const WALKED_SLOTS_MAX: usize = 32;
 
 /// What a slot stands for.
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +77,9 @@ struct Section {
     slots: Vec<Slot>,
     /// For each slot its [`rank`], with its index in the low bits. They are sorted when the section is closed.
     order: Vec<u64>,
+    /// The indices of its entries' slots, sorted by generation, ledger and id. It is made for the first read that needs it,
+    /// since entries may come in any order, and most sections are never read.
+    by_id: OnceLock<Box<[u16]>>,
 }
 
 /// May hold an entry more than once. A clone shares all but the open section.
@@ -112,6 +119,18 @@ impl Held<'_> {
     }
 }
 
+impl Slot {
+    /// `None` for a confirmed end.
+    fn name(&self) -> Option<(Key, LedgerId, EntryId)> {
+        #[cfg(test)]
+        tests::VISITS.set(tests::VISITS.get() + 1);
+        match self.kind {
+            Kind::Entry { id, .. } => Some((self.key, self.ledger, id)),
+            Kind::ConfirmedEnd(_) => None,
+        }
+    }
+}
+
 impl Section {
     /// The room that is left in it begins the next.
     fn close_slab(&mut self) {
@@ -120,6 +139,27 @@ impl Section {
 
     fn slot(&self, place: u64) -> &Slot {
         &self.slots[place as usize % SECTION_SLOTS]
+    }
+
+    /// The slots of a closed section's entries in the order of their [names](Slot::name), from this name on.
+    fn sorted_from(&self, first: (Key, LedgerId, EntryId)) -> impl Iterator<Item = &Slot> {
+        let name = |&index: &u16| self.slot(index.into()).name();
+        let by_id = self.by_id.get_or_init(|| {
+            let indices = self.order.iter().map(|&place| (place as usize % SECTION_SLOTS) as u16);
+            let mut indices: Box<[_]> = indices.filter(|index| name(index).is_some()).collect();
+            indices.sort_by_key(name);
+            indices
+        });
+        by_id[by_id.partition_point(|index| name(index) < Some(first))..]
+            .iter()
+            .map(|&index| self.slot(index.into()))
+    }
+
+    /// Adds a slot's entry to the answer, if that needs it next.
+    fn offer(&self, slot: &Slot, key: Key, ledger: LedgerId, answer: &mut SpanRead) {
+        if answer.next().is_some_and(|next| slot.name() == Some((key, ledger, next))) {
+            answer.extend(self.item(slot).held().map(Held::to_entry).into_iter());
+        }
     }
 
     #[inline]
@@ -195,6 +235,33 @@ impl Buffer {
             && let Some(section) = self.closed.pop()
         {
             self.bytes -= section.bytes;
+        }
+    }
+
+    /// Adds the entries of a ledger that the `answer` needs next. That costs a search in each section, however many of
+    /// the ledger's entries precede them.
+    pub(super) fn read(&self, key: Key, ledger: LedgerId, answer: &mut SpanRead) {
+        let own = rank(key, ledger)..=rank(key, ledger) | (SECTION_SLOTS as u64 - 1);
+        for (number, section) in self.closed.iter().enumerate() {
+            let Some(first) = answer.next() else { return };
+            let places = &section.order[section.order.partition_point(|place| place < own.start())..];
+            let places = &places[..places.partition_point(|place| place <= own.end())];
+            if places.is_empty() || !self.counts_ledger(number, key, ledger) {
+                continue;
+            }
+            if places.len() <= WALKED_SLOTS_MAX {
+                places.iter().for_each(|&place| section.offer(section.slot(place), key, ledger, answer));
+                continue;
+            }
+            for slot in section.sorted_from((key, ledger, first)) {
+                if answer.next().is_none_or(|next| slot.name() > Some((key, ledger, next))) {
+                    break;
+                }
+                section.offer(slot, key, ledger, answer);
+            }
+        }
+        for &place in self.open.order.iter().filter(|place| own.contains(place)) {
+            self.open.offer(self.open.slot(place), key, ledger, answer);
         }
     }
 
@@ -295,10 +362,14 @@ impl Buffer {
 
     #[inline]
     fn counts(&self, section: usize, slot: &Slot) -> bool {
-        let is_kept = |(sections, keep): &(usize, Vec<_>)| {
-            section >= *sections || keep.binary_search(&slot.ledger).is_ok()
-        };
-        self.given_up.is_empty() || self.given_up.get(&slot.key).is_none_or(is_kept)
+        self.counts_ledger(section, slot.key, slot.ledger)
+    }
+
+    #[inline]
+    fn counts_ledger(&self, section: usize, key: Key, ledger: LedgerId) -> bool {
+        let is_kept =
+            |(sections, keep): &(usize, Vec<_>)| section >= *sections || keep.binary_search(&ledger).is_ok();
+        self.given_up.is_empty() || self.given_up.get(&key).is_none_or(is_kept)
     }
 }
 
@@ -307,6 +378,51 @@ mod tests {
     use ledger::{GenerationId, ShardId};
 
     use super::*;
+
+    thread_local! {
+        /// How many slots reads have looked at.
+        pub(super) static VISITS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+    }
+
+    fn read(buffer: &Buffer, entries: std::ops::Range<EntryId>) -> Vec<Payload> {
+        let (generation, ledger) = (GenerationId(0), LedgerId(1));
+        let mut answer =
+            SpanRead::new(&ledger::protocol::Span { generation, ledger, entries, bytes_max: u32::MAX });
+        buffer.read(Key::default(), ledger, &mut answer);
+        answer.payloads
+    }
+
+    fn numbered(id: EntryId) -> Entry {
+        Entry { ledger: LedgerId(1), id, payload: Payload::new(id.to_string()) }
+    }
+
+    #[test]
+    fn a_read_does_not_walk_the_entries_before_its_own() {
+        let (mut buffer, count) = (Buffer::default(), 20 * SECTION_SLOTS as u64);
+        (0..count).for_each(|id| buffer.push_entry(Key::default(), numbered(id).to_ref()));
+        read(&buffer, count..count + 1);
+        VISITS.set(0);
+        let ids = count - 5000..count - 4000;
+        assert!(read(&buffer, ids.clone()).into_iter().eq(ids.map(|id| numbered(id).payload)));
+        assert!(VISITS.get() < 3000, "{}", VISITS.get());
+    }
+
+    #[test]
+    fn a_read_finds_its_first_entry_in_whatever_order_entries_came() {
+        let (mut buffer, count) = (Buffer::default(), 2 * SECTION_SLOTS as u64 + 9);
+        let alike = Key { generation: GenerationId(128), ..Key::default() };
+        for step in 0..count {
+            let entry = numbered(step * 4099 % count);
+            buffer.push_entry(alike, Entry { payload: Payload::new("another's"), ..entry.clone() }.to_ref());
+            buffer.push_entry(Key::default(), entry.to_ref());
+            buffer.push_confirmed_end(Key::default(), LedgerId(1), Extent::default());
+        }
+        for id in 0..count {
+            assert_eq!(read(&buffer, id..id + 1), [numbered(id).payload]);
+        }
+        buffer.give_up(Key::default(), &[]);
+        assert_eq!(read(&buffer, 0..1), []);
+    }
 
     #[test]
     fn entries_of_every_size_come_back_as_they_were() {

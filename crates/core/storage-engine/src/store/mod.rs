@@ -136,16 +136,8 @@ impl Store {
 
     /// The start of the span, if that is in memory.
     pub fn read(&self, read: &Read) -> Option<Vec<Payload>> {
-        let ledger = read.span.ledger;
         let mut answer = SpanRead::new(&read.span);
-        let items = self.buffers().flat_map(|buffer| buffer.items(read.key(), ledger..=ledger));
-        for held in items.filter_map(Item::held) {
-            match answer.next() {
-                Some(next) if next == held.entry.id => answer.extend(std::iter::once(held.to_entry())),
-                Some(_) => {}
-                None => break,
-            }
-        }
+        self.buffers().for_each(|buffer| buffer.read(read.key(), read.span.ledger, &mut answer));
         Some(answer.payloads).filter(|payloads| !payloads.is_empty())
     }
 
