@@ -39,7 +39,7 @@ pub struct TopicTuning {
     pub read_budget_bytes: usize,
     /// The size of one read.
     pub read_bytes: u32,
-    /// How fast a lane that takes publishes may read backlogs, counting 512 bytes more for each entry, or over
+    /// A limit on how fast a lane that takes publishes may read backlogs, counting 512 bytes more for each entry, or over
     /// twice what is published for their readers if that is more. It slows down while publishes take longer than usual.
     pub backlog_bytes_per_second: u64,
     /// How long an ack without a receipt may wait for others to share its write.
@@ -95,7 +95,7 @@ impl Default for TopicTuning {
             tail_cache_bytes: 64 << 20,
             read_budget_bytes: 128 << 20,
             read_bytes: 256 << 10,
-            backlog_bytes_per_second: 100_000_000,
+            backlog_bytes_per_second: u64::MAX,
             ack_delay_millis: 80,
             transaction_block: 1 << 16,
             transaction_memory_seconds: 6 * 3600,

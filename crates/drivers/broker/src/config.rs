@@ -87,10 +87,9 @@ pub struct Config {
     /// A reader's place is kept for this time.
     #[serde_inline_default(Tuning::default().topics.assured_memory_seconds)]
     deduplication_seconds: u64,
-    /// How fast a thread that takes publishes may read backlogs for consumers that are far behind. It reads less while
-    /// publishes suffer, and may always read twice what is published for those consumers.
-    #[serde_inline_default(Tuning::default().topics.backlog_bytes_per_second)]
-    backlog_bytes_per_second: u64,
+    /// A limit on how fast a thread that takes publishes may read backlogs for consumers that are far behind. Without
+    /// one it reads as fast as its publishes allow. It may always read twice what is published for those consumers.
+    backlog_bytes_per_second: Option<u64>,
     /// How long a new topic's first producers may wait for the pattern consumers that watch for it. With 0 they
     /// never wait, and a consumer that starts at `Latest` may miss the first messages.
     #[serde_inline_default(Tuning::default().head_start_millis)]
@@ -201,7 +200,7 @@ impl Config {
         tuning.topics.assured_memory_seconds = self.deduplication_seconds;
         tuning.topics.producer_memory_seconds =
             tuning.topics.producer_memory_seconds.max(self.deduplication_seconds);
-        tuning.topics.backlog_bytes_per_second = self.backlog_bytes_per_second;
+        tuning.topics.backlog_bytes_per_second = self.backlog_bytes_per_second.unwrap_or(u64::MAX);
         limits.stall_seconds = self.stall_seconds;
         (tuning, limits)
     }

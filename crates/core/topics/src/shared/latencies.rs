@@ -33,6 +33,12 @@ impl Latencies {
         self.counts.iter().sum()
     }
 
+    /// How many of them took longer than this, which must be one of its bounds.
+    pub(crate) fn count_over(&self, bound: Duration) -> u64 {
+        let within = BOUNDS.partition_point(|&other| u128::from(other) <= bound.as_micros());
+        self.counts[within..].iter().sum()
+    }
+
     /// The histogram of two lanes together.
     pub fn merged(mut self, other: &Self) -> Self {
         self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);

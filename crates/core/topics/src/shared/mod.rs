@@ -200,7 +200,7 @@ impl Shared {
 
     /// The topics whose turn it is to read a backlog. Call it in every turn, and [wake](crate::Topics::wake) them at once.
     pub fn call_readers(&mut self, now: Time) -> Vec<(ShardId, LedgerId)> {
-        self.background.call(now, || Publishes { count: self.latencies.count(), took: self.latencies.total })
+        self.background.call(now, || Publishes::of(&self.latencies))
     }
 
     /// When [`Self::call_readers`] is next needed.

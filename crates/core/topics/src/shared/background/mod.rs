@@ -60,6 +60,8 @@ pub struct Background {
     used: u64,
     /// When the next read may start, but for those that have been called.
     next_start: Time,
+    /// When a read last entered that had waited. Its reader may start more at that moment, in the time that it has saved up.
+    waited_until: Time,
 }
 
 impl Background {
@@ -74,6 +76,7 @@ impl Background {
             entered_count: 0,
             used: 0,
             next_start: Time::default(),
+            waited_until: Time::default(),
         }
     }
 
@@ -104,12 +107,14 @@ impl Background {
     pub fn enter(&mut self, now: Time, earlier: Option<Admission>, read: &BacklogRead) -> Admission {
         let kept = match earlier {
             Some(Admission::Waiting(place)) => self.called.remove(&place.number),
-            Some(Admission::Entered(_)) => unreachable!("a reader has one read at a time"),
+            Some(Admission::Entered(_)) => unreachable!("a read enters once"),
             None => None,
         };
         self.used -= kept.unwrap_or(0);
         let is_alone = self.queues.is_empty() && self.called.is_empty();
-        if kept.is_none() && is_alone {
+        if kept.is_some() {
+            self.waited_until = now;
+        } else if is_alone && self.waited_until < now {
             // Time in which nobody waited is not made up for.
             self.next_start = self.next_start.max(now);
         }
@@ -121,6 +126,7 @@ impl Background {
         self.entered.insert(self.entered_count, (now, read.weight));
         self.used += read.weight;
         self.sizing.note_used(self.used);
+        self.sizing.note_start(read.weight);
         self.next_start = self.next_start + self.sizing.time_for(read.weight);
         Admission::Entered(self.entered_count)
     }

@@ -4,7 +4,10 @@
 //! take their usual time, and shrinks in any other. What is usual is measured in the ticks without background work, and
 //! one tick in twenty is kept free for that, so a slower disk or a heavier load is soon told from the backlogs' own harm.
 //!
-//! Those ticks also lack the deliveries that the readers would have had if they had kept up. By latency alone, a lane
+//! Publishes that are far within the gate are not harmed, whatever is usual. And where they are too few to fill a tick
+//! quickly, the window does not wait for them in order to grow.
+//!
+//! The free ticks also lack the deliveries that the readers would have had if they had kept up. By latency alone, a lane
 //! whose subscriptions were all behind would starve them for good. So the window always has room for twice what is being
 //! published for them.
 
@@ -12,6 +15,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledger::Time;
+
+use crate::shared::Latencies;
 
 /// At most one window of reads starts in this time. It is less than the gate allows a delivery.
 pub const HORIZON: Duration = Duration::from_millis(20);
@@ -39,8 +44,12 @@ const USUAL_TICKS: usize = 12;
 const TOLERANCE: f64 = 1.05;
 /// A usual tick counts for no more than this many times their upper quartile.
 const OUTLIER: f64 = 1.25;
-/// The window never falls below this part of the highest rate.
-const RATE_SHARE_MIN: f64 = 0.125;
+/// The window always has room for this weight a second, or for an eighth of the highest rate if that is less.
+const RATE_ASSURED: f64 = 12.5e6;
+/// It may always grow to this, and beyond that to twice what is used. A larger one would only be slow to shrink.
+const WINDOW_UNUSED_MAX: f64 = 2e6;
+/// With the wait for its turn, a publish that takes no longer than this is within half of the gate.
+const QUICK_PUBLISH: Duration = Duration::from_millis(3);
 /// A difference that is small beside the gate is no harm, however quick the machine.
 const MARGIN: Duration = Duration::from_micros(200);
 /// The window grows quickly up to this part of the size that last did harm, and then slowly, so that it hardly overshoots.
@@ -54,6 +63,31 @@ const SHRINKING: f64 = 0.75;
 pub struct Publishes {
     pub count: u64,
     pub took: Duration,
+    /// How many of them were not [quick](QUICK_PUBLISH).
+    pub slow: u64,
+}
+
+impl Publishes {
+    pub fn of(latencies: &Latencies) -> Self {
+        Self { count: latencies.count(), took: latencies.total, slow: latencies.count_over(QUICK_PUBLISH) }
+    }
+
+    fn since(self, earlier: Self) -> Self {
+        Self {
+            count: self.count - earlier.count,
+            took: self.took - earlier.took,
+            slow: self.slow - earlier.slow,
+        }
+    }
+
+    fn mean(self) -> Duration {
+        self.took.div_f64(self.count.max(1) as f64)
+    }
+
+    /// Whether their 99th percentile is.
+    fn are_quick(self) -> bool {
+        100 * self.slow <= self.count
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +109,8 @@ struct Tick {
     /// Whether a larger window would have been used.
     has_demand: bool,
     used_max: u64,
+    /// The weight of the reads that have started.
+    started: u64,
 }
 
 #[derive(Debug)]
@@ -88,6 +124,8 @@ pub struct Sizing {
     /// The publishes' mean time in the latest ticks without background work.
     usual: VecDeque<Duration>,
     ticks_since_usual: u32,
+    /// When it last had a new size, or a reason to keep its old one.
+    sized_at: Time,
 }
 
 impl Sizing {
@@ -101,6 +139,7 @@ impl Sizing {
             tick: Tick::default(),
             usual: VecDeque::new(),
             ticks_since_usual: 0,
+            sized_at: Time::default(),
         }
     }
 
@@ -134,6 +173,10 @@ impl Sizing {
         self.tick.used_max = self.tick.used_max.max(weight);
     }
 
+    pub fn note_start(&mut self, weight: u64) {
+        self.tick.started += weight;
+    }
+
     pub fn note_arrivals(&mut self, weight: u64) {
         self.tick.arrivals += weight;
     }
@@ -149,28 +192,35 @@ impl Sizing {
 
     fn end_tick_if_due(&mut self, now: Time, reads: u64, publishes: Publishes) {
         let length = now - self.tick.from;
-        let count = publishes.count - self.tick.publishes_before.count;
-        let mean = (publishes.took - self.tick.publishes_before.took).div_f64(count.max(1) as f64);
+        let own = publishes.since(self.tick.publishes_before);
+        let (count, mean) = (own.count, own.mean());
         let length_min = match count {
             0 => IDLE_AFTER,
             1..TICK_PUBLISHES => TICK_MAX,
             TICK_PUBLISHES.. => (TICK_ROUND_TRIPS * mean).min(TICK_MAX),
         };
         if length < length_min {
+            let is_due =
+                self.mode == Mode::Sized && count < TICK_PUBLISHES && now - self.sized_at >= TICK_MIN;
+            if is_due && self.tick.has_demand && !self.is_harmful(own) {
+                self.sized_at = now;
+                self.resize(own, length);
+            }
             return;
+        }
+        self.sized_at = now;
+        let newest_share = length.div_duration_f64(ARRIVALS_SMOOTHING).min(1.0);
+        self.arrivals_per_second +=
+            newest_share * (self.tick.arrivals as f64 / length.as_secs_f64() - self.arrivals_per_second);
+        if count > 0 && self.mode != Mode::Shut {
+            self.resize(own, length);
         }
         let next = Tick { from: now, publishes_before: publishes, reads_before: reads, ..Tick::default() };
         let tick = std::mem::replace(&mut self.tick, next);
-        let newest_share = length.div_duration_f64(ARRIVALS_SMOOTHING).min(1.0);
-        self.arrivals_per_second +=
-            newest_share * (tick.arrivals as f64 / length.as_secs_f64() - self.arrivals_per_second);
         if count == 0 {
             self.mode = Mode::Open;
             self.window = WINDOW_MIN;
             return;
-        }
-        if self.mode != Mode::Shut {
-            self.resize(mean, &tick);
         }
         self.ticks_since_usual += 1;
         if reads == tick.reads_before || self.mode == Mode::Shut {
@@ -179,34 +229,39 @@ impl Sizing {
             self.usual.push_front(mean);
         }
         let is_free = self.ticks_since_usual + 1 >= FREE_TICK_EVERY || self.usual.is_empty();
-        self.mode = if is_free { Mode::Shut } else { Mode::Sized };
+        self.mode = if is_free && !own.are_quick() { Mode::Shut } else { Mode::Sized };
     }
 
-    fn resize(&mut self, mean: Duration, tick: &Tick) {
-        let rate_min = self.owed_per_second().max(RATE_SHARE_MIN * self.weight_per_second_max);
+    /// Follows the tick that is under way, which has lasted for this `length` and has had these `publishes`.
+    fn resize(&mut self, publishes: Publishes, length: Duration) {
+        let rate_min = self.owed_per_second().max(RATE_ASSURED.min(self.weight_per_second_max / 8.0));
         let least = (rate_min * HORIZON.as_secs_f64()).clamp(WINDOW_MIN, WINDOW_MAX);
-        if !tick.has_demand {
+        if !self.tick.has_demand {
             self.window *= SHRINKING;
             if self.window <= least {
                 self.safe_window = WINDOW_MAX;
             }
-        } else if self.is_harmful(mean) {
+        } else if self.is_harmful(publishes) {
             self.safe_window = SAFE_SHARE * self.window;
             self.window *= SHRINKING;
         } else {
             self.window = (QUICK_GROWTH * self.window).min(self.safe_window).max(SLOW_GROWTH * self.window);
         }
-        // Beyond what the rate or slow storage can use, it would only be slow to shrink.
-        let most = (self.rate_max() * HORIZON.as_secs_f64()).max(2.0 * tick.used_max as f64);
+        let started = self.tick.started as f64 * HORIZON.div_duration_f64(length);
+        let by_rate = (self.rate_max() * HORIZON.as_secs_f64()).min(WINDOW_UNUSED_MAX.max(2.0 * started));
+        let most = by_rate.max(2.0 * self.tick.used_max as f64);
         self.window = self.window.min(most).clamp(least, WINDOW_MAX);
     }
 
-    fn is_harmful(&self, mean: Duration) -> bool {
+    fn is_harmful(&self, publishes: Publishes) -> bool {
+        if publishes.are_quick() {
+            return false;
+        }
         let mut usual = Vec::from_iter(self.usual.iter().copied());
         usual.sort_unstable();
         let Some(&slowest) = usual.last() else { return false };
         let slowest = slowest.min(usual[usual.len() * 3 / 4].mul_f64(OUTLIER));
-        mean > slowest.mul_f64(TOLERANCE).max(slowest + MARGIN)
+        publishes.mean() > slowest.mul_f64(TOLERANCE).max(slowest + MARGIN)
     }
 
     /// However low the setting, a backlog moves.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::shared::Latencies;
 
 const MILLI: Duration = Duration::from_millis(1);
 const MEGABYTE: u64 = 1_000_000;
@@ -22,7 +23,9 @@ struct Lane {
     window: Background,
     now: Time,
     readers: Vec<Reader>,
-    publishes: Publishes,
+    latencies: Latencies,
+    /// If it is 1, there are ten in each.
+    millis_per_publish: u64,
     sync: Duration,
     link_per_second: u64,
     link_free_at: Time,
@@ -32,11 +35,16 @@ struct Lane {
 impl Lane {
     /// One that has taken publishes for a second.
     fn new(link_megabytes: u64) -> Self {
+        Self::limited_to(100 * MEGABYTE, link_megabytes)
+    }
+
+    fn limited_to(weight_per_second: u64, link_megabytes: u64) -> Self {
         let mut lane = Self {
-            window: Background::new(100 * MEGABYTE),
+            window: Background::new(weight_per_second),
             now: Time::default(),
             readers: Vec::new(),
-            publishes: Publishes::default(),
+            latencies: Latencies::default(),
+            millis_per_publish: 1,
             sync: 5 * MILLI,
             link_per_second: link_megabytes * MEGABYTE,
             link_free_at: Time::default(),
@@ -76,15 +84,17 @@ impl Lane {
         for _ in 0..seconds * 1000 {
             self.now = self.now + MILLI;
             let took = self.sync + (self.link_free_at - self.now);
-            self.publishes =
-                Publishes { count: self.publishes.count + 10, took: self.publishes.took + 10 * took };
-            times.push(took);
+            if (self.now.0 / 1000).is_multiple_of(self.millis_per_publish) {
+                (0..if self.millis_per_publish == 1 { 10 } else { 1 })
+                    .for_each(|_| self.latencies.record(took));
+                times.push(took);
+            }
             self.window.note_arrivals(self.readers.iter().map(|reader| reader.arrivals_per_milli).sum());
             while let Some((_, index)) = self.answers.pop_front_if(|(due, _)| *due <= self.now) {
                 self.window.leave(self.readers[index].admission.take().unwrap());
                 self.ask(index);
             }
-            for (_, ledger) in self.window.call(self.now, || self.publishes) {
+            for (_, ledger) in self.window.call(self.now, || Publishes::of(&self.latencies)) {
                 self.ask(ledger.0 as usize);
             }
         }
@@ -111,6 +121,29 @@ fn backlogs_take_most_of_a_link_and_publishes_hardly_notice() {
         let (rate, slowdown) = lane.run(30);
         assert!(rate >= link_megabytes.min(100) / 2 && rate <= 100, "{link_megabytes}: {rate}");
         assert!(slowdown <= 1.2, "{link_megabytes}: {rate} {slowdown}");
+    }
+}
+
+#[test]
+fn without_a_limit_backlogs_take_most_of_any_link_and_publishes_hardly_notice() {
+    for link_megabytes in [40, 125, 400, 1250] {
+        let mut lane =
+            Lane::limited_to(crate::TopicTuning::default().backlog_bytes_per_second, link_megabytes);
+        lane.add(200, Reader::default);
+        let (rate, slowdown) = lane.run(30);
+        assert!(rate >= link_megabytes / 2 && slowdown <= 1.2, "{link_megabytes}: {rate} {slowdown}");
+    }
+}
+
+#[test]
+fn a_few_publishes_hardly_slow_a_backlog() {
+    for (millis_per_publish, sync) in [(50, MILLI), (500, MILLI), (50, 5 * MILLI)] {
+        let mut lane = Lane::limited_to(u64::MAX, 400);
+        (lane.millis_per_publish, lane.sync) = (millis_per_publish, sync);
+        lane.run(3);
+        lane.add(16, Reader::default);
+        let (rate, _) = lane.run(2);
+        assert!(rate >= 200, "{millis_per_publish} {sync:?}: {rate}");
     }
 }
 
