@@ -22,6 +22,8 @@ use crate::{
 
 /// Stand-ins for lost entries weigh no bytes, so their number needs a bound of its own.
 const LOST_PER_READ: u64 = 1024;
+/// A read of a backlog that may bring this much needs several of a storage node's runs.
+const SPREAD_BYTES: u32 = 256 << 10;
 /// Is set in the IDs of the reads for uploads.
 const FOR_UPLOAD: u64 = 1 << 39;
 
@@ -302,8 +304,13 @@ impl Reader {
     ) -> Duration {
         let read = self.reads.get_mut(&id).expect("a scheduled read is outstanding");
         let mut holders = generations.holders(&read.span, env.replication);
-        // Ledgers start at different holders, so that reads spread, but each keeps to one, which caches it.
-        let spread_by = if read.more.is_some() { self.shard.0 } else { read.span.ledger.0 };
+        // Ledgers start at different holders, so that reads spread, but each keeps to one, which caches it. Large
+        // reads gain little from that, and take turns, so that one backlog has the disks of all its holders.
+        let spread_by = match read.more {
+            Some(_) => u64::from(self.shard.0),
+            None if read.class == Class::Backlog && read.span.bytes_max >= SPREAD_BYTES => id.0,
+            None => read.span.ledger.0.into(),
+        };
         let first = spread_by as usize % holders.len().max(1);
         if let Some(more) = &mut read.more {
             generations.keep_to_write_set(&read.span, more, env.replication);

@@ -45,6 +45,7 @@ mod places;
 mod publishing;
 mod random;
 mod readers;
+mod reading_ahead;
 mod receipts;
 mod retention;
 mod retries;

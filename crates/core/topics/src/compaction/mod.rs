@@ -151,7 +151,7 @@ impl Work {
     /// The same, when the shard and its reads are lost.
     pub fn abandon(&mut self, shared: &mut Shared) {
         for fetcher in self.fetchers_mut() {
-            fetcher.release(shared);
+            _ = fetcher.release(shared);
         }
         shared.passes.release(self.reserved_keys());
         self.pass = None;

@@ -115,7 +115,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     for (id, offset) in found {
         // A search's reads teach the topic no sizes, which acks need. So what is delivered is read again.
         if let Some(subscription) = shard.table[ledger].subscriptions.with_id(id).filter(|it| it.durable) {
-            subscription.dispatcher.fetcher().window.clear(&mut cx.shared.stats.read_bytes);
+            subscription.dispatcher.fetcher().drop_entries(&mut cx.shared.stats.read_bytes);
         }
         seek::finish_search(shard, SubscriptionKey { ledger, id }, offset, cx);
     }
@@ -130,7 +130,7 @@ fn yield_windows(
     has_sent_all_it_can: bool,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Time {
-    if topic.fetchers().all(|fetcher| fetcher.window.is_empty()) {
+    if !topic.fetchers().any(|fetcher| fetcher.holds_entries()) {
         return Time::NEVER;
     }
     if !has_sent_all_it_can || cx.shared.read_wait(cx.now.time).is_none() {
@@ -138,7 +138,7 @@ fn yield_windows(
     }
     probe::reached("dispatch: an idle window makes room for a read");
     for fetcher in topic.fetchers_mut() {
-        fetcher.window.clear(&mut cx.shared.stats.read_bytes);
+        fetcher.drop_entries(&mut cx.shared.stats.read_bytes);
         fetcher.window.shrink();
     }
     Time::NEVER
@@ -152,7 +152,7 @@ pub fn sweep(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
         let topic = &mut shard.table[ledger];
         topic.entries.tail.sweep(true, &mut stats.tail_cache_bytes);
         for fetcher in topic.fetchers_mut() {
-            fetcher.window.sweep(budget_is_tight, &mut stats.read_bytes);
+            fetcher.sweep(budget_is_tight, &mut stats.read_bytes);
         }
         if topic.has_cached_entries() {
             shard.agenda.sweep_by(ledger, cx.now.time + SWEEP_INTERVAL);

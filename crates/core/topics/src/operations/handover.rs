@@ -84,7 +84,7 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
         }
         for subscription in topic.subscriptions.iter_mut() {
             for fetcher in subscription.dispatcher.fetchers_mut() {
-                fetcher.release(shared);
+                _ = fetcher.release(shared);
             }
             subscription.dispatcher.drop_delays(&mut shared.stats);
             let search = subscription.seek.end();

@@ -94,7 +94,7 @@ pub fn to_keep(topic: &Topic) -> (Spots, Vec<Range<Offset>>) {
     spots.extend(topic.producers.names.resendable(topic.entries.chain.merged_end()).map(Spot::Offset));
     spots.extend(topic.places.awaited().map(|place| Spot::Offset(place.floor)));
     let mut offsets = vec![topic.entries.tail.offsets()];
-    offsets.extend(topic.fetchers().map(|fetcher| fetcher.offsets()));
+    offsets.extend(topic.fetchers().flat_map(|fetcher| fetcher.offsets()));
     for subscription in topic.subscriptions.iter() {
         if !subscription.consumers.is_empty() {
             let parcels = subscription.consumers.iter().filter_map(|it| it.message_under_way());

@@ -27,7 +27,7 @@ pub fn hand_over(
         Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, read.span.ledger, fetched))),
         Reader::Subscription(key) if key.id == SubscriptionId::PASS => {
             let fetcher = shard.table[key.ledger].fetchers_mut().find(|fetcher| fetcher.awaits(id));
-            fetcher.expect("a pass that ends cancels its reads").on_read(fetched, cx.shared);
+            fetcher.expect("a pass that ends cancels its reads").on_read(id, fetched, cx.shared, cx.now.time);
             shard.agenda.wake(key.ledger);
         }
         Reader::Subscription(key) => {
@@ -38,9 +38,8 @@ pub fn hand_over(
             let offsets = fetched.offsets();
             let fetcher = subscription.dispatcher.fetchers_mut().find(|fetcher| fetcher.awaits(id));
             let fetcher = fetcher.expect("a read that is given up is cancelled");
-            fetcher.on_read(fetched, cx.shared);
-            if will_ack {
-                topic.sizes.learn(&offsets, &fetcher.window);
+            if let Some(window) = fetcher.on_read(id, fetched, cx.shared, cx.now.time).filter(|_| will_ack) {
+                topic.sizes.learn(&offsets, window);
             }
             shard.agenda.wake(key.ledger);
         }

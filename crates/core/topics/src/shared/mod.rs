@@ -231,6 +231,24 @@ impl Shared {
         self.stats.read_bytes > self.tuning.read_budget_bytes / 4
     }
 
+    /// Whether there is room for entries that nobody needs yet. They leave enough that reads do not become tight, and
+    /// pass no read that waits for the budget.
+    pub(crate) fn may_read_ahead(&self, now: Time) -> bool {
+        self.stats.read_bytes < self.tuning.read_budget_bytes / 6 && self.read_wait(now).is_none()
+    }
+
+    /// Charges the read budget for a read that is about to start.
+    pub(crate) fn reserve_for_read(&mut self, bytes: u32) {
+        self.stats.read_bytes += bytes as usize;
+        self.reserved_read_bytes += bytes as usize;
+    }
+
+    /// Refunds that, once the read has been answered or given up.
+    pub(crate) fn end_reservation(&mut self, bytes: u32) {
+        self.stats.read_bytes -= bytes as usize;
+        self.reserved_read_bytes -= bytes as usize;
+    }
+
     /// Whether windows alone hold so much that no backlog can be read.
     #[inline]
     pub(crate) fn do_windows_block_reads(&self) -> bool {

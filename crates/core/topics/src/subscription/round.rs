@@ -16,7 +16,7 @@ use crate::feed::FeedPartition;
 use crate::log::{Pending, Reads};
 use crate::quirks::Turn;
 use crate::settings::MEMORY_POLL;
-use crate::shared::Context;
+use crate::shared::{Admission, BacklogRead, Context};
 use crate::shelf::Shelves;
 
 /// What a subscription may use during a round, and what the round has to report.
@@ -96,6 +96,19 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
     pub fn lag(&self) -> Duration {
         let since = self.timeline.stored_at(self.chain.stored_end() - self.backlog);
         Duration::from_millis(since.map_or(0, |since| self.cx.now.wall.0.saturating_sub(since.0)))
+    }
+
+    /// Asks the background window to let in a read of this weight, for the subscription that is being served. `earlier` is
+    /// where that read has waited.
+    pub fn enter_background(&mut self, earlier: Option<Admission>, weight: u64) -> Admission {
+        let read = BacklogRead {
+            topic: (self.shard, self.ledger),
+            namespace: self.name.namespace(),
+            lag: self.lag(),
+            backlog: self.backlog,
+            weight,
+        };
+        self.cx.shared.background.enter(self.cx.now.time, earlier, &read)
     }
 
     /// About the size of the entries around `offset`, once they have been read.

@@ -202,7 +202,7 @@ impl Topic {
 
     /// Whether its tail cache, or any subscription's own window, holds an entry.
     pub fn has_cached_entries(&self) -> bool {
-        !self.entries.tail.is_empty() || self.fetchers().any(|fetcher| !fetcher.window.is_empty())
+        !self.entries.tail.is_empty() || self.fetchers().any(Fetcher::holds_entries)
     }
 
     /// Those of its subscriptions, and of a pass of compaction.

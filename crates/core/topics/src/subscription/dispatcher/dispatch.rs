@@ -80,6 +80,9 @@ impl Dispatcher {
             }
             self.read_for_parcels(parts, round);
         }
+        if let Some(fetcher) = &mut self.fetcher {
+            fetcher.read_ahead(parts.id, parts.cursor.next_unacked(self.next), round);
+        }
         self.await_delays(round);
         self.fetchers_mut().for_each(|fetcher| fetcher.window.shrink_if_sparse());
     }
@@ -214,7 +217,9 @@ impl Dispatcher {
                 continue;
             }
             let Some(entry) = self.entry_at(offset, round.tail) else {
-                self.fetcher().request(parts.id, offset..offset + parts.read_ahead(round), round);
+                if self.fetcher().request_next(parts.id, offset..offset + parts.read_ahead(round), round) {
+                    continue;
+                }
                 return;
             };
             if entry.summary.deliver_at > WallTime(0) {

@@ -41,7 +41,7 @@ impl Dispatcher {
             })
             && round.void.is_none_or(|void| void.end() <= parts.cursor.next_unacked(self.next))
             && self.postponed.stretches().is_empty()
-            && self.fetcher.as_ref().is_none_or(|fetcher| fetcher.window.is_empty())
+            && self.fetcher.as_ref().is_none_or(|fetcher| !fetcher.needs_care())
             && !parts.is_in_doubt(parts.cursor.floor(), round)
             && parts.consumers.iter().all(|consumer| consumer.parcel.is_none())
             && parts.consumers.served().is_none_or(|served| {

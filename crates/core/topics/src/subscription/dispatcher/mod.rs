@@ -213,8 +213,10 @@ impl Dispatcher {
 
     /// The end of the entries that it has offered to its consumers, or has read for them.
     pub fn read_end(&self) -> Offset {
-        let fetcher = self.fetcher.as_ref().filter(|fetcher| !fetcher.window.is_empty());
-        fetcher.map_or(self.next, |fetcher| self.next.max(fetcher.window.end()))
+        self.fetcher
+            .as_ref()
+            .and_then(|fetcher| fetcher.held_end())
+            .map_or(self.next, |end| end.max(self.next))
     }
 
     /// The entries that are with a Shared or Key_Shared consumer, or wait for one.
