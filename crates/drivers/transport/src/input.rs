@@ -19,6 +19,7 @@ impl<T> Network<T> {
     /// Answers [`Event::Readable`](crate::Event::Readable). `reader` gets every byte that it has not yet
     /// consumed, and returns how many it consumes now: all whole frames, unless it pauses or closes.
     pub fn read(&mut self, id: ConnectionId, reader: impl FnOnce(&mut Self, &[u8]) -> usize) {
+        self.note_turn(id);
         self.read_at_most(SCRATCH_BYTES, id, reader);
     }
 
@@ -32,6 +33,37 @@ impl<T> Network<T> {
         reader: impl FnOnce(&mut Self, &[u8]) -> usize,
     ) {
         let share = (BACKLOG_BYTES_PER_TURN / self.backlogged.max(1)).clamp(SHARE_BYTES_MIN, SCRATCH_BYTES);
+        self.note_turn(id);
+        self.read_within(share, id, buffered_max, reader);
+    }
+
+    /// Follows [`read_share`](Self::read_share) with a read of the full size, if that has left bytes in the socket and its
+    /// reader has not paused.
+    pub fn read_on(
+        &mut self,
+        id: ConnectionId,
+        buffered_max: usize,
+        reader: impl FnOnce(&mut Self, &[u8]) -> usize,
+    ) {
+        if self.connections.get_mut(id).is_some_and(|it| it.reading.arrived && !it.reading.interrupted) {
+            self.read_within(SCRATCH_BYTES, id, buffered_max, reader);
+        }
+    }
+
+    /// The connection has its read of this turn, so it may be queued for the next.
+    fn note_turn(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.reading.queued = false;
+        }
+    }
+
+    fn read_within(
+        &mut self,
+        share: usize,
+        id: ConnectionId,
+        buffered_max: usize,
+        reader: impl FnOnce(&mut Self, &[u8]) -> usize,
+    ) {
         let Some(Connection { unread, .. }) = self.connections.get_mut(id) else { return };
         // A read of no bytes would look like the end of the stream.
         let room = buffered_max.saturating_sub(unread.len()).max(1);
@@ -71,7 +103,6 @@ impl<T> Network<T> {
         reader: impl FnOnce(&mut Self, &[u8]) -> usize,
     ) -> io::Result<()> {
         let Some(connection) = self.connections.get_mut(id) else { return Ok(()) };
-        connection.reading.queued = false;
         if connection.reading.paused {
             return Ok(());
         }

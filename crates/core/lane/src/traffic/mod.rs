@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use budget::{Account, Budget, Charge, Limit, LimitCounts, LogRate};
 use ledger::Time;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::buffers::{ClientBuffers, Leftover, Review};
 pub use self::limits::Limits;
@@ -28,6 +28,11 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(400);
 const TIME_SLICE: Duration = Duration::from_millis(10);
 /// Plain publishes, acks and grants are so cheap that the clock is read only after this many of them.
 const CHEAP_REQUESTS_PER_CLOCK_READ: usize = 64;
+/// A consumer gets its permits' worth once in two or three turns, so turns that grew with an overload would leave it ever
+/// further behind. Once a turn has taken this many publishes, the busy publishers wait for the next, where they come first.
+const PUBLISHES_PER_TURN: usize = 1024;
+/// A publisher is busy if its last read had this many.
+const BUSY_PUBLISHES: usize = 4;
 
 /// What pacing and admission need to know of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +74,9 @@ pub struct TimeSlice {
     /// Who pays for the time, if the turn was already long.
     payer: Option<Account>,
     requests: usize,
+    publishes: usize,
+    /// How many of the requests were acks or grants.
+    answers: usize,
 }
 
 impl TimeSlice {
@@ -76,6 +84,13 @@ impl TimeSlice {
     #[inline]
     pub fn client(&self) -> ClientId {
         self.client
+    }
+
+    /// Whether the client has only answered deliveries. Such a client may be read beyond its share of a turn's bytes: the
+    /// lane has caused that work itself, and grants that lie behind acks would stop the deliveries.
+    #[inline]
+    pub fn has_only_answers(&self) -> bool {
+        self.answers > 0 && self.answers == self.requests
     }
 
     /// Whether the client's other requests must wait for the next turn, now that `work` is done.
@@ -109,6 +124,9 @@ pub struct Traffic {
     time: Budget,
     time_spent: Vec<Charge>,
     throttle: Throttle,
+    /// How many publishes this turn has taken.
+    publishes: usize,
+    busy_publishers: FxHashSet<ClientId>,
     /// Those that are left unread because of a topic's rate. That does not mean that the lane is behind.
     resting: BTreeSet<ClientId>,
     keep_alive_due: Time,
@@ -126,6 +144,8 @@ impl Traffic {
             time: Budget::new(TIME_SLICE.as_micros() as usize / 3 * 4),
             time_spent: Vec::new(),
             throttle: Throttle::default(),
+            publishes: 0,
+            busy_publishers: FxHashSet::default(),
             resting: BTreeSet::new(),
             keep_alive_due: Time::default(),
         }
@@ -162,6 +182,7 @@ impl Traffic {
     pub fn close(&mut self, client: ClientId) {
         self.connections.remove(&client);
         self.resting.remove(&client);
+        self.busy_publishers.remove(&client);
         self.buffers.close(client);
     }
 
@@ -180,11 +201,24 @@ impl Traffic {
         self.buffers.now = now;
         self.short_until = now + TIME_SLICE;
         self.time_spent.clear();
+        self.publishes = 0;
     }
 
-    /// `None` if the client's holder has had its share of this turn, so that the read must wait for the next.
+    /// `None` if the read must wait for the next turn, because the client's holder has had its share of this one, or busy
+    /// publishers have had theirs.
     pub fn begin_read(&mut self, client: ClientId, now: Time) -> Option<TimeSlice> {
-        let slice = |deadline, payer| TimeSlice { client, began: now, deadline, payer, requests: 0 };
+        let slice = |deadline, payer| TimeSlice {
+            client,
+            began: now,
+            deadline,
+            payer,
+            requests: 0,
+            publishes: 0,
+            answers: 0,
+        };
+        if self.publishes >= PUBLISHES_PER_TURN && self.busy_publishers.contains(&client) {
+            return None;
+        }
         if now < self.short_until {
             return Some(slice(self.short_until + TIME_SLICE, None));
         }
@@ -208,12 +242,14 @@ impl Traffic {
             return Verdict::Throttle;
         }
         slice.requests += 1;
+        slice.answers += usize::from(matches!(work, Work::Ack | Work::Grant { .. }));
         self.pace.count_request();
         match work {
             Work::Grant { consumer, permits } if self.pace.count_grant(slice.client, consumer, permits) => {
                 Verdict::TakeAndHurry
             }
             Work::Publish | Work::CompressedPublish => {
+                slice.publishes += 1;
                 self.pace.count_publisher(slice.client);
                 Verdict::Take
             }
@@ -239,6 +275,12 @@ impl Traffic {
 
     /// Charges the client's holder for the time that the read took.
     pub fn end_read(&mut self, slice: TimeSlice, clock: impl FnOnce() -> Time) {
+        self.publishes += slice.publishes;
+        if slice.publishes < BUSY_PUBLISHES {
+            self.busy_publishers.remove(&slice.client);
+        } else if self.connections.contains_key(&slice.client) {
+            self.busy_publishers.insert(slice.client);
+        }
         if let Some(payer) = slice.payer {
             self.time_spent.push(payer.charge((clock() - slice.began).as_micros() as usize));
         }
@@ -286,6 +328,31 @@ impl Traffic {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn once_a_turn_has_had_enough_publishes_only_busy_publishers_wait() {
+        let mut traffic = Traffic::new(&Limits::default(), Pacing::default(), 1 << 20, Time(0));
+        let [busy, also_busy, quiet, consumer] = [1, 2, 3, 4].map(ClientId);
+        let works = [
+            (busy, Work::Publish, 2000),
+            (also_busy, Work::Publish, 50),
+            (quiet, Work::Publish, 1),
+            (consumer, Work::Ack, 5000),
+        ];
+        works.iter().for_each(|&(client, ..)| traffic.open_unauthenticated(client, "holder"));
+        let mut turn = || {
+            traffic.begin_turn(Time(0));
+            works.map(|(client, work, count)| {
+                let mut slice = traffic.begin_read(client, Time(0))?;
+                (0..count).for_each(|_| _ = traffic.admit(&mut slice, work, true));
+                let has_only_answers = slice.has_only_answers();
+                traffic.end_read(slice, || Time(0));
+                Some(has_only_answers)
+            })
+        };
+        assert_eq!(turn(), [Some(false), Some(false), Some(false), Some(true)]);
+        assert_eq!(turn(), [Some(false), None, Some(false), Some(true)]);
+    }
 
     #[test]
     fn in_a_long_turn_a_holder_waits_once_it_has_had_its_share_and_another_does_not() {
