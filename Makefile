@@ -182,11 +182,15 @@ peers: build
 	rm -rf target/peers
 	PATH=$(CURDIR)/target/tools:$(CURDIR)/target/tools/go/bin:$$PATH tools/peers/others/compare \
 		target/release/ledgerline target/peers $(SERVER_CPUS) $(CLIENT_CPUS) --tools target/tools/peers
+	PATH=$(CURDIR)/target/tools:$$PATH tools/peers/streams/compare target/release/ledgerline kafka kafka-fsync \
+		--server-cpus $(SERVER_CPUS) --client-cpus $(CLIENT_CPUS)
 
 ## Time Ledgerline against the least that any durable broker must do. It wants a quiet machine with 32 cores.
 bench: build
-	@scripts/provide python3
+	@scripts/provide java python3
 	tools/yardstick/ratio target/release/ledgerline --server-cpus $(SERVER_CPUS) --client-cpus $(CLIENT_CPUS)
+	PATH=$(CURDIR)/target/tools:$$PATH tools/peers/streams/compare target/release/ledgerline \
+		--server-cpus $(SERVER_CPUS) --client-cpus $(CLIENT_CPUS)
 
 yardstick: bench
 

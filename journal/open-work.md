@@ -29,7 +29,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 | Overload costs no third copy | 4 of 56 simulated overloads fail, two of them with about ten copies missed | Trace them. |
 | Aborts do not fill a namespace | Not begun | Page the void ranges out. |
 
-[At full size](where-the-time-goes.md) the tail matters most: the balancer gives starved brokers more shards, and one topic's backlog is read at 100,000 messages a second.
+[At full size](where-the-time-goes.md) the tail matters most: the balancer gives starved brokers more shards. One topic's backlog [is now read ahead](reading-ahead.md), which has not been timed at that size.
 
 ## The fleet
 

@@ -8,4 +8,4 @@
 
 A chunk names its message only by those values, so the later message takes the place of the earlier one. To store the last chunk would acknowledge a message that a consumer might put together from both. The refusal is therefore right, and `a_namesakes_chunks_complete_no_message` asserts it. Simulated messages claim one of 61 sizes, so lookalikes are rare enough that the checker had never met one.
 
-**Fix.** `check/chunks.rs` allows the refusal if the first chunk of such a lookalike lies behind the message's own first chunk in the log. The error now names this cause beside a timeout, and so does the page on the protocol.
+**Fix.** `check/chunks.rs` allows the refusal if the first chunk of such a lookalike lies behind the message's own first chunk in the log. With this change alone, both seeds run as before up to their failure, and then pass. The error now names this cause beside a timeout, and so does the page on the protocol.

@@ -13,4 +13,4 @@
 
 So the first consumer is no longer attached, and gets nothing. It has merely not been told, like any consumer of a deposed owner. The checker allowed for that by comparing only the consumers of one broker, and overlooked that one broker can be its own successor.
 
-**Fix.** `check/rivals.rs` excuses a rival only if it has an unanswered seek, and its shard has been claimed since that seek came. Two new checks then hold for that rival: it is sent no further message, and it hears of its eviction before the seek's answer.
+**Fix.** `check/rivals.rs` excuses a rival only if it has an unanswered seek, and its shard has been claimed since that seek came. Two new checks then hold for that rival: it is sent no further message, and it hears of its eviction before the seek's answer. With this change alone, both seeds run as before up to their failure, and then pass.

@@ -30,7 +30,7 @@ const TIME_SLICE: Duration = Duration::from_millis(10);
 const CHEAP_REQUESTS_PER_CLOCK_READ: usize = 64;
 /// A consumer gets its permits' worth once in two or three turns, so turns that grew with an overload would leave it ever
 /// further behind. Once a turn has taken this many publishes, the busy publishers wait for the next, where they come first.
-const PUBLISHES_PER_TURN: usize = 1024;
+const PUBLISHES_PER_TURN: usize = 4096;
 /// A publisher is busy if its last read had this many.
 const BUSY_PUBLISHES: usize = 4;
 
@@ -334,7 +334,7 @@ mod tests {
         let mut traffic = Traffic::new(&Limits::default(), Pacing::default(), 1 << 20, Time(0));
         let [busy, also_busy, quiet, consumer] = [1, 2, 3, 4].map(ClientId);
         let works = [
-            (busy, Work::Publish, 2000),
+            (busy, Work::Publish, PUBLISHES_PER_TURN),
             (also_busy, Work::Publish, 50),
             (quiet, Work::Publish, 1),
             (consumer, Work::Ack, 5000),

@@ -12,6 +12,7 @@ use ledger::protocol::{Class, ReadId, Span};
 use ledger::{LedgerId, Time};
 
 use super::read_ahead::ReadAhead;
+use super::read_costs::{READ_WEIGHT, TAIL_BYTES, likely_entries, reservation};
 use super::round::Round;
 use crate::api::Events;
 use crate::entries::{CachedEntry, Fetched, Offset, Window};
@@ -20,11 +21,8 @@ use crate::settings::READ_BUDGET_POLL;
 use crate::shared::{Admission, Context, Shared, SubscriptionKey, weight};
 use crate::stored::SubscriptionId;
 
-/// A reader that is further behind than this, or for longer than a takeover explains, reads in the background.
-pub(super) const TAIL_BYTES: u64 = 128 << 10;
+/// A reader that has been behind for longer than a takeover explains reads in the background.
 const TAIL_LAG: Duration = Duration::from_secs(5);
-/// However little a read brings, asking for it and answering it weigh as much as this many bytes.
-pub(super) const READ_WEIGHT: u64 = 4 << 10;
 /// A read may ask for this many entries however tight the budget is.
 const READ_ENTRIES_MIN: u64 = 32;
 /// To gain on a busy topic from distant storage, even without room to read ahead, a read may ask for this many
@@ -420,15 +418,4 @@ impl Fetcher {
         self.last_start = Some(offset);
         true
     }
-}
-
-/// How many entries a read is likely to bring.
-fn likely_entries(span: &Span, mean_bytes: u64) -> u64 {
-    (span.entries.end - span.entries.start).min(u64::from(span.bytes_max) / mean_bytes)
-}
-
-/// What a read is charged until it is answered. A tiny entry takes several times its size in a window.
-pub(super) fn reservation(span: &Span, mean_bytes: u64) -> u32 {
-    let overhead = likely_entries(span, mean_bytes) * size_of::<CachedEntry>() as u64;
-    span.bytes_max.saturating_add(u32::try_from(overhead).unwrap_or(u32::MAX))
 }

@@ -3,10 +3,8 @@
 //! With one read at a time, such a subscription would spend most of its time waiting for storage. So each time that it has
 //! used a read up quickly and then has to wait, it may have twice as many reads ahead of it. One that is slow gets none.
 //!
-//! Nothing depends on these reads. They may leave gaps, and be given up at any time, since the [`Fetcher`] asks for
+//! Nothing depends on these reads. They may leave gaps, and be given up at any time, since `fetch.rs` asks for
 //! whatever is lacking when that is needed. See `journal/reading-ahead.md`.
-//!
-//! [`Fetcher`]: super::Fetcher
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -15,7 +13,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use ledger::protocol::{Class, ReadId};
 
-use super::fetch::{READ_WEIGHT, TAIL_BYTES, reservation};
+use super::read_costs::{READ_WEIGHT, TAIL_BYTES, reservation};
 use super::round::Round;
 use crate::api::Events;
 use crate::entries::{Fetched, Offset, Window};
