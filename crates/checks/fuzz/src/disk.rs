@@ -4,7 +4,7 @@
 //! either stay up, or stop and name a file that it cannot read.
 
 use ledger::protocol::{FIRST_ENTRY, Fence, Reply, Request, TailRead};
-use ledger::{Entry, Epoch, Extent, GenerationId, LedgerId, Payload, ShardId, Tenure};
+use ledger::{AppendTime, Entry, Epoch, Extent, GenerationId, LedgerId, Level, Payload, ShardId, Tenure};
 use rig::Choices;
 use rig::storage::Storage;
 use storage_engine::{Fatal, Key, Maintenance, MaintenanceId, OpenError};
@@ -19,6 +19,10 @@ const LEDGERS: [LedgerId; 2] = [LedgerId(0), LedgerId(1)];
 
 pub fn replay(choices: &mut Choices) {
     let mut storage = Storage::welcoming();
+    // The entries are long enough to count as large, so at level 2 the node keeps segments.
+    storage
+        .node
+        .maintain(MaintenanceId(0), Maintenance::RaiseLevel(choices.pick(&[Level::ONE, Level::NEWEST])));
     let rounds = choices.below(24) as u64;
     for round in 0..rounds {
         for key in KEYS {
@@ -82,7 +86,8 @@ fn restart(storage: Storage, is_forged: bool) -> Option<Storage> {
 }
 
 fn entry(key: Key, ledger: LedgerId, id: u64) -> Entry {
-    Entry { ledger, id, payload: Payload::new(format!("{key:?} {ledger} {id}")) }
+    let payload = Payload::new(format!("{key:?} {ledger} {id}"));
+    Entry { ledger, id, payload: Payload { time: AppendTime(id % 8), ..payload } }
 }
 
 fn fence(storage: &mut Storage, key: Key) -> Vec<Entry> {

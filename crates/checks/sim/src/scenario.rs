@@ -362,12 +362,14 @@ pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engi
             piece_bytes: 16 << 10,
             group_chunks: 64,
             run_bytes: 4 << 10,
+            large_entry_bytes: 1 << 10,
+            kept_percent: storage_engine::Settings::default().kept_percent,
             ..storage_engine::Settings::tiny()
         };
     }
     // A drill writes so much that with a file for every few entries, it would spend its time scrubbing ten thousand.
     let factor = if scenario.drill.is_some() { 64 } else { 1 };
-    storage_engine::Settings {
+    let drawn = storage_engine::Settings {
         reserve_bytes: scenario.full_reserve.unwrap_or(storage_engine::Settings::tiny().reserve_bytes),
         journal_bytes: factor * dice.scale(4 << 10..=64 << 10),
         segment_bytes: dice.scale(512..=4 << 10),
@@ -379,7 +381,9 @@ pub fn draw_store_settings(dice: &mut Dice, scenario: &Scenario) -> storage_engi
         index_cache_bytes: factor * dice.scale(1..=16 << 10),
         sync_wait_micros: dice.pick(&[0, 1_000, 20_000]),
         ..storage_engine::Settings::tiny()
-    }
+    };
+    // A node keeps most of its segments, some, or hardly any.
+    storage_engine::Settings { kept_percent: [10, 50, 85][drawn.run_bytes as usize % 3], ..drawn }
 }
 
 fn draw_retention(dice: &mut Dice) -> Retention {

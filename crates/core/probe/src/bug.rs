@@ -79,6 +79,9 @@ pub enum Bug {
     /// The journal may be reused as soon as a flush has begun.
     #[strum(props(caught_by = "wrong_orders_of_writes_are_caught"))]
     FlushUnpinsEarly,
+    /// A segment that a flush may keep also takes the first batch of the next buffer.
+    #[strum(props(caught_by = "keeping_a_segment_that_holds_the_next_buffers_entries_is_caught"))]
+    CutComesLate,
     /// A rewrite removes its chunks before their successor is durable.
     #[strum(props(caught_by = "wrong_orders_of_writes_are_caught"))]
     SourcesRemovedFirst,

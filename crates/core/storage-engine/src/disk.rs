@@ -49,6 +49,11 @@ pub trait Disk {
         self.sync(name)
     }
 
+    /// Gives a new file this length in zeros, and the room for them. A real disk does that without writing any.
+    fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
+        self.write(name, 0, &vec![0; length as usize], Access::Background)
+    }
+
     /// Makes the next read of what is synced in this file come from the disk, and not from a cache.
     fn forget_cached(&self, _name: &str) {}
 

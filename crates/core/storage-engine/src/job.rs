@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ledger::protocol::{Class, Fence, Read, ReadResult, Reply};
 
 use crate::error::fitted;
-use crate::journal::{Commit, Preparation};
+use crate::journal::{Commit, Preparation, SegmentId};
 use crate::maintenance::Buffered;
 use crate::space::Free;
 use crate::store::{Archive, Flush, Harvest, Tail, Tidy};
@@ -77,7 +77,8 @@ pub struct Done {
 pub(crate) enum Outcome {
     Committed(Commit),
     Prepared(Preparation),
-    Flushed,
+    /// With the segment that has become its chunk, if one has.
+    Flushed(Option<SegmentId>),
     Tidied(Tidy),
     WatermarksSaved(Save),
     Measured(Free),
@@ -117,7 +118,10 @@ impl Job {
         let (written, outcome) = match self.work {
             Work::Commit(mut commit) => (commit.run(disk), Outcome::Committed(commit)),
             Work::Prepare(preparation) => (preparation.run(disk), Outcome::Prepared(preparation)),
-            Work::Flush(flush) => (flush.run(archive, disk), Outcome::Flushed),
+            Work::Flush(flush) => match flush.run(archive, disk) {
+                Ok(kept) => (Ok(()), Outcome::Flushed(kept)),
+                Err(error) => (Err(error), Outcome::Flushed(None)),
+            },
             Work::Tidy(step) => (archive.tidy(disk, step), Outcome::Tidied(step)),
             Work::SaveWatermarks(save) => (save.run(disk), Outcome::WatermarksSaved(save)),
             Work::Probe => (crate::sync_times::probe(disk), Outcome::Probed),

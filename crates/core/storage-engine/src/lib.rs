@@ -3,7 +3,7 @@
 //! An entry is first written to the `journal`, where one sync covers many entries of many shards. In the `store` it waits
 //! in a `buffer` until a `flush` writes the whole buffer to the `archive` as one sorted file. Once that
 //! file is synced, the journal's space is reused. These are BookKeeper's journal, write cache
-//! and entry logs.
+//! and entry logs. Under a load of large entries the journal's own file becomes that file, so they are written once.
 //!
 //! [`Node`] decides and never blocks. What needs the disk comes out of it as a [`Job`], which a driver runs on any
 //! thread, and the simulator at any moment. The [`reconciler`] repairs and deletes closed generations, by asking

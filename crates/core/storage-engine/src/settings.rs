@@ -1,6 +1,6 @@
 //! A node's tuning: mostly the sizes that bound its memory and its journal. All may change between starts.
 
-use ledger::Timeouts;
+use ledger::{EntryRef, Timeouts};
 
 /// A storage node derives these from its settings, and tests choose them freely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,10 @@ pub struct Settings {
     pub group_chunks: u64,
     /// The unit of reading: a run ends once it has this size.
     pub run_bytes: u64,
+    /// An entry of this size is *large*: it is worth a read of its own, so it may stay where the journal has written it.
+    pub large_entry_bytes: u64,
+    /// A segment of the journal is kept as a chunk only if large entries fill so many hundredths of it.
+    pub kept_percent: u64,
     /// The memory for what has been read of the indexes. The least recently used are dropped.
     pub index_cache_bytes: u64,
     /// What the reads that are under way may bring, for each class of connection.
@@ -46,6 +50,8 @@ impl Default for Settings {
             piece_bytes: 512 << 10,
             group_chunks: 64,
             run_bytes: 64 << 10,
+            large_entry_bytes: 16 << 10,
+            kept_percent: 85,
             index_cache_bytes: 64 << 20,
             reading_bytes: 8 << 20,
             sync_wait_micros: 500,
@@ -70,10 +76,22 @@ impl Settings {
             piece_bytes: 1 << 10,
             group_chunks: 4,
             run_bytes: 256,
+            large_entry_bytes: 56,
+            kept_percent: 10,
             index_cache_bytes: 1 << 10,
             sync_wait_micros: 0,
             ..Self::default()
         }
+    }
+
+    #[inline]
+    pub(crate) fn is_large(&self, entry: &EntryRef) -> bool {
+        entry.bytes.len() as u64 >= self.large_entry_bytes && entry.time.get().is_some()
+    }
+
+    /// Whether a segment of this `length` wastes little enough, if it has so many bytes of large entries.
+    pub(crate) fn is_worth_keeping(&self, large_bytes: u64, length: u64) -> bool {
+        large_bytes.saturating_mul(100) >= length.saturating_mul(self.kept_percent).max(1)
     }
 
     /// The nearest settings that fit each other, and that leave most of a small capacity to entries.

@@ -25,6 +25,8 @@ pub struct Stats {
     pub journal_bytes_written: u64,
     /// Chunks written by flushes, repairs and rewrites.
     pub chunks_written: u64,
+    /// Those of them that were segments of the journal, so that their large entries were written only once.
+    pub segments_kept: u64,
     /// Stretches of the journal that were synced and could not be read at the start.
     pub journal_gaps: u64,
     /// Runs in which an entry has failed its checksum.

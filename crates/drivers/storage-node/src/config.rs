@@ -58,7 +58,7 @@ pub struct Config {
     /// With less free space than this, the node takes no new messages. It keeps that space for acks and recovery, and adds to it as the shards' histories grow.
     #[serde_inline_default(Settings::default().reserve_bytes)]
     reserve_bytes: u64,
-    /// The most that the journal may grow to. Below a quarter of `memory_bytes`, the sorted files come out smaller.
+    /// The most that the journal may grow to, but for a few longer files under a load of large entries. Below a quarter of `memory_bytes`, the sorted files come out smaller.
     #[serde_inline_default(Settings::default().journal_bytes)]
     journal_bytes: u64,
     /// How long a node may be absent, beyond its lease of ten seconds, before its data is copied to others.

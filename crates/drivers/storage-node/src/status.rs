@@ -190,6 +190,11 @@ impl Status for NodeStatus {
         counter("journal_syncs", "Batches written to the journal", stats.journal_syncs);
         counter("journal_written_bytes", "Journal bytes written, with padding", stats.journal_bytes_written);
         counter("chunks_written", "Sorted files written", stats.chunks_written);
+        counter(
+            "segments_kept",
+            "Files of the journal that were kept, so that their large entries were written once",
+            stats.segments_kept,
+        );
         counter("journal_gaps", "Damaged stretches found in the journal at the start", stats.journal_gaps);
         counter("damaged_runs", "Runs in which an entry failed its checksum", stats.damaged_runs);
         let mut gauge = |name, help, value| metrics.gauge(&format!("storage_{name}"), help, value);

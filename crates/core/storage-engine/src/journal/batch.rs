@@ -16,8 +16,9 @@
 
 use bytes::{Buf, BufMut};
 use formats::{JOURNAL, Unreadable};
-use ledger::{ClusterId, Entry, Extent, LedgerId};
+use ledger::{ClusterId, Entry, EntryRef, Extent, LedgerId};
 
+use super::large::{self, Placed, Prefix};
 use super::{SegmentId, version_2};
 use crate::Key;
 use crate::aligned::Aligned;
@@ -26,7 +27,7 @@ const MAGIC: &[u8; 3] = b"LLJ";
 pub(super) const HEADER_BYTES: usize = 28;
 
 /// A batch holds a sequence of these, which makes every type in them part of [`JOURNAL`]. An append arrives
-/// [laid out as one](ledger::protocol::AppendRef::record).
+/// [laid out as one](ledger::protocol::AppendRef::record). A [`large`] entry may have a record of its own.
 pub(crate) type Record = (Key, Vec<Entry>, Vec<(LedgerId, Extent)>);
 
 /// Batches are numbered without gaps, so that replay can tell when one is missing.
@@ -52,6 +53,7 @@ pub(crate) struct Place {
 pub(crate) struct Batch {
     pub number: BatchNumber,
     bytes: Aligned,
+    placed: Vec<Placed>,
 }
 
 /// A batch as replay finds it.
@@ -73,12 +75,26 @@ impl Batch {
     /// Reuses the memory of `bytes`.
     pub fn new(number: BatchNumber, mut bytes: Aligned) -> Self {
         bytes.resize(HEADER_BYTES);
-        Self { number, bytes }
+        Self { number, bytes, placed: Vec::new() }
     }
 
     /// Adds the bytes of one [`Record`].
     pub fn push(&mut self, record: &[u8]) {
         self.bytes.extend(record);
+    }
+
+    /// Adds the record of a large entry.
+    pub fn push_large(&mut self, key: Key, entry: &EntryRef, prefix: &Prefix) {
+        self.bytes.extend(&large::head_of(key, entry));
+        let (offset, bytes) = (self.bytes.len() as u64, (prefix.len() + entry.bytes.len()) as u32);
+        self.placed.push(Placed { key, ledger: entry.ledger, id: entry.id, offset, bytes });
+        self.bytes.extend(prefix);
+        self.bytes.extend(entry.bytes);
+    }
+
+    /// Where its large entries lie, if it lies at this offset.
+    pub fn placed_at(&self, offset: u64) -> impl Iterator<Item = Placed> {
+        self.placed.iter().map(move |placed| Placed { offset: offset + placed.offset, ..*placed })
     }
 
     pub fn record_bytes(&self) -> u64 {
@@ -144,8 +160,12 @@ impl<'a> Found<'a> {
         let mut records = Vec::new();
         let mut rest = self.records;
         while !rest.is_empty() {
-            let (record, after) =
-                if self.version == 2 { version_2::take_record(rest)? } else { JOURNAL.take(rest)? };
+            let (record, after) = match rest.strip_prefix(&large::MARK) {
+                Some(marked) => large::take_record(marked)
+                    .map(|(key, entry, after)| ((key, vec![entry], Vec::new()), after))?,
+                None if self.version == 2 => version_2::take_record(rest)?,
+                None => JOURNAL.take(rest)?,
+            };
             records.push(record);
             rest = after;
         }
@@ -182,6 +202,17 @@ mod tests {
         golden.binary(encode, |bytes| {
             Found::at(ClusterId(1), place, bytes).unwrap().records().unwrap().remove(0)
         });
+        golden.heading("The same batch with the record of a large entry");
+        let (mut batch, (key, entry)) =
+            (Batch::new(BatchNumber(3), Aligned::default()), golden::sample::<(Key, Entry)>());
+        batch.push_large(key, &entry.to_ref(), &[0xee; 16]);
+        let bytes = batch.sealed(ClusterId(1), place, 16, <[u8]>::to_vec);
+        golden.bytes(format_args!("{key:?} {entry:?}"), &bytes);
+        assert_eq!(
+            Found::at(ClusterId(1), place, &bytes).unwrap().records().unwrap(),
+            [(key, vec![entry], vec![])]
+        );
+        assert!(JOURNAL.take::<Record>(&bytes[HEADER_BYTES..]).is_err(), "level 1 must refuse it");
         golden.heading("File names");
         golden.value("segment 2", place.segment.name());
         golden.check();

@@ -2,24 +2,31 @@
 //!
 //! A batch is whatever arrived while the one before it was being synced, so nothing ever waits for a timer. The
 //! store *pins* the first segment that holds an entry which is not yet synced in a chunk. A segment is
-//! reused only when neither it nor an earlier one is pinned.
+//! reused only when neither it nor an earlier one is pinned. One that was written [in bulk](bulk) may instead be *offered* to a
+//! flush, and leave the journal as a chunk. Either way only the oldest goes, or replay would find batches missing.
 
 mod batch;
+mod bulk;
+mod large;
 mod replay;
 mod segment;
 #[cfg(test)]
 mod tests;
 mod version_2;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use ledger::protocol::{self, AppendRef};
-use ledger::{ClusterId, EntryRef, Extent, LedgerId};
+use ledger::{ClusterId, EntryRef, Extent, LedgerId, Time};
+use probe::Bug;
 
 use self::batch::{Batch, Place};
 pub(crate) use self::batch::{BatchNumber, Record};
+use self::bulk::Bulk;
+pub(crate) use self::large::{Placed, Prefix};
 pub(crate) use self::replay::{Replay, check_format};
-pub(crate) use self::segment::{Preparation, SegmentId};
+use self::segment::SegmentFile;
+pub(crate) use self::segment::{Offer, Preparation, SegmentId};
 use crate::aligned::Aligned;
 use crate::error::{DiskResult, WriteError};
 use crate::{Disk, Key, Settings};
@@ -58,7 +65,14 @@ pub(crate) struct Journal {
     head: Option<Place>,
     spares: VecDeque<SegmentId>,
     newest_segment: SegmentId,
+    /// Those of all the segments above.
+    files: BTreeMap<SegmentId, SegmentFile>,
     is_preparing: bool,
+    /// Whether that takes a segment out of the journal.
+    is_retiring: bool,
+    bulk: Bulk,
+    /// The head is finished once this batch is synced, since the next begins another buffer.
+    cut_after: Option<BatchNumber>,
     open: Batch,
     closed: VecDeque<Batch>,
     is_committing: bool,
@@ -70,14 +84,86 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
-    /// `finished` were replayed. No file has a number above `newest_segment`.
+    /// `finished` were replayed. `lengths` has every segment that the directory holds.
     pub fn new(
         cluster: ClusterId,
         settings: Settings,
         finished: Vec<SegmentId>,
-        newest_segment: SegmentId,
+        lengths: BTreeMap<SegmentId, u64>,
     ) -> Self {
-        Self { cluster, settings, finished: finished.into(), newest_segment, ..Self::default() }
+        let newest_segment = lengths.keys().last().copied().unwrap_or_default();
+        let file_of = |(segment, length)| {
+            let is_disposable = length > 2 * settings.segment_bytes;
+            (segment, SegmentFile { length, is_disposable, placed: Vec::new() })
+        };
+        let files = lengths.into_iter().map(file_of).collect();
+        Self { cluster, settings, finished: finished.into(), newest_segment, files, ..Self::default() }
+    }
+
+    pub fn is_in_bulk(&self) -> bool {
+        self.bulk.is_on()
+    }
+
+    /// Like [`Journal::record`], but each large entry gets a record that a chunk can use, with the prefix that a chunk gives it.
+    pub fn record_in_bulk(&mut self, append: AppendRef, prefix_of: impl Fn(&EntryRef) -> Prefix) {
+        let settings = self.settings;
+        for entries in
+            append.entries.chunk_by(|first, second| !settings.is_large(first) && !settings.is_large(second))
+        {
+            match entries {
+                [entry] if settings.is_large(entry) => {
+                    self.add(true, |batch| batch.push_large(append.key, entry, &prefix_of(entry)))
+                }
+                small => self.record(append.key, small, &[]),
+            }
+        }
+        if !append.confirmed_ends.is_empty() {
+            self.record(append.key, &[], append.confirmed_ends);
+        }
+    }
+
+    /// Tells the journal of each entry that the store's buffer takes.
+    #[inline]
+    pub fn note_entry(&mut self, entry: &EntryRef) {
+        if self.settings.is_large(entry) {
+            self.bulk.on_large_entry(entry.bytes.len() as u64);
+        }
+    }
+
+    /// The store has frozen a buffer with every entry so far. The next may be written in bulk if that `is_allowed`.
+    pub fn on_frozen(&mut self, now: Time, is_allowed: bool) {
+        if self.bulk.on_frozen(now, is_allowed, &self.settings) {
+            if self.open.number == self.wanted {
+                self.close_batch();
+            }
+            self.cut_after =
+                Some(if probe::planted(Bug::CutComesLate) { self.open.number } else { self.wanted });
+            self.cut_if_due();
+        }
+    }
+
+    /// Whether a flush of the frozen buffer, which has this `pin`, should wait for a segment that it could keep.
+    pub fn delays_offer(&self, pin: SegmentId) -> bool {
+        let first = self.finished.iter().find(|&&segment| segment >= pin);
+        let is_behind_others = |first| self.is_retiring || self.finished.front() != Some(first);
+        self.cut_after.is_some()
+            || first.is_some_and(|first| !self.files[first].placed.is_empty() && is_behind_others(first))
+    }
+
+    /// The segment that the flush may keep, once nothing [delays](Journal::delays_offer) that. It is offered only once.
+    pub fn offer(&mut self, pin: SegmentId) -> Option<Offer> {
+        let segment = self.finished.front().copied().filter(|&segment| segment >= pin)?;
+        let file = self.files.get_mut(&segment).filter(|file| !file.placed.is_empty())?;
+        assert!(!self.is_retiring && self.cut_after.is_none(), "all earlier segments have durably gone");
+        file.is_disposable = true;
+        let length = file.length.next_multiple_of(self.settings.block_bytes);
+        Some(Offer { segment, length, placed: std::mem::take(&mut file.placed) })
+    }
+
+    /// A flush has made the segment that it was offered a chunk.
+    pub fn on_kept(&mut self, segment: SegmentId) {
+        self.finished.retain(|&other| other != segment);
+        self.files.remove(&segment);
     }
 
     /// Adds an append as it came, unless it must be cut to fit. See [`Journal::record`].
@@ -112,8 +198,14 @@ impl Journal {
     }
 
     fn push(&mut self, record: &[u8], has_entries: bool) {
-        self.open.push(record);
-        self.backlog_bytes += record.len() as u64;
+        self.add(has_entries, |batch| batch.push(record));
+    }
+
+    #[inline]
+    fn add(&mut self, has_entries: bool, push: impl FnOnce(&mut Batch)) {
+        let before = self.open.record_bytes();
+        push(&mut self.open);
+        self.backlog_bytes += self.open.record_bytes() - before;
         if has_entries {
             self.wanted = self.open.number;
         }
@@ -162,7 +254,8 @@ impl Journal {
 
     /// The segment to pin for the next record. The record may land in a later one, but never in an earlier one.
     pub fn pin(&self) -> SegmentId {
-        let next = self.head.map(|head| head.segment).or(self.spares.front().copied());
+        let head = self.head.map(|head| SegmentId(head.segment.0 + u64::from(self.cut_after.is_some())));
+        let next = head.or(self.spares.front().copied());
         next.unwrap_or(self.newest_segment)
     }
 
@@ -184,8 +277,13 @@ impl Journal {
         !self.is_preparing && self.finished.front().is_none_or(|&oldest| oldest > segment)
     }
 
+    /// How much the segments that are written in bulk may take together: the spares, and those of two buffers.
+    pub fn bulk_bytes_max(&self) -> u64 {
+        (SPARES_WANTED as u64 + 2) * self.bulk_segment_bytes()
+    }
+
     pub fn file_bytes(&self) -> u64 {
-        self.segments() as u64 * self.settings.segment_bytes
+        self.files.values().map(|file| file.length).sum()
     }
 
     pub fn start_commit(&mut self) -> Option<Commit> {
@@ -197,7 +295,9 @@ impl Journal {
         }
         let bytes = self.closed.front()?.padded_bytes(self.settings.block_bytes);
         // A batch larger than a segment gets one to itself, and makes it grow.
-        let fits = |head: &Place| head.offset == 0 || head.offset + bytes <= self.settings.segment_bytes;
+        let limit =
+            if self.bulk.is_on() { 4 * self.bulk_segment_bytes() } else { self.settings.segment_bytes };
+        let fits = |head: &Place| head.offset == 0 || head.offset + bytes <= limit;
         let place = self.head.filter(fits).or_else(|| self.switch_segment())?;
         assert!(
             place.offset.is_multiple_of(self.settings.block_bytes),
@@ -213,14 +313,22 @@ impl Journal {
         assert!(self.is_committing, "one commit at a time");
         assert_eq!(commit.batch.number, self.synced.next(), "a sync vouches for all the batches before it");
         self.is_committing = false;
+        let (Place { segment, offset }, bytes) = (commit.place, commit.bytes());
+        // A commit that did not fit may have made the file grow too.
+        let file = self.files.get_mut(&segment).expect("the head has a file");
+        file.length = file.length.max(offset + bytes);
         if !fitted {
             self.closed.push_front(commit.batch);
-            return;
+            return self.cut_if_due();
         }
-        self.head = Some(Place { offset: commit.place.offset + commit.bytes(), ..commit.place });
+        self.head = Some(Place { segment, offset: offset + bytes });
+        file.placed.extend(commit.batch.placed_at(offset));
+        file.is_disposable |= self.bulk.is_on() && file.length > self.settings.segment_bytes;
+        self.bulk.on_written(bytes, &self.settings);
         self.synced = commit.batch.number;
         self.backlog_bytes -= commit.batch.record_bytes();
         self.spare_memory = commit.batch.into_memory();
+        self.cut_if_due();
     }
 
     /// Recycles the oldest segment if it lies before `oldest_pin`, or else makes a new one if need be.
@@ -246,7 +354,18 @@ impl Journal {
         assert!(!self.is_preparing, "segments become spares in the order of their numbers");
         self.is_preparing = true;
         self.newest_segment.0 += 1;
-        Preparation { segment: self.newest_segment, recycled, bytes: self.settings.segment_bytes }
+        self.is_retiring = recycled.is_some();
+        let removed = recycled.filter(|segment| self.files[segment].is_disposable);
+        let is_for_bulk = self.bulk.is_on();
+        // The ring may have many more spares than the bulk needs, and they must not all grow.
+        let is_long = is_for_bulk && self.spares.len() < SPARES_WANTED;
+        Preparation {
+            segment: self.newest_segment,
+            recycled: recycled.filter(|_| removed.is_none()),
+            removed,
+            bytes: if is_long { self.bulk_segment_bytes() } else { self.settings.segment_bytes },
+            is_for_bulk,
+        }
     }
 
     pub fn finish_preparing(&mut self, preparation: &Preparation, fitted: bool) {
@@ -255,11 +374,18 @@ impl Journal {
             "it is the one that was begun"
         );
         self.is_preparing = false;
-        match preparation.recycled {
-            _ if fitted => self.spares.push_back(preparation.segment),
-            Some(recycled) => self.finished.push_front(recycled),
-            None => {}
+        self.is_retiring = false;
+        if let Some(removed) = preparation.removed {
+            self.files.remove(&removed);
         }
+        if !fitted {
+            return preparation.recycled.into_iter().for_each(|recycled| self.finished.push_front(recycled));
+        }
+        let reused = preparation.recycled.and_then(|recycled| self.files.remove(&recycled));
+        let is_disposable = reused.is_none() && preparation.bytes > self.settings.segment_bytes;
+        let length = reused.map_or(preparation.bytes, |file| file.length);
+        self.files.insert(preparation.segment, SegmentFile { length, is_disposable, placed: Vec::new() });
+        self.spares.push_back(preparation.segment);
     }
 
     /// Panics if the segments or the batches are out of order, or the backlog's total has drifted.
@@ -288,6 +414,20 @@ impl Journal {
     fn close_batch(&mut self) {
         let next = Batch::new(self.open.number.next(), std::mem::take(&mut self.spare_memory));
         self.closed.push_back(std::mem::replace(&mut self.open, next));
+    }
+
+    fn cut_if_due(&mut self) {
+        if self.cut_after.take_if(|last| *last <= self.synced && !self.is_committing).is_some() {
+            self.finished.extend(self.head.take().map(|head| head.segment));
+        }
+    }
+
+    /// A segment that is written in bulk has room for a buffer.
+    fn bulk_segment_bytes(&self) -> u64 {
+        self.settings
+            .buffer_bytes
+            .next_multiple_of(self.settings.block_bytes)
+            .max(self.settings.segment_bytes)
     }
 
     fn switch_segment(&mut self) -> Option<Place> {

@@ -23,8 +23,8 @@ impl Rig {
     }
 
     fn start(disk: MemoryDisk, finished: Vec<SegmentId>) -> Self {
-        let newest = finished.last().copied().unwrap_or_default();
-        let mut rig = Self { journal: Journal::new(CLUSTER, Settings::tiny(), finished, newest), disk };
+        let lengths = finished.iter().map(|&segment| (segment, Settings::tiny().segment_bytes)).collect();
+        let mut rig = Self { journal: Journal::new(CLUSTER, Settings::tiny(), finished, lengths), disk };
         while rig.prepare() {}
         rig
     }
@@ -162,7 +162,9 @@ fn a_segment_counts_as_recycled_only_once_its_rename_has_been_done() {
 fn a_segment_is_made_at_exactly_its_size() {
     let disk = MemoryDisk::default();
     let bytes = (1 << 20) + 64;
-    Preparation { segment: SegmentId(1), recycled: None, bytes }.run(&disk).unwrap();
+    Preparation { segment: SegmentId(1), recycled: None, removed: None, bytes, is_for_bulk: false }
+        .run(&disk)
+        .unwrap();
     assert_eq!(disk.list().unwrap(), [(SegmentId(1).name(), bytes)]);
 }
 

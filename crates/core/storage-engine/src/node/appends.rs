@@ -58,7 +58,9 @@ impl Node {
     fn take(&mut self, append: AppendRef) {
         let AppendRef { key, entries, confirmed_ends, .. } = append;
         // On a full disk, what room the journal has left is kept for recoveries' copies.
-        if !entries.is_empty() || !self.space.is_exhausted() {
+        if !entries.is_empty() && self.journal.is_in_bulk() {
+            self.journal.record_in_bulk(append, |entry| self.store.archive.prefix_of(key, entry));
+        } else if !entries.is_empty() || !self.space.is_exhausted() {
             self.journal.record_append(append);
         } else if self.store.is_overfull() {
             return;
@@ -80,6 +82,7 @@ impl Node {
     #[inline]
     pub(super) fn keep(&mut self, key: Key, entry: EntryRef) {
         self.unsynced.push_back((self.journal.wanted(), key, (entry.ledger, entry.id)));
+        self.journal.note_entry(&entry);
         self.space.consume(cost(&entry));
         self.store.insert(key, entry, self.journal.pin());
     }

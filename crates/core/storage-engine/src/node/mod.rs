@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use ledger::protocol::{Class, EntryKey, Reply, Room, Status};
 use ledger::replica::Replica;
 use ledger::witness::Witness;
-use ledger::{ClusterId, Presence, Seat, Time, Timeouts};
+use ledger::{ClusterId, Level, Presence, Seat, Time, Timeouts};
 
 pub use self::open::Setup;
 use crate::group_commit::{GroupCommit, Unhurried};
@@ -23,7 +23,7 @@ use crate::job::{Outcome, Work};
 use crate::journal::{BatchNumber, Journal, SegmentId};
 use crate::maintenance::Buffered;
 use crate::space::{Free, Space};
-use crate::store::{Buffer, Store};
+use crate::store::{Buffer, Flush, Store};
 use crate::sync_times::SyncTimes;
 use crate::watermarks::Watermarks;
 use crate::{ConnectionId, Done, Job, Key, Maintenance, MaintenanceId, MaintenanceResult, Output, Stats};
@@ -58,6 +58,10 @@ pub struct Node {
     awaiting_flush: Vec<(MaintenanceId, Maintenance)>,
     /// The tasks that wait for the flush that is under way.
     flushing_for: Vec<(MaintenanceId, Maintenance)>,
+    /// That flush, until the journal has synced this batch and can say what it has to offer.
+    unstarted_flush: Option<(BatchNumber, Box<Flush>)>,
+    /// The cluster's, as far as this process has heard.
+    level: Level,
     outputs: VecDeque<Output>,
     announced_room: Room,
     /// When it last read its write connections, or told them that it is behind.
@@ -135,6 +139,10 @@ impl Node {
     /// Starts a task. Its result comes out of [`Node::poll`] as an [`Output::Maintenance`] with the same `id`.
     pub fn maintain(&mut self, id: MaintenanceId, task: Maintenance) {
         match &task {
+            Maintenance::RaiseLevel(level) => {
+                self.level.raise_to(*level);
+                return self.outputs.push_back(Output::Maintenance(id, MaintenanceResult::Raised));
+            }
             Maintenance::Note(roll) => self.replica.take_roll(&self.seat.node, roll),
             Maintenance::Drop { successor, .. } if !probe::planted(probe::Bug::DropWithoutWatermark) => {
                 self.replica.observe(*successor)
@@ -199,7 +207,10 @@ impl Node {
                     is_saved: !self.watermarks.is_behind(),
                 })
             }
-            Maintenance::ForgetGaps | Maintenance::ListDamaged | Maintenance::Scrub(_) => {}
+            Maintenance::ForgetGaps
+            | Maintenance::ListDamaged
+            | Maintenance::Scrub(_)
+            | Maintenance::RaiseLevel(_) => {}
         }
         if let Some(result) = result {
             self.outputs.push_back(Output::Maintenance(id, result));
@@ -262,7 +273,11 @@ impl Node {
                 self.outputs.extend(self.awaiting_sync.drain(..synced).map(|(_, output)| output));
             }
             Outcome::Prepared(preparation) => self.journal.finish_preparing(&preparation, fitted),
-            Outcome::Flushed => {
+            Outcome::Flushed(kept) => {
+                if let Some(segment) = kept {
+                    self.stats.segments_kept += 1;
+                    self.journal.on_kept(segment);
+                }
                 self.store.finish_flush(fitted);
                 let tasks = std::mem::take(&mut self.flushing_for);
                 self.begin_tasks(tasks);
@@ -375,6 +390,7 @@ impl Node {
         {
             self.start(Work::Tidy(step));
         }
+        self.release_flush();
         if !may_grow {
             // The flush may never come, and the deletions that would make room must not queue behind these.
             let tasks = self.flushing_for.drain(..).chain(self.awaiting_flush.drain(..)).collect();
@@ -383,6 +399,7 @@ impl Node {
         let overdue =
             self.journal.overdue(self.space.is_exhausted()).max(self.forgetting.and(self.gaps_through));
         let is_due = self.store.oldest_pin().is_some_and(|pin| Some(pin) <= self.journal.due());
+        let is_retry = self.store.has_frozen();
         if let Some(flush) =
             self.store.start_flush(self.now, overdue, is_due || !self.awaiting_flush.is_empty())
         {
@@ -390,13 +407,32 @@ impl Node {
             if !self.store.has_unfrozen_entries() {
                 self.flushing_for = std::mem::take(&mut self.awaiting_flush);
             }
-            self.once_synced(self.job(Work::Flush(flush.into())));
+            if !is_retry {
+                self.journal.on_frozen(self.now, self.level >= Level::TWO && self.has_room_for_bulk());
+            }
+            self.unstarted_flush = Some((self.journal.wanted(), flush.into()));
+            self.release_flush();
         } else if !self.store.is_flushing() {
             let scrubs = std::mem::take(&mut self.awaiting_flush);
             self.begin_tasks(scrubs);
         }
         if let Some(preparation) = self.journal.start_preparing(self.store.oldest_pin()) {
             self.start(Work::Prepare(preparation));
+        }
+    }
+
+    /// A segment that is kept must be replaced, and is longer than the room that the node sets aside for its journal allows.
+    fn has_room_for_bulk(&self) -> bool {
+        self.space.spare_bytes() >= self.journal.bulk_bytes_max()
+    }
+
+    fn release_flush(&mut self) {
+        let is_due = |(batch, flush): &mut (BatchNumber, Box<Flush>)| {
+            *batch <= self.journal.synced() && !flush.pin().is_some_and(|pin| self.journal.delays_offer(pin))
+        };
+        if let Some((_, mut flush)) = self.unstarted_flush.take_if(is_due) {
+            flush.offer = flush.pin().and_then(|pin| self.journal.offer(pin));
+            self.start(Work::Flush(flush));
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledger::protocol::{Room, Span};
 use ledger::witness::Witness;
-use ledger::{ClusterId, DiskId, Incarnation, LedgerId, NodeName, Seat, Time, contents};
+use ledger::{ClusterId, DiskId, Incarnation, LedgerId, Level, NodeName, Seat, Time, contents};
 
 use super::Node;
 use super::check_format::check_format;
@@ -43,6 +43,7 @@ struct Segments {
     used: Vec<SegmentId>,
     unused: Vec<SegmentId>,
     newest: SegmentId,
+    lengths: BTreeMap<SegmentId, u64>,
     gaps: u64,
 }
 
@@ -68,7 +69,7 @@ impl Node {
             watermarks,
             witness: Witness::new(settings.timeouts),
             timeouts: settings.timeouts,
-            journal: Journal::new(cluster, settings, segments.used, segments.newest),
+            journal: Journal::new(cluster, settings, segments.used, segments.lengths),
             group_commit: GroupCommit::new(Duration::from_micros(settings.sync_wait_micros)),
             store,
             space: Space::new(&settings),
@@ -78,6 +79,8 @@ impl Node {
             awaiting_save: Vec::new(),
             awaiting_flush: Vec::new(),
             flushing_for: Vec::new(),
+            unstarted_flush: None,
+            level: Level::ONE,
             outputs: VecDeque::new(),
             announced_room: Room::Ample,
             in_touch_at: now,
@@ -149,7 +152,7 @@ fn replay(
     let mut replay = Replay::new(cluster);
     let mut segments = Segments::default();
     let mut has_room = true;
-    for (segment, length) in lengths {
+    for (&segment, &length) in &lengths {
         let mut records = Vec::new();
         let is_used = replay.segment(disk, segment, length, |record| records.push(record))?;
         store.replay(disk, segment, records)?;
@@ -158,5 +161,5 @@ fn replay(
         // On a full disk the buffers keep it all, which the journal's size bounds.
         has_room = has_room && store.flush_now(disk)?;
     }
-    Ok(Segments { gaps: replay.gaps, ..segments })
+    Ok(Segments { gaps: replay.gaps, lengths, ..segments })
 }

@@ -31,7 +31,7 @@ use rand::SeedableRng;
 use self::context::Context;
 pub use self::interface::{Input, Output, Progress};
 pub use self::tuning::{PULL_TIMEOUT, Tuning};
-use crate::MaintenanceResult;
+use crate::{Maintenance, MaintenanceResult};
 
 /// One node's repair, as a state machine. It hands each input to the part that waits for it.
 #[derive(Debug)]
@@ -179,7 +179,10 @@ impl Reconciler {
                 cx.state(key).is_watched = revision.is_some();
             }
             News::RollCall(_) => {}
-            News::Level(level) => cx.counts.level.raise_to(level),
+            News::Level(level) => {
+                cx.counts.level.raise_to(level);
+                cx.outputs.push(Output::Maintenance(Maintenance::RaiseLevel(level)));
+            }
             News::Node(name, record) => cx.roster.set_record(cx.now, name, record),
             News::Presence(name, presence) => cx.roster.set_presence(cx.now, name, presence),
             News::Following(is_following) => {
@@ -231,6 +234,7 @@ impl Reconciler {
                 tracing::info!("caught up: every generation from before this start is closed and reconciled");
                 self.cx.counts.caught_up = true;
             }
+            MaintenanceResult::Raised => {}
             MaintenanceResult::Inventory(_) | MaintenanceResult::Full => unreachable!("its task has a key"),
         }
     }

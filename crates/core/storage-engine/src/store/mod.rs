@@ -117,7 +117,7 @@ impl Store {
     pub fn flush_now(&mut self, disk: &dyn Disk) -> Result<bool> {
         let Some(flush) = self.start_flush(Time::default(), None, false) else { return Ok(true) };
         flush.due_bytes.store(u64::MAX, Relaxed);
-        let fitted = fitted(flush.run(&self.archive, disk))?;
+        let fitted = fitted(flush.run(&self.archive, disk).map(drop))?;
         self.finish_flush(fitted);
         Ok(fitted)
     }
@@ -221,6 +221,11 @@ impl Store {
         self.filling.pin.is_some()
     }
 
+    /// Whether a buffer is frozen. The next flush to start is then one that is tried again.
+    pub fn has_frozen(&self) -> bool {
+        self.frozen.is_some()
+    }
+
     pub fn is_flushing(&self) -> bool {
         self.flushing.is_some()
     }
@@ -249,7 +254,8 @@ impl Store {
             self.frozen = Some(std::mem::take(&mut self.filling));
         }
         self.stale = std::mem::take(&mut self.written);
-        Some(Flush { buffer: self.frozen.clone()?, due_bytes: self.flushing.insert(Arc::default()).clone() })
+        let buffer = self.frozen.clone()?;
+        Some(Flush { buffer, due_bytes: self.flushing.insert(Arc::default()).clone(), offer: None })
     }
 
     pub fn finish_flush(&mut self, fitted: bool) {

@@ -10,18 +10,21 @@ use rand::{RngExt, SeedableRng};
 use storage_engine::{Fatal, Key, Maintenance, MaintenanceResult, Node};
 
 use crate::disk::FaultyDisk;
-use crate::rig::{Rig, entries, entry, key, setup};
+use crate::rig::{Rig, TIMED, entries, entry, key, setup};
 
 /// Trimmed, so nothing is promised of it. It is large, so that rewrites are worth their while.
 const DEAD_LEDGER: u32 = 9;
 const LEDGERS: u32 = 3;
 const SHARDS: u32 = 4;
+/// The workloads from this seed on have large entries, so that segments are kept.
+const IN_BULK: u64 = 1000;
 
 type Name = (Key, u32, EntryId);
 
 /// Appends, fences and does tasks at random, with jobs running in any order.
 struct Workload {
     random: StdRng,
+    first_generation: u64,
     /// By frame.
     sent: Vec<Vec<Name>>,
     next_id: EntryId,
@@ -33,6 +36,7 @@ impl Workload {
     fn new(seed: u64) -> Self {
         Self {
             random: StdRng::seed_from_u64(seed),
+            first_generation: if seed >= IN_BULK { TIMED } else { 1 },
             sent: vec![],
             next_id: 0,
             task: None,
@@ -43,7 +47,7 @@ impl Workload {
     fn run(&mut self, rig: &mut Rig, steps: u32) -> Result<(), Fatal> {
         self.task = None;
         for step in 0..steps {
-            let key = key(self.random.random_range(0..SHARDS), 1 + u64::from(step / 200));
+            let key = key(self.random.random_range(0..SHARDS), self.first_generation + u64::from(step / 200));
             match self.random.random_range(0..20) {
                 0 if self.task.is_none() => self.start_task(rig, key),
                 1 if step % 200 > 150 => rig.send_fence(key),
@@ -139,6 +143,13 @@ fn cut_the_power_at_every_write() -> Vec<Name> {
     (1..=4).map(cut_the_power_at_every_write_of).find(|lost| !lost.is_empty()).unwrap_or_default()
 }
 
+fn cut_the_power_at_every_write_in_bulk() -> Vec<Name> {
+    (IN_BULK..IN_BULK + 4)
+        .map(cut_the_power_at_every_write_of)
+        .find(|lost| !lost.is_empty())
+        .unwrap_or_default()
+}
+
 fn cut_the_power_at_every_write_of(seed: u64) -> Vec<Name> {
     for changes in 0.. {
         let mut workload = Workload::new(seed);
@@ -164,6 +175,21 @@ fn a_power_cut_at_any_write_loses_nothing_that_was_vouched_for() {
 }
 
 #[test]
+fn a_power_cut_at_any_write_loses_nothing_while_segments_are_kept() {
+    assert_eq!(cut_the_power_at_every_write_in_bulk(), []);
+    let reached = probe::take_reached();
+    for branch in ["store: a segment is kept as a chunk", "store: chunks rewritten", "store: index written"] {
+        assert!(reached.contains_key(branch), "never reached: {branch}");
+    }
+}
+
+#[test]
+fn keeping_a_segment_that_holds_the_next_buffers_entries_is_caught() {
+    probe::plant(Some(Bug::CutComesLate));
+    assert_ne!(cut_the_power_at_every_write_in_bulk(), []);
+}
+
+#[test]
 fn answering_before_the_sync_is_caught() {
     probe::plant(Some(Bug::AckBeforeFsync));
     assert_ne!(cut_the_power_at_every_write(), []);
@@ -179,7 +205,7 @@ fn wrong_orders_of_writes_are_caught() {
 
 #[test]
 fn kills_and_power_cuts_in_a_row_lose_nothing_that_was_vouched_for() {
-    for seed in 0..150 {
+    for seed in (0..150).chain(IN_BULK..IN_BULK + 150) {
         let mut workload = Workload::new(seed);
         let mut disk = FaultyDisk::default();
         for incarnation in 1..6 {

@@ -33,6 +33,7 @@ pub struct FaultyDisk {
     pub capacity: Cell<Option<u64>>,
     pub files_max: Cell<Option<u64>>,
     pub bytes_read: Cell<u64>,
+    pub bytes_written: Cell<u64>,
     /// What has been written to the [archive's files](Self::archived).
     pub bytes_archived: Cell<u64>,
     /// Any read of the start of these files fails.
@@ -167,7 +168,15 @@ impl Disk for FaultyDisk {
         Ok(bytes)
     }
 
+    fn allocate(&self, name: &str, length: u64) -> io::Result<()> {
+        let before = self.bytes_written.get();
+        let outcome = self.write(name, 0, &vec![0; length as usize], Access::Background);
+        self.bytes_written.set(before);
+        outcome
+    }
+
     fn write(&self, name: &str, offset: u64, bytes: &[u8], _: Access) -> io::Result<()> {
+        self.bytes_written.set(self.bytes_written.get() + bytes.len() as u64);
         self.change(format!("write {name}"))?;
         self.bytes_archived.update(|total| total + if is_archived(name) { bytes.len() as u64 } else { 0 });
         if self.find(name).is_err() {

@@ -6,6 +6,7 @@ mod disk;
 mod frames;
 mod full;
 mod gathers;
+mod kept_segments;
 mod known_failures;
 mod maintenance;
 mod other_builds;

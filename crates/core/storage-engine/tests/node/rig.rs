@@ -8,8 +8,8 @@ use ledger::protocol::{
     Reply, Request, Span, TailPart, TailRead,
 };
 use ledger::{
-    ClusterId, DiskId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId,
-    Tenure, Time,
+    AppendTime, ClusterId, DiskId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, LedgerId, Level,
+    Payload, ShardId, Tenure, Time,
 };
 use storage_engine::{
     ConnectionId, Fatal, Job, Key, Maintenance, MaintenanceId, MaintenanceResult, Node, OpenError, Output,
@@ -20,6 +20,8 @@ use crate::disk::FaultyDisk;
 
 pub const CONNECTION: ConnectionId = ConnectionId(1);
 pub const KEY: Key = key(1, 1);
+/// From this generation on entries have times, so that the longer ones count as large.
+pub const TIMED: u64 = 1 << 20;
 
 pub const fn key(shard: u32, generation: u64) -> Key {
     Key { shard: ShardId(shard), generation: GenerationId(generation), tenure: Tenure(1) }
@@ -28,7 +30,8 @@ pub const fn key(shard: u32, generation: u64) -> Key {
 /// Each entry has a payload of its own.
 pub fn entry(key: Key, ledger: u32, id: EntryId) -> Entry {
     let text = format!("<{key} ledger {ledger} entry {id}>{}", ".".repeat(id as usize * 7 % 40));
-    Entry { ledger: LedgerId(ledger), id, payload: Payload::new(text) }
+    let time = AppendTime(if key.generation.0 >= TIMED { 1_800_000_000_000 + id } else { 0 });
+    Entry { ledger: LedgerId(ledger), id, payload: Payload { time, ..Payload::new(text) } }
 }
 
 pub fn entries(key: Key, ledger: u32, ids: Range<EntryId>) -> Vec<Entry> {
@@ -79,6 +82,13 @@ impl Rig {
     }
 
     pub fn around(disk: FaultyDisk, node: Node) -> Self {
+        let mut rig = Self::at_first_level(disk, node);
+        rig.start_task(Maintenance::RaiseLevel(Level::NEWEST));
+        assert_eq!(rig.task_result(), Some(MaintenanceResult::Raised));
+        rig
+    }
+
+    pub fn at_first_level(disk: FaultyDisk, node: Node) -> Self {
         let incarnation = node.seat().incarnation;
         let mut rig =
             Self { disk, node, incarnation, jobs: vec![], replies: vec![], now: Time(0), results: vec![] };

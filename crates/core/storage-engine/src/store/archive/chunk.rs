@@ -11,9 +11,11 @@ use ledger::{ClusterId, EntryRef, Extent, Key, LedgerId};
 use super::binding::Binding;
 use super::file::{Draft, File, Pace};
 use super::groups::{Chunk, Groups, split};
+use super::kept::{Layout, Placements};
 use super::shared::{Archive, lock};
 use super::slice::{Prefix, RUN_ENTRIES_MAX, Run, Slice, stored_bytes};
 use crate::error::WriteError;
+use crate::journal::Offer;
 use crate::{Access, Disk, Fatal, Result};
 
 /// How many entries before its turn a payload is asked for from memory.
@@ -33,19 +35,33 @@ pub(crate) struct Share<'a> {
 }
 
 impl Archive {
-    /// Writes what has come through the journal as a chunk. Once that is durable, it becomes readable.
-    pub fn add_flushed(&self, disk: &dyn Disk, contents: Contents, pace: Pace) -> Result<(), WriteError> {
-        self.add(disk, contents, pace, |groups, key, _| {
+    /// Writes what has come through the journal as a chunk. Once that is durable, it becomes readable. Returns whether it has
+    /// kept the segment on `offer` for that.
+    pub fn add_flushed(
+        &self,
+        disk: &dyn Disk,
+        contents: Contents,
+        offer: Option<&Offer>,
+        pace: Pace,
+    ) -> Result<bool, WriteError> {
+        let kept = offer.map(|offer| (offer, Placements::of(offer))).filter(|(offer, placements)| {
+            let all =
+                contents.iter().flat_map(|(&key, share)| share.entries.iter().map(move |entry| (key, entry)));
+            let runs = all.filter_map(|(key, entry)| placements.run_of(key, entry));
+            self.settings.is_worth_keeping(runs.map(|run| u64::from(run.bytes)).sum(), offer.length)
+        });
+        self.add(disk, contents, kept.as_ref(), pace, |groups, key, _| {
             if !groups.generations.contains_key(&key) {
                 groups.reaches.entry(key).or_default();
             }
-        })
+        })?;
+        Ok(kept.is_some())
     }
 
     /// The same for entries that repair has pulled, which has a pace of its own.
     pub fn add_pulled(&self, disk: &dyn Disk, key: Key, entries: Vec<EntryRef>) -> Result<(), WriteError> {
         let contents = [(key, Share { entries, ..Share::default() })].into();
-        self.add(disk, contents, &|_| Access::Prompt, |_, _, _| {})?;
+        self.add(disk, contents, None, &|_| Access::Prompt, |_, _, _| {})?;
         lock(&self.groups).on_pulled(key);
         Ok(())
     }
@@ -55,21 +71,29 @@ impl Archive {
         &self,
         disk: &dyn Disk,
         mut contents: Contents,
+        kept: Option<&(&Offer, Placements)>,
         pace: Pace,
         admit: impl Fn(&mut Groups, Key, &mut Slice),
     ) -> Result<(), WriteError> {
-        let mut body_bytes = 0;
+        let offer = kept.map(|&(offer, _)| offer);
+        let mut offset = offer.map_or(0, |offer| offer.length);
         let mut header = Header::new();
         for (&key, share) in &mut contents {
             share.entries.sort_by_key(|entry| (entry.ledger, entry.id));
             share.entries.dedup_by_key(|entry| (entry.ledger, entry.id));
-            let runs = list_runs(&share.entries, &mut body_bytes, self.settings.run_bytes);
+            let placed = kept.map(|(_, placements)| placements.take_out(key, &mut share.entries));
+            let mut runs = list_runs(&share.entries, &mut offset, self.settings.run_bytes);
+            if let Some(placed) = placed {
+                runs.extend(placed);
+                runs.sort_by_key(|run| (run.ledger, run.first));
+            }
             let confirmed_ends = std::mem::take(&mut share.confirmed_ends);
             header.push((key, Slice { runs, confirmed_ends, is_incomplete: false }));
         }
+        let body_bytes = body_bytes(&header);
         let number = (body_bytes > 0).then(|| self.begin_chunk(&mut header));
         if let Some(number) = number {
-            let written = self.write_chunk(disk, number, &header, &contents, pace);
+            let written = self.write_chunk(disk, number, (&header, &contents), offer, pace);
             let (start, length) = written.inspect_err(|_| _ = lock(&self.groups).drafts.remove(&number))?;
             lock(&self.groups).add_chunk(number, Chunk { start, body_bytes, length, ..Chunk::default() });
             self.counters.stored_bytes.fetch_add(length, Relaxed);
@@ -124,19 +148,27 @@ impl Archive {
         &self,
         disk: &dyn Disk,
         number: u64,
-        header: &Header,
-        contents: &Contents,
+        (header, contents): (&Header, &Contents),
+        offer: Option<&Offer>,
         pace: Pace,
     ) -> Result<(u64, u64), WriteError> {
         let file = File::Chunk(number);
-        let record = file.binding(self.cluster).record(header);
-        let length = Draft::new(disk, &self.settings, file, pace).publish(&record, |draft| {
+        let (binding, draft) = (file.binding(self.cluster), Draft::new(disk, &self.settings, file, pace));
+        let end_of_segment = offer.map_or(0, |offer| offer.length);
+        let (record, draft) = match offer {
+            Some(offer) => {
+                probe::reached("store: a segment is kept as a chunk");
+                (binding.record(&(header, Layout::KeptSegment)), draft.behind(offer.segment, end_of_segment))
+            }
+            None => (binding.record(header), draft),
+        };
+        let length = draft.publish(&record, |draft| {
             // The payloads lie all over the buffer's frames, and each would otherwise be waited for in turn.
             let mut ahead = contents.values().flat_map(|share| &share.entries).skip(FETCH_AHEAD);
             for (key, slice) in header {
                 let binding = Binding::of_generation(self.cluster, *key);
                 let mut entries = contents[key].entries.iter();
-                for run in &slice.runs {
+                for run in slice.runs.iter().filter(|run| run.offset >= end_of_segment) {
                     let mut earlier = None;
                     for entry in entries.by_ref().take(run.entries.into()) {
                         if let Some(later) = ahead.next() {
@@ -150,7 +182,7 @@ impl Archive {
             }
             Ok(())
         })?;
-        Ok((record.len() as u64, length))
+        Ok((if offer.is_some() { 0 } else { record.len() as u64 }, length))
     }
 }
 
@@ -159,6 +191,10 @@ fn prefetch(bytes: &[u8]) {
     for line in bytes.iter().step_by(64).take(16).chain(bytes.last()) {
         branches::prefetch_read_data::<u8, 0>(line);
     }
+}
+
+fn body_bytes(header: &Header) -> u64 {
+    header.iter().flat_map(|(_, slice)| &slice.runs).map(|run| u64::from(run.bytes)).sum()
 }
 
 fn list_runs(sorted: &[EntryRef], offset: &mut u64, run_bytes: u64) -> Vec<Run> {
@@ -200,7 +236,7 @@ pub(super) fn load(
         groups.unreadable.push((number, length));
         return Ok(());
     };
-    let body_bytes = header.iter().flat_map(|(_, slice)| &slice.runs).map(|run| u64::from(run.bytes)).sum();
+    let body_bytes = body_bytes(&header);
     groups.add_chunk(number, Chunk { start, body_bytes, length, ..Chunk::default() });
     for (key, slice) in &header {
         if !slice.runs.is_empty() || groups.generations.contains_key(key) {
@@ -221,10 +257,11 @@ pub(super) fn read_header(
     let Some((fields, start)) = file.read_header(disk, cluster, length, Access::Prompt)? else {
         return Ok(None);
     };
-    let header = CHUNK.decode(&fields).and_then(|header: Header| {
+    let header = CHUNK.take(&fields).and_then(|(header, rest): (Header, _)| {
+        let start = if rest.is_empty() { start } else { CHUNK.decode(rest).map(|Layout::KeptSegment| 0)? };
         header.iter().try_for_each(|(_, slice)| slice.check())?;
         let is_own = header.iter().flat_map(|(_, slice)| &slice.runs).all(|run| run.chunk == split(number).1);
-        if is_own { Ok(header) } else { Err(CHUNK.undecodable("a run lies in another chunk")) }
+        if is_own { Ok((header, start)) } else { Err(CHUNK.undecodable("a run lies in another chunk")) }
     });
-    Ok(Some((header.map_err(Fatal::unreadable(&file.name()))?, start)))
+    Ok(Some(header.map_err(Fatal::unreadable(&file.name()))?))
 }

@@ -10,20 +10,29 @@
 //! | | zeros, so that the file ends with a block |
 //! | | the header again |
 //! | 4 | the header's length |
+//!
+//! A [kept segment](super::kept) cannot begin with a header, so it has both at its end.
 
 use bytes::Buf;
 use ledger::{ClusterId, Key};
+use memchr::memmem;
 use probe::Bug;
 
-use super::binding::{Binding, PREFIX_BYTES, claimed_length};
-use crate::aligned::Aligned;
+use super::binding::{Binding, MAGIC, PREFIX_BYTES, claimed_length};
+use crate::aligned::{ALIGNMENT, Aligned};
+use crate::disk::salvage;
 use crate::error::{DIRECTORY, DiskResult, WriteError};
+use crate::journal::SegmentId;
 use crate::{Access, Disk, Fatal, Result, Settings};
 
 pub(super) const DRAFT_SUFFIX: &str = ".new";
 const TRAILER_BYTES: usize = 4;
 /// Enough for the headers of most indexes.
 const GLANCE_BYTES: u64 = 32 << 10;
+/// The distance between the copies of a kept segment's header.
+const GAP_BYTES: usize = ALIGNMENT;
+/// Enough for both of those, since a buffer that is mostly large entries has few runs.
+const SEARCHED_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum File {
@@ -86,6 +95,32 @@ impl File {
                 return Ok(Some((fields.to_vec(), (PREFIX_BYTES + fields.len()) as u64)));
             }
         }
+        match self {
+            Self::Chunk(_) => self.search_for_header(disk, cluster, length, access),
+            Self::Index(_) => Ok(None),
+        }
+    }
+
+    /// Finds the first copy of a kept segment's header, when the damage hides how long that is. A message that was made to
+    /// look like one lies too far from the file's end.
+    fn search_for_header(
+        self,
+        disk: &dyn Disk,
+        cluster: ClusterId,
+        length: u64,
+        access: Access,
+    ) -> Result<Option<(Vec<u8>, u64)>> {
+        let (name, start) = (self.name(), length.saturating_sub(SEARCHED_BYTES));
+        let (tail, _) = salvage(disk, &name, start, (length - start) as usize, access);
+        for bytes in memmem::rfind_iter(&tail, MAGIC).map(|place| &tail[place..]) {
+            let is_in_place = |claimed: usize| bytes.len() == 2 * claimed + GAP_BYTES + TRAILER_BYTES;
+            if claimed_length(bytes).is_some_and(is_in_place)
+                && let Some(fields) = self.binding(cluster).open(bytes).map_err(Fatal::unreadable(&name))?
+            {
+                probe::reached("store: a kept segment's header is searched for");
+                return Ok(Some((fields.to_vec(), 0)));
+            }
+        }
         Ok(None)
     }
 }
@@ -103,6 +138,8 @@ pub(super) struct Draft<'a> {
     block_bytes: usize,
     piece: Aligned,
     written: u64,
+    /// Where its own bytes begin. It is above zero only if it continues a segment of the journal.
+    start: u64,
 }
 
 impl<'a> Draft<'a> {
@@ -117,17 +154,31 @@ impl<'a> Draft<'a> {
             block_bytes: settings.block_bytes as usize,
             piece: Aligned::default(),
             written: 0,
+            start: 0,
         }
     }
 
-    /// Makes the file durable and returns its length, or else leaves nothing behind.
+    /// Has it continue a segment of the journal from `start` on.
+    pub fn behind(self, segment: SegmentId, start: u64) -> Self {
+        assert!(start > 0 && start.is_multiple_of(self.block_bytes as u64), "a torn write harms no batch");
+        Self { name: segment.name(), written: start, start, ..self }
+    }
+
+    /// Makes the file durable and returns its length, or else leaves nothing behind but a segment that it has continued.
     pub fn publish(
         mut self,
         header: &[u8],
         body: impl FnOnce(&mut Self) -> Result<(), WriteError>,
     ) -> Result<u64, WriteError> {
-        let written = self.put(header).and_then(|()| body(&mut self)).and_then(|()| self.finish(header));
-        if let Err(WriteError::Full) = written {
+        let is_new = self.start == 0;
+        let (first, last) = if is_new {
+            (header, header.to_vec())
+        } else {
+            (&[][..], [header, &[0; GAP_BYTES], header].concat())
+        };
+        let written =
+            self.put(first).and_then(|()| body(&mut self)).and_then(|()| self.finish(&last, header.len()));
+        if let (true, Err(WriteError::Full)) = (is_new, &written) {
             self.disk.remove(&self.name).or_fatal(&self.name)?;
         }
         written.map(|()| self.written)
@@ -144,11 +195,11 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    fn finish(&mut self, header: &[u8]) -> Result<(), WriteError> {
-        let unpadded = self.piece.len() + header.len() + TRAILER_BYTES;
+    fn finish(&mut self, ending: &[u8], header_bytes: usize) -> Result<(), WriteError> {
+        let unpadded = self.piece.len() + ending.len() + TRAILER_BYTES;
         self.put(&vec![0; unpadded.next_multiple_of(self.block_bytes) - unpadded])?;
-        self.put(header)?;
-        self.put(&(header.len() as u32).to_le_bytes())?;
+        self.put(ending)?;
+        self.put(&(header_bytes as u32).to_le_bytes())?;
         if !self.piece.is_empty() {
             self.write_piece()?;
         }
@@ -164,7 +215,7 @@ impl<'a> Draft<'a> {
 
     fn write_piece(&mut self) -> Result<(), WriteError> {
         self.disk
-            .write(&self.name, self.written, &self.piece, (self.pace)(self.written))
+            .write(&self.name, self.written, &self.piece, (self.pace)(self.written - self.start))
             .or_full(&self.name)?;
         self.written += self.piece.len() as u64;
         self.piece.resize(0);

@@ -9,6 +9,7 @@ use super::file::{File, own_name};
 use super::groups::FIRST_SHARED_GROUP;
 use super::slice::{GROUP_CHUNKS, Prefix, RUN_ENTRIES_MAX, Run};
 use super::{Archive, chunk, index, own_file};
+use crate::journal::{Offer, Placed, SegmentId};
 use crate::{Access, MemoryDisk, Settings};
 
 fn entry(ledger: u32, id: u64, text: &'static str, time: u64) -> Entry {
@@ -92,15 +93,34 @@ fn golden_shared_files() {
         [(key, Share { entries: entries.iter().map(Entry::to_ref).collect(), confirmed_ends })].into();
     let disk = MemoryDisk::default();
     let archive = Archive::load(&disk, ClusterId(1), Settings::tiny(), &[]).unwrap();
-    archive.add_flushed(&disk, contents, &|_| Access::Prompt).unwrap();
+    archive.add_flushed(&disk, contents, None, &|_| Access::Prompt).unwrap();
     archive.write_index(&disk, FIRST_SHARED_GROUP).unwrap();
     for (name, bytes) in disk.files().iter() {
         golden.bytes(name, bytes);
     }
+    golden.heading("A kept segment of 64 bytes, whose large entry is 3:0 = ee, and which lacks 3:1 = f. The gap is cut out");
+    golden.bytes("its chunk", &kept_segment(key));
     golden.heading("Limits that a reader relies on");
     golden.value("entries in a run", RUN_ENTRIES_MAX);
     golden.value("chunk numbers in a group", GROUP_CHUNKS);
     golden.check();
+}
+
+fn kept_segment(key: Key) -> Vec<u8> {
+    let entries = [entry(3, 0, "ee", 1_800_000_000_000), entry(3, 1, "f", 1_800_000_000_001)];
+    let (disk, segment) = (MemoryDisk::default(), SegmentId(1));
+    let archive = Archive::load(&disk, ClusterId(1), Settings::tiny(), &[]).unwrap();
+    let large = [&[0xaa; 46][..], &archive.prefix_of(key, &entries[0].to_ref()), b"ee"].concat();
+    disk.files().insert(segment.name(), large);
+    let placed = vec![Placed { key, ledger: LedgerId(3), id: 0, offset: 46, bytes: 18 }];
+    let contents =
+        [(key, Share { entries: entries.iter().map(Entry::to_ref).collect(), ..Share::default() })];
+    let offer = Offer { segment, length: 64, placed };
+    assert!(archive.add_flushed(&disk, contents.into(), Some(&offer), &|_| Access::Prompt).unwrap());
+    let (_, mut bytes) = disk.files().pop_first().unwrap();
+    let gap = memchr::memmem::rfind(&bytes, &[0; 4096]).unwrap();
+    bytes.drain(gap..gap + 4096);
+    bytes
 }
 
 #[test]

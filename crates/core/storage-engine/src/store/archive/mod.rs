@@ -16,6 +16,7 @@ mod gather;
 mod golden;
 mod groups;
 mod index;
+mod kept;
 mod own_file;
 mod reach;
 mod read;

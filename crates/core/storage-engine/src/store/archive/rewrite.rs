@@ -173,7 +173,7 @@ impl Archive {
             });
             slice.runs.retain(|run| parts.clone().any(|part| part.keeps(run.ledger)));
         };
-        self.add(disk, contents.collect(), &|_| access, admit)
+        self.add(disk, contents.collect(), None, &|_| access, admit)
     }
 
     /// Gives the blocks of some chunks' dead runs back where they lie. They are of one group, whose index is written first, so
