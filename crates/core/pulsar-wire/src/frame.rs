@@ -82,6 +82,16 @@ pub fn encode(command: &Command, body: Option<&Body>, out: &mut Vec<u8>) {
     out.extend_from_slice(bytes);
 }
 
+/// Appends all of a frame but for its body's bytes, which must follow.
+#[inline(never)]
+pub fn encode_head(command: &Command, body: &Body, out: &mut Vec<u8>) {
+    let start = out.len();
+    encode(command, Some(&Body { crc: body.crc, bytes: Default::default() }), out);
+    let size =
+        u32::try_from(out.len() - start - 4 + body.bytes.len()).expect("a frame is smaller than 4 GiB");
+    out[start..][..4].copy_from_slice(&size.to_be_bytes());
+}
+
 #[inline(never)]
 fn encode_any(command: &Command, body: Option<&Body>, out: &mut Vec<u8>) {
     put_sized(out, |out| {

@@ -19,7 +19,7 @@ mod request;
 pub use command::{Command, refuse_unsupported};
 pub use commands::*;
 pub use error::{COMMAND_BYTES_MAX, COMMAND_ITEMS_MAX, DecodeError};
-pub use frame::{Frame, decode, encode};
+pub use frame::{Frame, decode, encode, encode_head};
 pub use options::{PROPERTY_BYTES_MAX, UnsupportedOption};
 pub use request::{decode_request, frame_length};
 

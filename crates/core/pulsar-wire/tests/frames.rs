@@ -220,3 +220,13 @@ fn a_list_of_topics_has_the_hash_that_clients_give_it() {
         "95fd3214"
     );
 }
+
+#[test]
+fn a_head_and_its_body_make_the_whole_frame() {
+    for frame in samples() {
+        let Some(body) = &frame.body else { continue };
+        let mut bytes = vec![7];
+        pulsar_wire::encode_head(&frame.command, body, &mut bytes);
+        assert_eq!([&bytes[1..], &body.bytes].concat(), bytes_of(&frame));
+    }
+}

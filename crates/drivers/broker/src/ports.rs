@@ -19,7 +19,7 @@ use pulsar::Clients;
 use pulsar_wire::Command;
 use records::catalogue::Question;
 use rustc_hash::FxHashMap;
-use transport::{Clock, ConnectionId, Network, OutputChange};
+use transport::{Clock, ConnectionId, Network, OutputChange, SHARED_BYTES_MIN};
 
 use crate::archive::BucketThread;
 use crate::clock_check::ClockCheck;
@@ -207,7 +207,13 @@ impl Clients for Ports<'_> {
     fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>) {
         let id = ConnectionId(client.0);
         let encode = |output: &mut Vec<u8>| pulsar_wire::encode(command, body, output);
-        if pulsar::may_gather(command) {
+        if let Some(body) = body.filter(|body| body.bytes.len() >= SHARED_BYTES_MIN) {
+            self.network.write_shared(
+                id,
+                |output| pulsar_wire::encode_head(command, body, output),
+                body.bytes.clone(),
+            );
+        } else if pulsar::may_gather(command) {
             self.network.write_unhurried(id, self.wiring.traffic.pace.delivery_delay(), encode);
         } else {
             self.network.write(id, encode);
@@ -319,7 +325,13 @@ impl Peers for Ports<'_> {
             self.break_link(link);
             return;
         }
-        self.network.write(id, |output| protocol::encode(&request, output));
+        match &request {
+            Request::Append { incarnation, frame } if frame.appends.bytes() >= SHARED_BYTES_MIN => {
+                let head = |output: &mut _| protocol::encode_append_head(*incarnation, frame, output);
+                self.network.write_shared(id, head, frame.appends.as_bytes().clone());
+            }
+            _ => self.network.write(id, |output| protocol::encode(&request, output)),
+        }
         self.wiring.written_links.push(id);
     }
 

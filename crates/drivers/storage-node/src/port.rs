@@ -13,7 +13,7 @@ use bytes::BytesMut;
 use ledger::Time;
 use ledger::protocol::{self, Class, Gather, Reply, Request};
 use storage_engine::{Done, Job, Unhurried};
-use transport::{ConnectionId, Event, Network};
+use transport::{Awaited, ConnectionId, Event, Network};
 
 use crate::hub::{Hub, Mail, node_id};
 use crate::reads::Reads;
@@ -31,6 +31,7 @@ const ABANDONED_BYTES: usize = 2 * protocol::FRAME_BYTES_MAX;
 const HELLO_BYTES_MAX: usize = 4 << 10;
 /// Another thread may schedule the next measurement of space without waking the port, so its sleep is bounded.
 const SLEEP_MAX: Duration = Duration::from_millis(500);
+const ONE_HELLO: &str = "a connection opens with one hello";
 const ROOM_BYTES: usize = 2 << 20;
 /// To name more sockets than this in each wait costs more than the wake-ups that it saves.
 const POLLED_MAX: usize = 64;
@@ -64,7 +65,7 @@ pub struct Port {
     /// The connections that have said hello.
     greeted: Vec<ConnectionId>,
     unhurried: Unhurried,
-    /// For the frames of one turn. The node keeps nothing of them, so the next turn uses the same memory.
+    /// For the small frames of one turn. The node keeps nothing of them, so the next turn uses the same memory.
     room: BytesMut,
 }
 
@@ -198,16 +199,22 @@ impl Port {
             self.paused.insert(id);
             self.network.pause(id);
         }
-        let Self { class, inputs, reads, room, .. } = self;
-        self.network.read(id, |network, bytes| {
-            decode(*class, network, id, bytes, inputs, reads, room).unwrap_or_else(|reason| {
-                tracing::warn!(peer = ?network.peer(id), reason, "closing a connection");
-                network.write(id, |output| protocol::encode(&Reply::Unwelcome(reason), output));
-                network.close(id);
-                inputs.push(Input::Closed(id));
-                0
-            })
-        });
+        let Self { class, inputs, reads, room, network, .. } = self;
+        match network.read_awaited(id) {
+            Some(Awaited::Partial) => inputs.push(Input::Progressed(id)),
+            Some(Awaited::Whole(frame)) => {
+                let request = protocol::decode_whole_request(frame).map_err(|error| error.to_string());
+                if let Err(reason) = request.and_then(|request| take(id, request, inputs, reads)) {
+                    refuse(network, id, reason, inputs);
+                }
+            }
+            None => network.read(id, |network, bytes| {
+                decode(*class, network, id, bytes, inputs, reads, room).unwrap_or_else(|reason| {
+                    refuse(network, id, reason, inputs);
+                    0
+                })
+            }),
+        }
     }
 
     fn must_pause(&mut self, id: ConnectionId) -> bool {
@@ -265,6 +272,12 @@ fn decode(
         }
         let Some((request, length)) = decoded else {
             inputs.extend((consumed == 0).then_some(Input::Progressed(id)));
+            let start = &bytes[consumed..];
+            if let Some(length) =
+                protocol::claimed_length(start).filter(|_| peer.has_greeted && class == Class::Write)
+            {
+                consumed += network.await_frame(id, start, length);
+            }
             break;
         };
         match (request, std::mem::replace(&mut peer.has_greeted, true)) {
@@ -273,12 +286,33 @@ fn decode(
                 inputs.extend(mail.map(|mail| Input::Pass(hello.class, mail)));
             }
             (hello @ Request::Hello(_), false) => inputs.push(Input::Request(id, hello)),
-            (Request::Hello(_), true) | (_, false) => return Err("a connection opens with one hello".into()),
-            (Request::Read(more), true) => reads.receive(id, more),
-            (Request::Gather(more), true) => reads.receive(id, more),
-            (request, true) => inputs.push(Input::Request(id, request)),
+            (_, false) => return Err(ONE_HELLO.into()),
+            (request, true) => take(id, request, inputs, reads)?,
         }
         consumed += length;
     }
     Ok(consumed)
+}
+
+/// Takes a request of a connection that has said hello.
+fn take(
+    id: ConnectionId,
+    request: Request,
+    inputs: &mut Vec<Input>,
+    reads: &mut Reads,
+) -> Result<(), String> {
+    match request {
+        Request::Hello(_) => return Err(ONE_HELLO.into()),
+        Request::Read(more) => reads.receive(id, more),
+        Request::Gather(more) => reads.receive(id, more),
+        request => inputs.push(Input::Request(id, request)),
+    }
+    Ok(())
+}
+
+fn refuse(network: &mut Network<Peer>, id: ConnectionId, reason: String, inputs: &mut Vec<Input>) {
+    tracing::warn!(peer = ?network.peer(id), reason, "closing a connection");
+    network.write(id, |output| protocol::encode(&Reply::Unwelcome(reason), output));
+    network.close(id);
+    inputs.push(Input::Closed(id));
 }

@@ -1,9 +1,11 @@
 //! A connection's unsent bytes, and the emptied buffers that are kept for reuse.
 
 use budget::Gathering;
+use bytes::Bytes;
 use ledger::prefetch::prefetch;
 
 use crate::ConnectionId;
+use crate::pieces::Pieces;
 
 /// Emptied buffers beyond this much are freed.
 const SPARE_BYTES_MAX: usize = 16 << 20;
@@ -22,6 +24,8 @@ pub struct OutputChange {
 
 #[derive(Default)]
 pub(crate) struct Output {
+    /// What goes before `buffer`. It is absent unless something shared is queued.
+    pub pieces: Option<Box<Pieces>>,
     pub buffer: Vec<u8>,
     pub written: usize,
     /// The kernel is full, or the socket is not connected yet. An event will say when that changes.
@@ -39,7 +43,21 @@ pub(crate) struct Output {
 
 impl Output {
     pub fn queued(&self) -> usize {
-        self.buffer.len() - self.written
+        self.held() - self.written
+    }
+
+    /// The bytes that it keeps in memory, some of which may have been written.
+    #[inline]
+    pub fn held(&self) -> usize {
+        self.buffer.len() + self.pieces.as_ref().map_or(0, |pieces| pieces.bytes())
+    }
+
+    /// Queues these bytes behind all others, without copying them.
+    pub fn share(&mut self, bytes: Bytes) {
+        let pieces = self.pieces.get_or_insert_default();
+        pieces.push(Bytes::copy_from_slice(&self.buffer[std::mem::take(&mut self.written)..]));
+        pieces.push(bytes);
+        self.buffer.clear();
     }
 }
 

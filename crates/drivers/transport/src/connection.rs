@@ -1,6 +1,6 @@
 //! One connection's socket and buffers. An idle connection holds no buffer.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Instant;
@@ -121,11 +121,7 @@ impl Socket {
             None if self.hello.is_some() => self.read_hello(buffer, has_ended),
             None => self.stream.read(buffer),
         };
-        match outcome {
-            Ok(0) => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other side")),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
-            result => result,
-        }
+        short_unless_ended(outcome)
     }
 
     #[cold]
@@ -151,6 +147,50 @@ impl Socket {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
             result => result,
         }
+    }
+}
+
+/// Large transfers.
+impl Socket {
+    /// Like [`Socket::write`], for several pieces.
+    pub(crate) fn write_vectored(&mut self, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
+        if self.tls.is_none() && self.hello.is_none() {
+            return match self.stream.write_vectored(pieces) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+                result => result,
+            };
+        }
+        let mut taken = 0;
+        for piece in pieces {
+            let count = self.write(piece)?;
+            taken += count;
+            if count < piece.len() {
+                break;
+            }
+        }
+        Ok(taken)
+    }
+
+    /// Like [`Socket::read`], but it adds to `bytes`, as far as their capacity goes.
+    pub(crate) fn read_more(&mut self, bytes: &mut Vec<u8>, has_ended: &mut bool) -> io::Result<usize> {
+        if self.tls.is_none() && self.hello.is_none() {
+            return short_unless_ended(self.stream.read_more(bytes));
+        }
+        // Only memory that has been written may be lent to the library, and much of it could be written in vain.
+        const LENT_BYTES_MAX: usize = 256 << 10;
+        let before = bytes.len();
+        bytes.resize(bytes.capacity().min(before + LENT_BYTES_MAX), 0);
+        let outcome = self.read(&mut bytes[before..], has_ended);
+        bytes.truncate(before + outcome.as_ref().map_or(0, |&count| count));
+        outcome
+    }
+}
+
+fn short_unless_ended(outcome: io::Result<usize>) -> io::Result<usize> {
+    match outcome {
+        Ok(0) => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other side")),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+        result => result,
     }
 }
 
@@ -190,6 +230,10 @@ pub(crate) struct Reading {
     pub paused: bool,
     /// `unread` may hold whole frames, which must be offered before more is read.
     pub interrupted: bool,
+    /// `unread` is the start of a large frame, and its capacity is that frame's length.
+    pub awaits_frame: bool,
+    /// The last frame was such a one, and the next is likely to be.
+    pub follows_frame: bool,
     /// A `Readable` event is on its way.
     pub queued: bool,
     /// See [`Network::read_to_the_end`](crate::Network::read_to_the_end).

@@ -4,9 +4,11 @@
 
 use std::{io, mem};
 
+use bytes::Bytes;
+
 use crate::connection::Connection;
 use crate::network::SCRATCH_BYTES;
-use crate::{ConnectionId, Network};
+use crate::{ConnectionId, Network, SHARED_BYTES_MIN};
 
 /// A remainder up to this size is put in front of the next read; a larger one has the read added to it.
 const PREFIX_BYTES_MAX: usize = SCRATCH_BYTES / 2;
@@ -15,7 +17,53 @@ const PREFIX_BYTES_MAX: usize = SCRATCH_BYTES / 2;
 const BACKLOG_BYTES_PER_TURN: usize = 1 << 20;
 const SHARE_BYTES_MIN: usize = 4 << 10;
 
+/// After a large frame, a read takes only this much, so that little of the next one has to be copied.
+const GLANCE_BYTES: usize = 4 << 10;
+
+/// What has become of a frame that a reader [awaits](Network::await_frame).
+pub enum Awaited {
+    /// More of it has yet to come.
+    Partial,
+    /// All its bytes, in memory of their own.
+    Whole(Bytes),
+}
+
 impl<T> Network<T> {
+    /// A reader whose bytes end with the `start` of a frame of this `length` may hand that over. If it is large, the rest is read
+    /// straight into memory of the frame's own, by [`read_awaited`](Self::read_awaited). That is reserved at once, so the peer
+    /// must be trusted. Returns how many more bytes the reader has thereby consumed.
+    pub fn await_frame(&mut self, id: ConnectionId, start: &[u8], length: usize) -> usize {
+        assert!(start.len() < length, "a whole frame is not awaited");
+        let connection = self.connections.get_mut(id).filter(|_| length >= 2 * SHARED_BYTES_MIN);
+        let Some(connection) = connection else { return 0 };
+        connection.unread = Vec::with_capacity(length);
+        assert_eq!(connection.unread.capacity(), length, "a read must end with the frame");
+        connection.unread.extend_from_slice(start);
+        connection.reading.awaits_frame = true;
+        start.len()
+    }
+
+    /// Answers [`Event::Readable`](crate::Event::Readable), unless it returns `None` because no frame is awaited.
+    pub fn read_awaited(&mut self, id: ConnectionId) -> Option<Awaited> {
+        let connection =
+            self.connections.get_mut(id).filter(|it| it.reading.awaits_frame && !it.reading.paused)?;
+        connection.reading.queued = false;
+        connection.reading.interrupted = false;
+        let awaited = match connection.receive_rest() {
+            Ok(true) => {
+                (connection.reading.awaits_frame, connection.reading.follows_frame) = (false, true);
+                Awaited::Whole(mem::take(&mut connection.unread).into())
+            }
+            Ok(false) => Awaited::Partial,
+            Err(error) => {
+                self.fail(id, error);
+                Awaited::Partial
+            }
+        };
+        self.queue_read(id);
+        Some(awaited)
+    }
+
     /// Answers [`Event::Readable`](crate::Event::Readable). `reader` gets every byte that it has not yet
     /// consumed, and returns how many it consumes now: all whole frames, unless it pauses or closes.
     pub fn read(&mut self, id: ConnectionId, reader: impl FnOnce(&mut Self, &[u8]) -> usize) {
@@ -106,6 +154,9 @@ impl<T> Network<T> {
         if connection.reading.paused {
             return Ok(());
         }
+        assert!(!connection.reading.awaits_frame, "an awaited frame is offered only whole");
+        let limit =
+            if mem::take(&mut connection.reading.follows_frame) { limit.min(GLANCE_BYTES) } else { limit };
         let mut unread = mem::take(&mut connection.unread);
         if !mem::take(&mut connection.reading.interrupted) {
             if unread.len() <= PREFIX_BYTES_MAX {
@@ -125,7 +176,7 @@ impl<T> Network<T> {
     }
 
     fn keep(&mut self, id: ConnectionId, unread: Vec<u8>) {
-        if let Some(connection) = self.connections.get_mut(id) {
+        if let Some(connection) = self.connections.get_mut(id).filter(|it| !it.reading.awaits_frame) {
             connection.unread = unread;
         }
     }
@@ -170,5 +221,14 @@ impl<T> Connection<T> {
         self.reading.arrived =
             count == buffer.len() || socket.was_cut_short() || (self.reading.ended && count > 0);
         Ok(count)
+    }
+
+    /// Reads more of the awaited frame, and returns whether it is whole.
+    fn receive_rest(&mut self) -> io::Result<bool> {
+        let Some(socket) = &mut self.socket else { return Ok(false) };
+        let count = socket.read_more(&mut self.unread, &mut self.reading.ended)?;
+        // Only a read that brings nothing shows for sure that the socket is empty, and it is cheap beside such a frame.
+        self.reading.arrived = count > 0 || socket.was_cut_short();
+        Ok(self.unread.len() == self.unread.capacity())
     }
 }

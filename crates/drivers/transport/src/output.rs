@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use budget::Gather;
+use bytes::Bytes;
 use ledger::prefetch::prefetch;
 
 use crate::buffers::{Output, OutputChange, SMALL_BYTES_MAX};
@@ -27,6 +28,16 @@ impl<T> Network<T> {
     pub fn write(&mut self, id: ConnectionId, encode: impl FnOnce(&mut Vec<u8>)) {
         if self.append(id, encode).is_some() {
             self.queue_write(id);
+        }
+    }
+
+    /// Like [`write`](Self::write), but the frame ends with `body`, which is sent from where it lies. That pays from
+    /// [`SHARED_BYTES_MIN`](crate::SHARED_BYTES_MIN) on.
+    pub fn write_shared(&mut self, id: ConnectionId, encode_head: impl FnOnce(&mut Vec<u8>), body: Bytes) {
+        if let Some(output) = self.append(id, encode_head) {
+            output.share(body);
+            // It reports the growth.
+            self.write(id, |_| {});
         }
     }
 
@@ -55,7 +66,7 @@ impl<T> Network<T> {
             output.buffer = self.spares.take(output.is_bulky);
         }
         encode(&mut output.buffer);
-        let held = output.buffer.len();
+        let held = output.held();
         if output.reported.is_some_and(|reported| held >= reported + REPORT_STEP_BYTES) {
             output.reported = Some(held);
             self.output_changes.push_back(OutputChange { id, held, has_moved: false });
@@ -187,6 +198,7 @@ impl<T> Network<T> {
                 self.fail(id, error);
                 return;
             }
+            connection.output.pieces = None;
             connection.output.buffer.clear();
             connection.output.written = 0;
             connection.output.blocked = false;
@@ -211,7 +223,7 @@ impl<T> Network<T> {
     /// Tries a write although the kernel has not said that it has room, and reports what the output holds.
     pub fn try_write(&mut self, id: ConnectionId) {
         let Some(Connection { output, .. }) = self.connections.get_mut(id) else { return };
-        self.output_changes.push_back(OutputChange { id, held: output.buffer.len(), has_moved: false });
+        self.output_changes.push_back(OutputChange { id, held: output.held(), has_moved: false });
         output.blocked = false;
         self.queue_write(id);
     }
@@ -244,14 +256,19 @@ impl<T> Connection<T> {
         if length > 0 && output.buffer.capacity() > 2 * length + REPORT_STEP_BYTES {
             output.buffer.shrink_to_fit();
         }
-        *reported = length;
-        Some(length)
+        *reported = length + output.pieces.as_ref().map_or(0, |pieces| pieces.bytes());
+        Some(*reported)
     }
 
     pub fn transmit(&mut self) -> io::Result<()> {
         let (Some(socket), output) = (&mut self.socket, &mut self.output) else { return Ok(()) };
         if output.queued() > 0 || socket.may_have_unsent() {
-            output.written += socket.write(&output.buffer[output.written..])?;
+            let rest = &output.buffer[output.written..];
+            output.written += match &mut output.pieces {
+                Some(pieces) => pieces.write(rest, |slices| socket.write_vectored(slices))?,
+                None => socket.write(rest)?,
+            };
+            output.pieces.take_if(|pieces| pieces.bytes() == 0);
             // A short write has filled the socket, which saves the write that would only say so.
             output.blocked = output.queued() > 0 || socket.has_unsent();
         }

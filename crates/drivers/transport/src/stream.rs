@@ -8,6 +8,7 @@ use std::ops::Deref;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use mio::net::TcpStream;
+use rustix::buffer::spare_capacity;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use smallvec::SmallVec;
 
@@ -73,6 +74,11 @@ impl Stream {
             posted: Posted::Gone,
             is_posting: false,
         }
+    }
+
+    /// Adds to `bytes`, as far as their capacity goes.
+    pub fn read_more(&mut self, bytes: &mut Vec<u8>) -> io::Result<usize> {
+        Ok(recv(&self.outbox.tcp, spare_capacity(bytes), RecvFlags::empty())?.0)
     }
 
     /// Returns whether nothing is posted any more.

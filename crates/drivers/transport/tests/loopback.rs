@@ -4,7 +4,8 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use transport::{ConnectionId, Event, Network};
+use bytes::Bytes;
+use transport::{Awaited, ConnectionId, Event, Network};
 
 fn listening() -> (Network, SocketAddr) {
     let listener = transport::bind("127.0.0.1:0").unwrap();
@@ -226,4 +227,52 @@ fn writes_that_a_courier_shares_arrive_whole_and_in_order_although_the_sockets_f
         stream.read_to_end(&mut received).unwrap();
         assert!(received == sent);
     }
+}
+
+/// Far more is queued than the kernel takes at once, and in more pieces than one call has room for.
+#[test]
+fn shared_and_copied_frames_arrive_in_order_and_large_ones_in_memory_of_their_own() {
+    let (mut network, address) = listening();
+    let sender = network.connect(&address.to_string(), ());
+    let sizes = [0, 5, 40_000, 3, 1 << 20, 16 << 10, 300_000, 40_000, 9].into_iter().cycle().take(270);
+    let bodies: Vec<Bytes> = (0..)
+        .zip(sizes)
+        .map(|(nth, size)| (nth..nth + size).map(|byte: usize| byte as u8).collect())
+        .collect();
+    for body in &bodies {
+        let head = |output: &mut Vec<u8>| output.extend((4 + body.len() as u32).to_le_bytes());
+        if body.len() < transport::SHARED_BYTES_MIN {
+            network.write(sender, head);
+            network.write(sender, |output| output.extend_from_slice(body));
+        } else {
+            network.write_shared(sender, head, body.clone());
+        }
+    }
+    assert_eq!(network.queued_bytes(sender), bodies.iter().map(|body| 4 + body.len()).sum::<usize>());
+
+    let (mut received, mut uncopied) = (Vec::new(), 0);
+    run_until(&mut network, |network, event| {
+        let Event::Readable(id) = event else { return false };
+        match network.read_awaited(id) {
+            Some(Awaited::Partial) => {}
+            Some(Awaited::Whole(frame)) => {
+                uncopied += usize::from(frame.len() > 1 << 20);
+                received.push(frame.slice(4..));
+            }
+            None => network.read(id, |network, bytes| {
+                let mut rest = bytes;
+                while let Some(length) = rest.first_chunk().map(|head| u32::from_le_bytes(*head) as usize) {
+                    let Some((frame, after)) = rest.split_at_checked(length) else {
+                        return bytes.len() - rest.len() + network.await_frame(id, rest, length);
+                    };
+                    received.push(Bytes::copy_from_slice(&frame[4..]));
+                    rest = after;
+                }
+                bytes.len() - rest.len()
+            }),
+        }
+        received.len() == bodies.len()
+    });
+    assert!(received == bodies && uncopied == 30);
+    assert_eq!(network.queued_bytes(sender), 0);
 }

@@ -12,7 +12,7 @@ mod gather;
 
 use std::ops::Range;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -410,6 +410,25 @@ pub fn encode(message: &impl Message, buffer: &mut Vec<u8>) {
     header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
 }
 
+/// Adds to `buffer` all that [`encode`] would for this append, but for the frame's records, which must follow.
+pub fn encode_append_head(incarnation: Incarnation, frame: &Frame, buffer: &mut Vec<u8>) {
+    let (start, records) = (buffer.len(), frame.appends.as_bytes());
+    buffer.extend_from_slice(&[0; HEADER_BYTES]);
+    put(&(APPEND_VARIANT, incarnation, frame.id, frame.roll_call, records.len()), buffer);
+    let (header, head) = buffer[start..].split_at_mut(HEADER_BYTES);
+    let mut crc = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    crc.update(head);
+    crc.update(records);
+    header[..4].copy_from_slice(&((head.len() + records.len()) as u32).to_le_bytes());
+    header[4..].copy_from_slice(&(crc.finalize() as u32).to_le_bytes());
+}
+
+/// The length of the frame that `buffer` begins with, by its header, if that has come.
+pub fn claimed_length(buffer: &[u8]) -> Option<usize> {
+    let header = buffer.first_chunk::<HEADER_BYTES>()?;
+    Some(HEADER_BYTES + u32::from_le_bytes(*header.first_chunk()?) as usize)
+}
+
 /// The first frame of `buffer` and its length, or `None` until all of it has arrived.
 pub fn decode<M: Message>(buffer: &[u8]) -> Result<Option<(M, usize)>, FrameError> {
     let Some(body) = intact_body(buffer)? else { return Ok(None) };
@@ -419,19 +438,34 @@ pub fn decode<M: Message>(buffer: &[u8]) -> Result<Option<(M, usize)>, FrameErro
 /// Like [`decode`], but appends that fit are copied into `room`, which the caller can keep in the cache by reusing it.
 pub fn decode_request(buffer: &[u8], room: &mut BytesMut) -> Result<Option<(Request, usize)>, FrameError> {
     let Some(body) = intact_body(buffer)? else { return Ok(None) };
-    let request = match encoding::take::<(u32, _, _, _, &[u8])>(body) {
-        Ok(((APPEND_VARIANT, incarnation, id, roll_call, records), []))
-            if records.len() <= room.capacity() =>
-        {
+    let request = decode_request_body(body, |records| {
+        (records.len() <= room.capacity()).then(|| {
             room.extend_from_slice(records);
-            Request::Append {
-                incarnation,
-                frame: Frame { id, roll_call, appends: room.split().freeze().into() },
-            }
-        }
-        _ => decode_body(body)?,
-    };
+            room.split().freeze()
+        })
+    })?;
     Ok(Some((request, HEADER_BYTES + body.len())))
+}
+
+/// Decodes a request that is exactly these bytes. Appends stay where they are.
+pub fn decode_whole_request(bytes: Bytes) -> Result<Request, FrameError> {
+    let body = intact_body(&bytes)?.filter(|body| HEADER_BYTES + body.len() == bytes.len());
+    let body = body.expect("its length was taken from its header");
+    decode_request_body(body, |records| Some(bytes.slice_ref(records)))
+}
+
+/// `keep` finds a place for the records of an append, if it can.
+fn decode_request_body(
+    body: &[u8],
+    keep: impl FnOnce(&[u8]) -> Option<Bytes>,
+) -> Result<Request, FrameError> {
+    if let Ok(((APPEND_VARIANT, incarnation, id, roll_call, records), [])) =
+        encoding::take::<(u32, _, _, _, &[u8])>(body)
+        && let Some(records) = keep(records)
+    {
+        return Ok(Request::Append { incarnation, frame: Frame { id, roll_call, appends: records.into() } });
+    }
+    decode_body(body)
 }
 
 fn intact_body(buffer: &[u8]) -> Result<Option<&[u8]>, FrameError> {
@@ -481,6 +515,23 @@ mod tests {
             assert_eq!(decode_request(&buffer, &mut room).unwrap(), Some((request.clone(), buffer.len())));
             assert_eq!(room.capacity(), 50);
         }
+    }
+
+    #[test]
+    fn an_append_that_travels_in_two_pieces_is_the_same_and_is_decoded_in_place() {
+        let frame = Frame { id: FrameId(2), roll_call: RollCallId(3), appends: vec![4; 300].into() };
+        let (mut whole, mut pieces) = (Vec::new(), Vec::new());
+        encode_append_head(Incarnation(1), &frame, &mut pieces);
+        pieces.extend_from_slice(frame.appends.as_bytes());
+        let request = Request::Append { incarnation: Incarnation(1), frame };
+        encode(&request, &mut whole);
+        assert_eq!((claimed_length(&pieces), &pieces), (Some(whole.len()), &whole));
+
+        let end = pieces.as_ptr_range().end;
+        let decoded = decode_whole_request(pieces.into()).unwrap();
+        assert_eq!(decoded, request);
+        let Request::Append { frame, .. } = decoded else { unreachable!() };
+        assert!(frame.appends.as_bytes().is_unique() && frame.appends.as_bytes().as_ptr_range().end == end);
     }
 
     #[test]

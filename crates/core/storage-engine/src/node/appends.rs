@@ -1,5 +1,6 @@
 //! Taking a frame of appends, which is nearly all that a busy node does.
 
+use bytes::Bytes;
 use ledger::protocol::{AppendRef, Appended, Frame, FrameError, Listing, Refusal, Reply};
 use ledger::{EntryId, EntryRef, Incarnation, LedgerId, contents};
 use probe::Bug;
@@ -15,6 +16,8 @@ impl Node {
         if let Err(error) = frame.appends.list(&mut appends) {
             return self.reply(from, Reply::Unwelcome(FrameError::from(error).to_string()));
         }
+        // A driver that will use the frame's memory again keeps a reference to it.
+        let memory = Some(frame.appends.as_bytes()).filter(|memory| memory.is_unique());
         let mut refused = Vec::new();
         let mut has_entries = false;
         let mut changes_to_save = 0;
@@ -29,7 +32,7 @@ impl Node {
                 }
                 Ok(_) => {
                     has_entries |= !append.entries.is_empty();
-                    self.take(append);
+                    self.take(append, memory);
                 }
                 Err(refusal) => refused.push((append.key, refusal)),
             }
@@ -55,7 +58,7 @@ impl Node {
         entries.iter().all(is_sound).then_some(()).ok_or(Refusal::Damaged)
     }
 
-    fn take(&mut self, append: AppendRef) {
+    fn take(&mut self, append: AppendRef, memory: Option<&Bytes>) {
         let AppendRef { key, entries, confirmed_ends, .. } = append;
         // On a full disk, what room the journal has left is kept for recoveries' copies.
         if !entries.is_empty() && self.journal.is_in_bulk() {
@@ -71,7 +74,7 @@ impl Node {
             if entry.ledger == LedgerId::CONTENTS && entry.id == 0 {
                 self.space.note_contents(key.shard, contents::whole_bytes(entry.bytes));
             }
-            self.keep(key, entry);
+            self.keep(key, entry, memory);
         }
         for &(ledger, end) in confirmed_ends {
             self.store.raise_confirmed_end(key, ledger, end);
@@ -80,11 +83,11 @@ impl Node {
 
     /// Hands the store what has just been put in the journal.
     #[inline]
-    pub(super) fn keep(&mut self, key: Key, entry: EntryRef) {
+    pub(super) fn keep(&mut self, key: Key, entry: EntryRef, memory: Option<&Bytes>) {
         self.unsynced.push_back((self.journal.wanted(), key, (entry.ledger, entry.id)));
         self.journal.note_entry(&entry);
         self.space.consume(cost(&entry));
-        self.store.insert(key, entry, self.journal.pin());
+        self.store.insert(key, entry, self.journal.pin(), memory);
     }
 }
 

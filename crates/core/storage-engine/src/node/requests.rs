@@ -141,7 +141,7 @@ impl Node {
             self.journal.record(fence.key(), &borrowed, &[]);
         }
         for entry in borrowed {
-            self.keep(fence.key(), entry);
+            self.keep(fence.key(), entry, None);
         }
         let reply = Reply::CopiedPart(part, Copied { fence });
         if probe::planted(Bug::CopyAckedEarly) {

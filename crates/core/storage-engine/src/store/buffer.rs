@@ -200,6 +200,17 @@ impl Buffer {
         self.push(Slot { key, ledger, kind: Kind::Entry { id, crc, time, slab, start, length } });
     }
 
+    /// Like [`Buffer::push_entry`], but the entry stays in `memory`, which holds it.
+    pub(super) fn share_entry(&mut self, key: Key, entry: EntryRef, memory: &Bytes) {
+        let EntryRef { ledger, id, crc, time, bytes } = entry;
+        self.open.close_slab();
+        let (slab, length) = (self.open.slabs.len() as u16, bytes.len() as u32);
+        self.open.slabs.push(memory.slice_ref(bytes));
+        self.open.bytes += u64::from(length);
+        self.bytes += u64::from(length);
+        self.push(Slot { key, ledger, kind: Kind::Entry { id, crc, time, slab, start: 0, length } });
+    }
+
     #[inline]
     pub(super) fn push_confirmed_end(&mut self, key: Key, ledger: LedgerId, end: Extent) {
         self.push(Slot { key, ledger, kind: Kind::ConfirmedEnd(end) });

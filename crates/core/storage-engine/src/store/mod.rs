@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledger::protocol::{EntryKey, Read};
 use ledger::{Entry, EntryRef, Extent, LedgerId, Payload, Time};
 
@@ -103,7 +104,7 @@ impl Store {
         for (key, entries, confirmed_ends) in records {
             for entry in entries {
                 if !filed[&key].get(&entry.ledger).is_some_and(|ids| ids.contains(&entry.id)) {
-                    self.insert(key, entry.to_ref(), segment);
+                    self.insert(key, entry.to_ref(), segment, None);
                 }
             }
             for (ledger, end) in confirmed_ends {
@@ -122,11 +123,14 @@ impl Store {
         Ok(fitted)
     }
 
-    /// Takes an entry that is journaled in `segment` or later.
+    /// Takes an entry that is journaled in `segment` or later. A large one stays in its `frame`, if that may be kept.
     #[inline]
-    pub fn insert(&mut self, key: Key, entry: EntryRef, segment: SegmentId) {
+    pub fn insert(&mut self, key: Key, entry: EntryRef, segment: SegmentId, frame: Option<&Bytes>) {
         self.filling.pin.get_or_insert(segment);
-        self.filling.push_entry(key, entry);
+        match frame.filter(|_| self.settings.is_large(&entry)) {
+            Some(frame) => self.filling.share_entry(key, entry, frame),
+            None => self.filling.push_entry(key, entry),
+        }
     }
 
     #[inline]
