@@ -134,7 +134,7 @@ def scrub_finds_a_hole_and_dates_the_rest(folder):
         site.up()
         lost, *_ = archive_until_the_first_has_left(site, folder)
         damaged = lambda: site.metric("broker_scrub_damaged_shards", "broker")
-        require(wait_until(lambda: "scrub has read all older" in site.plan(), 60), f"the scrub has no date: {site.plan()}")
+        require(wait_until(lambda: "have read back all older" in site.plan(), 60), f"the scrub has no date: {site.plan()}")
         pack = pack_with(folder, lost)
         intact = pack.read_bytes()
         flip_a_bit(folder, lost)
@@ -149,7 +149,7 @@ def scrub_finds_a_hole_and_dates_the_rest(folder):
             found=(bool(is_found and is_remembered), True),
             named=(site.brokers_say(pack.name), True),
             mended=(bool(is_over), True),
-            hand_over_has_the_date=("scrub has read all older messages" in said, True),
+            hand_over_has_the_date=("have read back all older messages" in said, True),
         )
 
 

@@ -186,14 +186,14 @@ impl fmt::Display for Findings {
             (0, None) => Ok(()),
             (0, Some(date)) => write!(
                 f,
-                "\nThe brokers' scrub has read all older messages, and found them intact, since {date}."
+                "\nThe brokers have read back all older messages, and found them intact, since their scrub's round of {date}."
             ),
             (shards, None) => {
                 write!(f, "\nThe brokers' scrub has not been through the older messages of {shards} shards.")
             }
             (shards, Some(date)) => write!(
                 f,
-                "\nThe brokers' scrub has not been through the older messages of {shards} shards. It has read the others' since {date}."
+                "\nThe brokers' scrub has not been through the older messages of {shards} shards. The others' have been read since {date}."
             ),
         }
     }
