@@ -1,6 +1,6 @@
 //! A head's bytes: the format's version, the fields, and a CRC32C of both.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use formats::PACK;
@@ -43,8 +43,9 @@ pub(crate) struct Run {
 impl Head {
     /// Where each entry is read from, in the order of the entries.
     pub(crate) fn runs(&self) -> Vec<Run> {
-        let mut runs = Vec::new();
-        for (block, listed) in (0..).zip(self.packs.iter().flat_map(|pack| &pack.blocks)) {
+        let blocks = || self.packs.iter().flat_map(|pack| &pack.blocks);
+        let mut runs = Vec::with_capacity(blocks().map(|block| block.entries.len()).sum());
+        for (block, listed) in (0..).zip(blocks()) {
             let mut before = 0;
             for (ledger, entries) in &listed.entries {
                 let count = (entries.end - entries.start) as u32;
@@ -59,28 +60,30 @@ impl Head {
             runs.into_iter().for_each(|run| add_unless_present(&mut counting, run));
             runs = counting.into_values().collect();
         }
-        runs.shrink_to_fit();
         runs
     }
 
     /// The first of the record's entries that must be uploaded, and that no pack has.
     pub(crate) fn first_gap(&self, record: &ClosedGeneration) -> Option<Gap> {
-        let mut listed = Ranges::new();
-        for run in self.runs() {
-            listed.entry(run.ledger).or_default().push(run.entries());
+        let (mut listed, runs) = (Ranges::new(), self.runs());
+        for row in runs.chunk_by(|one, next| (one.ledger, one.entries().end) == (next.ledger, next.first)) {
+            listed.entry(row[0].ledger).or_default().push(row[0].first..row[row.len() - 1].entries().end);
         }
         record.lacking(&listed).find(|gap| gap.ledger != LedgerId::CONTENTS)
     }
 
     /// Those that this record's ledgers are read from.
     pub fn packs_for(&self, record: &ClosedGeneration) -> Vec<&Pack> {
-        let is_wanted = |run: &Run| run.ledger == LedgerId::INDEX || record.ledgers.contains_key(&run.ledger);
-        let numbers: BTreeSet<_> = self.runs().into_iter().filter(is_wanted).map(|run| run.block).collect();
-        let mut end = 0;
-        let has_one = |pack: &&Pack| {
-            end += pack.blocks.len() as BlockNumber;
-            numbers.range(end - pack.blocks.len() as BlockNumber..end).next().is_some()
-        };
+        let is_wanted = |ledger| ledger == LedgerId::INDEX || record.ledgers.contains_key(&ledger);
+        let mut are_read = vec![false; self.packs.iter().map(|pack| pack.blocks.len()).sum()];
+        for own in
+            self.runs().chunk_by(|one, next| one.ledger == next.ledger).filter(|own| is_wanted(own[0].ledger))
+        {
+            own.iter().for_each(|run| are_read[run.block as usize] = true);
+        }
+        let mut rest = &are_read[..];
+        let has_one =
+            |pack: &&Pack| rest.split_off(..pack.blocks.len()).is_some_and(|own| own.contains(&true));
         self.packs.iter().filter(has_one).collect()
     }
 
