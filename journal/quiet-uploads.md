@@ -42,6 +42,11 @@ A real cluster of 64 shards took messages in every shard for ten periods. It mad
 
 A point whose shards are all quiet is usable as soon as it is written. So such a cluster loses 30 s with its site, and not four minutes.
 
+## What went wrong
+
+- The patrol reads each small generation on the disks back once in eight periods. With generations thirty times as large, a quiet cluster would have downloaded 3.7 TB a month, by calculation. It now reads 8 KiB for each shard and period, which is what it came to before.
+- The look for a copy of the cluster passed over any shard whose last record was not archived, as an enclosed one is not. Reading the callers showed that before it landed.
+
 ## What is left
 
 - A shard that takes over 256 KiB in a period rolls in each, as before. So from about 5,000 messages a second over 1,024 shards, there are 29 million uploads again.

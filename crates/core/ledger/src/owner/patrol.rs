@@ -13,7 +13,7 @@ use crate::meta::MetaId;
 use crate::{ClosedGeneration, GenerationId, ShardId, Time};
 
 /// A generation's share of a round is one period for each so many of its bytes,
-const BYTES_PER_PERIOD: u64 = 256 << 10;
+const BYTES_PER_PERIOD: u64 = 8 << 10;
 /// but no more than this. By default it then has two turns a day, and the rounds keep to no time of day.
 const PERIODS_MAX: u64 = 29;
 /// A new owner takes the turns of so many periods before its first look, which the last one may have missed.
