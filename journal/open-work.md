@@ -33,6 +33,9 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 ## The fleet
 
+- [Half a year of history](history-in-the-bucket.md#figures) takes 9 GB in the brokers by calculation, where 3 were the aim. Over half is timelines. A volume's record still lists its topics, and each roll writes those lists. The next step is one volume for all history, with retention and the timeline resolved through its pages.
+- [A restore](scrub.md#figures) no longer grows with the archive, but has not been run with 1,024 shards of 1,950 topics.
+- [Feeds that are behind](packs-by-time.md#what-is-left) do not take turns when their rows outgrow the cache.
 - [Every broker now mirrors all schemas](schemas-without-etcd.md). That was measured only at 60 MB. Its memory is outside the broker's budget, and its first copy must end before etcd compacts, which is a minute. With a schema on each of two million topics it needs another look.
 - [Names that are kept for a week](a-week-of-names.md) keep their volumes' pages loaded, which was not measured.
 - `deploy/haproxy.cfg` carries no MQTT. The gateway and the chart do.

@@ -56,4 +56,4 @@ One lane served two shards with 100 MB each, from SeaweedFS behind a proxy that 
 
 - Generations that were uploaded before level 2, or in a shard's first seconds under a new owner, keep the old layout.
 - The feeds of one broker need two rows each. Beyond that they fetch blocks again: by calculation, when the subscriptions that are behind, each at another place, together cover 5 MB/s of live traffic on a lane. Nothing makes them take turns.
-- The head is a quarter of what a vehicle fetches. Its runs could take a third of their bytes in a new format.
+- The head is a quarter of what a vehicle fetches. Its runs could take a third of their bytes in a new format. A generation of 135 MiB costs that reader 6 ms of processor time, so a day takes 3 s.

@@ -37,6 +37,18 @@ Only the chosen ones were built.
 
 The simulator notes every fetch, and checks at the end of each round that every needed pack was fetched since the round began. It plants a scrub that skips the rest of a volume.
 
+## Figures
+
+A real cluster of eight shards filled a store in memory that takes 30 ms for each request. The commands ran without `--yes`, so these are their examinations. Each ran once, on a busy machine, where the bytes say more than the seconds.
+
+| The archive | 1 GB | 4 GB | 8 GB |
+|---|--:|--:|--:|
+| Reading everything, as before: MB; s | 977; 2.8 | 3,965; 11.0 | 7,989; 24.1 |
+| A restore | 977; 2.7 | 2,136; 6.8 | 2,141; 12.4 |
+| A hand-over | 784; 2.1 | 2,134; 6.8 | 2,138; 10.1 |
+
+What remains grows with the shards and their topics, and not with the history. One of the fleet's heads took 20 ms of processor time to check, and 8 ms once its runs were handled by the ledger and not one by one. So its 8,192 recent generations should take 70 s. A restore then still writes 0.4 GB of records and the catalogue to etcd. **We did not run a restore at that width**, and it may miss two minutes.
+
 ## What is left
 
 - The date may be 57 days old, since it is the beginning of the last round that has ended.

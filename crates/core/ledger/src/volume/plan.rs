@@ -22,7 +22,7 @@ const ORIGINALS: Range<u64> = 32..16 << 10;
 const LARGE_BYTES: u64 = 64 << 20;
 const LARGE_WAITS_FOR: u32 = 168;
 /// With a bucket, a shard keeps only as many small records as list about this many ledgers together, but no fewer than so
-/// many records. Each listed ledger takes some 10 bytes in etcd and in every roll, and 70 in its broker.
+/// many records. Each listed ledger takes some 10 bytes in etcd and in every roll, and 90 in its broker.
 const BUCKET_LEDGERS: usize = 8 << 10;
 const BUCKET_RECORDS_MIN: usize = 4;
 /// There a merge rewrites only pages, so one source may be this much of it.
