@@ -38,13 +38,22 @@ The simulator checks every enclosed entry of the points that it plans, and runs 
 
 ## Figures
 
-A real cluster of 64 shards took messages in every shard for ten periods. It made no roll and no upload, where it would have made 640 of each. It had lost its keeper before that, and a restore from its last point had every message under its ID.
+A real cluster of 1,024 shards ran twenty times as fast as the default: a period of 9 s, a roll by age after 180 s, and 3,000 messages a second. So each run stands for an hour at 150 a second. Each ran once, on a busy machine.
 
-A point whose shards are all quiet is usable as soon as it is written. So such a cluster loses 30 s with its site, and not four minutes.
+| | Before | Now |
+|---|--:|--:|
+| Uploads | 40,995 | 2,392 |
+| Rolls | 20,314 | 1,016 |
+| Other requests | 146,420 | 13,686 |
+| The restore point's age in seconds: the median; the most | 12; 15 | 1; 11 |
+
+One of 64 shards took messages in every shard for ten periods. It made no roll and no upload, where it would have made 640 of each. It had lost its keeper before that, and a restore from its last point had every message under its ID.
+
+A point whose shards are all quiet is usable as soon as it is written. So such a cluster usually loses 30 s with its site, and not four minutes. Around its hourly rolls, a point waits for their uploads.
 
 ## What went wrong
 
-- The patrol reads each small generation on the disks back once in eight periods. With generations thirty times as large, a quiet cluster would have downloaded 3.7 TB a month, by calculation. It now reads 8 KiB for each shard and period, which is what it came to before.
+- The patrol reads each small generation on the disks back once in eight periods. With generations thirty times as large, the run above fetched 1,689 MB where the old build fetched 461. It now reads 8 KiB for each shard and period, which is about what it came to before.
 - The look for a copy of the cluster passed over any shard whose last record was not archived, as an enclosed one is not. Reading the callers showed that before it landed.
 
 ## What is left
