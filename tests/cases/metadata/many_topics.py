@@ -2,9 +2,10 @@
 
 import os
 import re
+import time
 
 from harness import CONTROL, http, require, wait_until
-from members import Cluster
+from members import Cluster, make_namespace
 
 
 def etcd_total(cluster, metric):
@@ -38,4 +39,63 @@ def copies_grow_without_rereading(folder):
         )
 
 
-CASES = (copies_grow_without_rereading,)
+def namespace_goes_by_shard(folder):
+    """A namespace of many topics is deleted by force. A few have records of their own, and its neighbour's name begins alike."""
+    count, names = 20 if CONTROL else 3000, ["t/n/v-1", "t/n/v-2", "t/n/v-3", "t/n/parts-partition-1", "t/nn/v-1"]
+    topics = [f"persistent://{name}" for name in names]
+    with Cluster(folder, brokers=2, storage=3, meta=1, shards=16) as cluster:
+        cluster.up()
+        make_namespace(cluster)
+        attach_to_new_topics(cluster, count, "persistent://t/n/v")
+        cluster.must("PUT", "persistent/t/n/parts/partitions", 2)
+        require(len(cluster.publish([(topic, "secret") for topic in topics], 60)) == len(topics), "not all were stored")
+        cluster.must("PUT", "persistent/t/n/v-1/properties", {"owner": "billing"})
+        cluster.must("POST", "schemas/t/n/v-2/schema", {"type": "STRING", "schema": "", "properties": {}})
+        before = etcd_total(cluster, "etcd_server_proposals_committed_total")
+        cluster.must("DELETE", "namespaces/t/n?force=true", timeout=200)
+        writes = etcd_total(cluster, "etcd_server_proposals_committed_total") - before
+        cluster.kill("broker")
+        cluster.up("broker")
+        cluster.must("PUT", "namespaces/t/n", {})
+        listed, used = cluster.must("GET", "persistent/t/n"), cluster.must("GET", "quotas/t/n")["used"]
+        cluster.must("PUT", "persistent/t/n/parts/partitions", 2)
+        read = [cluster.payloads(topic, 60) for topic in topics]
+        properties = cluster.must("GET", "persistent/t/n/v-1/properties")
+        is_gone = not listed and not any(used.values()) and not properties and read == [[]] * 4 + [["secret"]]
+        return is_gone and (CONTROL or writes < count / 10), (
+            f"it took {writes:.0f} writes to etcd; then {len(listed)} topics are listed, {used} is used, one has the "
+            f"properties {properties}, and readers of {names} get {read}"
+        )
+
+
+def fleet_comes_online(folder):
+    """TOPICS producers ask BROKERS for new topics at once, which must never stall. It prints what that and their deletion cost."""
+    count, brokers = int(os.environ.get("TOPICS", "1000" if CONTROL else "300000")), os.environ.get("BROKERS", "6")
+    with Cluster(folder, brokers=brokers, storage=6, meta=3, racks=3) as cluster:
+        cluster.up()
+        make_namespace(cluster)
+        require(*cluster.command("namespaces", "quota", "t/n", "--topics", 2 * count + 2000, "--name-bytes", 1 << 30))
+        cluster.must("PUT", "feeds/t/n/v-*", timeout=120)
+        clock = lambda: (time.monotonic(), etcd_total(cluster, "process_cpu_seconds_total"))
+
+        def cost(began):
+            seconds, processor = (late - early for late, early in zip(clock(), began, strict=True))
+            return f"{count / seconds:,.0f} a second, for {processor / count * 1e6:.0f} us of one etcd member each"
+
+        flags = ["--topics", count, "--producers", count, "--topic-prefix", "persistent://t/n/v", "--no-subscriptions"]
+        began, log = clock(), cluster.folder / "bench.log"
+        load = cluster.load(*flags, "--threads", 4, "--producer-sockets", 1, "--rate", 100, "--duration", 1)
+        attached = lambda: max(map(int, re.findall(r"setting up: (\d+)", log.read_text())), default=0)
+        is_online = lambda: "running for" in log.read_text()
+        while not is_online():
+            so_far = attached()
+            if not wait_until(lambda so_far=so_far: attached() > so_far or is_online(), 30, every=0.05):
+                return False, f"attaches have stopped at {so_far} of {count}"
+        attaching = cost(began)
+        require(wait_until(lambda: load.poll() is not None, 120) and load.returncode == 0, "the load failed")
+        began = clock()
+        cluster.must("DELETE", "namespaces/t/n?force=true", timeout=200)
+        return True, f"{count} topics attached at {attaching}, and were deleted at {cost(began)}"
+
+
+CASES = (copies_grow_without_rereading, namespace_goes_by_shard, fleet_comes_online)
