@@ -82,14 +82,7 @@ impl<P: Protocol> Attaching<'_, P> {
                     self.catalogue.has_lost_store() && !open.topics.wants_translation(&attach.topic)
                 })
                 .and_then(|open| open.admitted.version_for(attach));
-            // The rival of journal/two-million-topics.md, as far as its attach: the state ledger is the only record.
-            let is_plain_and_new = !is_known
-                && attach.may_create_topic
-                && attach.topic.partition_index().is_none()
-                && needs_no_check;
-            if is_plain_and_new && topics::validate(attach, &self.shards.shared).is_ok() {
-                self.pass(shard, waiting, None);
-            } else if is_known
+            if is_known
                 && !is_held
                 && (needs_no_check || remembered.is_some())
                 && !self.may_lack_its_rule(attach)
