@@ -55,7 +55,7 @@ fn a_quota_reaches_a_stock_client_as_a_final_error() {
     let cluster = Cluster::up(SHAPE);
     operate(&cluster, "namespaces quota public/default --topics 3 --schema-bytes 0");
     Client::java(&cluster, "Quotas").call_all();
-    assert_mentions(&operate(&cluster, "namespaces quota public/default --reset"), &["topics", "500000"]);
+    assert_mentions(&operate(&cluster, "namespaces quota public/default --reset"), &["topics", "3000000"]);
 }
 
 /// The most memory that a process has had, in MiB.

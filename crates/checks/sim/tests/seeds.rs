@@ -37,6 +37,7 @@ fn the_fixed_seeds_keep_every_promise_to_devices() {
     assert_eq!(tally.failures.first_key_value(), None, "`sim --devices --replay SEED` prints its trace");
     assert!(tally.reached.contains_key("devices: a resend at level 2 is not stored"));
     assert!(tally.reached.contains_key("devices: a connection moves to another lane"));
+    assert!(tally.reached.contains_key("devices: a share's member is lost with its edge"));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! A link carries letters one way, in order, and all of one turn's together. It promises no delivery: letters are lost
 //! with their link, or if their shard has moved, and whoever needs an answer asks again. So nothing queues here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::{ClusterId, Time};
@@ -41,6 +41,8 @@ pub struct Neighbours {
     /// The letters of each mail, with the size of the messages in them.
     unsent: BTreeMap<LaneId, Vec<(usize, Vec<Letter>)>>,
     pub posts: Vec<Post>,
+    /// The neighbours whose links have failed, until the protocol for devices takes them.
+    pub lost: BTreeSet<LaneId>,
 }
 
 struct Link {
@@ -50,7 +52,15 @@ struct Link {
 
 impl Neighbours {
     pub fn new(cluster: ClusterId, me: LaneId) -> Self {
-        Self { cluster, me, links: BTreeMap::new(), opened: 0, unsent: BTreeMap::new(), posts: Vec::new() }
+        Self {
+            cluster,
+            me,
+            links: BTreeMap::new(),
+            opened: 0,
+            unsent: BTreeMap::new(),
+            posts: Vec::new(),
+            lost: BTreeSet::new(),
+        }
     }
 
     pub fn send(&mut self, to: LaneId, letter: Letter) {
@@ -78,7 +88,7 @@ impl Neighbours {
 
     /// Returns whether the link was one to a neighbour.
     pub fn closed(&mut self, id: LinkId) -> bool {
-        self.links.retain(|_, link| link.id != id);
+        self.lost.extend(self.links.extract_if(.., |_, link| link.id == id).map(|(lane, _)| lane));
         id.0 >= FIRST_LINK
     }
 

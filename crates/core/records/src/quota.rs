@@ -30,7 +30,7 @@ impl Amounts {
     /// The quota of a namespace for which the operator has set none. One with few topics gets
     /// [less for schemas](crate::usage::Usage::quota).
     pub const DEFAULT_QUOTA: Self =
-        Self { topics: 500_000, name_bytes: 64 << 20, schema_bytes: 768 << 20, policy_bytes: 64 << 20 };
+        Self { topics: 3_000_000, name_bytes: 192 << 20, schema_bytes: 768 << 20, policy_bytes: 64 << 20 };
 
     /// What a topic costs. With zero partitions it is a plain one.
     pub fn of_topic(path: &str, partitions: u32) -> Self {

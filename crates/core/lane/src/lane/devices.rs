@@ -1,11 +1,13 @@
 //! What a protocol for devices needs of a lane: letters, the state that topics keep for it, and a client of its own.
 
+use std::collections::BTreeSet;
+
 use budget::Account;
 use ledger::{Incarnation, Now, ShardId, Time};
 use records::TopicName;
 use topics::devices::{Beginning, DeviceNote, LaneId};
 use topics::transactions::Letter;
-use topics::{Address, Attachment, ClientId, DeviceStore, Refusal, Request};
+use topics::{Address, Attachment, ClientId, DeviceStore, Errand, Refusal, Request};
 
 use super::Lane;
 use crate::port::Protocol;
@@ -43,6 +45,19 @@ impl Lane {
     /// Whether it knows that this broker has no record.
     pub fn is_known_dead(&self, broker: Incarnation) -> bool {
         self.cluster.directory.is_following() && self.cluster.directory.running_as(broker).is_none()
+    }
+
+    /// The lanes to which a link has failed since the last call. Their brokers may have died.
+    pub fn take_lost_neighbours(&mut self) -> BTreeSet<LaneId> {
+        std::mem::take(&mut self.neighbours.lost)
+    }
+
+    /// Asks for the memory that a send of each of these producers of [`ClientId::DEVICES`] will need.
+    pub fn prefetch_sends(&self, producers: impl Iterator<Item = Attachment>, out: &mut impl Protocol) {
+        let routes = producers.filter_map(|attachment| {
+            self.shards.routes.get(Address { client: ClientId::DEVICES, attachment })
+        });
+        self.shards.prefetch(routes.map(|route| (route.shard, Errand::Send(route.handle))), out);
     }
 
     /// The shard that has a topic.

@@ -5,6 +5,7 @@ use ledger::Level;
 use mqtt_proto::v5::DisconnectReasonCode as Code;
 use records::TopicName;
 use security::{Pass, Right};
+use smallvec::SmallVec;
 
 use super::link::{Identity, Link, Stage};
 use super::socket::{Cx, Refusal, Socket};
@@ -17,7 +18,8 @@ pub struct Links {
     pub me: Identity,
     /// Present if clients must show tokens.
     pub pass: Option<Box<Pass>>,
-    pub all: Vec<Link>,
+    /// A vehicle has one, which then lies in its connection's memory.
+    pub all: SmallVec<[Link; 1]>,
     /// How often any has been used. While all places are taken, a bit for each link that has packet IDs in use.
     pub uses: u64,
     pub in_use: u64,

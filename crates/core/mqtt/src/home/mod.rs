@@ -255,12 +255,16 @@ impl Visit<'_, '_> {
         self.store.change(DeviceRecord::Session(self.name.clone(), (!is_gone).then(|| Box::new(saved))));
     }
 
-    /// Saves it unless it has grown, and its namespace has no room for that.
+    /// Saves it unless it has grown, and its namespace has no room for that. Only a new session that is to be kept must fit in the
+    /// share. A known one grows whenever its will comes back, and one that is not kept is new at every connection.
     fn save_if_room(&mut self, saved: SavedSession) -> Result<(), Objection> {
         let before =
             self.store.session(self.name).map_or(0, |known| Session::cost_of(self.name, known.saved()));
         if let growth @ 1.. = Session::cost_of(self.name, &saved).saturating_sub(before) {
-            let admitted = self.store.admit(&self.name.namespace, growth);
+            let admitted = match before == 0 && saved.terms.expiry_seconds > 0 {
+                true => self.store.admit(&self.name.namespace, growth),
+                false => self.store.admit_return(&self.name.namespace, growth),
+            };
             admitted.map_err(|refusal| Objection::OverLimit(refusal.to_string()))?;
         }
         self.save(saved);

@@ -63,7 +63,8 @@ impl Host<'_> {
             None if !may_create => return Err(TopicNews::Absent),
             // Its session was admitted with the will, and nobody could be told of a refusal now.
             None if is_for_will => store.random(),
-            None => match store.admit(self.1.namespace(), NEW_BYTES + name.len()) {
+            // A session that starts clean has a new guest at each connection.
+            None => match store.admit_return(self.1.namespace(), NEW_BYTES + name.len()) {
                 Ok(()) => store.random(),
                 Err(refusal) => return Err(TopicNews::Refused(Objection::OverLimit(refusal.to_string()))),
             },

@@ -9,20 +9,18 @@ use std::time::Duration;
 use budget::Charge;
 use lane::{Lane, Protocol};
 use ledger::{ShardId, Time};
-use message::{Body, DeviceStamp};
+use message::DeviceStamp;
 use records::TopicName;
 use rustc_hash::FxHashMap;
 use topics::devices::{GuestAsk, Objection, Publication, TopicAsk, TopicNews};
-use topics::{Access, Attachment, DeviceStore, ProducerOptions, Request, Retained, Role, SendId, SmallMap};
+use topics::{Access, Attachment, DeviceStore, ProducerOptions, Request, Role, SendId, SmallMap};
 
 use super::client::{self, Client, Heard, OwnAttachment};
-use crate::entries::{body_of, has_expired};
+use super::retention::Candidate;
+use crate::entries::body_of;
 use crate::letters::Asker;
 use crate::memory::free_if_empty;
-use topics::stored::DeviceRecord;
 
-/// What a topic's retained messages may take. Every snapshot of its shard copies them.
-const RETAINED_BYTES_MAX: usize = 1 << 20;
 /// An inlet that has not been used for this long is closed, so that its topic can be deleted.
 const IDLE_MAX: Duration = Duration::from_secs(90);
 /// What a note costs while it waits, beside its messages.
@@ -76,21 +74,6 @@ pub struct Batch {
 }
 
 impl Inlet {
-    /// By how much a message makes the retained ones grow, if it fits. Nobody could be told of a will's refusal, so wills get more room.
-    fn room_to_retain(&self, body: &Body, may_clear: bool, store: &mut DeviceStore) -> Option<usize> {
-        let limit = if self.is_for_wills { 2 * RETAINED_BYTES_MAX } else { RETAINED_BYTES_MAX };
-        let fitting = |retained: &Retained| {
-            Some(growth_by(body, retained))
-                .filter(|&growth| growth == 0 || retained.bytes() + self.growth + growth <= limit)
-        };
-        fitting(store.retained()).or_else(|| {
-            if may_clear {
-                clear_expired(store);
-            }
-            fitting(store.retained())
-        })
-    }
-
     fn is_open(&self, lane: &Lane) -> bool {
         self.is_attached && lane.accepts_publishes() && self.rests_until <= lane.now().time
     }
@@ -107,6 +90,13 @@ impl Inlets {
         let hint = store.inlet_hint();
         *hint = hint.filter(is_its_own).or_else(|| self.by_topic.get(&(topic.clone(), false)).copied());
         *hint
+    }
+
+    pub fn prefetch(&self, producer: Attachment) {
+        self.by_producer
+            .get(&producer)
+            .into_iter()
+            .for_each(|inlet| ledger::prefetch::prefetch::<Inlet>(&**inlet));
     }
 
     /// Whether a note that needs this inlet may be carried out at once.
@@ -223,7 +213,9 @@ impl Inlets {
             let plain = body_of(entry);
             let (mut body, mut growth) = (plain.with_device_stamp(stamp), 0);
             if is_retained && let Ok(mut store) = lane.device_store(shard, topic) {
-                match inlet.room_to_retain(&body, self.is_clock_trusted, &mut store) {
+                let (namespace, is_will) = (topic.namespace(), inlet.is_for_wills);
+                let candidate = Candidate { body: &body, namespace, is_will, earlier_growth: inlet.growth };
+                match candidate.fit(self.is_clock_trusted, &mut store) {
                     Some(bytes) => growth = bytes,
                     // Unconfirmed sends may replace each other. If so, this one will fit when it comes again.
                     None if inlet.growth > 0 => return,
@@ -233,7 +225,9 @@ impl Inlets {
                         body = plain.with_device_stamp(stamp);
                     }
                     None => {
-                        let reason = format!("the retained messages of {topic} may take 1 MiB; clear some");
+                        let reason = format!(
+                            "the retained messages of {topic} have no more room; clear some, or raise mqtt_levels"
+                        );
                         return lane
                             .post(asker.answer(topic, TopicNews::Refused(Objection::OverLimit(reason))));
                     }
@@ -315,24 +309,4 @@ impl Inlets {
             client::close(producer, lane, out);
         }
     }
-}
-
-/// Expired messages are shown to nobody, so nobody could tell which names to clear.
-fn clear_expired(store: &mut DeviceStore) {
-    let (retained, now) = (store.retained(), store.now().wall);
-    let is_expired =
-        |&(_, offset): &(_, u64)| retained.at(offset).is_some_and(|entry| has_expired(entry, now));
-    let names: Vec<_> =
-        retained.beginning_with("").filter(is_expired).map(|(name, _)| name.clone()).collect();
-    for name in names {
-        store.change(DeviceRecord::Retained(name, None));
-    }
-}
-
-/// By how much the retained messages grow if this is retained.
-fn growth_by(body: &Body, retained: &Retained) -> usize {
-    let name = body.metadata().ok().and_then(|metadata| str::from_utf8(metadata.partition_key?).ok());
-    let replaced = name.and_then(|name| retained.named(name)).map_or(0, |entry| Retained::cost_of(entry));
-    let has_payload = body.payload().is_ok_and(|payload| !payload.is_empty());
-    if has_payload { Retained::cost_of(&body.bytes).saturating_sub(replaced) } else { 0 }
 }

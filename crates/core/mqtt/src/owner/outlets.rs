@@ -9,13 +9,14 @@ use ledger::Epoch;
 use records::TopicName;
 use rustc_hash::FxHashMap;
 use topics::Attachment;
-use topics::devices::{Answer, Objection, Segment, TopicNews};
+use topics::devices::{Answer, LaneId, Objection, Segment, TopicNews};
 
 use super::client::{self, Client, Heard, OwnAttachment};
 use super::guests::{Host, subscriptions_of};
 use super::outlet::{Broken, Listening, Outlet};
 use super::tap::{Tap, WINDOW_MAX};
 use crate::letters::Asker;
+use crate::names::is_shared;
 use crate::stream::SIGN_OF_LIFE;
 
 /// A run ends if its edge confirms nothing for this long, so that a share's other members get its messages.
@@ -30,6 +31,8 @@ pub struct Outlets {
     /// With the epoch of its shard. It must not go on if the shard has been elsewhere meanwhile.
     by_guest: FxHashMap<GuestNumber, (Option<Epoch>, Box<Outlet>)>,
     by_consumer: FxHashMap<OwnAttachment, u64>,
+    /// Those that have had a tap on a share.
+    sharing: BTreeSet<u64>,
     /// Those that have work now, and those that may have to repeat a segment.
     awake: BTreeSet<u64>,
     unconfirmed: BTreeSet<u64>,
@@ -100,6 +103,7 @@ impl Outlets {
                 Ok(()) => {
                     let consumer = client.attach(&outlet.topic, Tap::role(&subscription, &name), lane, out);
                     self.by_consumer.insert(consumer, number);
+                    self.sharing.extend(is_shared(&subscription).then_some(number));
                     outlet.taps.reserve_exact(1);
                     outlet.taps.push(Tap::new(consumer, subscription));
                 }
@@ -179,6 +183,7 @@ impl Outlets {
     pub fn end(&mut self, guest: u64, lane: &mut Lane, out: &mut impl Protocol) {
         let Some((_, outlet)) = self.by_guest.remove(&guest) else { return };
         lane.post(outlet.asker.answer(&outlet.topic, TopicNews::RunEnded(outlet.key)));
+        self.sharing.remove(&guest);
         self.freed += outlet.held_bytes();
         for tap in outlet.taps {
             tap.save_progress(lane, out);
@@ -189,6 +194,8 @@ impl Outlets {
 
     /// Ends the runs whose edges have not been heard for long and those that are in the way, or else all of them.
     pub fn end_silent(&mut self, is_all: bool, lane: &mut Lane, out: &mut impl Protocol) {
+        // A link that was idle has been closed, and cannot fail.
+        self.end_lost_members(|edge, lane| lane.is_known_dead(edge.broker), lane, out);
         let now = lane.now().time;
         let silent = self.by_guest.iter().filter(|(_, (_, outlet))| {
             is_all || now - outlet.heard_at > 3 * SIGN_OF_LIFE || outlet.is_in_the_way(now)
@@ -198,7 +205,27 @@ impl Outlets {
         }
     }
 
+    /// Ends the runs of shares' members whose edges may have died, so that the others get their messages. An edge that lives
+    /// begins another.
+    fn end_lost_members(
+        &mut self,
+        is_lost: impl Fn(LaneId, &Lane) -> bool,
+        lane: &mut Lane,
+        out: &mut impl Protocol,
+    ) {
+        let is_lost =
+            |guest: &u64| self.by_guest[guest].1.asker.edge_lane().is_some_and(|edge| is_lost(edge, lane));
+        for guest in self.sharing.iter().copied().filter(is_lost).collect::<Vec<_>>() {
+            probe::reached("devices: a share's member is lost with its edge");
+            self.end(guest, lane, out);
+        }
+    }
+
     pub fn tick(&mut self, lane: &mut Lane, out: &mut impl Protocol) {
+        let lost = lane.take_lost_neighbours();
+        if !lost.is_empty() {
+            self.end_lost_members(|edge, _| lost.contains(&edge), lane, out);
+        }
         if mem::take(&mut self.has_passed_any) || self.freed > WINDOW_MAX.1 {
             self.freed = 0;
             lane.retry_deliveries(out);

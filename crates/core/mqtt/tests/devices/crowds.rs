@@ -4,7 +4,11 @@ use super::*;
 
 /// A lane whose namespace gives each device a topic.
 pub fn depot() -> Rig {
-    let mut rig = Rig::new(Tuning::default());
+    depot_with(Tuning::default())
+}
+
+fn depot_with(tuning: Tuning) -> Rig {
+    let mut rig = Rig::new(tuning);
     let policies = records::Policies { mqtt_levels: 1, ..Default::default() };
     rig.meta.set_policies(records::DEFAULT_NAMESPACE, policies);
     rig.tick(None);
@@ -85,4 +89,39 @@ fn a_device_with_a_topic_and_a_session_takes_little_memory() {
 fn a_will_a_retained_status_and_a_filter_add_little_to_that() {
     let bytes = bytes_for_each(true);
     assert!(bytes < 8_700, "{bytes}");
+}
+
+#[test]
+fn every_vehicle_of_a_fleet_that_shares_one_topic_retains_its_status() {
+    let mut rig = Rig::new(Tuning::default());
+    let fleet = connected(&mut rig, "fleet", 0);
+    for hundred in 0..100 {
+        let status = |number| v5::Publish {
+            retain: true,
+            ..message(1, &format!("vehicle-{hundred}-{number}/status"), 200)
+        };
+        let answers = exchange(&mut rig, fleet, (0..100).flat_map(|number| encode(status(number))).collect());
+        assert_eq!((answers.len(), farewell(&answers)), (100, None));
+    }
+}
+
+#[test]
+fn known_vehicles_go_on_publishing_when_new_ones_have_filled_their_namespaces_share() {
+    let mut tuning = Tuning::default();
+    tuning.topics.budgets.fixed_bytes = 200_000;
+    let mut rig = depot_with(tuning);
+    let publishes = |rig: &mut Rig, client, number| {
+        let answers = exchange(rig, client, encode(message(1, &format!("vehicle-{number}/gps"), 9)));
+        answers.iter().any(|packet| matches!(packet, Packet::Puback(_)))
+    };
+    let (kept, clean) = (call(&mut rig, 0, true), connected(&mut rig, "clean", 0));
+    assert!(publishes(&mut rig, kept, 0) && publishes(&mut rig, clean, 1));
+    // One leaves its will, and the other's session ends. Their topics' producers are then closed.
+    [kept, clean].into_iter().for_each(|client| rig.input(Input::ClientClosed(client)));
+    (0..400).for_each(|_| rig.tick(None));
+    let crowd = Vec::from_iter((2..100).map(|number| (call(&mut rig, number, false), number)));
+    assert!(crowd.into_iter().filter(|&(client, number)| !publishes(&mut rig, client, number)).count() > 0);
+
+    let (kept, clean) = (call(&mut rig, 0, true), connected(&mut rig, "clean", 0));
+    assert!(publishes(&mut rig, kept, 0) && publishes(&mut rig, clean, 1));
 }

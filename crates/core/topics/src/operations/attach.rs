@@ -5,7 +5,8 @@ use ledger::log::Log;
 
 use super::{attach_consumer, attach_producer, blocked_attach, conditions, detach, feed_life, pages};
 use crate::api::{
-    Access, Attach, Attachment, ConsumerOptions, Event, Events, Handle, ProducerOptions, Refusal, Role,
+    Access, Attach, Attachment, ClientId, ConsumerOptions, Event, Events, Handle, ProducerOptions, Refusal,
+    Role,
 };
 use crate::deduplication::Naming;
 use crate::expected_clients::Clients;
@@ -88,6 +89,12 @@ fn demand_of(shard: &Shard, attach: &Attach, shared: &Shared) -> Demand {
     let is_small = attach.kept_bytes() <= ATTACHMENT_BYTES;
     let may_return = match &attach.role {
         Role::Producer(options) => {
+            // All of a topic's devices share one producer, which is closed while they are idle and lost with an owner.
+            if attach.address.client == ClientId::DEVICES
+                && topic.devices.as_ref().is_some_and(|own| own.has_guests())
+            {
+                return Demand::Owed;
+            }
             let Some(text) = options.name.as_deref() else { return Demand::New };
             let (names, subject) =
                 (&topic.producers.names, shared.connections.subject(attach.address.client));

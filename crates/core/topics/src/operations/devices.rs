@@ -204,6 +204,11 @@ impl<'a> DeviceStore<'a> {
         self.shared.budgets.admit(namespace, bytes, Demand::New)
     }
 
+    /// The same for a device that may have had them before. It is believed unless its namespace is overdrawn.
+    pub fn admit_return(&mut self, namespace: &str, bytes: usize) -> Result<(), Refusal> {
+        self.shared.budgets.admit(namespace, bytes, Demand::Claimed)
+    }
+
     /// Makes a change, which the next commit saves.
     pub fn change(&mut self, record: DeviceRecord) {
         let session = if let DeviceRecord::Session(name, _)

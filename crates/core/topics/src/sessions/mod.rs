@@ -121,6 +121,10 @@ impl Devices {
         Some(guest)
     }
 
+    pub fn has_guests(&self) -> bool {
+        !self.guests.is_empty()
+    }
+
     pub fn guest_numbers(&self) -> Vec<u64> {
         self.guests.iter().map(|(&number, _)| number).collect()
     }

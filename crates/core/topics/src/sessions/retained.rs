@@ -27,6 +27,11 @@ impl Retained {
         self.bytes
     }
 
+    /// How many names have one.
+    pub fn count(&self) -> usize {
+        self.by_name.len()
+    }
+
     /// The entry at this offset, if it is still retained.
     pub fn at(&self, offset: u64) -> Option<&Bytes> {
         self.by_offset.get(&offset)
