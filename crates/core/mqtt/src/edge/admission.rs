@@ -12,8 +12,14 @@ use lane::ClientId;
 use ledger::Time;
 use smol_str::SmolStr;
 
-/// How many connections a gate lets be under way. At a tenth of a second for each, that is as many as a lane can serve.
-pub const PLACES: usize = 512;
+/// How many connections a gate lets be under way: at least, at first and at most. At a tenth of a second for each, the most
+/// is as many as a lane can serve.
+const PLACES_MIN: usize = 32;
+const PLACES_AT_FIRST: usize = 128;
+const PLACES_MAX: usize = 512;
+/// A gate gains a place for each connection that is through within this time, and loses one for each other. So where cores
+/// are short, the queues at homes and topics stay short too.
+const PROMPT: Duration = Duration::from_millis(600);
 /// A connection that has had its place for this long goes on without it, so that one silent shard cannot take them all.
 const PLACE_LASTS: Duration = Duration::from_secs(2);
 /// A device is turned away after so long without a place to ask for its session. Stock clients give a call up after 30 s, and
@@ -45,10 +51,26 @@ pub struct Admission {
 }
 
 /// Both maps are by the tickets' numbers, and have since when.
-#[derive(Default)]
 struct Gate {
+    places: usize,
     waiting: BTreeMap<u64, (ClientId, Time)>,
     placed: BTreeMap<u64, Time>,
+}
+
+impl Default for Gate {
+    fn default() -> Self {
+        Self { places: PLACES_AT_FIRST, waiting: BTreeMap::new(), placed: BTreeMap::new() }
+    }
+}
+
+impl Gate {
+    fn leave(&mut self, number: u64, now: Time) {
+        if self.waiting.remove(&number).is_none() {
+            let is_prompt = self.placed.remove(&number).is_some_and(|since| now - since <= PROMPT);
+            self.places =
+                (if is_prompt { self.places + 1 } else { self.places - 1 }).clamp(PLACES_MIN, PLACES_MAX);
+        }
+    }
 }
 
 impl Admission {
@@ -64,8 +86,7 @@ impl Admission {
         if let Some(Ticket(past, number)) = ticket.take_if(|ticket| Some(ticket.0) != need)
             && let Some(gate) = self.gates.get_mut(&(namespace.clone(), past))
         {
-            gate.waiting.remove(&number);
-            gate.placed.remove(&number);
+            gate.leave(number, now);
         }
         let Some(need) = need else { return false };
         let gate = self.gates.entry((namespace.clone(), need)).or_default();
@@ -80,7 +101,7 @@ impl Admission {
     /// Gives out the places that are free.
     pub fn advance(&mut self, now: Time) -> Vec<Outcome> {
         let mut outcomes = Vec::new();
-        self.gates.retain(|&(_, need), Gate { waiting, placed }| {
+        self.gates.retain(|&(_, need), Gate { places, waiting, placed }| {
             while let Some(oldest) = placed.first_entry().filter(|oldest| now - *oldest.get() >= PLACE_LASTS)
             {
                 oldest.remove();
@@ -89,7 +110,7 @@ impl Admission {
                 let (client, since) = *oldest.get();
                 if need == Need::Session && now - since > SESSION_WAIT_MAX {
                     outcomes.push(Outcome::TurnedAway(client));
-                } else if placed.len() < PLACES {
+                } else if placed.len() < *places {
                     placed.insert(*oldest.key(), now);
                     outcomes.push(Outcome::Placed(client));
                 } else {
@@ -105,7 +126,7 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{PLACES_AT_FIRST as PLACES, *};
 
     fn crowd(admission: &mut Admission, namespace: &str, count: usize) -> Vec<Option<Ticket>> {
         let arrive = |number| {
@@ -124,12 +145,34 @@ mod tests {
     #[test]
     fn the_oldest_gets_the_place_that_is_given_back_and_another_namespace_does_not_wait() {
         let mut admission = Admission::default();
-        let mut tickets = crowd(&mut admission, "a/crowd", PLACES + 2);
+        let mut tickets = crowd(&mut admission, "a/crowd", PLACES + 3);
         assert_eq!(placed(&mut admission, Time(0)), Vec::from_iter(0..PLACES as u64));
         admission.fit(&mut tickets[7], None, (&"a/crowd".into(), ClientId(7)), Time(0));
-        assert_eq!(placed(&mut admission, Time(0)), [PLACES as u64]);
+        assert_eq!(placed(&mut admission, Time(0)), [PLACES as u64, PLACES as u64 + 1]);
         crowd(&mut admission, "a/bystander", 1);
         assert_eq!(placed(&mut admission, Time(0)), [0]);
+    }
+
+    #[test]
+    fn a_gate_narrows_while_its_connections_are_slow_and_widens_once_they_are_prompt() {
+        let (mut admission, mut now) = (Admission::default(), Time(0));
+        let mut tickets = crowd(&mut admission, "a/crowd", 4_000);
+        let mut under_way = placed(&mut admission, now);
+        for (takes, places) in [(2 * PROMPT, PLACES_MIN), (PROMPT, PLACES_MAX)] {
+            for _ in 0..5 {
+                now = now + takes;
+                for number in under_way {
+                    admission.fit(
+                        &mut tickets[number as usize],
+                        None,
+                        (&"a/crowd".into(), ClientId(number)),
+                        now,
+                    );
+                }
+                under_way = placed(&mut admission, now);
+            }
+            assert_eq!(under_way.len(), places);
+        }
     }
 
     #[test]

@@ -94,6 +94,8 @@ struct Seat {
     is_quiet: bool,
     /// Whether its keep-alive is too short to be judged only by the thorough sweeps.
     is_hasty: bool,
+    /// Whether it waits for a place to ask for its session. Nothing can fall due until it has one.
+    is_queued: bool,
     /// The work before which it has been left unread.
     waits_for: Option<Work>,
     ticket: Option<Ticket>,
@@ -398,7 +400,9 @@ impl Edges {
                 if seat.waits_for.take_if(|work| !connection.must_wait(*work)).is_some() {
                     self.relieved.push(client);
                 }
-                (seat.is_quiet, seat.is_hasty) = (connection.is_at_rest(now), connection.is_hasty());
+                seat.is_quiet = is_waiting || connection.is_at_rest(now);
+                seat.is_queued = is_waiting && !connection.has_connack();
+                seat.is_hasty = connection.is_hasty();
                 if !is_waiting && !mem::replace(&mut seat.is_restless, true) {
                     self.restless.push(client);
                 }
@@ -425,6 +429,7 @@ impl Edges {
         let mut outcomes = Vec::new();
         for (client, seat) in self.sweep.next_slice(&mut self.open, now) {
             let outcome = match &mut seat.connection {
+                Some(_) if seat.is_queued => Ok(false),
                 Some(_) if seat.is_quiet && !(self.is_thorough || seat.is_hasty || is_in_doubt) => Ok(false),
                 Some(connection) => connection.review(self.keys.as_deref(), is_in_doubt, cx),
                 None if seat.closes_at <= now => Err(End::Lost),
