@@ -208,4 +208,35 @@ def stored_once_among_namesakes(folder):
     return stored_once_as_owners_fail(folder, trucks_per_topic=3)
 
 
-CASES = by_name(what_is_stored, repeated_request, repeated_after_growth, repeated_after_many_growths, names_after_growth, earlier_partition_is_full, stored_once_as_owners_fail, stored_once_among_namesakes)
+def busy_topic_keeps_its_producers(folder):
+    """Eight callers share a few producers, also through the death of their topic's owner. Each message is stored once, and the topic can then be deleted."""
+    with small_cluster(folder, "broker:wait_seconds=100", brokers=2, shards=16) as cluster, ThreadPoolExecutor(8) as pool:
+        cluster.up()
+        topic = next(name for name in map("scans-{}".format, range(99)) if owner_of(cluster, name) == "broker-1")
+
+        def drive(caller):
+            receipts = {}
+            for number in range(300):
+                if (caller, number) == (0, 150):
+                    cluster.kill("broker-1")
+                status, answer = post(cluster, topic, [f"{caller}:{number}"])
+                require(status == 200, f"{status} {answer}")
+                receipts[ids_in(answer)[0]] = f"{caller}:{number}"
+            return receipts
+
+        receipts = {place: text for own in pool.map(drive, range(8)) for place, text in own.items()}
+        stored = read(stock_client(cluster.url.partition(",")[0]), topic)
+        names = {message.producer_name() for message in stored.values()}
+        is_deleted = wait_until(lambda: cluster.admin("DELETE", f"persistent/public/default/{topic}")[0] == 204, 150)
+        is_right = {place: message.data().decode() for place, message in stored.items()} == receipts and len(receipts) == 2400
+        return is_right and len(names) < 2000 and is_deleted, f"{len(stored)} are stored by {len(names)} producers; right: {is_right}; deleted: {is_deleted}"
+
+
+def owner_of(cluster, topic):
+    url = cluster.nodes["broker-0"]["ready_url"].replace("/ready", f"/lookup/v2/topic/persistent/public/default/{topic}")
+    with HTTP.open(url, timeout=120) as answer:
+        port = int(json.load(answer)["httpUrl"].rpartition(":")[2])
+    return next(name for name in cluster.names("broker") if port in cluster.nodes[name]["ports"])
+
+
+CASES = by_name(busy_topic_keeps_its_producers, what_is_stored, repeated_request, repeated_after_growth, repeated_after_many_growths, names_after_growth, earlier_partition_is_full, stored_once_as_owners_fail, stored_once_among_namesakes)

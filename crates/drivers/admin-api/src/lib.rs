@@ -94,6 +94,7 @@ pub async fn attend(broker: Arc<dyn Broker>) {
     tokio::join!(
         broker.pauses().watch(),
         publishing::close_idle_links(),
+        publishing::close_idle_producers(),
         surroundings::end_abandoned_deletions(&*broker),
         skip::forget_old_notes(&*broker),
         schemas::forget_those_of_deleted_topics(&*broker)

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use pulsar_wire::{Command, Connect, DEFAULT_MAX_FRAME, HTTP_RELAY, PROTOCOL_VERSION};
+use pulsar_wire::{CloseProducer, Command, Connect, DEFAULT_MAX_FRAME, HTTP_RELAY, PROTOCOL_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 use transport::call::{self, Stream};
@@ -71,7 +71,27 @@ impl Link {
         idle.remove(index).map(|(_, link)| link)
     }
 
-    pub fn keep(self) {
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
+    }
+
+    /// Closes its latest producer, and keeps it for the next.
+    pub async fn close_producer(mut self) {
+        let close = CloseProducer {
+            producer_id: self.producers,
+            request_id: 2 * self.producers + 1,
+            ..Default::default()
+        };
+        if self.send(close.into()).await.is_ok() {
+            self.keep();
+        }
+    }
+
+    fn keep(self) {
         let mut idle = idle();
         if idle.len() == IDLE_MAX {
             idle.pop_front();

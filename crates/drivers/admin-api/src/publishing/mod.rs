@@ -8,6 +8,7 @@ mod link;
 mod messages;
 mod producer;
 mod routes;
+mod standing;
 
 use axum::Json;
 use axum::http::StatusCode;
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 pub use self::link::close_idle_links;
 use self::messages::Messages;
 use self::routes::Router;
+pub use self::standing::close_idle_producers;
 use crate::api::Api;
 use crate::failure::Failure;
 use crate::input::Body;
@@ -56,7 +58,10 @@ async fn publish(api: &Api, topic: &TopicName, chosen: Option<u32>, request: &Me
     }
     let messages = request.checked()?;
     let schema = request.schema(api, topic).await?;
-    let partitions = topics::partitions(&api.store, &topic.path(), chosen.is_none()).await?;
+    let partitions = match standing::has_any(topic) {
+        true => 0,
+        false => topics::partitions(&api.store, &topic.path(), chosen.is_none()).await?,
+    };
     if let Some(index) = chosen.filter(|&index| index >= partitions) {
         return Err(Failure::missing(format!(
             "{topic} has {partitions} partitions, and none is number {index}"

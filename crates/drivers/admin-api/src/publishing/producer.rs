@@ -1,4 +1,4 @@
-//! The producer that lives for one request. It follows its topic to a new owner and resends the very same bytes there, so
+//! The producer of one request. It follows its topic to a new owner and resends the very same bytes there, so
 //! each message is stored once.
 
 use std::io;
@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use message::{Body, Metadata};
-use pulsar_wire::{CloseProducer, Command, MessageId, NO_REQUEST, ProducerSuccess, SendMessage, ServerError};
+use pulsar_wire::{Command, MessageId, NO_REQUEST, ProducerSuccess, SendMessage, ServerError};
 use records::{SchemaVersion, TopicName};
 use tokio::time::{Instant, sleep, timeout_at};
 use topics::admin::{Outcome, Verb};
 
 use super::link::Link;
 use super::messages::Message;
+use super::standing::{self, Standing};
 use crate::api::Api;
 use crate::failure::Failure;
 use crate::owner::RETRY;
@@ -97,12 +98,16 @@ impl<'a> Producer<'a> {
     pub async fn publish(&mut self, deadline: Instant) -> Result<(), Failure> {
         let (api, topic) = (self.api, self.topic.clone());
         let mut trouble = "the topic's owner did not answer".to_owned();
+        let mut standing = self.may_stand().then(|| standing::take(&topic, self.token())).flatten();
         let attempts = async {
             loop {
-                let address = address_of_owner(api, &topic).await?;
+                let address = match &standing {
+                    Some(standing) => standing.link.address().into(),
+                    None => address_of_owner(api, &topic).await?,
+                };
                 tokio::select! {
                     () = moves_from(api, &topic, &address) => {}
-                    outcome = self.attempt(&address) => match outcome {
+                    outcome = self.attempt(&address, standing.take()) => match outcome {
                         Ok(()) => return Ok(()),
                         Err(Setback::Final(failure)) => return Err(failure),
                         Err(Setback::Passing(reason)) => trouble = reason,
@@ -117,24 +122,55 @@ impl<'a> Producer<'a> {
         })
     }
 
-    async fn attempt(&mut self, address: &str) -> Result<(), Setback> {
-        let credentials = self.api.authorization.as_ref().and_then(|header| header.to_str().ok());
-        let token = credentials.and_then(|text| text.split_whitespace().nth(1));
-        let mut link = Link::to(address, token).await?;
+    fn token(&self) -> Option<&'a str> {
+        self.api.authorization.as_ref()?.to_str().ok()?.split_whitespace().nth(1)
+    }
+
+    /// Whether any request's messages could follow these under the same name.
+    fn may_stand(&self) -> bool {
+        let is_unnumbered = self.messages.iter().all(|message| message.sequence_id().is_none());
+        self.attach.user_provided_name == Some(false) && self.attach.schema.is_none() && is_unnumbered
+    }
+
+    /// Asks to attach on a link to this address.
+    async fn call(&mut self, address: &str) -> io::Result<Link> {
+        let mut link = Link::to(address, self.token()).await?;
         link.producers += 1;
         let (producer_id, request_id) = (link.producers, 2 * link.producers);
         let attach = pulsar_wire::Producer { producer_id, request_id, ..self.attach.clone() };
         self.attach.epoch += 1;
-        link.send(attach.into()).await?;
-        let mut is_attached = false;
+        link.send(attach.into()).await.map(|()| link)
+    }
+
+    /// Makes the entries under the name that the topic knows it by, and sends those that have no receipt.
+    async fn send(&mut self, success: &ProducerSuccess, link: &mut Link) -> Result<(), Setback> {
+        // A caller that has given up may have sent later messages elsewhere.
+        self.api.check_caller().await.map_err(Setback::Final)?;
+        self.on_attached(success, link.message_bytes_max).map_err(Setback::Final)?;
+        Ok(link.write(&self.unanswered_sends(link.producers)).await?)
+    }
+
+    async fn attempt(&mut self, address: &str, standing: Option<Standing>) -> Result<(), Setback> {
+        let (began, mut is_attached) = (Instant::now(), standing.is_some());
+        let (mut link, attached_at) = match standing {
+            Some(Standing { mut link, name, epoch, next_sequence_id, attached_at }) => {
+                self.attach.epoch = epoch;
+                let last_sequence_id = next_sequence_id.cast_signed() - 1;
+                self.send(
+                    &ProducerSuccess { producer_name: name, last_sequence_id, ..Default::default() },
+                    &mut link,
+                )
+                .await?;
+                (link, attached_at)
+            }
+            None => (self.call(address).await?, began),
+        };
+        let (producer_id, request_id) = (link.producers, 2 * link.producers);
         while !is_attached || self.receipts.len() < self.messages.len() {
             match link.receive().await? {
                 Command::ProducerSuccess(success) if success.request_id == request_id => {
-                    // A caller that has given up may have sent later messages elsewhere.
-                    self.api.check_caller().await.map_err(Setback::Final)?;
-                    self.on_attached(&success, link.message_bytes_max).map_err(Setback::Final)?;
+                    self.send(&success, &mut link).await?;
                     is_attached = true;
-                    link.write(&self.unanswered_sends(producer_id)).await?;
                 }
                 Command::SendReceipt(receipt) if receipt.producer_id == producer_id => {
                     if receipt.sequence_id != self.entries[self.receipts.len()].0 {
@@ -160,9 +196,19 @@ impl<'a> Producer<'a> {
                 _ => {}
             }
         }
-        let close = CloseProducer { producer_id, request_id: request_id + 1, ..Default::default() };
-        if link.send(close.into()).await.is_ok() {
-            link.keep();
+        let last = self.entries.last().filter(|_| self.may_stand() && self.schema_version.is_none());
+        match last.zip(self.attach.producer_name.clone()) {
+            Some((&(last, _), name)) => {
+                let standing = Standing {
+                    link,
+                    name,
+                    epoch: self.attach.epoch,
+                    next_sequence_id: last + 1,
+                    attached_at,
+                };
+                standing::leave(&self.topic, standing, began).await
+            }
+            None => link.close_producer().await,
         }
         Ok(())
     }
