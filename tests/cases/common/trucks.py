@@ -27,9 +27,10 @@ def properties(packet, **values):
 class Truck:
     """It keeps its session, and comes back to the same port by itself."""
 
-    def __init__(self, name, port=MQTT_PORT, version=5, user=None, token=None, authority=None, will=None, keep_alive=30, will_delay=None, is_clean=False, host="127.0.0.1"):
+    def __init__(self, name, port=MQTT_PORT, version=5, user=None, token=None, authority=None, will=None, keep_alive=30, will_delay=None, is_clean=False, host="127.0.0.1",
+                 transport="tcp"):
         options = {"protocol": paho.MQTTv5} if version == 5 else {"clean_session": False}
-        self.client = client = paho.Client(paho.CallbackAPIVersion.VERSION2, name, **options)
+        self.client = client = paho.Client(paho.CallbackAPIVersion.VERSION2, name, transport=transport, **options)
         self.connacks, self.subacks, self.messages, self.ends = (queue.Queue() for _ in range(4))
         self.acks, self.acked = [], threading.Condition()
         self.sent = 0

@@ -7,6 +7,7 @@ import subprocess
 import threading
 from collections import defaultdict
 
+import browsers
 import costs
 import crowds
 import due_wills
@@ -254,4 +255,4 @@ def publish_and_leave(folder):
 
 CASES = by_name(stored_once_through_kills, owner_dies, home_dies, will_after_the_edge_dies, offline_queue, subscribes_inside_a_transaction,
                 adds_a_filter_inside_a_transaction,
-                retained_overtakes_a_transaction, publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL, *returns.ALL, *rollbacks.ALL, *due_wills.ALL, *order.ALL, *crowds.ALL, *costs.ALL)
+                retained_overtakes_a_transaction, publish_and_leave, *fencing.ALL, *large.ALL, *policies.ALL, *queues.ALL, *returns.ALL, *rollbacks.ALL, *due_wills.ALL, *order.ALL, *crowds.ALL, *costs.ALL, *browsers.ALL)

@@ -34,6 +34,8 @@ def confined_truck(_folder):
             "another's session under the same client ID": (ninety.had_session or not nine.ends.empty(), False),
             "a will under another's name": (truck(7, will=("trucks/9/state", "lost")).code, FORBIDDEN),
             "another namespace": (truck(7, user="acme/fleet").code, FORBIDDEN),
+            "its own name, over WebSocket": (code_of(truck(6, transport="websockets"), "trucks/6/gps"), 0),
+            "a forged token, over WebSocket": (truck(6, token="forged", transport="websockets").code, BAD_TOKEN),
             "a forged token": (truck(7, token="forged").code, BAD_TOKEN),
             "no token, in 3.1.1": (truck(7, user=None, version=3).code, BAD_TOKEN),
         }

@@ -43,6 +43,11 @@ pub struct Config {
     // It lets devices do without a bridge. There is none by default because it is one more open port. Set it where there
     // are devices (`journal/mqtt.md`).
     pub mqtt: Option<SocketAddr>,
+    /// The origins whose web pages may speak MQTT over WebSocket, such as `https://map.example.com`, or `*` for all.
+    // It lets a browser be a device. It is empty by default because any page can call any address from inside a firewall.
+    // Add the origins of your own pages (`journal/mqtt-over-websocket.md`).
+    #[serde(default)]
+    pub mqtt_origins: Vec<String>,
     /// The address on which it serves the console, the admin API, `/ready` and `/metrics`.
     pub http: SocketAddr,
     // It lets tools use a name that the node does not know. It is empty by default because a web page can point its

@@ -192,7 +192,9 @@ async fn start(
         );
     }
     if let Some(listener) = devices {
-        greeted.push((listener, Port::Mqtt(lanes.iter_mut().map(IdleLane::handover).collect())));
+        let origins = config.mqtt_origins.clone();
+        let terms = transport::websocket::Terms { protocol: "mqtt", origins, setting: "mqtt_origins" };
+        greeted.push((listener, Port::Mqtt(lanes.iter_mut().map(IdleLane::handover).collect(), terms)));
     }
     greeter::spawn(&greeted, &failures)?;
     if let Some(listener) = listener {

@@ -13,7 +13,7 @@ use lane::Decoded;
 use pulsar::Authorisation;
 use pulsar_wire::DEFAULT_MAX_FRAME;
 use transport::credentials::Credentials;
-use transport::{Callers, Clock, ConnectionId, Event, Handover, Network, own_core};
+use transport::{Callers, Clock, ConnectionId, Event, Handover, Network, own_core, websocket};
 
 use crate::Error;
 
@@ -26,8 +26,8 @@ const READS_PER_TURN: usize = 32;
 #[derive(Clone)]
 pub enum Port {
     Lane(Handover),
-    /// Any lane serves any device.
-    Mqtt(Vec<Handover>),
+    /// Any lane serves any device, which may speak through a WebSocket.
+    Mqtt(Vec<Handover>, websocket::Terms),
 }
 
 struct Greeter {
@@ -83,7 +83,7 @@ impl Greeter {
     fn greet(&mut self, id: ConnectionId) {
         let Some(port) = self.network.state(id).map(|called| &self.ports[called]) else { return };
         let (keys, now) = (self.credentials.map(Credentials::token_keys), self.clock.now().wall);
-        let mut greeting = None;
+        let (mut greeting, mut switch) = (None, None);
         self.network.read(id, |_, bytes| {
             // What is no first packet of the port's protocol is for the lane to make sense of.
             let token = match port {
@@ -94,7 +94,12 @@ impl Greeter {
                     }
                     Err(_) => None,
                 },
-                Port::Mqtt(_) => match mqtt::Frame::split(bytes) {
+                // No packet of MQTT's that may come first begins so.
+                Port::Mqtt(_, terms) if bytes.starts_with(b"G") => {
+                    switch = terms.answer(bytes);
+                    return if switch.is_some() { bytes.len() } else { 0 };
+                }
+                Port::Mqtt(..) => match mqtt::Frame::split(bytes) {
                     Decoded::Partial(_) => return 0,
                     Decoded::Frame(frame, _) => {
                         keys.and_then(|keys| Some(keys.examine(&mqtt::password_of(&frame)?, now)))
@@ -105,10 +110,13 @@ impl Greeter {
             greeting = Some((token, bytes.to_vec()));
             bytes.len()
         });
+        if let Some(answer) = switch {
+            return self.network.switch_to_websocket(id, &answer);
+        }
         let Some((token, bytes)) = greeting else { return };
         let lane = match port {
             Port::Lane(lane) => lane,
-            Port::Mqtt(lanes) => &lanes[rand::random_range(0..lanes.len())],
+            Port::Mqtt(lanes, _) => &lanes[rand::random_range(0..lanes.len())],
         };
         self.network.hand_over(id, bytes, token, lane);
     }

@@ -16,6 +16,7 @@ use crate::buffers::Output;
 use crate::hello::Hello;
 use crate::stream::{Posted, Stream};
 use crate::tls::Tls;
+use crate::websocket_frames::Frames;
 
 /// A connected stream, encrypted if the process has credentials.
 #[derive(Debug)]
@@ -24,6 +25,8 @@ pub struct Socket {
     tls: Option<Box<Tls>>,
     /// It stands in for `tls` until the caller has said hello. Nothing is written before that.
     pub(crate) hello: Option<Box<Hello>>,
+    /// Present if it is a WebSocket. They lie inside `tls`.
+    pub(crate) frames: Option<Box<Frames>>,
     /// Its place among the callers that have yet to authenticate, until it is adopted.
     pub(crate) place: Option<Charge>,
     /// What another thread has read from it and left, until it is adopted.
@@ -42,6 +45,7 @@ impl Socket {
             stream: Stream::new(stream),
             tls,
             hello: None,
+            frames: None,
             place: None,
             unread: Vec::new(),
             is_uprooted: false,
@@ -67,7 +71,9 @@ impl Socket {
 
     /// Whether bytes that were taken by a write, or are part of a handshake, have not reached the kernel.
     pub(crate) fn has_unsent(&self) -> bool {
-        self.stream.posted == Posted::Stuck || self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
+        self.stream.posted == Posted::Stuck
+            || self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
+            || self.frames.as_ref().is_some_and(|frames| frames.has_unsent())
     }
 
     /// The same, or whether that is not known.
@@ -78,6 +84,7 @@ impl Socket {
     /// Whether the last read was short although the kernel may have more.
     pub(crate) fn was_cut_short(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| tls.was_cut_short())
+            || self.frames.as_ref().is_some_and(|frames| frames.was_cut_short)
     }
 
     pub(crate) fn register(&mut self, registry: &Registry, id: ConnectionId) -> io::Result<()> {
@@ -96,6 +103,10 @@ impl Socket {
 
     /// Ends the conversation in good order, before the socket is dropped.
     pub(crate) fn take_leave(&mut self) {
+        if let Some(frames) = &mut self.frames {
+            frames.close();
+            self.write(&[]).ok();
+        }
         if let Some(tls) = &mut self.tls {
             tls.close(&mut self.stream);
         }
@@ -116,6 +127,32 @@ impl Socket {
 
     /// Zero means that nothing has arrived. The end of the stream is an error.
     pub(crate) fn read(&mut self, buffer: &mut [u8], has_ended: &mut bool) -> io::Result<usize> {
+        if self.frames.is_none() {
+            self.read_bytes(buffer, has_ended)
+        } else {
+            self.read_frames(buffer, has_ended)
+        }
+    }
+
+    #[inline(never)]
+    fn read_frames(&mut self, buffer: &mut [u8], has_ended: &mut bool) -> io::Result<usize> {
+        if self.frames.as_ref().is_some_and(|frames| frames.is_closed()) {
+            return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other side"));
+        }
+        let read = self.read_bytes(buffer, has_ended)?;
+        let frames = self.frames.as_mut().expect("the caller has checked");
+        let count = frames.unframe(&mut buffer[..read])?;
+        *has_ended |= frames.is_closed();
+        frames.was_cut_short = read == buffer.len() || (*has_ended && read > 0);
+        if frames.has_unsent() {
+            // A ping is answered at once. What has arrived counts even if nothing can be sent any more.
+            self.write(&[]).ok();
+        }
+        Ok(count)
+    }
+
+    #[inline]
+    fn read_bytes(&mut self, buffer: &mut [u8], has_ended: &mut bool) -> io::Result<usize> {
         let outcome = match &mut self.tls {
             Some(tls) => tls.read(&mut self.stream, buffer, has_ended),
             None if self.hello.is_some() => self.read_hello(buffer, has_ended),
@@ -134,6 +171,14 @@ impl Socket {
 
     /// Zero means that the kernel has no room.
     pub(crate) fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Some(mut frames) = self.frames.take() else { return self.write_bytes(bytes) };
+        let taken = frames.send(bytes, |framed| self.write_bytes(framed));
+        self.frames = Some(frames);
+        taken
+    }
+
+    #[inline]
+    fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if !self.stream.send_posted()? {
             return Ok(0);
         }

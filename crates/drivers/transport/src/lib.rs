@@ -65,6 +65,8 @@ mod stream;
 mod table;
 pub mod text;
 mod tls;
+pub mod websocket;
+mod websocket_frames;
 
 pub use audit::AUDIT_PATH;
 pub use buffers::OutputChange;
