@@ -1,6 +1,6 @@
 # A crowd of devices waits at its edge, and an idle device keeps no spare memory
 
-**Verdict: each lane lets 512 of a namespace's connections ask for a session at a time, and 512 join a topic, the oldest first. It stands.**
+**Verdict: each lane lets at most 512 of a namespace's connections ask for a session at a time, and as many join a topic, the oldest first. It stands.**
 
 ## The problem
 
@@ -20,7 +20,23 @@ A join needs a socket, five round trips between lanes, four syncs and a new topi
 
 ## Figures
 
-One run each, on a busy machine, with the nodes on four cores. 42,000 devices with wills and filters came online in 10.9 s, for 0.66 ms of the brokers' time each. Before, 45,000 needed about 15 s, and then 3,000 more could not connect at all, which was the limit on connections.
+150,000 new devices call 15 brokers at once, and all nodes share four cores, with their data in memory. Each figure is from one run on a machine that had four to six times as much work as cores, so the nodes did not have those cores to themselves. The case `devices/cost-over-mqtt` repeats it.
+
+| | Online | The brokers' time for each | Packets for each |
+|---|---|--:|--:|
+| Before | 39,000 after 120 s, and 11,000 connections were dropped | 11 ms | 284 |
+| With 512 fixed places, on disks | Two thirds of one load process's devices after 150 s, and 15,000 connections were dropped | | |
+| With places that follow the latency | All after 49 s, at a steady 4,000 a second after the first ten | 0.88 ms | 40 |
+
+Our first gate had a fixed 512 places, and was a wrong guess. Fourteen lanes on starved cores took more than 2 s for 512 joins each, so the places lapsed and the gates let more in than were served. In that run the storage nodes also refused writes at times, so it does not show the gate's fault alone. A gate now gains a place for each join that ends within 0.6 s and loses one for each other, between 32 and 512.
+
+The slow first ten seconds were not traced. A broker with 20,000 open files lets only 2,500 callers wait for its greeter, and the others call again.
+
+## Known devices in a full namespace
+
+A namespace that had used up its share of a lane refused three things that a known device needs: its topic's producer, which is closed after 90 idle seconds; its session's growth when its will comes back; and the new session and guest of one that starts clean. The first is now owed, and the others are believed like any returning client. Only a new topic, a new kept session and a new subscription must fit in the share.
+
+One refusal can still stop a device. A message that is to be retained under a new name, in a topic that has no room for that, ends the connection, and the device then resends it. Storing it without retaining it would break what its `PUBACK` promises, so we only made the room grow with the names.
 
 ## Memory
 
@@ -32,3 +48,5 @@ These are the bytes that one lane's heap holds for each device, counted by the t
 | Also a will, a retained status and a filter | 13,346 | 8,055 |
 
 Most of the saving was spare room. A `BTreeMap` takes eleven places for its first entry, and a device had nine such maps, with 1.5 KB for a tap's alone. Queues kept their last buffers. What is left is led by the topic itself at 1.4 KB, its subscription at 1 KB and the connection at 0.9 KB.
+
+A broker's resident memory is well above that, since it keeps its peak and its buffers. Among 51,000 plain devices it fell from 14.7 KB for each to 12.7, where a Pulsar producer with a socket and a topic takes 7.2. With TLS, a will and a filter it is 27 KB. `rustls` keeps a buffer of 4 KB for each connection, which only its unbuffered interface avoids, and that has no way to choose a configuration by the caller's hello.

@@ -1,6 +1,6 @@
 # MQTT: an edge that stores nothing, a home for each session, and a client inside the owner
 
-**Verdict: any lane takes a device, and asks the session's home and each topic's owner by notes that may be lost or late. It stands.**
+**Verdict: any lane takes a device, and asks the session's home and each topic's owner by notes that may be lost or late. It stands.** [A connection now moves to a better lane](a-devices-lane.md), and [a crowd waits its turn](a-fleet-comes-online.md).
 
 ## The problem
 

@@ -38,6 +38,11 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 - [Feeds that are behind](packs-by-time.md#what-is-left) do not take turns when their rows outgrow the cache.
 - [Every broker now mirrors all schemas](schemas-without-etcd.md). That was measured only at 60 MB. Its memory is outside the broker's budget, and its first copy must end before etcd compacts, which is a minute. With a schema on each of two million topics it needs another look.
 - [Names that are kept for a week](a-week-of-names.md) keep their volumes' pages loaded, which was not measured.
+- [A relayed MQTT publish](a-devices-lane.md) costs 1.6 to 1.8 times one of Pulsar's protocol, and the aim is 1.2. Only a device that calls its topic's owner avoids that. Mosquitto and NATS were not measured beside it.
+- Sessions still have 64 homes, and a snapshot writes a whole home in one turn. With 2 million devices that is 31,000 sessions, which was not measured.
+- [A device takes 5 to 8 KB of its lane's heap](a-fleet-comes-online.md), but 13 KB of resident memory, and 27 with TLS, a will and a filter. The aim is 6, and 4 more with TLS.
+- [An HTTP publish of one message](http-publishing.md#standing-producers) costs 150 µs on a busy topic and as much as before on a quiet one. The aim is 60.
+- The simulator moves devices between lanes, but has no planted bug for that, and reaches neither a full gate nor a session's 65th topic.
 - `deploy/haproxy.cfg` carries no MQTT. The gateway and the chart do.
 
 ## Upgrades

@@ -209,7 +209,7 @@ def stored_once_among_namesakes(folder):
 
 
 def busy_topic_keeps_its_producers(folder):
-    """Eight callers share a few producers, also through the death of their topic's owner. Each message is stored once, and the topic can then be deleted."""
+    """Eight callers share a few producers, also through the death of their topic's owner. Each message is stored once, and the producers leave when the callers have."""
     with small_cluster(folder, "broker:wait_seconds=100", brokers=2, shards=16) as cluster, ThreadPoolExecutor(8) as pool:
         cluster.up()
         topic = next(name for name in map("scans-{}".format, range(99)) if owner_of(cluster, name) == "broker-1")
@@ -227,9 +227,9 @@ def busy_topic_keeps_its_producers(folder):
         receipts = {place: text for own in pool.map(drive, range(8)) for place, text in own.items()}
         stored = read(stock_client(cluster.url.partition(",")[0]), topic)
         names = {message.producer_name() for message in stored.values()}
-        is_deleted = wait_until(lambda: cluster.admin("DELETE", f"persistent/public/default/{topic}")[0] == 204, 150)
+        have_left = wait_until(lambda: not cluster.must("GET", f"persistent/public/default/{topic}/stats")["publishers"], 60)
         is_right = {place: message.data().decode() for place, message in stored.items()} == receipts and len(receipts) == 2400
-        return is_right and len(names) < 2000 and is_deleted, f"{len(stored)} are stored by {len(names)} producers; right: {is_right}; deleted: {is_deleted}"
+        return is_right and len(names) < 2000 and have_left, f"{len(stored)} are stored by {len(names)} producers; right: {is_right}; they have left: {have_left}"
 
 
 def owner_of(cluster, topic):
