@@ -30,6 +30,8 @@ Six brokers, a feed that nobody reads, 256 bytes at QoS 1, and a socket and a to
 | Also with hash tables for inlets and outlets, and lighter sweeps | | 43.7; 3.5 |
 | Pulsar's protocol | 49; 4.0 | 25.9; 3.2 |
 
+We then asked for the memory of sixteen notes together, and of the next connection, as [the flat path](flat-path.md) does. At 80,000 a second, two runs without that took 51.3 and 45.6 µs and two with it 49.5 and 49.1, beside 29.9 for Pulsar's protocol. It was removed.
+
 ## Why the aim is out of reach
 
 We expected the move to gain more. But at 3,300 messages a second a lane has five in a beat, for five other brokers, so a mail still holds one. In the dense run the kernel's part alone was larger than under Pulsar's protocol by 30% of that one's whole cost. The rest is spread over sixty functions, none above 2%, which wait for memory: a relayed message touches a connection twice, and a guest and an inlet besides its topic. Only a device that calls its topic's owner avoids the relay.

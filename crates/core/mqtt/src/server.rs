@@ -24,8 +24,6 @@ const TICK: Duration = Duration::from_millis(40);
 const TIDY: Duration = Duration::from_secs(5);
 /// Notes within a lane may lead to others. After so many rounds of them, the lane is flushed first.
 const ROUNDS_MAX: usize = 4;
-/// The memory for so many notes is asked for together, and is still in the cache when the last of them is read.
-const NOTES_PER_PREFETCH: usize = 16;
 
 /// All that one lane does for MQTT.
 pub struct Mqtt {
@@ -94,12 +92,7 @@ impl Mqtt {
         owner.outlets.serve(lane, wires);
         let notes = lane.take_device_notes(wires);
         let (has_notes, mut news) = (!notes.is_empty(), Vec::new());
-        let mut notes = notes.into_iter();
-        for index in 0.. {
-            if index % NOTES_PER_PREFETCH == 0 {
-                owner.prefetch(&notes.as_slice()[..notes.len().min(NOTES_PER_PREFETCH)], lane, wires);
-            }
-            let Some(note) = notes.next() else { break };
+        for note in notes {
             match *note {
                 DeviceNote::ToHome(session, ask) => {
                     homes.on_note(&session, ask, keys.as_deref(), lane, wires)
@@ -110,9 +103,7 @@ impl Mqtt {
                 DeviceNote::ToEdge(edge, said) => news.push((edge, said)),
             }
         }
-        let mut news = news.into_iter();
-        while let Some((edge, said)) = news.next() {
-            news.as_slice().get(1).into_iter().for_each(|(later, _)| self.edges.prefetch(ClientId(later.1)));
+        for (edge, said) in news {
             self.edges.on_news(edge, said, &mut Cx { lane: lent.lane, driver: lent.driver });
         }
         has_notes
@@ -137,11 +128,6 @@ impl Sessions for Mqtt {
     #[inline(always)]
     fn has(&self, client: ClientId) -> bool {
         client == ClientId::DEVICES || self.edges.has(client)
-    }
-
-    #[inline]
-    fn prefetch(&self, client: ClientId) {
-        self.edges.prefetch(client);
     }
 
     fn is_new(&self, _: ClientId) -> bool {

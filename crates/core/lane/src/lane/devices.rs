@@ -7,7 +7,7 @@ use ledger::{Incarnation, Now, ShardId, Time};
 use records::TopicName;
 use topics::devices::{Beginning, DeviceNote, LaneId};
 use topics::transactions::Letter;
-use topics::{Address, Attachment, ClientId, DeviceStore, Errand, Refusal, Request};
+use topics::{Address, Attachment, ClientId, DeviceStore, Refusal, Request};
 
 use super::Lane;
 use crate::port::Protocol;
@@ -50,14 +50,6 @@ impl Lane {
     /// The lanes to which a link has failed since the last call. Their brokers may have died.
     pub fn take_lost_neighbours(&mut self) -> BTreeSet<LaneId> {
         std::mem::take(&mut self.neighbours.lost)
-    }
-
-    /// Asks for the memory that a send of each of these producers of [`ClientId::DEVICES`] will need.
-    pub fn prefetch_sends(&self, producers: impl Iterator<Item = Attachment>, out: &mut impl Protocol) {
-        let routes = producers.filter_map(|attachment| {
-            self.shards.routes.get(Address { client: ClientId::DEVICES, attachment })
-        });
-        self.shards.prefetch(routes.map(|route| (route.shard, Errand::Send(route.handle))), out);
     }
 
     /// The shard that has a topic.

@@ -134,12 +134,6 @@ impl Edges {
         self.open.get(client).is_some()
     }
 
-    /// Asks for a connection's memory before it is needed.
-    #[inline]
-    pub fn prefetch(&self, client: ClientId) {
-        self.open.get(client).into_iter().for_each(|seat| ledger::prefetch::prefetch_boxed(&seat.connection));
-    }
-
     pub fn predecessor(&self, client: ClientId) -> Option<ClientId> {
         self.open.predecessor(client)
     }

@@ -92,13 +92,6 @@ impl Inlets {
         *hint
     }
 
-    pub fn prefetch(&self, producer: Attachment) {
-        self.by_producer
-            .get(&producer)
-            .into_iter()
-            .for_each(|inlet| ledger::prefetch::prefetch::<Inlet>(&**inlet));
-    }
-
     /// Whether a note that needs this inlet may be carried out at once.
     pub fn is_free(&self, producer: Attachment, lane: &Lane) -> bool {
         let inlet = &self.by_producer[&producer];

@@ -16,7 +16,6 @@ use lane::{ClientId, Lane, NoStore, Protocol};
 use ledger::Level;
 use probe::Bug;
 use records::TopicName;
-use smallvec::SmallVec;
 use topics::Attachment;
 use topics::devices::{
     Addressee, Change, DeviceNote, Filter, GuestAsk, LaneId, Objection, TopicAsk, TopicNews,
@@ -101,21 +100,6 @@ impl Owner {
         self.outlets.end_silent(false, lane, out);
         // Others than devices may have made room.
         lane.retry_deliveries(out);
-    }
-
-    /// Asks for the memory that the publishes among these notes will need, so that the lane waits for it only once.
-    pub fn prefetch(&self, notes: &[Box<DeviceNote>], lane: &mut Lane, out: &mut impl Protocol) {
-        let mut producers = SmallVec::<[_; 16]>::new();
-        for note in notes.iter().filter(|_| notes.len() > 1) {
-            if let DeviceNote::ToTopic(topic, _, TopicAsk::As { guest, ask: GuestAsk::Publish { .. }, .. }) =
-                &**note
-                && let Ok(mut store) = lane.device_store(lane.shard_of(topic), topic)
-            {
-                store.guest(*guest).into_iter().for_each(|guest| ledger::prefetch::prefetch(guest));
-                producers.extend(store.inlet_hint().inspect(|&producer| self.inlets.prefetch(producer)));
-            }
-        }
-        lane.prefetch_sends(producers.into_iter(), out);
     }
 
     pub fn on_note(
