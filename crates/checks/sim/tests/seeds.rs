@@ -36,8 +36,20 @@ fn the_fixed_seeds_keep_every_promise_to_devices() {
     let tally = soak.execute_by(|run| Run { has_devices: true, ..run }.execute());
     assert_eq!(tally.failures.first_key_value(), None, "`sim --devices --replay SEED` prints its trace");
     assert!(tally.reached.contains_key("devices: a resend at level 2 is not stored"));
-    assert!(tally.reached.contains_key("devices: a connection moves to another lane"));
     assert!(tally.reached.contains_key("devices: a share's member is lost with its edge"));
+}
+
+/// Few seeds have several lanes, a topic for each route, and a calm moment.
+#[test]
+fn a_device_that_has_moved_to_another_lane_has_every_promise_kept() {
+    let has_moved = |first| {
+        let soak =
+            Soak { seeds: first..first + 20, bug: None, faults: None, threads: threads(), failures_max: 1 };
+        let tally = soak.execute_by(|run| Run { has_devices: true, ..run }.execute());
+        assert_eq!(tally.failures.first_key_value(), None, "`sim --devices --replay SEED` prints its trace");
+        tally.reached.contains_key("devices: a connection moves to another lane")
+    };
+    assert!((0..600).step_by(20).any(has_moved));
 }
 
 #[test]
