@@ -223,13 +223,15 @@ impl Keeper {
         let enclosed = series.enclosed();
         let calls = owners.brokers.iter().map(async |(name, record)| {
             let mut line = Line::open(record).await?;
+            line.ask(&Call::Prepare(publisher.backed_up_at())).await?;
+            // Only lanes that have just answered are told, so nothing piles up for one that hangs.
             if let Some(counts) = &enclosed {
                 let is_its =
                     |key: &Key| owners.shards.get(&key.shard).is_some_and(|it| it.owner.name == *name);
                 let own = counts.iter().filter(|(key, _)| is_its(key)).map(|(&key, &count)| (key, count));
                 line.ask(&Call::Enclosed(own.collect())).await?;
             }
-            line.ask(&Call::Prepare(publisher.backed_up_at())).await.map(|_| (name.clone(), line))
+            Some((name.clone(), line))
         });
         join_all(calls).await.into_iter().flatten().collect()
     }
