@@ -35,7 +35,7 @@ The simulator does not run the agreed time, toggle Pulsar's deduplication, short
 
 - [Half a year of history](history-in-the-bucket.md#figures) takes 9 GB in the brokers by calculation, where 3 were the aim. Over half is timelines. A volume's record still lists its topics, and each roll writes those lists. The next step is one volume for all history, with retention and the timeline resolved through its pages.
 - [A restore](scrub.md#figures) no longer grows with the archive, but has not been run with 1,024 shards of 1,950 topics.
-- [Feeds that are behind](packs-by-time.md#what-is-left) do not take turns when their rows outgrow the cache.
+- [Feeds that are behind](packs-by-time.md#what-is-left) do not take turns when their rows outgrow the cache. One lane drains a feed from the bucket at 33 to 72 MB/s, where 100 were the aim; a release build was not timed.
 - [Every broker now mirrors all schemas](schemas-without-etcd.md). That was measured only at 60 MB. Its memory is outside the broker's budget, and its first copy must end before etcd compacts, which is a minute. With a schema on each of two million topics it needs another look.
 - [Names that are kept for a week](a-week-of-names.md) keep their volumes' pages loaded, which was not measured.
 - [A relayed MQTT publish](a-devices-lane.md) costs 1.6 to 1.8 times one of Pulsar's protocol, and the aim is 1.2. Only a device that calls its topic's owner avoids that. Mosquitto and NATS were not measured beside it.

@@ -50,7 +50,16 @@ Two options were only reasoned about. A second copy in the order of time doubles
 
 ## In a real cluster
 
-One lane served two shards with 100 MB each, from SeaweedFS behind a proxy that adds 30 ms. It fetched 1.03 bytes for each in 1,474 requests. One Python consumer took 43 MB/s, on a busy machine.
+The trial that found the problem had one generation of 160 MB and a Python consumer. It now fetches 1.1 bytes for each and not 49, at 32 MB/s and not 2.
+
+For the speed, one lane served four shards of 1,950 vehicles with generations of 58 MB, and took 4,500 publishes a second meanwhile. The store was in memory, and took 30 ms for a request and a second for each 80 MB. `ledgerline bench` consumed. Each figure is from one run of the build for tests, with priority on a busy machine. The newest generations were still on the disks, which is why the first row fetched less than it delivered.
+
+| Messages | MB/s | Times the live rate | Bytes fetched for each | The broker's µs for each | Publish p99, ms |
+|---|--:|--:|--:|--:|--:|
+| 256 bytes | 33 | 29 | 0.75 | 9 | 5 to 9 |
+| 1,000 bytes | 72 | 16 | 1.01 | 18 | 5 to 10 |
+
+**The aim of 100 MB/s for a lane is missed.** At 256 bytes that would be 2.6 µs for a message, and the broker was using more than one core, so the bucket is no longer what limits it. While a subscription had one read at a time, and backlogs had a cap, the first row was 8 MB/s.
 
 ## What is left
 
