@@ -41,12 +41,6 @@ fn state_ledger() {
     golden.heading("The fingerprint of an entry, under the key 0, 1, 2 and so on");
     let key = HashKey(std::array::from_fn(|index| index as u8));
     golden.value("metadata, then payload", key.fingerprint(&[b"metadata", b"payload"]));
-    golden.heading("The same under a key of level 2, with payloads of ones");
-    let key = HashKey::draw(key.0, ledger::Level::TWO);
-    golden.value("the key", key.0);
-    for length in [1023, 1024, 5001] {
-        golden.value(length, key.fingerprint(&[b"metadata", &vec![1; length]]));
-    }
     golden.check();
 }
 

@@ -205,11 +205,7 @@ fn take_name(
 ) -> NameId {
     let topic = &mut shard.table[ledger];
     topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
-    let name = topic.producers.names.hold(
-        identity,
-        address,
-        HashKey::draw(cx.shared.secrets.random(), cx.shared.level),
-    );
+    let name = topic.producers.names.hold(identity, address, HashKey(cx.shared.secrets.random()));
     shard.writer.touch(ledger, cx.now);
     cx.shared.stats.producers += 1;
     name
